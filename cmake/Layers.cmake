@@ -1,0 +1,20 @@
+# Builds the .cc files of the current directory as the static library wovenline_<name>.
+# The remaining arguments are its dependencies.
+function(wovenline_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(wovenline_${name} STATIC ${sources})
+  target_include_directories(wovenline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(wovenline_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the .cc files of the current directory as the GoogleTest program <name>_test.
+# label is "unit" (no sockets or real time; also run under sanitizers) or "process" (real sockets or processes).
+function(wovenline_add_tests name label)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE WOVENLINE_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                                                  WOVENLINE_BINARY="${PROJECT_BINARY_DIR}/wovenline")
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${label} TIMEOUT 600)
+endfunction()

@@ -1,0 +1,44 @@
+// The caller role, without sockets, threads or clocks. The SDK wraps it in the C API.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/client_types.h"
+#include "common/datagram.h"
+#include "wire/ticket.h"
+
+namespace wovenline {
+
+// The driver calls poll after each batch of other calls, and again at the time that poll returns.
+class Client {
+ public:
+  // entropy outlives the client.
+  Client(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy);
+  ~Client();
+
+  SendResult send_packet(Instant now, Layer layer, Bytes payload);
+  void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);
+  Instant poll(Instant now, DatagramSink& sink);
+
+  // Returns the next packet that is provably within its deadline at now, so now is read just before each call.
+  std::optional<ReceivedPacket> pop_packet(Instant now);
+  std::optional<ClientEvent> pop_event();
+
+  // Asks the other participant for a key frame.
+  void request_key_frame(Instant now, Layer layer);
+  void set_layer_paused(Layer layer, bool paused);
+  // Detaches from the relays. No other call follows.
+  void close_call(Instant now, DatagramSink& sink);
+
+  CallStatus get_status() const;
+  StatusReason get_status_reason() const;
+  SendTarget get_send_target() const;
+  ClientStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

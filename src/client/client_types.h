@@ -1,0 +1,91 @@
+// The values that a Client takes and returns.
+#pragma once
+
+#include <functional>
+
+#include "common/bytes.h"
+#include "link/link_config.h"
+#include "wire/route.h"
+
+namespace wovenline {
+
+enum class CallStatus : uint8_t { kConnecting, kConnected, kDegraded, kUnreachable };
+
+enum class StatusReason : uint8_t {
+  kNone,
+  // Over 2% of the other participant's recent audio was lost or late.
+  kReceiveLoss,
+  // The other participant reports the same of this caller's audio.
+  kSendLoss,
+  // The mesh sheds this caller's audio for lack of capacity.
+  kCongestion,
+  kNoRelay,
+  kNoRoute,
+  kPeerSilent,
+  kTicketExpired,
+  kCallEnded,
+};
+
+struct ClientConfig {
+  // The IP families that the driver can send on.
+  bool has_ipv4 = true;
+  bool has_ipv6 = true;
+  // Whether the driver carries datagrams whose path has Transport::kTls.
+  bool has_tls = false;
+  LinkTuning link_tuning;
+  // For measurement: sees each authentic packet that is discarded because it cannot be proven to be on time.
+  std::function<void(Layer layer, Bytes payload)> observe_discarded_packet;
+};
+
+enum class SendResult : uint8_t {
+  kAccepted,
+  // The layer is paused, not admitted or shed, or no relay has been reached for too long.
+  kDropped,
+  // The payload is empty or larger than kMaxPayloadSize.
+  kInvalidSize,
+};
+
+struct ReceivedPacket {
+  Layer layer = Layer::kAudio;
+  // Valid until the next call of any method of the client.
+  Bytes payload;
+  // The relays that the packet crossed.
+  Route route;
+};
+
+struct ClientEvent {
+  enum class Type : uint8_t { kStatusChanged, kTargetChanged, kKeyFrameRequested };
+  Type type = Type::kStatusChanged;
+  // For kKeyFrameRequested.
+  Layer layer = Layer::kAudio;
+};
+
+// What the application should send.
+struct SendTarget {
+  // Bit to_index(layer) is set for each layer that is carried.
+  uint8_t active_layer_mask = 0;
+  uint32_t rate_kbit_s = 0;
+
+  bool operator==(const SendTarget&) const = default;
+};
+
+// Counts are since the client started.
+struct ClientStatistics {
+  std::array<uint64_t, kLayerCount> offered_packets{};
+  std::array<uint64_t, kLayerCount> sent_packets{};
+  // What the other participant sent, as far as is known, and how much of it was delivered.
+  std::array<uint64_t, kLayerCount> expected_packets{};
+  std::array<uint64_t, kLayerCount> delivered_packets{};
+  uint64_t late_packets = 0;
+  uint64_t duplicate_packets = 0;
+  uint64_t invalid_datagrams = 0;
+  Duration longest_audio_gap{};
+  uint32_t failover_count = 0;
+  RelayId primary_relay = kNoRelay;
+  bool uses_tls = false;
+  Duration access_round_trip_time{};
+  double access_loss_fraction = 0;
+  Duration clock_uncertainty{};
+};
+
+}  // namespace wovenline

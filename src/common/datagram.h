@@ -1,0 +1,43 @@
+// The boundary between protocol code and its driver, which is a socket loop or the simulator.
+#pragma once
+
+#include <algorithm>
+
+#include "common/address.h"
+#include "common/bytes.h"
+
+namespace wovenline {
+
+// The UDP payload of a 1,500-byte IPv4 packet.
+inline constexpr size_t kMaxDatagramSize = 1472;
+
+enum class Transport : uint8_t { kUdp, kTls };
+
+// Where a datagram came from, and therefore where its reply goes.
+struct NetworkPath {
+  SocketAddress remote;
+  // The local address that the peer dialled. Unspecified lets the driver choose.
+  IpAddress local;
+  // kTls carries datagrams in a TLS stream over TCP, for callers whose network blocks UDP.
+  Transport transport = Transport::kUdp;
+
+  bool operator==(const NetworkPath&) const = default;
+};
+
+// Collects outgoing datagrams. A socket driver joins consecutive datagrams of one path into one GSO message while
+// their sizes are equal; the last one may be shorter.
+class DatagramSink {
+ public:
+  virtual ~DatagramSink() = default;
+
+  // Returns kMaxDatagramSize writable bytes. A buffer that is not committed is reused by the next call.
+  virtual MutableBytes begin_datagram() = 0;
+  virtual void commit_datagram(const NetworkPath& path, size_t size) = 0;
+
+  void send_datagram(const NetworkPath& path, Bytes datagram) {
+    std::copy(datagram.begin(), datagram.end(), begin_datagram().begin());
+    commit_datagram(path, datagram.size());
+  }
+};
+
+}  // namespace wovenline

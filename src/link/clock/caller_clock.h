@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "link/clock/time_bounds.h"
+
+namespace wovenline {
+
+// Bounds mesh time on a caller from two-way timestamps, with no assumption that delays are symmetric.
+class CallerClock {
+ public:
+  // A relay read relay_time after request_time and before reply_time. Samples may come from several relays.
+  void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time);
+
+  // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
+  std::optional<TimeBounds> get_bounds(Instant local_time) const;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,59 @@
+// A relay's mesh time: its monotonic clock, disciplined by its wall clock and checked against its neighbours.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "common/bytes.h"
+#include "common/ids.h"
+#include "link/clock/time_bounds.h"
+
+namespace wovenline {
+
+struct MeshClockConfig {
+  // The largest error of a wall clock that NTP keeps in order. It is charged to each packet's deadline.
+  Duration max_wall_clock_error = 5ms;
+  // False for a relay that is configured as the whole mesh, and so has no neighbour to wait for.
+  bool expects_neighbours = true;
+};
+
+// Converts local time to mesh time. A copy stays correct for at least a second, so workers can hold their own.
+struct MeshClockReading {
+  // Mesh time minus local time lies between these.
+  Duration min_offset{};
+  Duration max_offset{};
+  // The best estimate, for scheduling only.
+  Duration offset{};
+
+  TimeBounds get_bounds(Instant now) const {
+    return {MeshTime{now.time_since_epoch() + min_offset}, MeshTime{now.time_since_epoch() + max_offset}};
+  }
+  MeshTime get_estimate(Instant now) const { return MeshTime{now.time_since_epoch() + offset}; }
+};
+
+class MeshClock {
+ public:
+  MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_time);
+  ~MeshClock();
+
+  // Called a few times a second.
+  void observe_wall_clock(Instant now, MeshTime wall_time);
+
+  // A probe is sent to each neighbour when its trunk comes up and about once a second afterwards. Probes can be lost,
+  // delayed and reordered.
+  void write_probe(Instant now, RelayId neighbour, ByteWriter& writer);
+  // Returns true if a probe should be sent back at once.
+  bool receive_probe(Instant now, RelayId neighbour, Bytes probe);
+  void remove_neighbour(RelayId neighbour);
+
+  // nullopt until the clock has been checked; the relay accepts no caller until then.
+  std::optional<MeshClockReading> get_reading(Instant now) const;
+  // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
+  double get_forward_delay_share(RelayId neighbour) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

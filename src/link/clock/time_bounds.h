@@ -1,0 +1,15 @@
+#pragma once
+
+#include "common/units.h"
+
+namespace wovenline {
+
+// An interval that is proven to contain the true time.
+struct TimeBounds {
+  MeshTime earliest;
+  MeshTime latest;
+
+  MeshTime get_midpoint() const { return earliest + (latest - earliest) / 2; }
+};
+
+}  // namespace wovenline

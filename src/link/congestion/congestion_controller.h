@@ -1,0 +1,53 @@
+// Capacity estimation and shedding for the sending direction of one link. All sizes and rates are in IP bytes.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "link/link_config.h"
+#include "wire/priority.h"
+
+namespace wovenline {
+
+// What one acknowledgement newly told the sender.
+struct LinkFeedback {
+  uint32_t delivered_datagrams = 0;
+  uint32_t delivered_bytes = 0;
+  uint32_t lost_datagrams = 0;
+  uint32_t lost_bytes = 0;
+  // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
+  // has an unknown offset, drifts by up to 200 ppm and does not wrap.
+  Instant send_time;
+  Duration peer_arrival_time{};
+  // Without the time that the peer held the acknowledgement.
+  Duration round_trip_time{};
+};
+
+class CongestionController {
+ public:
+  CongestionController(const LinkConfig& config, Instant now, uint64_t seed);
+  ~CongestionController();
+
+  // Called for every media message, those at or above the priority limit included.
+  void record_offered_message(Instant now, Priority priority, size_t size);
+  // repair_size is the part of size spent on retransmission, parity and copies; padding_size the part spent on probing.
+  void record_sent_datagram(Instant now, size_t size, size_t repair_size, size_t padding_size);
+  void record_feedback(Instant now, const LinkFeedback& feedback);
+  // Called in every poll of the link, with the bytes that wait for the pacer.
+  void update_state(Instant now, size_t queued_bytes);
+
+  // Bounds all traffic but bare acknowledgements; nullopt while no bottleneck is known.
+  std::optional<DataRate> get_pacing_rate() const;
+  // While probing for capacity, the total rate that the link fills with parity or padding; otherwise zero.
+  DataRate get_probe_rate() const;
+  // The loss that sending less would not remove. Proactive repair is sized for this, never for congestion loss.
+  double get_random_loss_fraction() const;
+  std::optional<DataRate> get_capacity() const;
+  Priority get_priority_limit() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,112 @@
+// One hop, in both directions, after its handshake. Trunks and access links share this class.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/datagram.h"
+#include "link/link_config.h"
+#include "wire/crypto.h"
+#include "wire/datagram_header.h"
+#include "wire/priority.h"
+
+namespace wovenline {
+
+inline constexpr size_t kMaxMessageSize = 4096;
+
+struct LinkSession {
+  // The ID that the peer chose; it goes into every datagram sent.
+  ConnectionId remote_id = 0;
+  SecretKey send_key{};
+  SecretKey receive_key{};
+  NetworkPath path;
+  // From the handshake, where this side measured one.
+  std::optional<Duration> round_trip_time;
+};
+
+struct MessageOptions {
+  // nullopt marks a control message, which is sent before all media and never shed.
+  std::optional<Priority> priority;
+  // A transmission that starts after this time is useless: the deadline minus the delay of this hop and those ahead.
+  Instant latest_departure;
+  // The hops after this one, which share the time left for repair.
+  uint8_t hops_ahead = 0;
+  // The message may wait up to kDeferralLimit for other traffic to share a datagram with.
+  bool deferrable = false;
+};
+
+inline constexpr Duration kDeferralLimit = 25ms;
+
+class MessageHandler {
+ public:
+  virtual ~MessageHandler() = default;
+  // message is valid during the call only. The handler may call send_message on any link, this one included.
+  virtual void handle_message(Bytes message) = 0;
+};
+
+enum class ReceiveResult : uint8_t { kAccepted, kDuplicate, kUnauthentic, kMalformed };
+
+// Describes the sending direction. Rates are in IP bytes.
+struct LinkStatistics {
+  Duration round_trip_time{};
+  // Without queueing; it follows a lasting change of the path within about a second.
+  Duration min_round_trip_time{};
+  double loss_fraction = 0;
+  DataRate send_rate;
+  DataRate audio_rate;
+  std::optional<DataRate> capacity;
+  size_t max_datagram_size = 0;
+  uint64_t sent_datagrams = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t lost_datagrams = 0;
+  uint64_t retransmitted_bytes = 0;
+  // Parity and speculative copies.
+  uint64_t redundant_bytes = 0;
+  uint64_t shed_messages = 0;
+  uint64_t expired_messages = 0;
+};
+
+// Delivers each message at most once, in any order, and repairs loss until the message's latest_departure.
+class Link {
+ public:
+  Link(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed);
+  ~Link();
+
+  // Queues a copy of header followed by body, together 1 to kMaxMessageSize bytes. Returns false if the message was
+  // shed or the queue is full.
+  bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
+
+  // Decrypts datagram in place. The link moves to source only if datagram is authentic and newer than all before it.
+  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
+                                 MessageHandler& handler);
+
+  // Runs the timers and sends what is due.
+  void poll(Instant now, DatagramSink& sink);
+  // When poll must run next. Cheap; send_message, receive_datagram and poll change it.
+  Instant get_next_timeout() const;
+
+  // True from about 80 ms after an acknowledgement was due and none made progress, until one does. It changes only in
+  // poll and receive_datagram. A suspect link probes often and keeps carrying messages.
+  bool is_suspect() const;
+  // The send time of the newest acknowledged datagram, or kDistantPast.
+  Instant get_last_acknowledged_send_time() const;
+  Instant get_last_receive_time() const;
+  // Makes the next poll send a datagram that the peer acknowledges at once.
+  void request_probe(Instant now);
+
+  // Visits each media message that is unacknowledged, still in time and not visited before, so that the caller can
+  // send it on another link too.
+  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor);
+
+  // Media is carried if its priority is below this limit.
+  Priority get_priority_limit() const;
+  LinkStatistics get_statistics() const;
+  const NetworkPath& get_path() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,50 @@
+// The relay role, without sockets, threads or clocks.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/datagram.h"
+#include "relay/relay_config.h"
+#include "relay/relay_status.h"
+
+namespace wovenline {
+
+// Each worker index belongs to one thread at a time. Methods without a worker_index may be called from any thread.
+class Relay {
+ public:
+  // wake_worker asks the driver to poll that worker soon; it is called from any thread. entropy outlives the relay.
+  Relay(const RelayConfig& config, Instant now, MeshTime wall_time, EntropySource& entropy,
+        std::function<void(size_t worker_index)> wake_worker);
+  ~Relay();
+
+  // Any worker accepts any datagram, but one for another worker is copied (see kSteeringByteOffset).
+  // The driver calls poll after each batch of datagrams.
+  void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram);
+  // Runs the timers, sends what is due, and returns the worker's next timeout.
+  Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
+  // The share of the last 100 ms or so that the worker was busy. Near 1, the worker sheds video.
+  void set_cpu_load(size_t worker_index, double load);
+
+  // Called a few times a second.
+  void observe_wall_clock(Instant now, MeshTime wall_time);
+  void set_keys(const MeshKeys& keys);
+  void begin_drain();
+  // True once callers and transit traffic have left, or drain_timeout has passed.
+  bool is_drained() const;
+
+  // Called once per kLoadReportInterval.
+  LoadReport build_load_report();
+  void apply_control_update(const ControlUpdate& update);
+  // Up to 250 ms old.
+  RelayStatus get_status() const;
+
+  // Fault injection for tests: the relay acknowledges everything and forwards nothing.
+  void set_black_hole(bool enabled);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

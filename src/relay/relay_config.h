@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "link/link_config.h"
+#include "routing/path_selector.h"
+#include "wire/mesh_keys.h"
+#include "wire/relay_contact.h"
+
+namespace wovenline {
+
+inline constexpr size_t kMaxWorkerCount = 64;
+
+struct RelayConfig {
+  RelayContact self;
+  // Other relays to start from; any subset of the mesh.
+  std::vector<RelayContact> seeds;
+  MeshKeys keys;
+  size_t worker_count = 1;
+  // The lanes of each trunk; 0 means one per worker, up to 8. A trunk uses the lower value of its two ends.
+  size_t lanes_per_trunk = 0;
+  // The control nodes place at most this many primary callers here.
+  uint32_t capacity_callers = 10'000;
+  Duration max_wall_clock_error = 5ms;
+  // How long a drain waits for callers and transit traffic to leave.
+  Duration drain_timeout = 10s;
+  // The IP families that the driver can send on.
+  bool has_ipv4 = true;
+  bool has_ipv6 = true;
+  LinkTuning link_tuning;
+  PathSelectorConfig path_selection;
+};
+
+}  // namespace wovenline

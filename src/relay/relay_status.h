@@ -1,0 +1,68 @@
+// What a relay shows to operators.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "wire/load_report.h"
+
+namespace wovenline {
+
+enum class RelayCounter : uint8_t {
+  kReceivedDatagrams,
+  kMalformedDatagrams,
+  kUnauthenticDatagrams,
+  kDuplicateDatagrams,
+  kUnknownConnectionDatagrams,
+  kMalformedMessages,
+  kRejectedHandshakes,
+  kIngressPackets,
+  kTransitPackets,
+  kEgressPackets,
+  kPolicedPackets,
+  kShedPackets,
+  kExpiredPackets,
+  kDetouredPackets,
+  kUnroutablePackets,
+  kUndeliverablePackets,
+  kMailboxOverflows,
+};
+
+inline constexpr std::array<std::string_view, 17> kRelayCounterNames{"received_datagrams",
+                                                                     "malformed_datagrams",
+                                                                     "unauthentic_datagrams",
+                                                                     "duplicate_datagrams",
+                                                                     "unknown_connection_datagrams",
+                                                                     "malformed_messages",
+                                                                     "rejected_handshakes",
+                                                                     "ingress_packets",
+                                                                     "transit_packets",
+                                                                     "egress_packets",
+                                                                     "policed_packets",
+                                                                     "shed_packets",
+                                                                     "expired_packets",
+                                                                     "detoured_packets",
+                                                                     "unroutable_packets",
+                                                                     "undeliverable_packets",
+                                                                     "mailbox_overflows"};
+
+using RelayCounters = std::array<uint64_t, kRelayCounterNames.size()>;
+
+struct RelayStatus {
+  bool ready = false;
+  bool draining = false;
+  uint32_t primary_caller_count = 0;
+  uint32_t standby_caller_count = 0;
+  uint32_t degraded_caller_count = 0;
+  // The width of the mesh time interval.
+  Duration clock_uncertainty{};
+  RelayCounters counters{};
+  // Since start: packets that this relay's callers expected, and those that they received on time.
+  std::array<uint64_t, kLayerCount> expected_packets{};
+  std::array<uint64_t, kLayerCount> on_time_packets{};
+  std::vector<LinkMeasurement> links;
+  std::vector<RouteUsage> routes;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,80 @@
+// One worker's path choice: splits the flows that enter here over paths, checks those paths, and finds detours.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/units.h"
+#include "routing/topology.h"
+#include "wire/priority.h"
+#include "wire/route.h"
+
+namespace wovenline {
+
+struct PathSelectorConfig {
+  // Puts every flow on the cheapest path.
+  bool always_best_path = false;
+};
+
+struct PathChoice {
+  // Starts with this relay.
+  Route route;
+  Duration delay{};
+  // The lowest priority limit along route.
+  Priority priority_limit = kNoPriorityLimit;
+  // A disjoint route that also gets the flow's audio while route is suspect or cannot be repaired in time; else empty.
+  Route audio_copy_route;
+  Duration audio_copy_delay{};
+};
+
+struct Detour {
+  // The crossed relays followed by the new remainder.
+  Route route;
+  // From this relay to the destination.
+  Duration delay{};
+};
+
+// An end-to-end check. The relay sends it along route, without detours, and the egress echoes it.
+struct PathProbe {
+  uint32_t probe_id = 0;
+  Route route;
+};
+
+struct PathProbeResult {
+  uint32_t probe_id = 0;
+  // False if a relay on the route reported that it cannot forward the probe.
+  bool delivered = false;
+  Priority priority_limit = kNoPriorityLimit;
+};
+
+class PathSelector {
+ public:
+  PathSelector(const PathSelectorConfig& config, RelayId self, uint64_t seed);
+  ~PathSelector();
+
+  void set_topology(Instant now, std::shared_ptr<const Topology> topology);
+  // Local knowledge of a first hop, which is ahead of the topology. Neighbours are usable until reported otherwise.
+  void set_neighbour_usable(Instant now, RelayId neighbour, bool usable);
+
+  // Called for every packet that enters the mesh here for another relay, shed ones included. Returns null if egress
+  // is unreachable. The result is valid until the next call of any method.
+  const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Layer layer, size_t size);
+
+  // The cheapest way on to destination for a packet that has crossed `crossed`, which ends with this relay. It repeats
+  // no relay, stays within kMaxRouteLength and does not start with a hop to avoided_next_hop, which may be kNoRelay.
+  // Results are cached, because this runs for every packet while a hop is suspect.
+  std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop);
+
+  void record_probe_result(Instant now, const PathProbeResult& result);
+  // Appends the probes that are due, and moves flows between paths.
+  void poll(Instant now, std::vector<PathProbe>& probes);
+  // Cheap; kNever while no path is in use.
+  Instant get_next_timeout() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,86 @@
+// What a relay and the control nodes exchange once per kLoadReportInterval.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/priority.h"
+#include "wire/ticket.h"
+
+namespace wovenline {
+
+inline constexpr Duration kLoadReportInterval = 500ms;
+
+// Each report lists the calls of one slice: those with call_id % kCallSliceCount == slice_index.
+inline constexpr uint64_t kCallSliceCount = 16;
+
+// The outgoing direction of a trunk, summed over its lanes. Rates are in IP bytes.
+struct LinkMeasurement {
+  RelayId neighbour = kNoRelay;
+  // False while the trunk is not established or its acknowledgements have stopped.
+  bool usable = false;
+  // One way, without queueing.
+  Duration delay{};
+  Duration round_trip_time{};
+  // Before repair, from 0 to 1.
+  double loss_fraction = 0;
+  DataRate send_rate;
+  DataRate audio_rate;
+  // This trunk's share of its bottleneck; nullopt while no bottleneck is known.
+  std::optional<DataRate> capacity;
+  Priority priority_limit = kNoPriorityLimit;
+};
+
+struct ActiveCall {
+  CallId call_id = 0;
+  uint16_t revision = 0;
+};
+
+// A route on which the reporting relay is the ingress.
+struct RouteUsage {
+  Route route;
+  uint32_t flow_count = 0;
+};
+
+struct LoadReport {
+  RelayContact contact;
+  // Random per process start.
+  uint64_t incarnation = 0;
+  // True once the relay has mesh time and accepts callers.
+  bool ready = false;
+  bool draining = false;
+  // The configured limit of callers whose primary this relay is.
+  uint32_t capacity_callers = 0;
+  uint32_t primary_caller_count = 0;
+  // The busiest worker's share of one core, from 0 to 1.
+  double cpu_load = 0;
+  std::vector<LinkMeasurement> links;
+  std::vector<RouteUsage> routes;
+  // Since start: packets that this relay's callers expected, and those that they received on time.
+  std::array<uint64_t, kLayerCount> expected_packets{};
+  std::array<uint64_t, kLayerCount> on_time_packets{};
+  uint32_t degraded_caller_count = 0;
+  uint8_t slice_index = 0;
+  // Every call of the slice with a caller whose primary is this relay, and any such call that is new since the last
+  // report.
+  std::vector<ActiveCall> active_calls;
+  // ControlUpdate::membership_version as last applied.
+  uint64_t membership_version = 0;
+};
+
+struct RateUpdate {
+  CallId call_id = 0;
+  uint16_t revision = 0;
+  std::array<LayerRates, 2> rates_kbit_s{};
+};
+
+// The reply to a LoadReport.
+struct ControlUpdate {
+  std::vector<CallId> revoked_calls;
+  std::vector<RateUpdate> rate_updates;
+  uint64_t membership_version = 0;
+  // Every known relay, or empty if the report's membership_version is current.
+  std::vector<RelayContact> members;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,61 @@
+// Two-part tickets: a grant sealed with a mesh key, which relays check offline, and secrets that stay with the caller.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "wire/mesh_keys.h"
+#include "wire/relay_contact.h"
+#include "wire/route.h"
+
+namespace wovenline {
+
+// The admitted payload rate of each layer, indexed by to_index(layer). 0 means that the layer is not admitted.
+using LayerRates = std::array<uint32_t, kLayerCount>;
+
+inline constexpr int kMaxAudioPacketsPerSecond = 100;
+inline constexpr size_t kMaxSealedGrantSize = 160;
+
+struct Grant {
+  CallId call_id = 0;
+  ParticipantIndex participant = 0;
+  // Counts the changes of the call's rates.
+  uint16_t revision = 0;
+  LayerRates rates_kbit_s{};
+  MeshTime expiry_time;
+  // Authenticates the handshake with a relay, which proves that the caller holds the whole ticket.
+  SecretKey proof_key{};
+
+  bool operator==(const Grant&) const = default;
+};
+
+// Deterministic: the nonce is derived from the contents. The result starts with a format version and key.id.
+ByteVector seal_grant(const Grant& grant, const MeshKey& key);
+// Returns nullopt for an unknown version or key ID, or for damaged bytes. It does not check expiry_time.
+std::optional<Grant> open_grant(Bytes sealed_grant, const MeshKeys& keys);
+
+struct Ticket {
+  CallId call_id = 0;
+  ParticipantIndex participant = 0;
+  LayerRates rates_kbit_s{};
+  ByteVector sealed_grant;
+  SecretKey proof_key{};
+  // Shared by both participants. It cannot be derived from the mesh keys or the grant.
+  SecretKey end_to_end_key{};
+  // The caller's region.
+  std::string region;
+  // The primary, a standby in its region and one outside it where those exist, then spares; at most 6.
+  std::vector<RelayContact> relays;
+  // The first entries of the other participant's `relays`.
+  AttachmentList peer_relays;
+
+  bool operator==(const Ticket&) const = default;
+};
+
+std::string encode_ticket(const Ticket& ticket);
+// Ignores surrounding whitespace. Throws InputError, naming the cause, for any other deviation.
+Ticket decode_ticket(std::string_view text);
+
+}  // namespace wovenline
