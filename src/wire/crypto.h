@@ -21,14 +21,22 @@ class SystemEntropy final : public EntropySource {
 };
 
 // HMAC-SHA256 of label and context under key. Distinct labels give independent results, which serve as keys or MACs.
+// Each part is preceded by its length, so moving bytes from one part to the next changes the result. Thread-safe.
 SecretKey derive_key(const SecretKey& key, std::string_view label, std::initializer_list<Bytes> context = {});
 
 bool compare_in_constant_time(Bytes first, Bytes second);
 
+// Both backends produce the same bytes.
+enum class AeadBackend : uint8_t { kOpenSsl, kIpsecMb };
+
+// kIpsecMb if the build includes that library and the CPU has AES instructions; otherwise kOpenSsl.
+AeadBackend get_fastest_aead_backend();
+
 // AES-128-GCM under the first 16 bytes of a key. Tags have 12 to 16 bytes. One thread at a time may use an instance.
 class Aead {
  public:
-  explicit Aead(const SecretKey& key);
+  // A backend that is unavailable falls back to kOpenSsl.
+  explicit Aead(const SecretKey& key, AeadBackend backend = get_fastest_aead_backend());
   Aead(Aead&&) noexcept;
   Aead& operator=(Aead&&) noexcept;
   ~Aead();
@@ -40,9 +48,10 @@ class Aead {
   [[nodiscard]] bool open_bytes(const AeadNonce& nonce, Bytes associated_data, Bytes input, MutableBytes output,
                                 Bytes tag) const;
 
+  class Cipher;
+
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Cipher> cipher_;
 };
 
 }  // namespace wovenline
