@@ -1,0 +1,105 @@
+// Decides the fate of each datagram. It has no sockets, clocks or payloads; the emulator and the simulator share it.
+#pragma once
+
+#include "common/random.h"
+#include "lab/network/network_timeline.h"
+#include "lab/network/wire_counters.h"
+
+namespace wovenline {
+
+// The tail-drop queue or policer of one direction of a link. Lock-free and thread-safe.
+class RateLimiter {
+ public:
+  // Returns the queueing and transmission delay, or nullopt if the packet is dropped.
+  std::optional<Duration> admit_packet(Duration now, size_t ip_size, DataRate capacity, Duration queue_duration);
+
+ private:
+  // When the last admitted packet has been transmitted.
+  std::atomic<int64_t> busy_until_ns_{INT64_MIN};
+};
+
+// A caller's own link. The driver keeps one per caller, also across a rebind. Thread-safe.
+struct AccessLink {
+  explicit AccessLink(const Endpoint& endpoint) : caller(endpoint) {}
+
+  Endpoint caller;
+  RateLimiter uplink_limiter;
+  RateLimiter downlink_limiter;
+};
+
+// A relay, or a caller behind its access link.
+struct Terminal {
+  Terminal(const Endpoint& relay) : endpoint(relay) {}
+  Terminal(AccessLink& link) : endpoint(link.caller), access_link(&link) {}
+
+  Endpoint endpoint;
+  AccessLink* access_link = nullptr;
+};
+
+// Keeps the datagrams from one source to one destination in order. The driver keeps one per such pair, and uses it
+// from one thread at a time.
+struct ChannelOrder {
+  Duration last_arrival_time = Duration::min();
+};
+
+// One datagram on its way.
+struct Transit {
+  Duration send_time{};
+  // Final after NetworkShard::finish_transit.
+  Duration arrival_time{};
+  uint32_t ip_size = 0;
+  // How many identical copies arrive; 0 if the datagram is lost.
+  uint8_t copy_count = 1;
+  bool reordered = false;
+  bool corrupted = false;
+
+  Transit(Duration now, size_t size) : send_time(now), arrival_time(now), ip_size(size) {}
+};
+
+// Applies Transit::corrupted to a datagram.
+void flip_random_bit(MutableBytes datagram, Random& random);
+
+// The state that all threads share: the timeline and the caps of links between regions and between relays.
+class NetworkModel {
+ public:
+  // events is scenario.events, or empty for `up`. scenario outlives the model.
+  NetworkModel(const Scenario& scenario, const std::vector<Event>& events);
+
+  NetworkTimeline& get_timeline() { return timeline_; }
+
+ private:
+  friend class NetworkShard;
+
+  RateLimiter& get_relay_pair_limiter(RelayIndex source, RelayIndex destination);
+
+  NetworkTimeline timeline_;
+  std::vector<RateLimiter> region_limiters_;
+  std::mutex relay_pair_mutex_;
+  std::map<std::pair<RelayIndex, RelayIndex>, RateLimiter> relay_pair_limiters_;
+};
+
+// One thread's access to the model. Any shard may carry any datagram. Every condition is evaluated at the send time.
+class NetworkShard {
+ public:
+  explicit NetworkShard(NetworkModel& model);
+
+  // now is scenario time. ip_size includes the IP and UDP headers. It does not allocate in steady state.
+  Transit transmit_datagram(Duration now, const Terminal& source, const Terminal& destination, size_t ip_size,
+                            ChannelOrder& order, Random& random);
+
+  // The steps of transmit_datagram, for a driver that runs them on different threads. A lost datagram skips the rest.
+  void cross_access_link(Transit& transit, AccessLink& link, LinkDirection direction, Random& random);
+  void cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination, Random& random);
+  static void finish_transit(Transit& transit, ChannelOrder& order);
+
+  const NetworkState& get_state(Duration time) { return cursor_.get_state(time); }
+  const WireCounters& get_counters() const { return counters_; }
+
+ private:
+  NetworkModel* model_;
+  const Scenario* scenario_;
+  NetworkCursor cursor_;
+  WireCounters counters_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,98 @@
+// The faults of a scenario. Times are scenario times: zero is the end of the warm-up.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/link_conditions.h"
+
+namespace wovenline {
+
+// Indexes into Scenario::regions, Scenario::relays and Scenario::groups.
+using RegionIndex = uint32_t;
+using RelayIndex = uint32_t;
+using GroupIndex = uint32_t;
+
+// A name in an event.
+struct NodeSelector {
+  enum class Kind : uint8_t { kRegion, kRelay, kControl, kControlLeader, kControlFollower };
+  Kind kind = Kind::kRegion;
+  // Of the region, relay or control node; 0 for the leader and a follower.
+  uint32_t index = 0;
+
+  bool is_control() const { return kind >= Kind::kControl; }
+  bool operator==(const NodeSelector&) const = default;
+};
+
+enum class EventAction : uint8_t {
+  // NetworkTimeline applies these five.
+  kSetLink,
+  kCutLink,
+  kBrownout,
+  kPartition,
+  kSetAccess,
+  // The driver applies the rest.
+  kRebind,
+  kKill,
+  kPause,
+  kDrain,
+  kStepClock,
+  kBlackHole,
+};
+
+inline constexpr std::array<std::string_view, 11> kEventActionNames{
+    "set_link", "cut_link", "brownout", "partition",  "set_access", "rebind",
+    "kill",     "pause",    "drain",    "step_clock", "black_hole"};
+
+enum class DiskState : uint8_t { kKeep, kEmpty, kOld };
+
+// A fixed share of one group's callers. A caller's index is 2 * slot + participant, where slot is from 0 to
+// CallGroup::count - 1. A call that replaces an ended one takes over its slot.
+struct CallerSelection {
+  GroupIndex group = 0;
+  uint32_t caller_count = 0;
+  uint32_t selected_count = 0;
+  // Varies the selected callers between events and seeds.
+  uint64_t seed = 0;
+
+  bool contains_caller(uint32_t caller_index) const;
+};
+
+struct Event {
+  EventAction action = EventAction::kSetLink;
+  Duration start_time{};
+  // When the event is undone.
+  std::optional<Duration> end_time;
+  // set_link and cut_link: two regions or two relays.
+  std::array<NodeSelector, 2> between{};
+  bool one_way = false;
+  // set_link, brownout and set_access.
+  LinkSettings settings;
+  // kill, pause, drain, step_clock and black_hole; for brownout, the region.
+  NodeSelector target;
+  // partition.
+  std::vector<std::vector<NodeSelector>> sides;
+  // set_access and rebind.
+  CallerSelection callers;
+  // kill.
+  DiskState disk = DiskState::kKeep;
+  // step_clock.
+  Duration clock_offset{};
+  // For reports and logs, such as "cut_link a - b".
+  std::string description;
+
+  bool is_network_event() const { return action <= EventAction::kSetAccess; }
+};
+
+// The start or the end of an event.
+struct EventStep {
+  Duration time{};
+  size_t event_index = 0;
+  bool is_undo = false;
+};
+
+// Ordered by time. At equal times, undo steps come first, then the order of the file.
+std::vector<EventStep> list_event_steps(const std::vector<Event>& events);
+
+}  // namespace wovenline

@@ -1,0 +1,118 @@
+// A parsed and validated scenario (docs/scenarios.md). Times are scenario times: zero is the end of the warm-up.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "lab/scenario/event.h"
+#include "link/link_config.h"
+#include "routing/path_selector.h"
+
+namespace wovenline {
+
+inline constexpr Duration kIntraRegionDelay = 250us;
+inline constexpr Duration kDefaultAccessDelay = 10ms;
+
+struct Region {
+  std::string name;
+  // The region's relays are consecutive in Scenario::relays.
+  RelayIndex first_relay = 0;
+  uint32_t relay_count = 0;
+};
+
+struct ScenarioRelay {
+  std::string name;
+  RegionIndex region = 0;
+};
+
+// Every driver configures the relay of index i with the ID i + 1.
+constexpr RelayId to_relay_id(RelayIndex index) { return static_cast<RelayId>(index + 1); }
+constexpr RelayIndex to_relay_index(RelayId id) { return id - 1U; }
+
+// The conditions before any event, with rtt_matrix and link_defaults merged in.
+struct RegionLink {
+  std::array<RegionIndex, 2> regions{};
+  // From regions[0] to regions[1].
+  LinkConditions forward;
+  LinkConditions reverse;
+};
+
+// The value of `from` or `to`.
+struct RegionChoice {
+  enum class Kind : uint8_t { kFixed, kZipf, kSame };
+  Kind kind = Kind::kFixed;
+  RegionIndex region = 0;
+};
+
+struct CallGroup {
+  std::string name;
+  uint32_t count = 0;
+  RegionChoice from;
+  RegionChoice to;
+  double zipf_exponent = 1;
+  // At most three layers.
+  std::vector<double> video_kbit_s;
+  // Zero means that the calls start with the warm-up.
+  Duration start_time{};
+  Duration ramp_duration{};
+  std::optional<Duration> mean_duration;
+  double rate_multiplier = 1;
+  LinkConditions uplink{.delay = kDefaultAccessDelay};
+  LinkConditions downlink{.delay = kDefaultAccessDelay};
+};
+
+struct ReportWindow {
+  std::string name;
+  Duration start_time{};
+  Duration end_time{};
+};
+
+// An entry of [expect] or [target]. The parser has checked that field names a report field.
+struct FieldBound {
+  // As written, such as "windows.lossy.audio.on_time_percent". Group and window names hold no dot.
+  std::string field;
+  std::optional<double> minimum;
+  std::optional<double> maximum;
+};
+
+struct Scenario {
+  // The file's name without directory and extension.
+  std::string name;
+  Duration duration{};
+  Duration warmup = 5s;
+  uint64_t seed = 1;
+
+  uint32_t control_node_count = 3;
+  // Empty, or the region of each control node.
+  std::vector<RegionIndex> control_regions;
+  uint32_t relay_worker_count = 1;
+  std::optional<uint32_t> relay_capacity_calls;
+  // `simulate` gives each relay's monotonic clock a rate error of up to this much.
+  double relay_clock_drift_ppm = 0;
+  // From [tuning]; for relays and callers.
+  LinkTuning link_tuning;
+  PathSelectorConfig path_selection;
+
+  std::vector<Region> regions;
+  std::vector<ScenarioRelay> relays;
+  std::vector<RegionLink> links;
+  std::vector<CallGroup> groups;
+  // In the order of the file.
+  std::vector<Event> events;
+  std::vector<ReportWindow> windows;
+  std::vector<FieldBound> expectations;
+  std::vector<FieldBound> targets;
+
+  std::optional<RegionIndex> find_region(std::string_view region_name) const;
+  std::optional<GroupIndex> find_group(std::string_view group_name) const;
+  // Accepts a region, a relay, "control-N", "control-leader" and "control-follower".
+  std::optional<NodeSelector> find_node(std::string_view node_name) const;
+  std::string get_node_name(const NodeSelector& node) const;
+  // The relays of a region or a relay selector; empty for a control node.
+  std::vector<RelayIndex> list_relays(const NodeSelector& node) const;
+  // In either order; null if the regions have no link.
+  const RegionLink* find_link(RegionIndex first, RegionIndex second) const;
+};
+
+}  // namespace wovenline
