@@ -1,0 +1,43 @@
+// Plays a call plan through the real control API and the SDK's C API.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+
+#include "common/address.h"
+#include "lab/checker/run_record.h"
+
+namespace wovenline {
+
+struct LoadConfig {
+  // Such as "http://127.0.0.1:7401". A request that gets no decision is retried at the next one.
+  std::vector<std::string> control_urls;
+  std::string api_token;
+  // When measured time starts. Calls start at this plus their request_time, so it lies warmup_s or more ahead.
+  std::chrono::steady_clock::time_point start_time;
+  // The local address of a caller's socket. Called from any thread.
+  std::function<IpAddress(CallerIndex)> get_caller_ip;
+  // 0 chooses by the plan's packet rate.
+  size_t thread_count = 0;
+  // For `up`: nothing is recorded, and calls that last to the end of the plan go on until the stop request.
+  bool endless = false;
+  // For a run on several machines: whether this process plays the caller. Unset means all. Both callers' processes
+  // send the PUT, which is idempotent; that of participant 0 records the admission and sends the GET and DELETE.
+  std::function<bool(CallerIndex)> is_local_caller;
+};
+
+// Counts since the start, which another thread may read for a progress line.
+struct LoadProgress {
+  std::atomic<uint64_t> admitted_calls = 0;
+  std::atomic<uint64_t> refused_calls = 0;
+  std::atomic<uint64_t> offered_audio = 0;
+  std::atomic<uint64_t> delivered_audio = 0;
+};
+
+// Blocks until the plan has ended and its admissions are checked, or until stop_requested is set. The control nodes
+// and the emulator must run until it returns. Throws std::runtime_error if a caller cannot be started.
+RunRecord run_load(const CallPlan& plan, const LoadConfig& config, const std::atomic<bool>& stop_requested,
+                   LoadProgress& progress);
+
+}  // namespace wovenline
