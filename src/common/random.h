@@ -1,6 +1,7 @@
 // Randomness. Protocol code receives its sources as parameters, so one seed gives one simulation result.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/bytes.h"
@@ -17,6 +18,17 @@ constexpr uint64_t mix_bits(uint64_t value) {
 
 constexpr uint64_t combine_hashes(uint64_t first, uint64_t second) {
   return mix_bits(mix_bits(first + 0x9e3779b97f4a7c15) + second);
+}
+
+// Not cryptographic. Stored formats depend on its values.
+inline uint64_t hash_bytes(Bytes bytes) {
+  uint64_t hash = bytes.size();
+  for (size_t offset = 0; offset < bytes.size(); offset += sizeof hash) {
+    uint64_t word = 0;
+    std::memcpy(&word, bytes.data() + offset, std::min(sizeof word, bytes.size() - offset));
+    hash = combine_hashes(hash, word);
+  }
+  return hash;
 }
 
 // A fast generator for jitter and sampling, never for secrets. It satisfies UniformRandomBitGenerator.

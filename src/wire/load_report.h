@@ -42,6 +42,18 @@ struct RouteUsage {
   uint32_t flow_count = 0;
 };
 
+// What a caller received during a whole call. It tells its relay when it closes the call.
+struct CallQuality {
+  CallId call_id = 0;
+  ParticipantIndex participant = 0;
+  std::array<uint64_t, kLayerCount> expected_packets{};
+  std::array<uint64_t, kLayerCount> on_time_packets{};
+  Duration longest_audio_gap{};
+  uint32_t failover_count = 0;
+
+  bool operator==(const CallQuality&) const = default;
+};
+
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
@@ -66,6 +78,8 @@ struct LoadReport {
   std::vector<ActiveCall> active_calls;
   // ControlUpdate::membership_version as last applied.
   uint64_t membership_version = 0;
+  // The callers that closed their call here since the last report.
+  std::vector<CallQuality> ended_calls;
 };
 
 struct RateUpdate {

@@ -17,6 +17,10 @@ using LayerRates = std::array<uint32_t, kLayerCount>;
 
 inline constexpr int kMaxAudioPacketsPerSecond = 100;
 inline constexpr size_t kMaxSealedGrantSize = 160;
+inline constexpr size_t kMaxTicketRelayCount = 6;
+
+void write_rates(ByteWriter& writer, const LayerRates& rates);
+LayerRates read_rates(ByteReader& reader);
 
 struct Grant {
   CallId call_id = 0;

@@ -1,0 +1,25 @@
+// The result of a request, and the tickets that follow from it.
+#pragma once
+
+#include <map>
+
+#include "control/call_record.h"
+
+namespace wovenline {
+
+// Every relay that the ledger knows.
+using RelayDirectory = std::map<RelayId, RelayContact>;
+
+struct CallReply {
+  CallOutcome outcome = CallOutcome::kUnavailable;
+  // For outcomes of 400 and above.
+  CallError error;
+  // For kOk and kCreated.
+  CallRecord record;
+  std::shared_ptr<const RelayDirectory> directory;
+};
+
+// For a reply of kOk or kCreated. Equal records, directories and keys give equal tickets. Thread-safe.
+std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys);
+
+}  // namespace wovenline

@@ -1,0 +1,66 @@
+// The requests of the control API and their results, independent of HTTP.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wire/ticket.h"
+
+namespace wovenline {
+
+inline constexpr size_t kMaxCallNameSize = 128;
+inline constexpr size_t kMaxParticipantIdSize = 64;
+inline constexpr uint32_t kDefaultAudioKbitS = 64;
+// Opus ends at 510 kbit/s; 100 packets/s of kMaxPayloadSize are 1,200.
+inline constexpr uint32_t kMaxAudioKbitS = 1200;
+// Per layer; above any real-time encoding of 4K video.
+inline constexpr uint32_t kMaxVideoKbitS = 50'000;
+
+struct Participant {
+  std::string id;
+  std::string region;
+  LayerRates rates_kbit_s{kDefaultAudioKbitS};
+
+  bool operator==(const Participant&) const = default;
+};
+
+// The rates of one participant that a PATCH replaces.
+struct RateChange {
+  std::string participant_id;
+  std::optional<uint32_t> audio_kbit_s;
+  std::optional<std::array<uint32_t, kLayerCount - 1>> video_kbit_s;
+};
+
+enum class CallMethod : uint8_t { kPut, kGet, kPatch, kDelete };
+
+struct CallRequest {
+  CallMethod method = CallMethod::kGet;
+  // The call_id of the control API.
+  std::string call_name;
+  // For kPut.
+  std::array<Participant, 2> participants;
+  // For kPatch.
+  std::vector<RateChange> rate_changes;
+};
+
+// The values are the HTTP status codes.
+enum class CallOutcome : uint16_t {
+  kOk = 200,
+  kCreated = 201,
+  kDeleted = 204,
+  kInvalid = 400,
+  kNotFound = 404,
+  kConflict = 409,
+  kRefused = 429,
+  // No decision: the request may or may not take effect.
+  kUnavailable = 503,
+};
+
+struct CallError {
+  // A stable identifier, such as "relay_capacity".
+  std::string code;
+  std::string message;
+};
+
+}  // namespace wovenline

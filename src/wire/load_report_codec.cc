@@ -1,0 +1,226 @@
+#include "wire/load_report_codec.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr std::string_view kReportLabel = "load report";
+constexpr std::string_view kUpdateLabel = "control update";
+// Fractions from 0 to 1 are stored in these steps.
+constexpr double kFractionScale = UINT16_MAX;
+
+using PacketCounts = std::array<uint64_t, kLayerCount>;
+
+void write_fraction(ByteWriter& writer, double fraction) {
+  writer.write<uint16_t>(fraction > 0 ? std::min(fraction, 1.0) * kFractionScale + 0.5 : 0);
+}
+double read_fraction(ByteReader& reader) { return reader.read<uint16_t>() / kFractionScale; }
+
+void write_duration(ByteWriter& writer, Duration duration) {
+  writer.write<uint32_t>(std::clamp<int64_t>(duration.count(), 0, UINT32_MAX));
+}
+Duration read_duration(ByteReader& reader) { return Duration{reader.read<uint32_t>()}; }
+
+void write_rate(ByteWriter& writer, DataRate rate) {
+  writer.write<uint32_t>(rate > DataRate() ? std::min<double>(rate.to_kbit_s() + 0.5, UINT32_MAX) : 0);
+}
+DataRate read_rate(ByteReader& reader) { return DataRate::from_kbit_s(reader.read<uint32_t>()); }
+
+void write_counts(ByteWriter& writer, const PacketCounts& counts) {
+  for (uint64_t count : counts) writer.write<uint64_t>(count);
+}
+PacketCounts read_counts(ByteReader& reader) {
+  PacketCounts counts{};
+  for (uint64_t& count : counts) count = reader.read<uint64_t>();
+  return counts;
+}
+
+template <typename Element, typename WriteElement>
+void write_list(ByteWriter& writer, const std::vector<Element>& elements, WriteElement write_element) {
+  writer.write<uint32_t>(elements.size());
+  for (const Element& element : elements) write_element(writer, element);
+}
+
+template <typename ReadElement>
+auto read_list(ByteReader& reader, ReadElement read_element) {
+  std::vector<decltype(read_element(reader))> elements;
+  for (auto count = reader.read<uint32_t>(); count > 0 && reader.is_valid(); --count) {
+    elements.push_back(read_element(reader));
+  }
+  return elements;
+}
+
+void write_link(ByteWriter& writer, const LinkMeasurement& link) {
+  writer.write<RelayId>(link.neighbour);
+  writer.write<uint8_t>(link.usable);
+  write_duration(writer, link.delay);
+  write_duration(writer, link.round_trip_time);
+  write_fraction(writer, link.loss_fraction);
+  write_rate(writer, link.send_rate);
+  write_rate(writer, link.audio_rate);
+  writer.write<uint8_t>(link.capacity.has_value());
+  if (link.capacity) write_rate(writer, *link.capacity);
+  writer.write<Priority>(link.priority_limit);
+}
+
+LinkMeasurement read_link(ByteReader& reader) {
+  return {.neighbour = reader.read<RelayId>(),
+          .usable = reader.read<uint8_t>() != 0,
+          .delay = read_duration(reader),
+          .round_trip_time = read_duration(reader),
+          .loss_fraction = read_fraction(reader),
+          .send_rate = read_rate(reader),
+          .audio_rate = read_rate(reader),
+          .capacity = reader.read<uint8_t>() != 0 ? std::optional(read_rate(reader)) : std::nullopt,
+          .priority_limit = reader.read<Priority>()};
+}
+
+void write_route_usage(ByteWriter& writer, const RouteUsage& usage) {
+  writer.write<uint8_t>(usage.route.size());
+  for (RelayId relay : usage.route) writer.write<RelayId>(relay);
+  writer.write<uint32_t>(usage.flow_count);
+}
+
+RouteUsage read_route_usage(ByteReader& reader) {
+  RouteUsage usage;
+  const size_t length = reader.read<uint8_t>();
+  if (length > kMaxRouteLength) reader.invalidate();
+  for (size_t index = 0; index < length; ++index) usage.route.push_back(reader.read<RelayId>());
+  usage.flow_count = reader.read<uint32_t>();
+  return usage;
+}
+
+void write_active_call(ByteWriter& writer, const ActiveCall& call) {
+  writer.write<CallId>(call.call_id);
+  writer.write<uint16_t>(call.revision);
+}
+ActiveCall read_active_call(ByteReader& reader) { return {reader.read<CallId>(), reader.read<uint16_t>()}; }
+
+void write_quality(ByteWriter& writer, const CallQuality& quality) {
+  writer.write<CallId>(quality.call_id);
+  writer.write<ParticipantIndex>(quality.participant);
+  write_counts(writer, quality.expected_packets);
+  write_counts(writer, quality.on_time_packets);
+  write_duration(writer, quality.longest_audio_gap);
+  writer.write<uint32_t>(quality.failover_count);
+}
+
+CallQuality read_quality(ByteReader& reader) {
+  const CallQuality quality{.call_id = reader.read<CallId>(),
+                            .participant = reader.read<ParticipantIndex>(),
+                            .expected_packets = read_counts(reader),
+                            .on_time_packets = read_counts(reader),
+                            .longest_audio_gap = read_duration(reader),
+                            .failover_count = reader.read<uint32_t>()};
+  if (quality.participant > 1) reader.invalidate();
+  return quality;
+}
+
+void write_rate_update(ByteWriter& writer, const RateUpdate& update) {
+  writer.write<CallId>(update.call_id);
+  writer.write<uint16_t>(update.revision);
+  for (const LayerRates& rates : update.rates_kbit_s) write_rates(writer, rates);
+}
+RateUpdate read_rate_update(ByteReader& reader) {
+  return {reader.read<CallId>(), reader.read<uint16_t>(), {read_rates(reader), read_rates(reader)}};
+}
+
+// The version, the key ID, what write_content writes, and the MAC of all three.
+template <typename WriteContent>
+ByteVector seal_message(std::string_view label, const MeshKeys& keys, WriteContent write_content) {
+  const MeshKey& key = keys.get_active_key();
+  for (ByteVector buffer(4096);; buffer.resize(buffer.size() * 4)) {
+    ByteWriter writer(buffer);
+    writer.write<uint8_t>(kFormatVersion);
+    writer.write<KeyId>(key.id);
+    write_content(writer);
+    if (!writer.is_valid() || writer.get_remaining_size() < sizeof(SecretKey)) {
+      if (buffer.size() > 16 * kMaxLoadReportSize) return {};
+      continue;
+    }
+    writer.write_bytes(derive_key(key.secret, label, {writer.get_written()}));
+    buffer.resize(writer.get_size());
+    return buffer;
+  }
+}
+
+// Returns a reader of the content, which is invalid unless the message is authentic.
+ByteReader open_message(std::string_view label, Bytes sealed, const MeshKeys& keys) {
+  const Bytes authenticated = sealed.first(sealed.size() - std::min(sealed.size(), sizeof(SecretKey)));
+  ByteReader reader(authenticated);
+  const auto version = reader.read<uint8_t>();
+  const MeshKey* key = keys.find_key(reader.read<KeyId>());
+  if (!reader.is_valid() || version != kFormatVersion || key == nullptr ||
+      !compare_in_constant_time(derive_key(key->secret, label, {authenticated}), sealed.last(sizeof(SecretKey)))) {
+    reader.invalidate();
+  }
+  return reader;
+}
+
+}  // namespace
+
+ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
+  return seal_message(kReportLabel, keys, [&](ByteWriter& writer) {
+    write_contact(writer, report.contact);
+    writer.write<uint64_t>(report.incarnation);
+    writer.write<uint8_t>(report.ready);
+    writer.write<uint8_t>(report.draining);
+    writer.write<uint32_t>(report.capacity_callers);
+    writer.write<uint32_t>(report.primary_caller_count);
+    write_fraction(writer, report.cpu_load);
+    write_list(writer, report.links, write_link);
+    write_list(writer, report.routes, write_route_usage);
+    write_counts(writer, report.expected_packets);
+    write_counts(writer, report.on_time_packets);
+    writer.write<uint32_t>(report.degraded_caller_count);
+    writer.write<uint8_t>(report.slice_index);
+    write_list(writer, report.active_calls, write_active_call);
+    writer.write<uint64_t>(report.membership_version);
+    write_list(writer, report.ended_calls, write_quality);
+  });
+}
+
+std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& keys) {
+  ByteReader reader = open_message(kReportLabel, sealed_report, keys);
+  LoadReport report{.contact = read_contact(reader),
+                    .incarnation = reader.read<uint64_t>(),
+                    .ready = reader.read<uint8_t>() != 0,
+                    .draining = reader.read<uint8_t>() != 0,
+                    .capacity_callers = reader.read<uint32_t>(),
+                    .primary_caller_count = reader.read<uint32_t>(),
+                    .cpu_load = read_fraction(reader),
+                    .links = read_list(reader, read_link),
+                    .routes = read_list(reader, read_route_usage),
+                    .expected_packets = read_counts(reader),
+                    .on_time_packets = read_counts(reader),
+                    .degraded_caller_count = reader.read<uint32_t>(),
+                    .slice_index = reader.read<uint8_t>(),
+                    .active_calls = read_list(reader, read_active_call),
+                    .membership_version = reader.read<uint64_t>(),
+                    .ended_calls = read_list(reader, read_quality)};
+  if (!reader.is_complete() || report.slice_index >= kCallSliceCount) return std::nullopt;
+  return report;
+}
+
+ByteVector seal_control_update(const ControlUpdate& update, const MeshKeys& keys) {
+  return seal_message(kUpdateLabel, keys, [&](ByteWriter& writer) {
+    write_list(writer, update.revoked_calls, [](ByteWriter& output, CallId id) { output.write<CallId>(id); });
+    write_list(writer, update.rate_updates, write_rate_update);
+    writer.write<uint64_t>(update.membership_version);
+    write_list(writer, update.members, write_contact);
+  });
+}
+
+std::optional<ControlUpdate> open_control_update(Bytes sealed_update, const MeshKeys& keys) {
+  ByteReader reader = open_message(kUpdateLabel, sealed_update, keys);
+  ControlUpdate update{.revoked_calls = read_list(reader, [](ByteReader& input) { return input.read<CallId>(); }),
+                       .rate_updates = read_list(reader, read_rate_update),
+                       .membership_version = reader.read<uint64_t>(),
+                       .members = read_list(reader, read_contact)};
+  if (!reader.is_complete()) return std::nullopt;
+  return update;
+}
+
+}  // namespace wovenline
