@@ -26,6 +26,8 @@ struct PathChoice {
   // A disjoint route that also gets the flow's audio while route is suspect or cannot be repaired in time; else empty.
   Route audio_copy_route;
   Duration audio_copy_delay{};
+  // A path to the egress has failed and none has answered a probe since, so the egress itself may be dead.
+  bool is_egress_suspect = false;
 };
 
 struct Detour {
