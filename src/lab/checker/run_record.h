@@ -3,10 +3,10 @@
 // share a RunRecord without locks; processes merge theirs.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "client/client_types.h"
+#include "lab/checker/tool_health.h"
 #include "lab/workload/call_plan.h"
 
 namespace wovenline {
@@ -69,28 +69,12 @@ struct CallRecord {
   Duration decision_time{};
 };
 
-// How late the lab's own work ran, and what it lost by itself. It stays empty in a simulation.
-struct ToolHealth {
-  // Bucket i counts lateness from i * kLatenessBucket; the last bucket is unbounded.
-  static constexpr Duration kLatenessBucket = 100us;
-  std::array<uint64_t, 1001> lateness_counts{};
-  uint64_t packet_count = 0;
-  uint64_t lost_packet_count = 0;
-
-  void record_lateness(Duration lateness, uint64_t count = 1) {
-    lateness_counts[std::clamp<int64_t>(lateness / kLatenessBucket, 0, lateness_counts.size() - 1)] += count;
-  }
-  void merge_health(const ToolHealth& other);
-};
-
 struct RunRecord {
   RunRecord() = default;
   explicit RunRecord(const CallPlan& plan) : calls(plan.calls.size()), callers(plan.get_caller_count()) {}
 
   // Takes the calls and callers that other recorded. Throws InputError if it belongs to another plan.
   void merge_record(RunRecord&& other);
-  // Adds offset to every time, to correct a known clock difference between machines.
-  void shift_times(Duration offset);
 
   std::vector<CallRecord> calls;
   std::vector<CallerRecord> callers;

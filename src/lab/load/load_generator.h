@@ -1,11 +1,9 @@
-// Plays a call plan through the real control API and the SDK's C API.
+// Plays a call plan through the real control API and the SDK's C API. Each caller binds to get_planned_caller_ip.
 #pragma once
 
 #include <atomic>
 #include <chrono>
-#include <functional>
 
-#include "common/address.h"
 #include "lab/checker/run_record.h"
 
 namespace wovenline {
@@ -16,15 +14,14 @@ struct LoadConfig {
   std::string api_token;
   // When measured time starts. Calls start at this plus their request_time, so it lies warmup_s or more ahead.
   std::chrono::steady_clock::time_point start_time;
-  // The local address of a caller's socket. Called from any thread.
-  std::function<IpAddress(CallerIndex)> get_caller_ip;
   // 0 chooses by the plan's packet rate.
   size_t thread_count = 0;
   // For `up`: nothing is recorded, and calls that last to the end of the plan go on until the stop request.
   bool endless = false;
-  // For a run on several machines: whether this process plays the caller. Unset means all. Both callers' processes
-  // send the PUT, which is idempotent; that of participant 0 records the admission and sends the GET and DELETE.
-  std::function<bool(CallerIndex)> is_local_caller;
+  // For a run on several machines: this process plays the calls with call_index % share_count == share_index. Both
+  // callers of a call read one clock, so the clock error between machines does not enter any latency.
+  size_t share_index = 0;
+  size_t share_count = 1;
 };
 
 // Counts since the start, which another thread may read for a progress line.

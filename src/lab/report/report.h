@@ -6,7 +6,8 @@
 #include <optional>
 #include <ostream>
 
-#include "lab/checker/wire_record.h"
+#include "lab/checker/run_record.h"
+#include "lab/network/wire_counters.h"
 
 namespace wovenline {
 
@@ -23,7 +24,9 @@ struct RunResults {
   // "run" or "simulate".
   std::string mode;
   RunRecord record;
-  WireRecord wire;
+  // Merged over all threads. With null, the wire fields are null and routes are not verified.
+  const WireCounters* wire = nullptr;
+  ToolHealth emulator_health;
   std::optional<RelayResourceUsage> resource_usage;
   // Sentences that qualify the figures, such as what a simulation skipped.
   std::vector<std::string> notes;
@@ -31,11 +34,8 @@ struct RunResults {
   Json extra_fields = Json::object();
 };
 
-// Call before the run. Throws InputError if an [expect] or [target] key names no numeric field of the report.
-void validate_bounds(const Scenario& scenario);
-
 // Computes report.json, including "expect", "target", "passed" and "exit_status". It uses up to thread_count threads.
-// A route's relay ID is the relay's index in the scenario plus 1.
+// The field "timeline" holds the data of the page's charts; write_report leaves it out of report.json.
 Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResults& results, size_t thread_count = 8);
 
 // Writes report.json and report.html into output_directory, which it creates, and prints the summary to output.

@@ -6,11 +6,9 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "common/units.h"
+#include "lab/network/endpoint.h"
 
 namespace wovenline {
-
-struct Scenario;
 
 // 2 * call_index + participant. A flow has the index of its sender.
 using CallerIndex = uint32_t;
@@ -22,11 +20,11 @@ constexpr CallerIndex get_peer_index(CallerIndex caller_index) { return caller_i
 // Senders stop this long before the end of their call, so that no packet is in flight when the receiver stops.
 inline constexpr Duration kSenderStopMargin = 1500ms;
 
-// Each caller has a loopback address of its own, and an emulator has 2^22 of them.
+// Above the design target of 1.5 million calls, and within the loopback addresses that callers bind to.
 inline constexpr size_t kMaxPlannedCalls = 2'000'000;
 
 struct PlannedCaller {
-  size_t region_index = 0;
+  RegionIndex region_index = 0;
   // From 0 to one hour.
   Duration clock_offset{};
   // From -100 to 100.
@@ -38,7 +36,9 @@ struct PlannedCaller {
 };
 
 struct PlannedCall {
-  size_t group_index = 0;
+  GroupIndex group_index = 0;
+  // From 0 to CallGroup::count - 1. A call that replaces an ended one takes over its slot.
+  uint32_t slot = 0;
   std::array<PlannedCaller, 2> callers;
   // The first PUT.
   Duration request_time{};
@@ -72,6 +72,8 @@ struct CallPlan {
 
 // The same scenario and seed give the same plan in every process. Throws InputError past kMaxPlannedCalls.
 CallPlan make_call_plan(const Scenario& scenario, uint64_t seed);
+
+Endpoint get_caller_endpoint(const CallPlan& plan, CallerIndex caller_index);
 
 // The call_id and the JSON body of the call's PUT. The participants are "p0" and "p1".
 std::string format_call_id(size_t call_index);

@@ -1,0 +1,1 @@
+wovenline_add_library(checker wovenline_workload wovenline_network Threads::Threads)

@@ -1,0 +1,37 @@
+// Checks a whole RunRecord. The result does not depend on the number of threads.
+#pragma once
+
+#include "lab/checker/call_metrics.h"
+#include "lab/checker/media_metrics.h"
+#include "lab/checker/timeline.h"
+
+namespace wovenline {
+
+// What went wrong in one flow, to choose the flows that a report describes.
+struct FlowFaults {
+  uint64_t violation_count = 0;
+  bool falsely_degraded = false;
+  uint64_t missed_audio_count = 0;
+  Duration longest_gap{};
+  uint64_t move_count = 0;
+};
+
+struct RunAnalysis {
+  explicit RunAnalysis(const Scenario& scenario);
+  void merge_analysis(const RunAnalysis& other);
+
+  ViolationCounts violations;
+  // Per group.
+  std::vector<CallMetrics> calls;
+  // Per span and group. Span 0 is the measured time, and span i + 1 is window i.
+  std::vector<std::vector<MediaMetrics>> media;
+  Timeline timeline;
+  // Indexed by sender.
+  std::vector<FlowFaults> flow_faults;
+};
+
+// With null wire, routes are not verified.
+RunAnalysis analyze_run(const Scenario& scenario, const CallPlan& plan, const RunRecord& record,
+                        const WireCounters* wire, size_t thread_count);
+
+}  // namespace wovenline

@@ -1,0 +1,60 @@
+#include "lab/checker/timeline.h"
+
+namespace wovenline {
+namespace {
+
+// Half a second resolves a failover; longer runs use multiples of it, so that a chart keeps at most kMaxPointCount.
+constexpr Duration kMinInterval = 500ms;
+constexpr int64_t kMaxPointCount = 300;
+
+RegionPath make_region_path(const Scenario& scenario, const CallPlan& plan, CallerIndex sender_index,
+                            const std::vector<RelayId>& route) {
+  RegionPath path{plan.get_caller(sender_index).region_index};
+  for (RelayId relay : route) {
+    if (to_relay_index(relay) < scenario.relays.size()) path.push_back(scenario.relays[to_relay_index(relay)].region);
+  }
+  path.push_back(plan.get_caller(get_peer_index(sender_index)).region_index);
+  path.erase(std::unique(path.begin(), path.end()), path.end());
+  return path;
+}
+
+}  // namespace
+
+Timeline::Timeline(Duration duration)
+    : interval(kMinInterval * ((duration - 1us) / (kMinInterval * kMaxPointCount) + 1)),
+      points((duration + interval - 1us) / interval) {}
+
+void Timeline::add_flow(const Scenario& scenario, const CallPlan& plan, const FlowTrace& flow) {
+  const TimeSpan span = flow.counted_span.intersect_with({0s, plan.duration});
+  for (Layer layer : kAllLayers) {
+    for (const FrameOutcome& frame : flow.get_frames(layer, span)) {
+      points[frame.send_time / interval].on_time_packets[to_index(layer)] += {frame.on_time_count, frame.packet_count};
+    }
+  }
+  std::vector<std::vector<uint32_t>*> route_counts;
+  for (const std::vector<RelayId>& route : flow.receiver->routes) {
+    route_counts.push_back(&path_packet_counts[make_region_path(scenario, plan, flow.sender_index, route)]);
+    route_counts.back()->resize(points.size());
+  }
+  for (const FrameOutcome& packet : flow.get_frames(Layer::kAudio, span)) {
+    if (packet.delivered_count == 0) continue;
+    points[packet.send_time / interval].audio_latency.add_value(packet.latency);
+    ++(*route_counts[packet.route_index])[packet.send_time / interval];
+  }
+}
+
+void Timeline::merge_timeline(const Timeline& other) {
+  for (size_t index = 0; index < points.size(); ++index) {
+    for (size_t layer = 0; layer < kLayerCount; ++layer) {
+      points[index].on_time_packets[layer] += other.points[index].on_time_packets[layer];
+    }
+    points[index].audio_latency.merge_histogram(other.points[index].audio_latency);
+  }
+  for (const auto& [path, other_counts] : other.path_packet_counts) {
+    std::vector<uint32_t>& counts = path_packet_counts[path];
+    counts.resize(points.size());
+    for (size_t index = 0; index < counts.size(); ++index) counts[index] += other_counts[index];
+  }
+}
+
+}  // namespace wovenline

@@ -1,0 +1,31 @@
+// Figures over time, for the charts of the report.
+#pragma once
+
+#include <map>
+
+#include "lab/checker/flow_trace.h"
+
+namespace wovenline {
+
+// The regions of a flow's sender, of the relays that it crossed and of its receiver, without consecutive repeats.
+using RegionPath = std::vector<RegionIndex>;
+
+struct TimelinePoint {
+  std::array<Share, kLayerCount> on_time_packets;
+  DurationHistogram audio_latency;
+};
+
+// Packets are assigned to intervals by their send time.
+struct Timeline {
+  explicit Timeline(Duration duration);
+
+  void add_flow(const Scenario& scenario, const CallPlan& plan, const FlowTrace& flow);
+  void merge_timeline(const Timeline& other);
+
+  Duration interval;
+  std::vector<TimelinePoint> points;
+  // Delivered audio packets per interval.
+  std::map<RegionPath, std::vector<uint32_t>> path_packet_counts;
+};
+
+}  // namespace wovenline
