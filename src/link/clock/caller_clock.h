@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "link/clock/offset_filter.h"
 #include "link/clock/time_bounds.h"
 
 namespace wovenline {
@@ -14,6 +15,9 @@ class CallerClock {
 
   // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
   std::optional<TimeBounds> get_bounds(Instant local_time) const;
+
+ private:
+  OffsetFilter filter_;
 };
 
 }  // namespace wovenline

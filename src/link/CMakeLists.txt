@@ -1,0 +1,2 @@
+add_subdirectory(clock)
+add_subdirectory(congestion)

@@ -1,0 +1,61 @@
+#include "link/clock/neighbour_clock.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kClaimLifetime = 6s;  // Outlasts several lost probes.
+// A send time that is further in the past comes from a restarted neighbour.
+constexpr Duration kMaxReordering = 2s;
+// The error of the wall clocks can exceed a short round trip; neither direction is ever reported as free.
+constexpr double kMinDelayShare = 0.05;
+
+}  // namespace
+
+ClockProbe NeighbourClock::create_probe(Instant now, const ClockClaim& local_claim) {
+  first_send_time_ = std::min(first_send_time_, now);
+  ClockProbe probe{.send_time = now, .claim = local_claim, .requests_reply = !has_recent_exchange(now)};
+  if (now - receive_time_ < kClaimLifetime) probe.echo = {remote_send_time_, now - receive_time_};
+  return probe;
+}
+
+bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
+  const Duration advance = probe.send_time - remote_send_time_;
+  if (advance < 0us && advance > -kMaxReordering) return false;
+  if (advance == 0us && (!probe.echo || probe.echo->send_time <= exchange_time_)) return false;
+  remote_send_time_ = probe.send_time;
+  receive_time_ = now;
+  // An echo outside this range is of a probe from before the local relay restarted.
+  if (!probe.echo || probe.echo->send_time < first_send_time_ || probe.echo->send_time > now) return true;
+
+  const Instant remote_receive_time = probe.send_time - probe.echo->hold_time;
+  exchange_time_ = probe.echo->send_time;
+  newest_offset_ = {probe.send_time - now, remote_receive_time - exchange_time_};
+  offset_filter_.add_exchange({.request_time = exchange_time_,
+                               .remote_upper_bound = remote_receive_time.time_since_epoch(),
+                               .remote_lower_bound = probe.send_time.time_since_epoch(),
+                               .reply_time = now});
+  claim_ = probe.claim;
+  return true;
+}
+
+std::optional<ClockClaim> NeighbourClock::get_claim(Instant now) const {
+  const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
+  if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
+  ClockClaim claim = *claim_;
+  claim.estimate += offset->get_midpoint();
+  claim.interval = (claim.interval + *offset).widen_by(get_max_drift(now - exchange_time_));
+  return claim;
+}
+
+double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {
+  if (!claim_ || newest_offset_.get_width() <= 0us) return 0.5;
+  const Duration forward_delay = newest_offset_.max + claim_->estimate - local_estimate;
+  const double share = to_seconds(forward_delay) / to_seconds(newest_offset_.get_width());
+  // Far outside 0 to 1, the two relays disagree about mesh time.
+  if (share < -0.5 || share > 1.5) return 0.5;
+  return std::clamp(share, kMinDelayShare, 1 - kMinDelayShare);
+}
+
+bool NeighbourClock::has_recent_exchange(Instant now) const { return now - exchange_time_ < kClaimLifetime; }
+
+}  // namespace wovenline
