@@ -5,6 +5,16 @@ function(wovenline_add_library name)
   add_library(wovenline_${name} STATIC ${sources})
   target_include_directories(wovenline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(wovenline_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY WOVENLINE_LIBRARIES wovenline_${name})
+endfunction()
+
+# Adds each direct subdirectory that has a CMakeLists.txt.
+function(wovenline_add_subdirectories)
+  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
 endfunction()
 
 # Builds the .cc files of the current directory as the GoogleTest program <name>_test.

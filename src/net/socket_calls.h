@@ -1,0 +1,47 @@
+// Conversions and small wrappers around the socket system calls.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "common/address.h"
+#include "net/file_descriptor.h"
+
+namespace wovenline {
+
+union KernelAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+
+  socklen_t get_size() const { return generic.sa_family == AF_INET ? sizeof ipv4 : sizeof ipv6; }
+};
+
+// What one msghdr points to.
+struct MessageStorage {
+  iovec payload;
+  KernelAddress address;
+  // A dual-stack socket's largest set: packet information and a segment size.
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control;
+};
+
+inline int get_family(const IpAddress& ip) { return ip.is_ipv4() ? AF_INET : AF_INET6; }
+
+// With family AF_INET6, an IPv4 address takes its mapped form.
+KernelAddress to_kernel_address(const SocketAddress& address, int family);
+SocketAddress from_kernel_address(const KernelAddress& address);
+
+// Opens a non-blocking, close-on-exec socket. The result is not open if the kernel refuses.
+FileDescriptor open_socket(int family, int type);
+// These two throw std::system_error, naming address.
+void bind_socket(int fd, const SocketAddress& address);
+FileDescriptor open_tcp_listener(const SocketAddress& address);
+SocketAddress get_bound_address(int fd);
+
+inline bool set_socket_option(int fd, int level, int name, int value) {
+  return setsockopt(fd, level, name, &value, sizeof value) == 0;
+}
+
+}  // namespace wovenline

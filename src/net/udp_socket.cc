@@ -1,0 +1,60 @@
+#include "net/udp_socket.h"
+
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include "net/socket_calls.h"
+
+namespace wovenline {
+
+UdpSocket::UdpSocket(const UdpSocketOptions& options)
+    : file_(open_socket(get_family(options.address.ip), SOCK_DGRAM)),
+      dual_stack_(options.dual_stack && options.address.ip == IpAddress{}) {
+  const int fd = check_system_call(file_.get(), "cannot open a UDP socket of this IP family");
+  const bool is_ipv4 = options.address.ip.is_ipv4();
+  if (!is_ipv4) set_socket_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, !dual_stack_);
+  if (options.reuse_port) set_socket_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_socket_option(fd, SOL_SOCKET, SO_RCVBUF, static_cast<int>(options.buffer_size));
+  set_socket_option(fd, SOL_SOCKET, SO_SNDBUF, static_cast<int>(options.buffer_size));
+  if (options.address.ip.is_unspecified()) {
+    set_socket_option(fd, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  }
+  if (options.dont_fragment) {
+    set_socket_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+    if (!is_ipv4) {
+      set_socket_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+      set_socket_option(fd, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
+    }
+  }
+  // A kernel without GSO would ignore the control message and send one large datagram, so test for the option.
+  has_gso_ = options.use_gso && set_socket_option(fd, IPPROTO_UDP, UDP_SEGMENT, 0);
+  if (options.use_gro) set_socket_option(fd, IPPROTO_UDP, UDP_GRO, 1);
+  bind_socket(fd, options.address);
+  local_address_ = get_bound_address(fd);
+}
+
+size_t UdpSocket::get_receive_buffer_size() const {
+  int doubled_size = 0;
+  socklen_t option_size = sizeof doubled_size;
+  getsockopt(get_fd(), SOL_SOCKET, SO_RCVBUF, &doubled_size, &option_size);
+  return doubled_size / 2;
+}
+
+uint64_t UdpSocket::get_receive_drop_count() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t option_size = sizeof values;
+  getsockopt(get_fd(), SOL_SOCKET, SO_MEMINFO, values.data(), &option_size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+bool UdpSocket::attach_steering_program(size_t byte_offset, size_t socket_count) const {
+  // The program sees the UDP payload at offset 0. A load past its end returns 0, which selects the first socket.
+  std::array<sock_filter, 3> instructions{{{BPF_LD | BPF_B | BPF_ABS, 0, 0, static_cast<uint32_t>(byte_offset)},
+                                           {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(socket_count)},
+                                           {BPF_RET | BPF_A, 0, 0, 0}}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  return setsockopt(get_fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
+}
+
+}  // namespace wovenline

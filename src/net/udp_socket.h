@@ -1,0 +1,55 @@
+// A non-blocking UDP socket. ReceiveBatch and SendBatch move its datagrams.
+#pragma once
+
+#include <atomic>
+
+#include "common/address.h"
+#include "net/file_descriptor.h"
+
+namespace wovenline {
+
+struct UdpSocketOptions {
+  // Port 0 selects a free port. On a wildcard address, each datagram's NetworkPath::local is the address dialled.
+  SocketAddress address;
+  // With the address "::", also carries IPv4.
+  bool dual_stack = false;
+  bool reuse_port = false;
+  // Requested for each direction. The kernel caps it at net.core.rmem_max and wmem_max.
+  size_t buffer_size = 4 << 20;
+  bool use_gso = true;
+  bool use_gro = true;
+  // Sets the don't-fragment bit and ignores the kernel's path MTU, because the link layer finds the MTU itself.
+  bool dont_fragment = true;
+};
+
+class UdpSocket {
+ public:
+  // Throws std::system_error, naming the address, if it cannot bind.
+  explicit UdpSocket(const UdpSocketOptions& options);
+
+  int get_fd() const { return file_.get(); }
+  const SocketAddress& get_local_address() const { return local_address_; }
+  bool can_reach(const IpAddress& remote) const {
+    return dual_stack_ || remote.is_ipv4() == local_address_.ip.is_ipv4();
+  }
+
+  // What the kernel granted of UdpSocketOptions::buffer_size.
+  size_t get_receive_buffer_size() const;
+  // The messages that the kernel dropped on receipt, as a rule because the buffer was full. Thread-safe.
+  uint64_t get_receive_drop_count() const;
+
+  // Gives each datagram to socket number datagram[byte_offset] % socket_count of this SO_REUSEPORT group, counted in
+  // the order of binding. Returns false if the kernel refuses; it then spreads datagrams by their source.
+  bool attach_steering_program(size_t byte_offset, size_t socket_count) const;
+
+  bool has_gso() const { return has_gso_.load(std::memory_order_relaxed); }
+  void disable_gso() { has_gso_ = false; }
+
+ private:
+  FileDescriptor file_;
+  SocketAddress local_address_;
+  bool dual_stack_;
+  std::atomic<bool> has_gso_ = false;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,5 @@
+find_package(Boost 1.74 REQUIRED)
+wovenline_add_library(http wovenline_support OpenSSL::SSL)
+find_package(OpenSSL 3 REQUIRED)
+target_link_libraries(wovenline_http PRIVATE Boost::headers)
+target_compile_definitions(wovenline_http PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW)

@@ -1,0 +1,293 @@
+#include "runtime/http/http_client.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+#include <map>
+
+#include "net/poller.h"
+#include "net/socket_calls.h"
+#include "runtime/http/http_connection.h"
+
+namespace wovenline {
+namespace {
+
+using Clock = HttpConnection::Clock;
+
+// Half the server's default, so that a request does not race with the server's closing of an idle connection.
+constexpr Duration kIdleTimeout = 30s;
+// Beast would read 512 bytes at first; this takes a typical response in one system call.
+constexpr size_t kReadBufferSize = 4096;
+
+struct PendingRequest {
+  HttpRequest request;
+  Clock::time_point deadline;
+  // Empty once it has been called.
+  HttpClient::Callback callback;
+  // Set while the request waits for a connection.
+  std::unique_ptr<asio::steady_timer> wait_timer;
+
+  void finish_request(HttpResult result) {
+    if (callback) std::exchange(callback, nullptr)(std::move(result));
+  }
+};
+
+class ClientConnection;
+
+// The connections to one base URL.
+struct ConnectionPool {
+  asio::io_context& context;
+  const HttpClientConfig& config;
+  HttpUrl url;
+  asio::ssl::context* tls_context = nullptr;
+  size_t connection_count = 0;
+  std::vector<std::shared_ptr<ClientConnection>> idle_connections;
+  std::deque<std::shared_ptr<PendingRequest>> waiting_requests;
+
+  void add_request(const std::shared_ptr<PendingRequest>& pending);
+  void dispatch_requests();
+};
+
+class ClientConnection final : public HttpConnection {
+ public:
+  explicit ClientConnection(ConnectionPool& pool)
+      : HttpConnection(TcpSocket(pool.context), pool.tls_context), pool_(pool) {
+    ++pool_.connection_count;
+    read_buffer.reserve(kReadBufferSize);
+  }
+
+  void start_request(std::shared_ptr<PendingRequest> pending) {
+    pending_ = std::move(pending);
+    may_have_been_sent_ = false;
+    set_deadline(pending_->deadline);
+    // A connection is never readable while idle, unless the server has closed it.
+    if (socket.is_open() && wait_until_readable(socket.native_handle(), Duration::zero())) {
+      pool_.waiting_requests.push_front(std::move(pending_));
+      return remove_connection();
+    }
+    socket.is_open() ? write_request() : resolve_host();
+  }
+
+ private:
+  using Step = void (ClientConnection::*)();
+
+  struct Continuation {
+    std::shared_ptr<ClientConnection> connection;
+    Step next_step;
+
+    void operator()(const ErrorCode& error, size_t /*size*/ = 0) const {
+      if (connection->is_closed) return;
+      error ? connection->fail_request(error.message()) : ((*connection).*next_step)();
+    }
+  };
+
+  Continuation continue_with(Step next_step) { return {share_as<ClientConnection>(), next_step}; }
+
+  void resolve_host() {
+    if (const std::optional<IpAddress> ip = IpAddress::parse_text(pool_.url.host)) {
+      endpoints_.emplace_back(to_asio_address(*ip), pool_.url.port);
+      return connect_socket();
+    }
+    auto resolver = std::make_shared<asio::ip::tcp::resolver>(pool_.context);
+    resolver->async_resolve(pool_.url.host, std::to_string(pool_.url.port),
+                            [this, resolver, next = continue_with(&ClientConnection::connect_socket)](
+                                const ErrorCode& error, const asio::ip::tcp::resolver::results_type& results) {
+                              for (const auto& result : results) endpoints_.push_back(result.endpoint());
+                              next(error);
+                            });
+  }
+
+  // Tries the endpoints in order.
+  void connect_socket() {
+    const asio::ip::tcp::endpoint endpoint = endpoints_.front();
+    endpoints_.erase(endpoints_.begin());
+    const auto handle_result = [this, next = continue_with(&ClientConnection::start_tls)](const ErrorCode& error) {
+      error && !is_closed && !endpoints_.empty() ? connect_socket() : next(error);
+    };
+    ErrorCode error;
+    socket.close(error);
+    socket.open(endpoint.protocol(), error);
+    if (!error && pool_.config.bind_ip) {
+      set_socket_option(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+      socket.bind({to_asio_address(*pool_.config.bind_ip), 0}, error);
+    }
+    if (error) return asio::post(pool_.context, [handle_result, error] { handle_result(error); });
+    set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
+    socket.async_connect(endpoint, handle_result);
+  }
+
+  void start_tls() {
+    if (!tls_stream) return write_request();
+    SSL* session = tls_stream->native_handle();
+    const char* host = pool_.url.host.c_str();
+    if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host) != 1) {
+      SSL_set_tlsext_host_name(session, host);
+      if (SSL_set1_host(session, host) != 1) return fail_request("the host name is not valid for TLS");
+    }
+    tls_stream->async_handshake(asio::ssl::stream_base::client, continue_with(&ClientConnection::write_request));
+  }
+
+  void write_request() {
+    HttpRequest& request = pending_->request;
+    const bool is_ipv6 = pool_.url.host.find(':') != std::string::npos;
+    message_ = {};
+    message_.method_string(request.method);
+    message_.target(pool_.url.path + request.target);
+    message_.set(http::field::host,
+                 fmt::format(fmt::runtime(is_ipv6 ? "[{}]:{}" : "{}:{}"), pool_.url.host, pool_.url.port));
+    for (const auto& [name, value] : request.headers) message_.set(name, value);
+    message_.body() = std::move(request.body);
+    message_.prepare_payload();
+    may_have_been_sent_ = true;
+    use_stream(
+        [this](auto& stream) { http::async_write(stream, message_, continue_with(&ClientConnection::read_header)); });
+  }
+
+  // Beast 1.74 misses an excessive Content-Length unless the header is read on its own.
+  void read_header() {
+    parser_.emplace();
+    parser_->body_limit(pool_.config.max_body_size);
+    parser_->skip(message_.method() == http::verb::head);
+    use_stream([this](auto& stream) {
+      http::async_read_header(stream, read_buffer, *parser_, continue_with(&ClientConnection::read_body));
+    });
+  }
+
+  void read_body() {
+    if (parser_->is_done()) return deliver_response();
+    use_stream([this](auto& stream) {
+      http::async_read(stream, read_buffer, *parser_, continue_with(&ClientConnection::deliver_response));
+    });
+  }
+
+  void deliver_response() {
+    auto& message = parser_->get();
+    HttpResponse response{static_cast<int>(message.result_int()), std::string(message[http::field::content_type]),
+                          std::move(message.body())};
+    for (const auto& field : message) response.headers.emplace_back(field.name_string(), field.value());
+    std::exchange(pending_, nullptr)->finish_request({std::move(response), "", true});
+    if (parser_->keep_alive()) {
+      set_timeout(kIdleTimeout);
+      pool_.idle_connections.push_back(share_as<ClientConnection>());
+    } else {
+      remove_connection();
+    }
+    pool_.dispatch_requests();
+  }
+
+  void fail_request(std::string error) {
+    remove_connection();
+    if (pending_) pending_->finish_request({std::nullopt, std::move(error), may_have_been_sent_});
+    pool_.dispatch_requests();
+  }
+
+  void handle_timeout() override { fail_request("timeout"); }
+
+  void remove_connection() {
+    close_connection();
+    --pool_.connection_count;
+    std::erase(pool_.idle_connections, shared_from_this());
+  }
+
+  ConnectionPool& pool_;
+  std::shared_ptr<PendingRequest> pending_;
+  bool may_have_been_sent_ = false;
+  std::vector<asio::ip::tcp::endpoint> endpoints_;
+  http::request<http::string_body> message_;
+  std::optional<http::response_parser<http::string_body>> parser_;
+};
+
+void ConnectionPool::add_request(const std::shared_ptr<PendingRequest>& pending) {
+  if (waiting_requests.size() > config.max_waiting_requests_per_origin) {
+    return pending->finish_request({.error = "too many requests are waiting for a connection"});
+  }
+  waiting_requests.push_back(pending);
+  dispatch_requests();
+  if (waiting_requests.empty()) return;
+  pending->wait_timer = std::make_unique<asio::steady_timer>(context, pending->deadline);
+  pending->wait_timer->async_wait([weak_pending = std::weak_ptr(pending)](const ErrorCode& error) {
+    const std::shared_ptr<PendingRequest> locked = weak_pending.lock();
+    if (!error && locked && locked->wait_timer) locked->finish_request({.error = "timeout"});
+  });
+}
+
+void ConnectionPool::dispatch_requests() {
+  while (!waiting_requests.empty()) {
+    if (!waiting_requests.front()->callback) {
+      waiting_requests.pop_front();
+      continue;
+    }
+    if (idle_connections.empty()) {
+      if (connection_count >= config.max_connections_per_origin) return;
+      idle_connections.push_back(std::make_shared<ClientConnection>(*this));
+    }
+    const std::shared_ptr<ClientConnection> connection = std::move(idle_connections.back());
+    idle_connections.pop_back();
+    std::shared_ptr<PendingRequest> pending = std::move(waiting_requests.front());
+    waiting_requests.pop_front();
+    pending->wait_timer.reset();
+    connection->start_request(std::move(pending));
+  }
+}
+
+}  // namespace
+
+class HttpClient::Implementation {
+ public:
+  explicit Implementation(const HttpClientConfig& config) : config_(config) {
+    // Bad files are reported now. The system's store takes megabytes, so it is loaded only for an https request.
+    if (!config.tls.ca_file.empty() || !config.tls.certificate_file.empty()) get_tls_context();
+  }
+
+  ~Implementation() {
+    pools_.clear();
+    thread_.destroy_context();
+  }
+
+  void join_thread() { thread_.join_thread(); }
+
+  void post_request(const std::string& base_url, std::shared_ptr<PendingRequest> pending) {
+    thread_.post_task([this, base_url, pending = std::move(pending)] {
+      auto pool = pools_.find(base_url);
+      if (pool == pools_.end()) {
+        const std::optional<HttpUrl> url = HttpUrl::parse_text(base_url);
+        if (!url) return pending->finish_request({.error = fmt::format("'{}' is not an HTTP URL", base_url)});
+        asio::ssl::context* tls_context = url->uses_tls ? get_tls_context() : nullptr;
+        pool = pools_.emplace(base_url, ConnectionPool{thread_.get_context(), config_, *url, tls_context}).first;
+      }
+      pool->second.add_request(pending);
+    });
+  }
+
+ private:
+  asio::ssl::context* get_tls_context() {
+    if (!tls_context_) tls_context_ = create_tls_context(config_.tls, TlsRole::kClient);
+    return tls_context_.get();
+  }
+
+  HttpClientConfig config_;
+  std::unique_ptr<asio::ssl::context> tls_context_;
+  IoThread thread_;
+  std::map<std::string, ConnectionPool> pools_;
+};
+
+HttpClient::HttpClient(const HttpClientConfig& config) : implementation_(std::make_unique<Implementation>(config)) {}
+
+// The thread is joined while implementation_ is still valid, because a callback may call send_request.
+HttpClient::~HttpClient() { implementation_->join_thread(); }
+
+void HttpClient::send_request(const std::string& base_url, HttpRequest request, Duration timeout, Callback callback) {
+  implementation_->post_request(base_url, std::make_shared<PendingRequest>(PendingRequest{
+                                              std::move(request), Clock::now() + timeout, std::move(callback)}));
+}
+
+HttpResult HttpClient::fetch_response(const std::string& base_url, HttpRequest request, Duration timeout) {
+  auto promise = std::make_shared<std::promise<HttpResult>>();
+  std::future<HttpResult> result = promise->get_future();
+  send_request(base_url, std::move(request), timeout,
+               [promise = std::move(promise)](HttpResult value) { promise->set_value(std::move(value)); });
+  return result.get();
+}
+
+}  // namespace wovenline
