@@ -1,0 +1,106 @@
+// The data of the page's topology and charts.
+#include <cmath>
+#include <numeric>
+
+#include "lab/report/report_sections.h"
+
+namespace wovenline {
+namespace {
+
+// More lines than this cannot be told apart in one chart.
+constexpr size_t kChartedLinkCount = 8;
+
+// Three decimals keep the page small.
+Json round_value(const std::optional<double>& value) { return value ? Json(std::round(*value * 1000) / 1000) : Json(); }
+
+Json list_event_regions(const Scenario& scenario, const Event& event) {
+  std::vector<NodeSelector> nodes;
+  if (event.action == EventAction::kSetLink || event.action == EventAction::kCutLink) {
+    nodes.assign(event.between.begin(), event.between.end());
+  } else if (event.action != EventAction::kPartition && event.action != EventAction::kSetAccess &&
+             event.action != EventAction::kRebind && !event.target.is_control()) {
+    nodes.push_back(event.target);
+  }
+  Json regions = Json::array();
+  for (const NodeSelector& node : nodes) {
+    regions.push_back(node.kind == NodeSelector::Kind::kRelay ? scenario.relays[node.index].region : node.index);
+  }
+  return regions;
+}
+
+Json describe_faults(const Scenario& scenario) {
+  Json faults = Json::array();
+  for (const Event& event : scenario.events) {
+    const Duration end_time =
+        event.end_time.value_or(event.action == EventAction::kRebind ? event.start_time : scenario.duration);
+    faults.push_back({{"description", event.description},
+                      {"start_s", to_seconds(event.start_time)},
+                      {"end_s", to_seconds(std::min(end_time, scenario.duration))},
+                      {"regions", list_event_regions(scenario, event)}});
+  }
+  return faults;
+}
+
+Json describe_busiest_links(const Scenario& scenario, const WireCounters& wire) {
+  std::vector<std::tuple<uint64_t, RegionIndex, RegionIndex>> ranking;
+  for (const RegionLink& link : scenario.links) {
+    for (size_t side = 0; side < 2; ++side) {
+      uint64_t byte_count = 0;
+      for (const LinkSecond& second : wire.get_link_seconds(link.regions[side], link.regions[1 - side])) {
+        byte_count += second.offered_bytes;
+      }
+      ranking.emplace_back(byte_count, link.regions[side], link.regions[1 - side]);
+    }
+  }
+  std::sort(ranking.rbegin(), ranking.rend());
+  ranking.resize(std::min(ranking.size(), kChartedLinkCount));
+
+  Json links = Json::array();
+  for (const auto& [byte_count, source, destination] : ranking) {
+    Json link = {{"regions", {source, destination}}, {"mbit_s", Json::array()}, {"drop_percent", Json::array()}};
+    for (const LinkSecond& second : wire.get_link_seconds(source, destination)) {
+      link["mbit_s"].push_back(round_value(DataRate::from_bytes(second.offered_bytes, 1s).to_mbit_s()));
+      link["drop_percent"].push_back(
+          round_value(Share{second.queue_dropped_bytes, second.offered_bytes}.get_percent()));
+    }
+    links.push_back(std::move(link));
+  }
+  return links;
+}
+
+}  // namespace
+
+Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const WireCounters* wire) {
+  Json regions = Json::array();
+  for (const Region& region : scenario.regions)
+    regions.push_back({{"name", region.name}, {"relays", region.relay_count}});
+  Json links = Json::array();
+  for (const RegionLink& link : scenario.links) {
+    links.push_back({{"regions", link.regions}, {"delay_ms", to_milliseconds(link.forward.delay)}});
+  }
+  Json paths = Json::array();
+  for (const auto& [path, counts] : timeline.path_packet_counts) {
+    paths.push_back({{"regions", path}, {"audio_packets", counts}});
+  }
+  Json on_time_percent;
+  Json latency_ms;
+  for (const TimelinePoint& point : timeline.points) {
+    for (Layer layer : kAllLayers) {
+      on_time_percent[std::string(get_layer_name(layer))].push_back(
+          round_value(point.on_time_packets[to_index(layer)].get_percent()));
+    }
+    latency_ms["p50"].push_back(to_nullable(point.audio_latency.get_percentile_ms(50)));
+    latency_ms["p99"].push_back(to_nullable(point.audio_latency.get_percentile_ms(99)));
+    latency_ms["max"].push_back(to_nullable(point.audio_latency.get_percentile_ms(100)));
+  }
+  return {{"interval_s", to_seconds(timeline.interval)},
+          {"regions", regions},
+          {"links", links},
+          {"faults", describe_faults(scenario)},
+          {"paths", paths},
+          {"on_time_percent", on_time_percent},
+          {"latency_ms", latency_ms},
+          {"link_loads", wire != nullptr ? describe_busiest_links(scenario, *wire) : Json::array()}};
+}
+
+}  // namespace wovenline
