@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "common/units.h"
@@ -24,6 +26,8 @@ struct AdmissionConfig {
   Duration idle_timeout = 120s;
   // Bounds the ledger's memory, at about 350 bytes a call.
   size_t max_calls = 4'000'000;
+  // The ended calls whose quality records are kept, at about 400 bytes each.
+  size_t max_quality_records = 250'000;
   std::vector<ConfiguredLink> links;
 };
 

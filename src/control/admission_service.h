@@ -12,22 +12,16 @@
 #include <memory>
 
 #include "control/admission_config.h"
-#include "control/call_reply.h"
-#include "wire/load_report.h"
+#include "control/ledger.h"
+#include "control/quality_store.h"
+#include "control/relay_registry.h"
 
 namespace wovenline {
 
-struct LedgerBatch {
-  // Counts from 1 without gaps.
-  uint64_t sequence = 0;
-  // Empty if the batch holds only reads: then the driver stores nothing and only verifies that it is still the leader.
-  ByteVector bytes;
-  // Once this batch is stored, those below this sequence may be deleted.
-  uint64_t first_needed_sequence = 0;
-};
-
 // Called exactly once, from within a method of the service. It must not call the service.
 using ReplyCallback = std::function<void(CallReply)>;
+// The same, with whether the leader's state at the time of the request proved to be current and stored.
+using ConfirmationCallback = std::function<void(bool confirmed)>;
 
 class AdmissionService {
  public:
@@ -50,6 +44,16 @@ class AdmissionService {
 
   // The reply comes when a batch taken after this call is confirmed, or at once for an invalid request or a follower.
   void submit_request(Instant now, MeshTime wall_time, const CallRequest& request, ReplyCallback callback);
+  // Makes what the caller has just read from get_ledger linearizable.
+  void request_confirmation(ConfirmationCallback callback);
+  // Forgets a relay that is gone for good, so that its silence no longer holds back the release of abandoned calls.
+  void remove_relay(Instant now, RelayId relay, ReplyCallback callback);
+  // Makes the next batch a write even if it has no change, which shows the followers that the leader works.
+  void request_heartbeat();
+  // While set, new calls get kUnavailable with this error; everything else goes on.
+  void set_admission_error(std::optional<CallError> error);
+  void set_keys(const MeshKeys& keys);
+
   // Returns nullopt while a batch is unconfirmed or nothing waits.
   std::optional<LedgerBatch> take_batch();
   void confirm_batch();
@@ -62,6 +66,12 @@ class AdmissionService {
   size_t get_call_count() const;
   // The relays that can be given callers.
   size_t count_live_relays(Instant now) const;
+  // The calls that this node has released as abandoned.
+  uint64_t get_abandoned_call_count() const;
+  // On a leader, this includes unconfirmed changes.
+  const Ledger& get_ledger() const;
+  const RelayRegistry& get_relay_registry() const;
+  const QualityStore& get_quality_store() const;
 
  private:
   class Implementation;

@@ -1,0 +1,392 @@
+#include "control/admission_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/capacity_planner.h"
+#include "control/idle_evidence.h"
+#include "control/relay_outbox.h"
+#include "control/request_validation.h"
+
+namespace wovenline {
+namespace {
+
+// About 5,000 admissions, or 100 ms of the largest burst. Past either limit the store is not keeping up.
+constexpr size_t kMaxOpenBatchSize = 1 << 20;
+constexpr size_t kMaxWaitingRequests = 32'768;
+// Every call is examined this many times per idle timeout.
+constexpr int kSweepsPerIdleTimeout = 4;
+// Bounds one poll's work after a stall.
+constexpr size_t kMaxShardsPerPoll = kShardCount / 4;
+
+CallReply make_unavailable_reply(std::string code, std::string message) {
+  return make_error_reply(CallOutcome::kUnavailable, std::move(code), std::move(message));
+}
+
+CallReply make_not_found_reply() {
+  return make_error_reply(CallOutcome::kNotFound, "not_found", "no call has this call_id");
+}
+
+RateUpdate make_rate_update(const CallRecord& record) {
+  return {record.call_id, record.revision, {record.participants[0].rates_kbit_s, record.participants[1].rates_kbit_s}};
+}
+
+using AttachedRelays = InlineVector<RelayId, 2 * AttachmentList::kCapacity + 2>;
+
+// The relays that the callers are probably attached to.
+AttachedRelays list_attached_relays(const CallRecord& record, const CallActivity& activity) {
+  AttachedRelays relays;
+  const auto add_relay = [&](RelayId relay) {
+    if (relay != kNoRelay && !relays.contains(relay)) relays.push_back(relay);
+  };
+  for (const RelayList& list : record.placement) {
+    std::for_each_n(list.begin(), std::min(list.size(), AttachmentList::kCapacity), add_relay);
+  }
+  std::for_each(activity.last_relays.begin(), activity.last_relays.end(), add_relay);
+  return relays;
+}
+
+}  // namespace
+
+class AdmissionService::Implementation {
+ public:
+  Implementation(const AdmissionConfig& initial_config, Instant now, EntropySource& entropy_source)
+      : config(initial_config),
+        entropy(entropy_source),
+        quality_store(config.max_quality_records),
+        ledger(make_empty_ledger()),
+        planner(config, ledger, registry, now) {}
+
+  Ledger make_empty_ledger() {
+    return Ledger([this](const CallRecord& record) { quality_store.add_call(record); });
+  }
+
+  bool is_overloaded() const {
+    return ledger.get_open_size() >= kMaxOpenBatchSize || open_waiters.size() >= kMaxWaitingRequests;
+  }
+
+  // Answers at once and returns false if this node cannot decide a request now.
+  bool check_can_decide(const ReplyCallback& callback) const {
+    if (!leader_since) {
+      callback(make_unavailable_reply("not_leader", "this control node is not the leader"));
+    } else if (is_overloaded()) {
+      callback(make_unavailable_reply("overloaded", "too many requests are waiting for the store"));
+    }
+    return leader_since && !is_overloaded();
+  }
+
+  // Even an error depends on state that may be unconfirmed or stale, so it waits too.
+  void reply_when_confirmed(CallReply reply, ReplyCallback callback) {
+    open_waiters.emplace_back([reply = std::move(reply), callback = std::move(callback)](bool confirmed) mutable {
+      callback(confirmed
+                   ? std::move(reply)
+                   : make_unavailable_reply("leader_changed", "the leader changed before the request was stored"));
+    });
+  }
+
+  void run_when_confirmed(std::function<void()> action) {
+    open_waiters.emplace_back([action = std::move(action)](bool confirmed) {
+      if (confirmed) action();
+    });
+  }
+
+  CallReply decide_request(Instant now, MeshTime wall_time, const CallRequest& request) {
+    const CallEntry* entry = ledger.get_calls().find_by_name(request.call_name);
+    if (request.method == CallMethod::kDelete) {
+      if (entry != nullptr) release_call(*entry);
+      return {.outcome = CallOutcome::kDeleted};
+    }
+    if (entry == nullptr) {
+      return request.method == CallMethod::kPut ? create_call(now, wall_time, request) : make_not_found_reply();
+    }
+    if (request.method == CallMethod::kPatch) return change_rates(now, wall_time, *entry, request);
+    CallRecord record = entry->get_record();
+    if (request.method == CallMethod::kPut) {
+      if (record.request_hash != hash_participants(request.participants)) {
+        return make_error_reply(CallOutcome::kConflict, "conflict", "this call_id was admitted with another body");
+      }
+      // The backend may only now get the tickets, so ringing starts again.
+      entry->activity.last_active_time = now;
+    }
+    return make_call_reply(CallOutcome::kOk, std::move(record));
+  }
+
+  CallReply make_call_reply(CallOutcome outcome, CallRecord record) const {
+    return {.outcome = outcome, .record = std::move(record), .directory = ledger.get_directory()};
+  }
+
+  void renew_grants(MeshTime wall_time, CallRecord& record) const {
+    record.key_id = config.keys.get_active_key().id;
+    record.expiry_time = std::chrono::ceil<std::chrono::seconds>(wall_time + config.ticket_lifetime);
+  }
+
+  CallReply create_call(Instant now, MeshTime wall_time, const CallRequest& request) {
+    if (admission_error) return {.outcome = CallOutcome::kUnavailable, .error = *admission_error};
+    if (ledger.get_calls().get_call_count() >= config.max_calls) {
+      return make_error_reply(CallOutcome::kRefused, "ledger_capacity",
+                              "the ledger holds max_calls = " + std::to_string(config.max_calls) + " calls");
+    }
+    CallRecord record{.call_name = request.call_name,
+                      .request_hash = hash_participants(request.participants),
+                      .participants = request.participants};
+    do {
+      record.call_id = entropy.draw_integer();
+    } while (record.call_id == 0 || ledger.get_calls().find_by_id(record.call_id) != nullptr);
+    if (std::optional<CallReply> denial = planner.admit_call(now, record)) return std::move(*denial);
+    entropy.fill_bytes(record.secret);
+    renew_grants(wall_time, record);
+    ledger.put_call(record).activity.last_active_time = now;
+    return make_call_reply(CallOutcome::kCreated, std::move(record));
+  }
+
+  CallReply change_rates(Instant now, MeshTime wall_time, const CallEntry& entry, const CallRequest& request) {
+    const CallRecord current = entry.get_record();
+    CallRecord record = current;
+    for (size_t index = 0; index < request.rate_changes.size(); ++index) {
+      const RateChange& change = request.rate_changes[index];
+      auto* participant = std::find_if(record.participants.begin(), record.participants.end(),
+                                       [&](const Participant& other) { return other.id == change.participant_id; });
+      if (participant == record.participants.end()) {
+        return make_error_reply(CallOutcome::kInvalid, "invalid_request",
+                                "participants[" + std::to_string(index) + "].id \"" + change.participant_id +
+                                    "\" is not a participant of this call");
+      }
+      LayerRates& rates = participant->rates_kbit_s;
+      rates[0] = change.audio_kbit_s.value_or(rates[0]);
+      if (change.video_kbit_s) std::copy(change.video_kbit_s->begin(), change.video_kbit_s->end(), rates.begin() + 1);
+    }
+    if (record == current) return make_call_reply(CallOutcome::kOk, std::move(record));
+    if (record.revision == UINT16_MAX) {
+      return make_error_reply(CallOutcome::kConflict, "conflict", "the rates of a call can change at most 65535 times");
+    }
+    if (std::optional<CallReply> denial = planner.admit_rate_change(now, current, record)) return std::move(*denial);
+    ++record.revision;
+    renew_grants(wall_time, record);
+    run_when_confirmed(
+        [this, relays = list_attached_relays(record, entry.activity), update = make_rate_update(record)] {
+          for (RelayId relay : relays) outbox.add_rate_update(relay, update);
+        });
+    ledger.put_call(record);
+    return make_call_reply(CallOutcome::kOk, std::move(record));
+  }
+
+  void release_call(const CallEntry& entry) {
+    run_when_confirmed([this, relays = list_attached_relays(entry.get_record(), entry.activity), id = entry.call_id] {
+      for (RelayId relay : relays) outbox.add_revocation(relay, id);
+    });
+    ledger.delete_call(entry);
+  }
+
+  void register_relay(const RelayContact& contact) {
+    const RelayDirectory& directory = *ledger.get_directory();
+    const auto found = directory.find(contact.id);
+    if (found == directory.end() ? directory.size() < kMaxRelayCount : found->second != contact)
+      ledger.put_relay(contact);
+  }
+
+  // A call that the ledger lacks is revoked only after a confirmation: a deposed leader lacks the newest calls.
+  void match_active_calls(Instant now, const LoadReport& report) {
+    const RelayId relay = report.contact.id;
+    ControlUpdate corrections;
+    for (const ActiveCall& call : report.active_calls) {
+      const CallEntry* entry = ledger.get_calls().find_by_id(call.call_id);
+      if (entry == nullptr) {
+        corrections.revoked_calls.push_back(call.call_id);
+        continue;
+      }
+      CallActivity& activity = entry->activity;
+      activity.last_active_time = now;
+      if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
+      if (call.revision < entry->revision) corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
+    }
+    if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
+    run_when_confirmed([this, relay, corrections = std::move(corrections)] {
+      for (CallId call_id : corrections.revoked_calls) outbox.add_revocation(relay, call_id);
+      for (const RateUpdate& update : corrections.rate_updates) outbox.add_rate_update(relay, update);
+    });
+  }
+
+  void release_abandoned_calls(Instant now) {
+    const size_t shard_count =
+        std::min<size_t>(kShardCount * kSweepsPerIdleTimeout * (now - sweep_time).count() / config.idle_timeout.count(),
+                         kMaxShardsPerPoll);
+    if (shard_count == 0) return;
+    sweep_time = now;
+    if (now - *leader_since < config.idle_timeout) return;
+    const IdleEvidence evidence(now, *leader_since, config.idle_timeout, *ledger.get_directory(), registry);
+    for (size_t count = 0; count < shard_count && !is_overloaded(); ++count) {
+      const auto& entries = ledger.get_calls().get_shard_entries(next_sweep_shard++ % kShardCount);
+      // Backwards, because a deletion moves the last entry into the gap.
+      for (size_t index = entries.size(); index-- > 0;) {
+        if (!evidence.is_abandoned(*entries[index])) continue;
+        release_call(*entries[index]);
+        ++abandoned_call_count;
+      }
+    }
+  }
+
+  AdmissionConfig config;
+  EntropySource& entropy;
+  QualityStore quality_store;
+  Ledger ledger;
+  RelayRegistry registry;
+  CapacityPlanner planner;
+  RelayOutbox outbox;
+  std::optional<CallError> admission_error;
+
+  std::optional<Instant> leader_since;
+  // Those that wait for the next batch, and for the batch that is being stored.
+  std::vector<ConfirmationCallback> open_waiters;
+  std::optional<std::vector<ConfirmationCallback>> taken_waiters;
+  bool taken_batch_is_write = false;
+  bool heartbeat_requested = false;
+
+  Instant sweep_time;
+  size_t next_sweep_shard = 0;
+  uint64_t abandoned_call_count = 0;
+};
+
+AdmissionService::AdmissionService(const AdmissionConfig& config, Instant now, EntropySource& entropy)
+    : implementation_(std::make_unique<Implementation>(config, now, entropy)) {}
+
+AdmissionService::~AdmissionService() = default;
+
+bool AdmissionService::apply_batch(Bytes batch) {
+  Implementation& self = *implementation_;
+  if (is_leader()) return false;
+  const std::shared_ptr<const RelayDirectory> previous = self.ledger.get_directory();
+  if (!self.ledger.apply_batch(batch)) return false;
+  if (previous == self.ledger.get_directory()) return true;
+  for (const auto& [id, contact] : *previous) {
+    if (!self.ledger.get_directory()->contains(id)) self.registry.remove_relay(id);
+  }
+  return true;
+}
+
+uint64_t AdmissionService::get_applied_sequence() const { return implementation_->ledger.get_applied_sequence(); }
+
+void AdmissionService::clear_ledger() {
+  step_down();
+  implementation_->ledger = implementation_->make_empty_ledger();
+}
+
+void AdmissionService::become_leader(Instant now) {
+  Implementation& self = *implementation_;
+  if (is_leader()) return;
+  self.leader_since = self.sweep_time = now;
+  self.planner.invalidate_view();
+  for (const auto& [id, state] : self.registry.get_relays()) {
+    if (!state.is_silent(now)) self.register_relay(state.report.contact);
+  }
+}
+
+void AdmissionService::step_down() {
+  Implementation& self = *implementation_;
+  self.leader_since.reset();
+  self.heartbeat_requested = false;
+  self.ledger.revert_unconfirmed_changes();
+  self.outbox.clear_updates();
+  if (auto taken_waiters = std::exchange(self.taken_waiters, std::nullopt)) {
+    for (const ConfirmationCallback& waiter : *taken_waiters) waiter(false);
+  }
+  for (const ConfirmationCallback& waiter : std::exchange(self.open_waiters, {})) waiter(false);
+}
+
+bool AdmissionService::is_leader() const { return implementation_->leader_since.has_value(); }
+
+void AdmissionService::submit_request(Instant now, MeshTime wall_time, const CallRequest& request,
+                                      ReplyCallback callback) {
+  Implementation& self = *implementation_;
+  if (std::optional<std::string> problem = find_invalid_field(request)) {
+    return callback(make_error_reply(CallOutcome::kInvalid, "invalid_request", std::move(*problem)));
+  }
+  if (!self.check_can_decide(callback)) return;
+  self.reply_when_confirmed(self.decide_request(now, wall_time, request), std::move(callback));
+}
+
+void AdmissionService::request_confirmation(ConfirmationCallback callback) {
+  if (!is_leader() || implementation_->is_overloaded()) return callback(false);
+  implementation_->open_waiters.push_back(std::move(callback));
+}
+
+void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback callback) {
+  Implementation& self = *implementation_;
+  if (!self.check_can_decide(callback)) return;
+  CallReply reply{.outcome = CallOutcome::kDeleted};
+  const RelayState* state = self.registry.find_relay(relay);
+  if (self.registry.is_reachable(now, relay) || (state != nullptr && !state->is_silent(now))) {
+    reply =
+        make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
+  } else if (self.ledger.get_directory()->size() == 1 && self.ledger.get_directory()->contains(relay) &&
+             get_call_count() > 0) {
+    reply = make_error_reply(CallOutcome::kConflict, "conflict", "the tickets of admitted calls need the last relay");
+  } else {
+    self.ledger.delete_relay(relay);
+    self.registry.remove_relay(relay);
+    self.planner.invalidate_view();
+  }
+  self.reply_when_confirmed(std::move(reply), std::move(callback));
+}
+
+void AdmissionService::request_heartbeat() { implementation_->heartbeat_requested = is_leader(); }
+
+void AdmissionService::set_admission_error(std::optional<CallError> error) {
+  implementation_->admission_error = std::move(error);
+}
+
+void AdmissionService::set_keys(const MeshKeys& keys) { implementation_->config.keys = keys; }
+
+std::optional<LedgerBatch> AdmissionService::take_batch() {
+  Implementation& self = *implementation_;
+  const bool is_write = self.ledger.get_open_size() > 0 || self.heartbeat_requested;
+  if (self.taken_waiters || (!is_write && self.open_waiters.empty())) return std::nullopt;
+  self.taken_waiters = std::exchange(self.open_waiters, {});
+  self.taken_batch_is_write = is_write;
+  self.heartbeat_requested = false;
+  return is_write ? self.ledger.take_batch() : LedgerBatch{.sequence = get_applied_sequence() + 1};
+}
+
+void AdmissionService::confirm_batch() {
+  Implementation& self = *implementation_;
+  const auto waiters = std::exchange(self.taken_waiters, std::nullopt);
+  if (!waiters) return;
+  if (self.taken_batch_is_write) self.ledger.confirm_batch();
+  for (const ConfirmationCallback& waiter : *waiters) waiter(true);
+}
+
+std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, const LoadReport& report) {
+  Implementation& self = *implementation_;
+  const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
+  if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
+  for (const CallQuality& quality : report.ended_calls) {
+    if (const CallEntry* entry = self.ledger.get_calls().find_by_id(quality.call_id)) {
+      self.quality_store.add_call(entry->get_record());
+    }
+    self.quality_store.add_record(quality);
+  }
+  if (!is_leader()) return std::nullopt;
+  self.register_relay(report.contact);
+  self.match_active_calls(now, report);
+  return self.outbox.take_update(report, self.ledger.get_directory());
+}
+
+void AdmissionService::poll(Instant now) {
+  // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
+  implementation_->planner.refresh_view(now);
+  if (is_leader()) implementation_->release_abandoned_calls(now);
+}
+
+size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }
+
+size_t AdmissionService::count_live_relays(Instant now) const {
+  const RelayRegistry& registry = get_relay_registry();
+  return std::count_if(registry.get_relays().begin(), registry.get_relays().end(),
+                       [&](const auto& relay) { return registry.accepts_callers(now, relay.second); });
+}
+
+uint64_t AdmissionService::get_abandoned_call_count() const { return implementation_->abandoned_call_count; }
+const Ledger& AdmissionService::get_ledger() const { return implementation_->ledger; }
+const RelayRegistry& AdmissionService::get_relay_registry() const { return implementation_->registry; }
+const QualityStore& AdmissionService::get_quality_store() const { return implementation_->quality_store; }
+
+}  // namespace wovenline

@@ -1,0 +1,85 @@
+#include "control/batch_format.h"
+
+#include "control/call_table.h"
+
+namespace wovenline {
+namespace {
+
+constexpr uint8_t kBatchVersion = 1;
+// The type and the size of the content.
+constexpr size_t kOperationHeaderSize = 3;
+// Above a contact with two IPv6 addresses and names of kMaxNameSize.
+constexpr size_t kMaxContactSize = 256;
+
+std::optional<LedgerOperation> parse_operation(uint8_t type, Bytes content) {
+  ByteReader reader(content);
+  std::optional<LedgerOperation> operation;
+  switch (static_cast<OperationType>(type)) {
+    case OperationType::kPutCall:
+      if (auto record = decode_record(reader.read_remaining()))
+        operation = PutCallOperation{std::move(*record), content};
+      break;
+    case OperationType::kDeleteCall:
+      operation = DeleteCallOperation{reader.read<CallId>()};
+      break;
+    case OperationType::kPutRelay:
+      operation = read_contact(reader);
+      break;
+    case OperationType::kDeleteRelay:
+      operation = DeleteRelayOperation{reader.read<RelayId>()};
+      break;
+    case OperationType::kCheckpoint:
+      if (const auto index = reader.read<uint16_t>(); index < kShardCount) operation = CheckpointOperation{index};
+      break;
+  }
+  return reader.is_complete() ? std::move(operation) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<ParsedBatch> parse_batch(Bytes bytes) {
+  if (bytes.size() < sizeof(uint64_t)) return std::nullopt;
+  const Bytes content = bytes.first(bytes.size() - sizeof(uint64_t));
+  if (ByteReader(bytes.last(sizeof(uint64_t))).read<uint64_t>() != hash_bytes(content)) return std::nullopt;
+
+  ByteReader reader(content);
+  if (reader.read<uint8_t>() != kBatchVersion) return std::nullopt;
+  ParsedBatch batch{.sequence = reader.read<uint64_t>()};
+  while (reader.get_remaining_size() > 0) {
+    const auto type = reader.read<uint8_t>();
+    std::optional<LedgerOperation> operation = parse_operation(type, reader.read_bytes(reader.read<uint16_t>()));
+    if (!operation) return std::nullopt;
+    batch.operations.push_back(std::move(*operation));
+  }
+  if (!reader.is_complete() || batch.sequence == 0) return std::nullopt;
+  return batch;
+}
+
+void BatchBuilder::add_put_relay(const RelayContact& contact) {
+  std::array<uint8_t, kMaxContactSize> buffer;
+  ByteWriter writer(buffer);
+  write_contact(writer, contact);
+  add_operation(OperationType::kPutRelay, writer.get_written());
+}
+
+ByteVector BatchBuilder::finish_batch(uint64_t sequence) {
+  ByteVector bytes(sizeof kBatchVersion + sizeof sequence + operations_.size() + sizeof(uint64_t));
+  ByteWriter writer(bytes);
+  writer.write<uint8_t>(kBatchVersion);
+  writer.write<uint64_t>(sequence);
+  writer.write_bytes(operations_);
+  writer.write<uint64_t>(hash_bytes(writer.get_written()));
+  operations_.clear();
+  return bytes;
+}
+
+void BatchBuilder::add_operation(OperationType type, Bytes content) {
+  const size_t offset = operations_.size();
+  operations_.resize(offset + kOperationHeaderSize + content.size());
+  ByteWriter writer(MutableBytes(operations_).subspan(offset));
+  writer.write<uint8_t>(static_cast<uint8_t>(type));
+  writer.write<uint16_t>(content.size());
+  writer.write_bytes(content);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,56 @@
+#include "control/call_reply.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// Skips the relays that the operator has removed. If none is left, any relay will refresh the caller's list.
+std::vector<RelayContact> list_contacts(const RelayList& relays, const RelayDirectory& directory) {
+  std::vector<RelayContact> contacts;
+  contacts.reserve(relays.size());
+  for (RelayId relay : relays) {
+    if (auto found = directory.find(relay); found != directory.end()) contacts.push_back(found->second);
+  }
+  if (!contacts.empty()) return contacts;
+  for (auto entry = directory.begin(); entry != directory.end() && contacts.size() < kMaxTicketRelayCount; ++entry) {
+    contacts.push_back(entry->second);
+  }
+  return contacts;
+}
+
+}  // namespace
+
+std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys) {
+  const CallRecord& record = reply.record;
+  const MeshKey* recorded_key = keys.find_key(record.key_id);
+  const MeshKey& key = recorded_key != nullptr ? *recorded_key : keys.get_active_key();
+  SecretKey secret{};
+  std::copy(record.secret.begin(), record.secret.end(), secret.begin());
+  const SecretKey end_to_end_key = derive_key(secret, "end-to-end key");
+
+  std::array<Ticket, 2> tickets;
+  for (size_t index = 0; index < tickets.size(); ++index) {
+    const auto participant = static_cast<ParticipantIndex>(index);
+    const Grant grant{.call_id = record.call_id,
+                      .participant = participant,
+                      .revision = record.revision,
+                      .rates_kbit_s = record.participants[index].rates_kbit_s,
+                      .expiry_time = record.expiry_time,
+                      .proof_key = derive_key(secret, "proof key", {Bytes(&participant, 1)})};
+    tickets[index] = {.call_id = grant.call_id,
+                      .participant = participant,
+                      .rates_kbit_s = grant.rates_kbit_s,
+                      .sealed_grant = seal_grant(grant, key),
+                      .proof_key = grant.proof_key,
+                      .end_to_end_key = end_to_end_key,
+                      .region = record.participants[index].region,
+                      .relays = list_contacts(record.placement[index], *reply.directory)};
+  }
+  for (size_t index = 0; index < tickets.size(); ++index) {
+    for (const RelayContact& contact : tickets[1 - index].relays) tickets[index].peer_relays.push_back(contact.id);
+  }
+  return tickets;
+}
+
+}  // namespace wovenline

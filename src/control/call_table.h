@@ -1,0 +1,66 @@
+// The admitted calls in memory, by name and by ID.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "control/call_record.h"
+
+namespace wovenline {
+
+// A shard is the unit of checkpoints, listing and rehashing: about 370 calls and 60 KB at 1.5 million calls.
+// The count is part of the stored format.
+inline constexpr size_t kShardCount = 4096;
+
+// Where relays last reported a call. Only the leader keeps it, and it is never stored.
+struct CallActivity {
+  Instant last_active_time = kDistantPast;
+  std::array<RelayId, 2> last_relays{};
+};
+
+struct CallEntry {
+  CallId call_id = 0;
+  ByteVector encoded_record;
+  uint16_t revision = 0;
+  uint32_t index_in_shard = 0;
+  mutable CallActivity activity;
+
+  std::string_view get_name() const { return get_encoded_call_name(encoded_record); }
+  CallRecord get_record() const { return *decode_record(encoded_record); }
+};
+
+class CallTable {
+ public:
+  CallTable() : shards_(kShardCount) {}
+
+  static size_t get_shard_index(std::string_view call_name) { return hash_bytes(to_bytes(call_name)) % kShardCount; }
+
+  const CallEntry* find_by_name(std::string_view call_name) const;
+  const CallEntry* find_by_id(CallId call_id) const;
+  // Neither the record's name nor its ID is in the table.
+  const CallEntry& insert_entry(const CallRecord& record, ByteVector encoded_record);
+  void erase_entry(const CallEntry& entry);
+
+  size_t get_call_count() const { return call_count_; }
+  // The order depends only on the sequence of insertions and erasures.
+  const std::vector<std::unique_ptr<CallEntry>>& get_shard_entries(size_t index) const {
+    return shards_[index].entries;
+  }
+  size_t get_shard_byte_count(size_t index) const { return shards_[index].byte_count; }
+
+  // Up to limit calls that follow after_name, which is empty for the first page, in an order that never changes.
+  std::vector<const CallEntry*> list_entries(std::string_view after_name, size_t limit) const;
+
+ private:
+  struct Shard {
+    std::vector<std::unique_ptr<CallEntry>> entries;
+    size_t byte_count = 0;
+    absl::flat_hash_map<std::string_view, const CallEntry*> by_name;
+    // The entries whose ID, rather than name, selects this shard.
+    absl::flat_hash_map<CallId, const CallEntry*> by_id;
+  };
+
+  std::vector<Shard> shards_;
+  size_t call_count_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,92 @@
+#include "control/capacity_planner.h"
+
+#include "control/placement.h"
+
+namespace wovenline {
+namespace {
+
+// Half of the report interval. A refresh takes about a millisecond at 320 relays.
+constexpr Duration kRefreshInterval = 250ms;
+// The wait before a refresh for a relay that has just changed, which bounds the work while a whole mesh starts.
+constexpr Duration kMinRefreshInterval = 20ms;
+
+}  // namespace
+
+CallReply make_error_reply(CallOutcome outcome, std::string code, std::string message) {
+  return {.outcome = outcome, .error = {std::move(code), std::move(message)}};
+}
+
+std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& record) {
+  refresh_view(now);
+  if (!map_.has_live_relay()) {
+    return make_error_reply(CallOutcome::kUnavailable, "no_relay", "no relay has reported that it is ready");
+  }
+  // A node that has just started cannot yet tell a dead relay from one whose first report is still to come.
+  const bool heard_all_relays = now - start_time_ > kSilenceTimeout;
+  std::array<RegionIndex, 2> regions{};
+  for (size_t index = 0; index < regions.size(); ++index) {
+    const std::string& name = record.participants[index].region;
+    const std::optional<RegionIndex> region = map_.find_region(name);
+    if (!heard_all_relays && (!region || map_.get_regions()[*region].live_relays.empty())) {
+      return make_error_reply(CallOutcome::kUnavailable, "no_relay",
+                              "no relay of region \"" + name + "\" has reported yet");
+    }
+    if (!region) {
+      return make_error_reply(CallOutcome::kInvalid, "unknown_region",
+                              "participants[" + std::to_string(index) + "].region \"" + name +
+                                  "\" is not the region of any relay or configured link");
+    }
+    regions[index] = *region;
+  }
+  const auto result = place_call(map_, ledger_.get_reservations(), regions, record.call_id);
+  if (const auto* failure = std::get_if<PlacementFailure>(&result)) {
+    const std::string subject = "region \"" + map_.get_regions()[failure->region].name + "\" and its neighbours";
+    return failure->full
+               ? make_error_reply(CallOutcome::kRefused, "relay_capacity", "the relays of " + subject + " are full")
+               : make_error_reply(CallOutcome::kUnavailable, "no_relay", subject + " have no live relay");
+  }
+  record.placement = std::get<Placement>(result);
+  return reserve_audio(record, {static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
+                                static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))});
+}
+
+std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const CallRecord& current,
+                                                            const CallRecord& changed) {
+  refresh_view(now);
+  std::array<double, 2> increase_kbit_s{};
+  for (size_t index = 0; index < increase_kbit_s.size(); ++index) {
+    increase_kbit_s[index] = static_cast<double>(get_reserved_audio_kbit_s(changed.participants[index])) -
+                             get_reserved_audio_kbit_s(current.participants[index]);
+  }
+  return reserve_audio(changed, increase_kbit_s);
+}
+
+void CapacityPlanner::refresh_view(Instant now) {
+  const bool changed = seen_change_count_ != registry_.get_change_count() || seen_directory_ != ledger_.get_directory();
+  if (now - refresh_time_ < (changed ? kMinRefreshInterval : kRefreshInterval)) return;
+  refresh_time_ = now;
+  seen_change_count_ = registry_.get_change_count();
+  seen_directory_ = ledger_.get_directory();
+  map_ = RegionMap(now, *seen_directory_, registry_, config_.links, map_);
+  budget_.reset();
+}
+
+std::optional<CallReply> CapacityPlanner::reserve_audio(const CallRecord& record, std::array<double, 2> kbit_s) {
+  if (!budget_) budget_.emplace(map_, ledger_.get_reservations());
+  const std::array<std::optional<RegionIndex>, 4> path{
+      map_.find_region(record.participants[0].region), map_.find_region_of_relay(record.placement[0].front()),
+      map_.find_region_of_relay(record.placement[1].front()), map_.find_region(record.participants[1].region)};
+  InlineVector<AudioDemand, 6> demands;
+  for (size_t index = 0; index + 1 < path.size(); ++index) {
+    if (!path[index] || !path[index + 1]) continue;
+    demands.push_back({*path[index], *path[index + 1], kbit_s[0]});
+    demands.push_back({*path[index + 1], *path[index], kbit_s[1]});
+  }
+  const std::optional<AudioDemand> refused = budget_->reserve_audio({demands.begin(), demands.end()});
+  if (!refused) return std::nullopt;
+  return make_error_reply(CallOutcome::kRefused, "link_capacity",
+                          "the links from region \"" + map_.get_regions()[refused->from].name + "\" to region \"" +
+                              map_.get_regions()[refused->to].name + "\" cannot hold more audio");
+}
+
+}  // namespace wovenline

@@ -1,0 +1,162 @@
+#include "control/ledger.h"
+
+namespace wovenline {
+namespace {
+
+// Checkpoints write one byte for each byte of changes, so the log stays near twice the size of the ledger. A batch and
+// a shard each count this much extra, which keeps the log of a small ledger between 1 MiB and 4,096 batches long.
+constexpr size_t kCheckpointBaseCost = 256;
+// A batch takes no further shard past this size, so that a burst of admissions postpones its checkpoints.
+constexpr size_t kCheckpointBytesPerBatch = 32 << 10;
+// Past this much postponed work, a batch takes up to kUrgentCheckpointBytesPerBatch, which bounds the log.
+constexpr size_t kMaxPostponedBytes = 256 << 20;
+constexpr size_t kUrgentCheckpointBytesPerBatch = 1 << 20;
+
+}  // namespace
+
+Ledger::Ledger(DeletionObserver observe_deletion)
+    : observe_deletion_(std::move(observe_deletion)),
+      directory_(std::make_shared<RelayDirectory>()),
+      confirmed_directory_(directory_),
+      checkpoint_sequences_(kShardCount, 1) {}
+
+bool Ledger::apply_batch(Bytes bytes) {
+  const std::optional<ParsedBatch> batch = parse_batch(bytes);
+  if (!batch || (applied_sequence_ != 0 && batch->sequence != applied_sequence_ + 1)) return false;
+  applied_sequence_ = batch->sequence;
+  for (const LedgerOperation& operation : batch->operations) apply_operation(operation);
+  confirmed_directory_ = directory_;
+  return true;
+}
+
+const CallEntry& Ledger::put_call(const CallRecord& record) {
+  const CallEntry* previous = calls_.find_by_name(record.call_name);
+  undo_log_.push_back({record.call_name, previous != nullptr ? previous->encoded_record : ByteVector()});
+  const CallEntry& entry = store_call(record, encode_record(record));
+  builder_.add_put_call(entry.encoded_record);
+  return entry;
+}
+
+void Ledger::delete_call(const CallEntry& entry) {
+  undo_log_.push_back({std::string(entry.get_name()), entry.encoded_record});
+  builder_.add_delete_call(entry.call_id);
+  apply_operation(DeleteCallOperation{entry.call_id});
+}
+
+void Ledger::put_relay(const RelayContact& contact) {
+  builder_.add_put_relay(contact);
+  store_relay(contact);
+}
+
+void Ledger::delete_relay(RelayId relay) {
+  builder_.add_delete_relay(relay);
+  erase_relay(relay);
+}
+
+LedgerBatch Ledger::take_batch() {
+  checkpoint_credit_ += builder_.get_size() + kCheckpointBaseCost;
+  taken_batch_ = {.undo_count = undo_log_.size(), .checkpoint_count = add_checkpoints(), .directory = directory_};
+  const size_t oldest_shard = (next_checkpoint_shard_ + taken_batch_.checkpoint_count) % kShardCount;
+  return {.sequence = applied_sequence_ + 1,
+          .bytes = builder_.finish_batch(applied_sequence_ + 1),
+          .first_needed_sequence = checkpoint_sequences_[oldest_shard]};
+}
+
+void Ledger::confirm_batch() {
+  ++applied_sequence_;
+  undo_log_.erase(undo_log_.begin(), undo_log_.begin() + taken_batch_.undo_count);
+  for (size_t count = 0; count < taken_batch_.checkpoint_count; ++count) record_checkpoint(next_checkpoint_shard_);
+  confirmed_directory_ = taken_batch_.directory;
+}
+
+void Ledger::revert_unconfirmed_changes() {
+  for (; !undo_log_.empty(); undo_log_.pop_back()) {
+    UndoEntry& undo = undo_log_.back();
+    if (const std::optional<CallRecord> previous = decode_record(undo.previous_record)) {
+      store_call(*previous, std::move(undo.previous_record));
+    } else {
+      erase_call(*calls_.find_by_name(undo.call_name));
+    }
+  }
+  directory_ = confirmed_directory_;
+  builder_.clear_operations();
+}
+
+const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded_record) {
+  CallActivity activity;
+  if (const CallEntry* previous = calls_.find_by_id(record.call_id)) {
+    activity = previous->activity;
+    erase_call(*previous);
+  }
+  if (const CallEntry* previous = calls_.find_by_name(record.call_name)) erase_call(*previous);
+  reservations_.add_call(record);
+  const CallEntry& entry = calls_.insert_entry(record, std::move(encoded_record));
+  entry.activity = activity;
+  return entry;
+}
+
+CallRecord Ledger::erase_call(const CallEntry& entry) {
+  CallRecord record = entry.get_record();
+  reservations_.remove_call(record);
+  calls_.erase_entry(entry);
+  return record;
+}
+
+void Ledger::store_relay(const RelayContact& contact) {
+  if (auto found = directory_->find(contact.id); found != directory_->end() && found->second == contact) return;
+  auto directory = std::make_shared<RelayDirectory>(*directory_);
+  (*directory)[contact.id] = contact;
+  directory_ = std::move(directory);
+}
+
+void Ledger::erase_relay(RelayId relay) {
+  auto directory = std::make_shared<RelayDirectory>(*directory_);
+  directory->erase(relay);
+  directory_ = std::move(directory);
+}
+
+void Ledger::apply_operation(const LedgerOperation& operation) {
+  if (const auto* put = std::get_if<PutCallOperation>(&operation)) {
+    // A checkpoint mostly repeats records that are already here.
+    const CallEntry* entry = calls_.find_by_id(put->record.call_id);
+    if (entry != nullptr && to_text(entry->encoded_record) == to_text(put->encoded_record)) return;
+    store_call(put->record, {put->encoded_record.begin(), put->encoded_record.end()});
+  } else if (const auto* deletion = std::get_if<DeleteCallOperation>(&operation)) {
+    const CallEntry* entry = calls_.find_by_id(deletion->call_id);
+    if (entry == nullptr) return;
+    const CallRecord record = erase_call(*entry);
+    if (observe_deletion_) observe_deletion_(record);
+  } else if (const auto* contact = std::get_if<RelayContact>(&operation)) {
+    store_relay(*contact);
+  } else if (const auto* removal = std::get_if<DeleteRelayOperation>(&operation)) {
+    erase_relay(removal->relay);
+  } else {
+    record_checkpoint(std::get<CheckpointOperation>(operation).shard_index);
+  }
+}
+
+void Ledger::record_checkpoint(size_t shard_index) {
+  checkpoint_sequences_[shard_index] = applied_sequence_;
+  next_checkpoint_shard_ = (shard_index + 1) % kShardCount;
+}
+
+size_t Ledger::add_checkpoints() {
+  const size_t budget =
+      checkpoint_credit_ > kMaxPostponedBytes ? kUrgentCheckpointBytesPerBatch : kCheckpointBytesPerBatch;
+  size_t shard_count = 0;
+  for (size_t spent = 0; spent < budget && shard_count < kShardCount / 2; ++shard_count) {
+    const size_t shard_index = (next_checkpoint_shard_ + shard_count) % kShardCount;
+    const size_t cost = calls_.get_shard_byte_count(shard_index) + kCheckpointBaseCost;
+    if (cost > checkpoint_credit_) break;
+    checkpoint_credit_ -= cost;
+    spent += cost;
+    if (shard_index == 0) {
+      for (const auto& [id, contact] : *directory_) builder_.add_put_relay(contact);
+    }
+    for (const auto& entry : calls_.get_shard_entries(shard_index)) builder_.add_put_call(entry->encoded_record);
+    builder_.add_checkpoint(shard_index);
+  }
+  return shard_count;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,93 @@
+// The replicated state: calls and the relay directory, kept as a log of batches.
+//
+// The leader changes the state first and stores the change afterwards, so each change can be reverted until its batch
+// is confirmed. There is no separate snapshot: batches also carry checkpoints of one shard after another, and the log
+// is truncated below the oldest checkpoint. See journal/ledger-format.md.
+#pragma once
+
+#include <deque>
+
+#include "control/batch_format.h"
+#include "control/call_reply.h"
+#include "control/call_table.h"
+#include "control/reservations.h"
+
+namespace wovenline {
+
+struct LedgerBatch {
+  // Counts from 1 without gaps.
+  uint64_t sequence = 0;
+  // Empty if the batch holds only reads: then the driver stores nothing and only verifies that it is still the leader.
+  ByteVector bytes;
+  // Once this batch is stored, those below this sequence may be deleted.
+  uint64_t first_needed_sequence = 0;
+};
+
+class Ledger {
+ public:
+  // Sees each call that a leader or a stored batch deletes.
+  using DeletionObserver = std::function<void(const CallRecord&)>;
+  explicit Ledger(DeletionObserver observe_deletion = {});
+
+  const CallTable& get_calls() const { return calls_; }
+  const Reservations& get_reservations() const { return reservations_; }
+  // Never null, and replaced rather than modified.
+  const std::shared_ptr<const RelayDirectory>& get_directory() const { return directory_; }
+  uint64_t get_applied_sequence() const { return applied_sequence_; }
+
+  // Requires that no change is unconfirmed. See AdmissionService::apply_batch.
+  [[nodiscard]] bool apply_batch(Bytes bytes);
+
+  // Replaces any call of the same name.
+  const CallEntry& put_call(const CallRecord& record);
+  void delete_call(const CallEntry& entry);
+  void put_relay(const RelayContact& contact);
+  void delete_relay(RelayId relay);
+
+  // The bytes of the changes that are in no batch yet.
+  size_t get_open_size() const { return builder_.get_size(); }
+  // Takes those changes, which may be none. The previous batch is confirmed or reverted.
+  LedgerBatch take_batch();
+  void confirm_batch();
+  void revert_unconfirmed_changes();
+
+ private:
+  // The state of one call name before a change; previous_record is empty if there was no such call.
+  struct UndoEntry {
+    std::string call_name;
+    ByteVector previous_record;
+  };
+  struct TakenBatch {
+    size_t undo_count = 0;
+    size_t checkpoint_count = 0;
+    std::shared_ptr<const RelayDirectory> directory;
+  };
+
+  const CallEntry& store_call(const CallRecord& record, ByteVector encoded_record);
+  CallRecord erase_call(const CallEntry& entry);
+  void store_relay(const RelayContact& contact);
+  void erase_relay(RelayId relay);
+  void apply_operation(const LedgerOperation& operation);
+  void record_checkpoint(size_t shard_index);
+  // Returns the number of shards written.
+  size_t add_checkpoints();
+
+  DeletionObserver observe_deletion_;
+  CallTable calls_;
+  Reservations reservations_;
+  std::shared_ptr<const RelayDirectory> directory_;
+  std::shared_ptr<const RelayDirectory> confirmed_directory_;
+  uint64_t applied_sequence_ = 0;
+
+  BatchBuilder builder_;
+  std::deque<UndoEntry> undo_log_;
+  TakenBatch taken_batch_;
+
+  // The batch that last checkpointed each shard; 1 if none has.
+  std::vector<uint64_t> checkpoint_sequences_;
+  size_t next_checkpoint_shard_ = 0;
+  // The bytes of changes that checkpoints have not yet matched.
+  size_t checkpoint_credit_ = 0;
+};
+
+}  // namespace wovenline

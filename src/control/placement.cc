@@ -1,0 +1,145 @@
+#include "control/placement.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace wovenline {
+namespace {
+
+// A full region spills to neighbours within this one-way delay: both callers of a call may pay it, and the rest of the
+// deadline is needed for access links and repair.
+constexpr Duration kMaxSpillDelay = 75ms;
+// A pair of relays in different planes counts as this much more loaded, plus kCrossPlaneCallers. Calls then share few
+// trunks, which fills datagrams and reveals losses sooner.
+constexpr double kCrossPlaneFactor = 1.25;
+constexpr uint32_t kCrossPlaneCallers = 8;
+
+class Placer {
+ public:
+  Placer(const RegionMap& map, const Reservations& reservations, uint64_t hash)
+      : map_(map), regions_(map.get_regions()), reservations_(reservations), hash_(hash) {}
+
+  std::variant<Placement, PlacementFailure> place_call(std::array<RegionIndex, 2> caller_regions) const {
+    std::array<RegionIndex, 2> serving{};
+    for (size_t index = 0; index < serving.size(); ++index) {
+      const Region& home = regions_[caller_regions[index]];
+      const std::optional<RegionIndex> region =
+          find_serving_region(caller_regions[index], index == 1 ? std::optional(serving[0]) : std::nullopt);
+      if (!region)
+        return PlacementFailure{caller_regions[index], !home.live_relays.empty() || !home.neighbours.empty()};
+      serving[index] = *region;
+    }
+    const std::array<RelayId, 2> primaries = choose_primaries(serving);
+    return Placement{list_relays(caller_regions[0], serving[0], primaries[0]),
+                     list_relays(caller_regions[1], serving[1], primaries[1])};
+  }
+
+ private:
+  uint32_t get_room(const RegionRelay& relay) const {
+    return relay.caller_limit - std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
+  }
+
+  // The share of its capacity that relay would use with added_callers more.
+  double get_load(const RegionRelay& relay, uint32_t added_callers) const {
+    return static_cast<double>(relay.capacity_callers - get_room(relay) + added_callers) / relay.capacity_callers;
+  }
+
+  // peer_region already serves the other caller, whose reservation does not exist yet.
+  std::optional<RegionIndex> find_serving_region(RegionIndex home, std::optional<RegionIndex> peer_region) const {
+    const auto has_room = [&](RegionIndex index) {
+      uint64_t room = 0;
+      for (const RegionRelay& relay : regions_[index].relays) room += get_room(relay);
+      return room >= (peer_region == index ? 2U : 1U);
+    };
+    if (has_room(home)) return home;
+    const bool home_is_live = !regions_[home].live_relays.empty();
+    for (RegionIndex neighbour : regions_[home].neighbours) {
+      if (home_is_live && map_.get_link(home, neighbour).delay > kMaxSpillDelay) break;
+      if (has_room(neighbour)) return neighbour;
+    }
+    return std::nullopt;
+  }
+
+  RelayId find_least_loaded(const Region& region, uint32_t needed_room, RelayId excluded = kNoRelay) const {
+    const RegionRelay* best = nullptr;
+    for (const RegionRelay& relay : region.relays) {
+      if (relay.id == excluded || get_room(relay) < needed_room) continue;
+      if (best == nullptr || get_load(relay, needed_room) < get_load(*best, needed_room)) best = &relay;
+    }
+    return best != nullptr ? best->id : kNoRelay;
+  }
+
+  // One relay for two callers of a region; else the least loaded pair with a trunk; else any two.
+  std::array<RelayId, 2> choose_primaries(std::array<RegionIndex, 2> serving) const {
+    const Region& first = regions_[serving[0]];
+    const Region& second = regions_[serving[1]];
+    if (const RelayId shared = serving[0] == serving[1] ? find_least_loaded(first, 2) : kNoRelay; shared != kNoRelay) {
+      return {shared, shared};
+    }
+    std::array<RelayId, 2> best{};
+    double best_load = std::numeric_limits<double>::infinity();
+    const size_t plane_count = std::min(first.relays.size(), second.relays.size());
+    for (const auto& [first_index, second_index] : map_.get_link(serving[0], serving[1]).trunks) {
+      const RegionRelay& near = first.relays[first_index];
+      const RegionRelay& far = second.relays[second_index];
+      if (near.id == far.id || get_room(near) == 0 || get_room(far) == 0) continue;
+      const double load =
+          first_index % plane_count == second_index % plane_count
+              ? get_load(near, 1) + get_load(far, 1)
+              : (get_load(near, kCrossPlaneCallers) + get_load(far, kCrossPlaneCallers)) * kCrossPlaneFactor;
+      if (load < best_load) {
+        best_load = load;
+        best = {near.id, far.id};
+      }
+    }
+    if (best[0] != kNoRelay) return best;
+    const RelayId near = find_least_loaded(first, 1);
+    return {near, find_least_loaded(second, 1, near)};
+  }
+
+  // Appends a live relay of region that is not listed yet. Both callers use the same hash, so in regions of equal size
+  // their standbys share a plane as their primaries do.
+  void add_live_relay(RelayList& relays, const Region& region) const {
+    const auto is_unlisted = [&](RelayId relay) { return !relays.contains(relay); };
+    const size_t count = std::count_if(region.live_relays.begin(), region.live_relays.end(), is_unlisted);
+    if (count == 0) return;
+    size_t skip_count = combine_hashes(hash_, relays.size()) % count;
+    for (RelayId relay : region.live_relays) {
+      if (is_unlisted(relay) && skip_count-- == 0) return relays.push_back(relay);
+    }
+  }
+
+  RelayList list_relays(RegionIndex home_index, RegionIndex serving, RelayId primary) const {
+    const Region& home = regions_[home_index];
+    RelayList relays{primary};
+    add_live_relay(relays, regions_[serving]);
+    // The two nearest regions other than the primary's, which start with the caller's own after a spill.
+    InlineVector<RegionIndex, 2> others;
+    if (serving != home_index && !home.live_relays.empty()) others.push_back(home_index);
+    for (RegionIndex neighbour : home.neighbours) {
+      if (others.size() == decltype(others)::kCapacity) break;
+      if (neighbour != serving) others.push_back(neighbour);
+    }
+    if (!others.empty()) add_live_relay(relays, regions_[others.front()]);
+    // A region that looks dead may only be cut off, and then its callers reach nothing else.
+    if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(home.relays[hash_ % home.relays.size()].id);
+    add_live_relay(relays, regions_[serving]);
+    if (!others.empty()) add_live_relay(relays, regions_[others.back()]);
+    if (!others.empty()) add_live_relay(relays, regions_[others.front()]);
+    return relays;
+  }
+
+  const RegionMap& map_;
+  const std::vector<Region>& regions_;
+  const Reservations& reservations_;
+  uint64_t hash_;
+};
+
+}  // namespace
+
+std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
+                                                     std::array<RegionIndex, 2> caller_regions, uint64_t hash) {
+  return Placer(map, reservations, hash).place_call(caller_regions);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,32 @@
+#include "control/quality_store.h"
+
+namespace wovenline {
+
+void QualityStore::add_call(const CallRecord& record) {
+  if (max_entries_ == 0 || by_id_.contains(record.call_id)) return;
+  if (entries_.size() == max_entries_) {
+    const CallQualityEntry& oldest = entries_.front();
+    if (find_entry(oldest.call_name) == &oldest) by_name_.erase(oldest.call_name);
+    by_id_.erase(oldest.call_id);
+    entries_.pop_front();
+  }
+  CallQualityEntry& entry = entries_.emplace_back(
+      CallQualityEntry{record.call_id, record.call_name, {record.participants[0].id, record.participants[1].id}});
+  by_id_.emplace(entry.call_id, &entry);
+  // The key points into its entry, so it is replaced together with the value.
+  by_name_.erase(entry.call_name);
+  by_name_.emplace(entry.call_name, &entry);
+}
+
+void QualityStore::add_record(const CallQuality& quality) {
+  if (auto found = by_id_.find(quality.call_id); found != by_id_.end()) {
+    found->second->records[quality.participant % 2] = quality;
+  }
+}
+
+const CallQualityEntry* QualityStore::find_entry(std::string_view call_name) const {
+  const auto found = by_name_.find(call_name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+}  // namespace wovenline

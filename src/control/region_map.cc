@@ -1,0 +1,167 @@
+#include "control/region_map.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
+constexpr double kSaturatedCpuLoad = 0.85;
+// A bottleneck belongs to the link between two regions, not to one relay pair, if trunks that carry this share of the
+// link's traffic have found it.
+constexpr double kBottleneckTrafficShare = 0.6;
+// Trunks forget a bottleneck while they probe or when they restart. It is retained for this long, unless the link
+// carries kDisprovingRateFactor times as much.
+constexpr Duration kCapacityRetention = 10s;
+constexpr double kDisprovingRateFactor = 1.2;
+
+struct LinkTotals {
+  DataRate limited_send_rate;
+  DataRate limited_capacity;
+  double lost_bytes_per_second = 0;
+};
+
+}  // namespace
+
+RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
+                     const std::vector<ConfiguredLink>& configured_links, const RegionMap& previous) {
+  add_relays(now, directory, registry);
+  for (const ConfiguredLink& link : configured_links) {
+    for (const std::string& name : link.regions) add_region(name);
+  }
+  links_.resize(regions_.size() * regions_.size());
+  add_measured_links(now, registry);
+  for (const ConfiguredLink& link : configured_links) add_configured_link(link);
+  retain_capacities(now, previous);
+  for (size_t index = 0; index < regions_.size(); ++index) list_neighbours(index);
+}
+
+std::optional<RegionIndex> RegionMap::find_region(std::string_view name) const {
+  const auto found = region_indexes_.find(name);
+  return found == region_indexes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<RegionIndex> RegionMap::find_region_of_relay(RelayId relay) const {
+  if (relay >= relay_locations_.size() || relay_locations_[relay].region >= regions_.size()) return std::nullopt;
+  return relay_locations_[relay].region;
+}
+
+bool RegionMap::has_live_relay() const {
+  return std::any_of(regions_.begin(), regions_.end(),
+                     [](const Region& region) { return !region.live_relays.empty(); });
+}
+
+std::optional<RegionIndex> RegionMap::add_region(const std::string& name) {
+  if (regions_.size() < kMaxRegionCount && region_indexes_.try_emplace(name, regions_.size()).second) {
+    regions_.push_back({.name = name});
+  }
+  return find_region(name);
+}
+
+void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry) {
+  if (!directory.empty()) relay_locations_.resize(directory.rbegin()->first + 1);
+  for (const auto& [id, contact] : directory) {
+    const std::optional<RegionIndex> region = add_region(contact.region);
+    if (!region) continue;
+    relay_locations_[id] = {*region, static_cast<uint16_t>(regions_[*region].relays.size())};
+    RegionRelay& relay = regions_[*region].relays.emplace_back(RegionRelay{.id = id});
+    const RelayState* state = registry.find_relay(id);
+    if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
+    relay.live = true;
+    relay.capacity_callers = state->report.capacity_callers;
+    if (state->report.cpu_load < kSaturatedCpuLoad) {
+      relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->unreserved_caller_count);
+    }
+  }
+  for (Region& region : regions_) {
+    // A relay without a usable trunk is passed over if its region has a connected one.
+    const auto is_connected = [&](const RegionRelay& relay) {
+      return relay.live && registry.find_relay(relay.id)->count_usable_links() > 0;
+    };
+    const bool has_connected_relay = std::any_of(region.relays.begin(), region.relays.end(), is_connected);
+    for (RegionRelay& relay : region.relays) {
+      if (has_connected_relay && !is_connected(relay)) relay = {.id = relay.id};
+      if (relay.live) region.live_relays.push_back(relay.id);
+    }
+  }
+}
+
+void RegionMap::add_measured_links(Instant now, const RelayRegistry& registry) {
+  std::vector<LinkTotals> totals(links_.size());
+  for (const auto& [id, state] : registry.get_relays()) {
+    if (!find_region_of_relay(id)) continue;
+    const RelayLocation from = relay_locations_[id];
+    const bool running = registry.is_running(now, state);
+    for (const LinkMeasurement& trunk : state.report.links) {
+      if (!find_region_of_relay(trunk.neighbour)) continue;
+      const RelayLocation to = relay_locations_[trunk.neighbour];
+      RegionLink& link = get_mutable_link(from.region, to.region);
+      if (trunk.usable || trunk.delay > Duration::zero()) {
+        link.delay = std::min(link.delay.value_or(trunk.delay), trunk.delay);
+      }
+      if (!trunk.usable || !running) continue;
+      link.usable = true;
+      if (regions_[from.region].relays[from.index].live && regions_[to.region].relays[to.index].live) {
+        link.trunks.emplace_back(from.index, to.index);
+      }
+      link.send_rate += trunk.send_rate;
+      LinkTotals& total = totals[from.region * regions_.size() + to.region];
+      total.lost_bytes_per_second += trunk.loss_fraction * trunk.send_rate.to_bytes_per_second();
+      if (trunk.capacity) {
+        total.limited_send_rate += trunk.send_rate;
+        total.limited_capacity += *trunk.capacity;
+      }
+    }
+  }
+  for (size_t index = 0; index < links_.size(); ++index) {
+    RegionLink& link = links_[index];
+    if (link.send_rate == DataRate()) continue;
+    link.loss_fraction = totals[index].lost_bytes_per_second / link.send_rate.to_bytes_per_second();
+    if (totals[index].limited_send_rate / link.send_rate < kBottleneckTrafficShare) continue;
+    link.measured_capacity = totals[index].limited_capacity + (link.send_rate - totals[index].limited_send_rate);
+    link.capacity_time = now;
+  }
+}
+
+void RegionMap::add_configured_link(const ConfiguredLink& configured) {
+  const std::optional<RegionIndex> first = find_region(configured.regions[0]);
+  const std::optional<RegionIndex> second = find_region(configured.regions[1]);
+  if (!first || !second) return;
+  for (RegionLink* link : {&get_mutable_link(*first, *second), &get_mutable_link(*second, *first)}) {
+    link->configured_capacity = configured.capacity;
+    if (!link->delay) link->delay = configured.delay;
+  }
+}
+
+void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
+  for (size_t index = 0; index < previous.links_.size(); ++index) {
+    const RegionLink& earlier = previous.links_[index];
+    if (!earlier.measured_capacity || now - earlier.capacity_time > kCapacityRetention) continue;
+    const std::optional<RegionIndex> from = find_region(previous.regions_[index / previous.regions_.size()].name);
+    const std::optional<RegionIndex> to = find_region(previous.regions_[index % previous.regions_.size()].name);
+    if (!from || !to) continue;
+    RegionLink& link = get_mutable_link(*from, *to);
+    if (link.measured_capacity || link.send_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
+    link.measured_capacity = earlier.measured_capacity;
+    link.capacity_time = earlier.capacity_time;
+  }
+}
+
+void RegionMap::list_neighbours(RegionIndex index) {
+  Region& region = regions_[index];
+  std::vector<std::pair<Duration, RegionIndex>> by_delay;
+  for (size_t other = 0; other < regions_.size(); ++other) {
+    if (other == index || regions_[other].live_relays.empty()) continue;
+    const RegionLink& outgoing = get_link(index, other);
+    const RegionLink& incoming = get_link(other, index);
+    // Without a live relay nothing measures the region's links, so the last measurement stands.
+    if (!region.live_relays.empty() && !outgoing.usable) continue;
+    if (const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : incoming.delay) {
+      by_delay.emplace_back(*delay, other);
+    }
+  }
+  std::sort(by_delay.begin(), by_delay.end());
+  for (const auto& neighbour : by_delay) region.neighbours.push_back(neighbour.second);
+}
+
+}  // namespace wovenline

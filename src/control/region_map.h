@@ -1,0 +1,84 @@
+// The mesh as placement and the link budget see it: regions, their relays, and the links between regions.
+#pragma once
+
+#include "control/admission_config.h"
+#include "control/call_reply.h"
+#include "control/relay_registry.h"
+
+namespace wovenline {
+
+using RegionIndex = uint16_t;
+
+// Bounds the matrix of links. Relays of further regions get no callers.
+inline constexpr size_t kMaxRegionCount = 256;
+
+struct RegionRelay {
+  RelayId id = kNoRelay;
+  // Whether it may be a primary or a standby.
+  bool live = false;
+  // The reservations that it can hold in all: its capacity less unreserved callers, or 0 if its CPU is saturated.
+  uint32_t caller_limit = 0;
+  uint32_t capacity_callers = 0;
+};
+
+struct Region {
+  std::string name;
+  // By ID. A relay's index here is its plane.
+  std::vector<RegionRelay> relays;
+  std::vector<RelayId> live_relays;
+  // The regions with live relays that callers of this one can reach, nearest first.
+  std::vector<RegionIndex> neighbours;
+};
+
+// One direction between two regions.
+struct RegionLink {
+  // The usable trunks between live relays, as indexes into the two regions' relays.
+  std::vector<std::pair<uint16_t, uint16_t>> trunks;
+  bool usable = false;
+  // The lowest that was last measured or configured, whether or not the link is usable now.
+  std::optional<Duration> delay;
+  DataRate send_rate;
+  // Weighted by send_rate.
+  double loss_fraction = 0;
+  // nullopt while no bottleneck is known.
+  std::optional<DataRate> measured_capacity;
+  // When measured_capacity was last reported.
+  Instant capacity_time;
+  std::optional<DataRate> configured_capacity;
+};
+
+class RegionMap {
+ public:
+  RegionMap() = default;
+  // previous supplies the capacities that were measured a moment ago.
+  RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
+            const std::vector<ConfiguredLink>& configured_links, const RegionMap& previous);
+
+  const std::vector<Region>& get_regions() const { return regions_; }
+  std::optional<RegionIndex> find_region(std::string_view name) const;
+  std::optional<RegionIndex> find_region_of_relay(RelayId relay) const;
+  const RegionLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
+  bool has_live_relay() const;
+
+ private:
+  struct RelayLocation {
+    RegionIndex region = UINT16_MAX;
+    uint16_t index = 0;
+  };
+
+  RegionLink& get_mutable_link(RegionIndex from, RegionIndex to) { return links_[from * regions_.size() + to]; }
+  std::optional<RegionIndex> add_region(const std::string& name);
+  void add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry);
+  void add_measured_links(Instant now, const RelayRegistry& registry);
+  void add_configured_link(const ConfiguredLink& configured);
+  void retain_capacities(Instant now, const RegionMap& previous);
+  void list_neighbours(RegionIndex index);
+
+  std::vector<Region> regions_;
+  std::map<std::string, RegionIndex, std::less<>> region_indexes_;
+  // Indexed by RelayId.
+  std::vector<RelayLocation> relay_locations_;
+  std::vector<RegionLink> links_;
+};
+
+}  // namespace wovenline

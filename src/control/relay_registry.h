@@ -1,0 +1,55 @@
+// What this node has heard from each relay. Every node keeps its own; none of it is stored.
+#pragma once
+
+#include <map>
+
+#include "wire/load_report.h"
+
+namespace wovenline {
+
+// Four times the largest mesh that routing is designed for. Reports of further relays are ignored.
+inline constexpr size_t kMaxRelayCount = 4096;
+// A relay is silent after four missed reports.
+inline constexpr Duration kSilenceTimeout = 4 * kLoadReportInterval;
+
+struct RelayState {
+  // Without its lists of calls.
+  LoadReport report;
+  Instant report_time;
+  // Callers beyond the relay's reservations when it reported, such as those of a failed relay.
+  uint32_t unreserved_caller_count = 0;
+  // Since when the same process has reported without a long gap.
+  Instant continuous_since;
+  std::array<Instant, kCallSliceCount> slice_report_times;
+
+  bool is_silent(Instant now) const { return now - report_time > kSilenceTimeout; }
+  size_t count_usable_links() const;
+  // Every slice of calls has been reported at or after this time.
+  Instant get_coverage_time() const;
+};
+
+class RelayRegistry {
+ public:
+  // Returns false if the registry is full.
+  bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
+  void remove_relay(RelayId relay);
+
+  const std::map<RelayId, RelayState>& get_relays() const { return relays_; }
+  const RelayState* find_relay(RelayId relay) const;
+  // Whether another relay has just reported a usable trunk to `relay`, which itself may never have reported.
+  bool is_reachable(Instant now, RelayId relay) const;
+  // Whether the relay runs, by its own reports or by those of its neighbours.
+  bool is_running(Instant now, const RelayState& state) const;
+  bool accepts_callers(Instant now, const RelayState& state) const {
+    return is_running(now, state) && state.report.ready && !state.report.draining;
+  }
+  // Changes when a relay joins, restarts, returns, or changes its readiness.
+  uint64_t get_change_count() const { return change_count_; }
+
+ private:
+  std::map<RelayId, RelayState> relays_;
+  std::vector<Instant> reachable_times_ = std::vector<Instant>(size_t{UINT16_MAX} + 1, kDistantPast);
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace wovenline
