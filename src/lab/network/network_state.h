@@ -20,6 +20,8 @@ struct NetworkEvent {
 // The conditions from one region or relay to another.
 struct LinkState {
   LinkConditions conditions;
+  // False for regions that the scenario does not link.
+  bool exists = false;
   // False if there is no link or it is cut.
   bool connected = false;
   // Distinguishes the outages of this link from those of others.
@@ -38,6 +40,8 @@ class NetworkState {
   }
   // Null unless an event names this relay pair. Its capacity is the pair's own, in addition to the regions' cap.
   const LinkState* find_relay_link(RelayIndex source, RelayIndex destination) const;
+  // The link that traffic crosses besides access links. Both endpoints have a region.
+  const LinkState& get_mesh_link(const Endpoint& source, const Endpoint& destination) const;
   const LinkConditions& get_access_conditions(const Endpoint& caller, LinkDirection direction) const;
 
   // Whether a datagram can pass: the link exists, and no cut or partition is in the way.

@@ -39,6 +39,8 @@ class NetworkTimeline {
   std::deque<NetworkEvent> events_;
   // The state from each key until the next; built on first use.
   mutable std::map<Duration, std::shared_ptr<const NetworkState>> states_;
+  // The keys of the built states, oldest first.
+  mutable std::deque<Duration> cached_times_;
   // Counts the calls of add_events.
   std::atomic<uint64_t> version_{0};
 };

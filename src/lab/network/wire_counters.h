@@ -31,6 +31,8 @@ class WireCounters {
 
   void record_access_datagram(Duration time, size_t ip_size);
   void record_relay_datagram(Duration time, RelayIndex source, RelayIndex destination, size_t ip_size);
+  // A datagram to a relay of a region without a link. It counts as sent, but no link is offered it.
+  void record_unlinked_datagram(Duration time, RelayIndex source, size_t ip_size);
   void record_link_datagram(Duration time, RegionIndex source, RegionIndex destination, size_t ip_size,
                             bool queue_dropped);
 
@@ -55,8 +57,13 @@ class WireCounters {
     uint64_t access_bytes = 0;
     // One bit per ordered relay pair.
     std::vector<uint64_t> pair_bits;
+
+    bool contains_time(Duration time) const { return time >= start_time && time < end_time; }
   };
 
+  bool is_measured(Duration time) const { return time >= 0us && time < scenario_->duration; }
+  void add_relay_bytes(Duration time, RelayIndex source, size_t ip_size);
+  bool has_pair(const Span& span, RelayIndex source, RelayIndex destination) const;
   WireSummary summarize_span(const Span& span) const;
 
   const Scenario* scenario_;

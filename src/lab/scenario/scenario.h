@@ -93,6 +93,8 @@ struct Scenario {
   // From [tuning]; for relays and callers.
   LinkTuning link_tuning;
   PathSelectorConfig path_selection;
+  // The keys of [tuning] as TOML, for the same table of a relay's configuration.
+  std::string tuning_text;
 
   std::vector<Region> regions;
   std::vector<ScenarioRelay> relays;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <sstream>
 #include <unordered_set>
 
 #include "common/input_error.h"
@@ -99,6 +100,14 @@ std::vector<std::string> TomlTable::get_keys() const {
   return keys;
 }
 
+bool TomlTable::is_table(std::string_view key) const { return (*state_->table)[key].is_table(); }
+
+std::string TomlTable::format_text() const {
+  toml::table table = *state_->table;
+  table.is_inline(false);
+  return (std::ostringstream() << table << '\n').str();
+}
+
 bool TomlTable::get_boolean(std::string_view key, std::optional<bool> default_value) const {
   return state_->read_value(key, default_value, "true or false");
 }
@@ -160,6 +169,36 @@ std::vector<std::string> TomlTable::get_strings(std::string_view key) const {
     strings.push_back(element.as_string()->get());
   }
   return strings;
+}
+
+std::vector<std::vector<std::string>> TomlTable::get_string_lists(std::string_view key) const {
+  constexpr std::string_view kReason = "must be a list of lists of strings";
+  const toml::node* node = state_->read_node(key);
+  if (node == nullptr) return {};
+  if (!node->is_array()) reject_value(key, kReason);
+  std::vector<std::vector<std::string>> lists;
+  for (const toml::node& list : *node->as_array()) {
+    if (!list.is_array()) reject_value(key, kReason);
+    lists.emplace_back();
+    for (const toml::node& element : *list.as_array()) {
+      if (!element.is_string()) reject_value(key, kReason);
+      lists.back().push_back(element.as_string()->get());
+    }
+  }
+  return lists;
+}
+
+std::vector<double> TomlTable::get_numbers(std::string_view key, double min, double max) const {
+  const toml::node* node = state_->read_node(key);
+  if (node == nullptr) return {};
+  if (!node->is_array()) reject_value(key, "must be a list of numbers");
+  std::vector<double> numbers;
+  for (const toml::node& element : *node->as_array()) {
+    const std::optional<double> number = element.value<double>();
+    if (!number) reject_value(key, "must be a list of numbers");
+    numbers.push_back(state_->check_range(key, *number, min, max));
+  }
+  return numbers;
 }
 
 std::vector<SocketAddress> TomlTable::get_addresses(std::string_view key) const {

@@ -21,7 +21,10 @@ class TomlTable {
   static TomlTable parse_text(std::string_view text, const std::filesystem::path& path);
 
   bool has_key(std::string_view key) const;
+  bool is_table(std::string_view key) const;
   std::vector<std::string> get_keys() const;
+  // The table's contents as a TOML document.
+  std::string format_text() const;
 
   bool get_boolean(std::string_view key, std::optional<bool> default_value = {}) const;
   int64_t get_integer(std::string_view key, int64_t min, int64_t max, std::optional<int64_t> default_value = {}) const;
@@ -39,6 +42,8 @@ class TomlTable {
 
   // The list getters return an empty list if key is absent. A single string counts as a list of one.
   std::vector<std::string> get_strings(std::string_view key) const;
+  std::vector<std::vector<std::string>> get_string_lists(std::string_view key) const;
+  std::vector<double> get_numbers(std::string_view key, double min, double max) const;
   std::vector<SocketAddress> get_addresses(std::string_view key) const;
   std::vector<TomlTable> get_tables(std::string_view key) const;
 

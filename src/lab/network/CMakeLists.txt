@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+wovenline_add_library(network wovenline_scenario nlohmann_json::nlohmann_json)

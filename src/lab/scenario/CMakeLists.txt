@@ -1,0 +1,1 @@
+wovenline_add_library(scenario wovenline_support)

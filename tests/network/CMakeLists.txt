@@ -1,0 +1,1 @@
+wovenline_add_tests(network unit wovenline_network)

@@ -1,0 +1,258 @@
+#include "lab/network/network_model.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/scenario/scenario_parser.h"
+
+namespace wovenline {
+namespace {
+
+constexpr RelayIndex kA0 = 0;
+constexpr RelayIndex kA1 = 1;
+constexpr RelayIndex kB0 = 2;
+constexpr RelayIndex kB1 = 3;
+constexpr RelayIndex kC0 = 4;
+constexpr RelayIndex kD0 = 5;
+
+// a - b is 30 ms with link_keys, a - c - b is 20 + 25 ms, and d has no link.
+class TestNetwork {
+ public:
+  explicit TestNetwork(const std::string& link_keys, const std::string& more_lines = "")
+      : scenario(parse_scenario(R"(duration_s = 100
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c" }, { name = "d" }]
+calls = [{ name = "main", count = 50, from = "a", to = "b", access = { delay_ms = 20, reverse_delay_ms = 5 } }]
+links = [{ between = ["a", "c"], delay_ms = 20 }, { between = ["c", "b"], delay_ms = 25 },
+         { between = ["a", "b"], delay_ms = 30)" +
+                                    (link_keys.empty() ? "" : ", " + link_keys) + " }]\n" + more_lines,
+                                "test.toml")) {}
+
+  Endpoint get_relay(RelayIndex relay) const { return Endpoint::for_relay(scenario, relay); }
+
+  Transit send_datagram(Duration now, RelayIndex source = kA0, RelayIndex destination = kB0, size_t size = 1000) {
+    return shard.transmit_datagram(now, get_relay(source), get_relay(destination), size, orders_[{source, destination}],
+                                   random);
+  }
+
+  // Returns nullopt if the datagram is lost.
+  std::optional<Duration> measure_delay(Duration now, const Terminal& source, const Terminal& destination) {
+    ChannelOrder order;
+    const Transit transit = shard.transmit_datagram(now, source, destination, 100, order, random);
+    return transit.copy_count == 0 ? std::nullopt : std::optional(transit.arrival_time - now);
+  }
+  std::optional<Duration> measure_delay(Duration now, RelayIndex source, RelayIndex destination) {
+    return measure_delay(now, get_relay(source), get_relay(destination));
+  }
+
+  Scenario scenario;
+  NetworkModel model{scenario, scenario.events};
+  NetworkShard shard{model};
+  Random random{1};
+
+ private:
+  std::map<std::pair<RelayIndex, RelayIndex>, ChannelOrder> orders_;
+};
+
+TEST(NetworkModel, AddsTheDelaysOfAllSegments) {
+  TestNetwork network("reverse_delay_ms = 40");
+  AccessLink caller(Endpoint::for_caller(0, 0, 0));
+  AccessLink unlisted_caller(Endpoint::for_caller(0, kNoGroup, 0));
+  EXPECT_EQ(network.measure_delay(0s, kA0, kB0), 30ms);
+  EXPECT_EQ(network.measure_delay(0s, kB0, kA0), 40ms);
+  EXPECT_EQ(network.measure_delay(0s, kA0, kA1), 250us);
+  EXPECT_EQ(network.measure_delay(0s, kA0, kD0), std::nullopt);
+  EXPECT_EQ(network.measure_delay(0s, caller, network.get_relay(kA0)), 20ms);
+  EXPECT_EQ(network.measure_delay(0s, caller, network.get_relay(kB0)), 50ms);
+  EXPECT_EQ(network.measure_delay(0s, network.get_relay(kB0), caller), 45ms);
+  EXPECT_EQ(network.measure_delay(0s, unlisted_caller, network.get_relay(kA1)), 10ms);
+}
+
+TEST(NetworkModel, JitterIsUniformAndKeepsOrder) {
+  TestNetwork network("jitter_ms = 10");
+  Duration delay_sum{};
+  for (Duration now{}; now < 100s; now += 10ms) delay_sum += network.send_datagram(now).arrival_time - now;
+  EXPECT_NEAR(to_milliseconds(delay_sum) / 10'000, 35, 0.1);
+  Duration last_arrival_time{};
+  for (Duration now = 100s; now < 101s; now += 100us) {
+    const Duration arrival_time = network.send_datagram(now).arrival_time;
+    ASSERT_GE(arrival_time, last_arrival_time);
+    ASSERT_LE(arrival_time, now + 40ms);
+    last_arrival_time = arrival_time;
+  }
+}
+
+TEST(NetworkModel, RandomConditionsMatchTheirPercentages) {
+  TestNetwork network("loss_percent = 15, reorder_percent = 5, duplicate_percent = 2, corrupt_percent = 1");
+  double delivered_count = 0;
+  double reordered_count = 0;
+  double duplicated_count = 0;
+  double corrupted_count = 0;
+  for (Duration now{}; now < 100s; now += 1ms) {
+    const Transit transit = network.send_datagram(now);
+    delivered_count += transit.copy_count > 0;
+    reordered_count += transit.arrival_time == now + 40ms;
+    duplicated_count += transit.copy_count == 2;
+    corrupted_count += transit.corrupted;
+  }
+  EXPECT_NEAR(delivered_count / 100'000, 0.85, 0.004);
+  EXPECT_NEAR(reordered_count / delivered_count, 0.05, 0.003);
+  EXPECT_NEAR(duplicated_count / delivered_count, 0.02, 0.002);
+  EXPECT_NEAR(corrupted_count / delivered_count, 0.01, 0.002);
+}
+
+TEST(NetworkModel, OutagesHaveTheSetLengthAndShareAndAreCommonToAllPairs) {
+  TestNetwork network("loss_percent = 15, burst_ms = 10");
+  Duration outage_time{};
+  int outage_count = 0;
+  bool was_lost = false;
+  for (Duration now{}; now < 100s; now += 500us) {
+    const bool is_lost = network.send_datagram(now).copy_count == 0;
+    ASSERT_EQ(network.send_datagram(now, kA1, kB1).copy_count == 0, is_lost);
+    outage_time += is_lost ? 500us : 0us;
+    outage_count += is_lost && !was_lost;
+    was_lost = is_lost;
+  }
+  EXPECT_NEAR(to_seconds(outage_time), 15, 1.5);
+  EXPECT_NEAR(to_milliseconds(outage_time) / outage_count, 10, 0.8);
+}
+
+TEST(NetworkModel, RelayPairsAndRemoteCallersShareOneCap) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 100");
+  AccessLink caller(Endpoint::for_caller(0, 0, 0));
+  ChannelOrder order;
+  int delivered_count = 0;
+  Duration longest_delay{};
+  for (Duration now{}; now < 10s; now += 1ms) {
+    const Transit transit = network.send_datagram(now);
+    longest_delay = std::max(longest_delay, transit.arrival_time - now);
+    delivered_count += transit.copy_count + network.send_datagram(now, kA1, kB1).copy_count;
+    delivered_count +=
+        network.shard.transmit_datagram(now, caller, network.get_relay(kB0), 1000, order, network.random).copy_count;
+  }
+  EXPECT_NEAR(delivered_count, 10'100, 2);
+  EXPECT_EQ(longest_delay, 130ms);
+  EXPECT_NEAR(network.shard.get_counters().get_total_summary().max_queue_drop_percent.value_or(0), 66.7, 0.1);
+  EXPECT_EQ(network.measure_delay(10s, kB0, kA0), 30100us);
+}
+
+TEST(NetworkModel, PolicerPassesItsBucketWithoutDelay) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 0");
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(network.send_datagram(0s).arrival_time, 30ms);
+  EXPECT_EQ(network.send_datagram(0s).copy_count, 0);
+  EXPECT_EQ(network.send_datagram(1ms).copy_count, 1);
+}
+
+TEST(NetworkModel, DropsPacketsAboveTheMtu) {
+  TestNetwork network("mtu = 1124");
+  EXPECT_EQ(network.send_datagram(0s, kA0, kB0, 1124).copy_count, 1);
+  EXPECT_EQ(network.send_datagram(0s, kA0, kB0, 1125).copy_count, 0);
+}
+
+TEST(NetworkTimeline, UndoingAnEventKeepsOverlappingOnes) {
+  TestNetwork network("", R"(events = [
+  { at_s = 1, until_s = 3, action = "set_link", between = ["a", "b"], delay_ms = 50 },
+  { at_s = 2, until_s = 6, action = "set_link", between = ["b", "a"], one_way = true, delay_ms = 70 },
+  { at_s = 4, until_s = 5, action = "brownout", region = "b", delay_ms = 90 }])");
+  const std::vector<std::array<Duration, 2>> expected_delays{{30ms, 30ms}, {50ms, 50ms}, {50ms, 70ms}, {30ms, 70ms},
+                                                             {90ms, 90ms}, {30ms, 70ms}, {30ms, 30ms}};
+  for (size_t second = 0; second < expected_delays.size(); ++second) {
+    EXPECT_EQ(network.measure_delay(second * 1s, kA0, kB0), expected_delays[second][0]) << second;
+    EXPECT_EQ(network.measure_delay(second * 1s, kB0, kA0), expected_delays[second][1]) << second;
+  }
+  EXPECT_EQ(network.measure_delay(4s, kC0, kB1), 90ms);
+  EXPECT_EQ(network.measure_delay(4s, kC0, kA1), 20ms);
+}
+
+TEST(NetworkTimeline, RelayEventsAffectOnlyThatPair) {
+  TestNetwork network("", R"(events = [
+  { at_s = 0, action = "cut_link", between = ["a-0", "b-0"], one_way = true },
+  { at_s = 0, action = "set_link", between = ["a-0", "a-1"], delay_ms = 7, capacity_mbit_s = 0.8 },
+  { at_s = 1, action = "set_link", between = ["a", "b"], delay_ms = 60 }])");
+  EXPECT_EQ(network.measure_delay(0s, kA0, kB0), std::nullopt);
+  EXPECT_EQ(network.measure_delay(0s, kA0, kB1), 30ms);
+  EXPECT_EQ(network.measure_delay(0s, kA1, kA0), 8ms);
+  EXPECT_EQ(network.measure_delay(1s, kB0, kA0), 60ms);
+  EXPECT_EQ(network.measure_delay(1s, kA0, kB0), std::nullopt);
+}
+
+TEST(NetworkTimeline, SetAccessChangesTheStatedShareOfCallers) {
+  TestNetwork network("",
+                      R"(events = [{ at_s = 1, action = "set_access", group = "main", percent = 30, delay_ms = 3 }])");
+  int changed_count = 0;
+  for (uint32_t index = 0; index < 100; ++index) {
+    AccessLink caller(Endpoint::for_caller(0, 0, index));
+    EXPECT_EQ(network.measure_delay(0s, caller, network.get_relay(kA0)), 20ms);
+    changed_count += network.measure_delay(1s, network.get_relay(kA0), caller) == 3ms;
+  }
+  EXPECT_EQ(changed_count, 30);
+}
+
+TEST(NetworkTimeline, PartitionIncludesCallersAndControlNodesOfARegion) {
+  TestNetwork network("", R"(mesh = { control_regions = ["a", "b", "c"] }
+events = [{ at_s = 1, action = "partition", sides = [["a"], ["b"]] }])");
+  AccessLink caller(Endpoint::for_caller(0, 0, 0));
+  const auto get_control = [&](uint32_t index) { return Endpoint::for_control(network.scenario, index); };
+  EXPECT_EQ(network.shard.get_state(0s).get_stream_delay(get_control(0), get_control(1)), 30ms);
+  EXPECT_EQ(network.shard.get_state(1s).get_stream_delay(get_control(0), get_control(1)), std::nullopt);
+  EXPECT_EQ(network.shard.get_state(1s).get_stream_delay(get_control(2), network.get_relay(kB0)), 25ms);
+  EXPECT_EQ(network.shard.get_state(1s).get_stream_delay(Endpoint{}, get_control(0)), 1ms);
+  EXPECT_EQ(network.measure_delay(1s, caller, network.get_relay(kB0)), std::nullopt);
+  EXPECT_EQ(network.measure_delay(1s, caller, network.get_relay(kC0)), 40ms);
+}
+
+TEST(NetworkTimeline, PartitionOfTheLeaderKeepsItsFirstBinding) {
+  TestNetwork network("", R"(events = [{ at_s = 1, action = "partition", sides = [["control-leader"], ["a"]] }])");
+  network.model.get_timeline().bind_control_leader(1s, 2);
+  network.model.get_timeline().bind_control_leader(2s, 0);
+  const NetworkState& state = network.shard.get_state(3s);
+  EXPECT_FALSE(state.is_reachable(Endpoint::for_control(network.scenario, 2), network.get_relay(kA0)));
+  EXPECT_TRUE(state.is_reachable(Endpoint::for_control(network.scenario, 0), network.get_relay(kA0)));
+}
+
+TEST(NetworkTimeline, InjectedEventsCountFromTheirOffset) {
+  TestNetwork network("");
+  EXPECT_EQ(network.measure_delay(500s, kA0, kB0), 30ms);
+  const std::string text = R"(events = [{ at_s = 0, until_s = 1, action = "cut_link", between = ["a", "b"] }])";
+  network.model.get_timeline().add_events(parse_event_file(text, "-", network.scenario), 500s);
+  EXPECT_EQ(network.measure_delay(500s, kA0, kB0), std::nullopt);
+  EXPECT_EQ(network.measure_delay(501s, kA0, kB0), 30ms);
+}
+
+TEST(NetworkState, ShortestDelayAvoidsCutLinks) {
+  TestNetwork network("", R"(events = [
+  { at_s = 1, action = "cut_link", between = ["a-0", "b-0"] },
+  { at_s = 2, action = "cut_link", between = ["a", "b"] },
+  { at_s = 3, action = "partition", sides = [["c-0"], ["b"]] }])");
+  const auto get_delay = [&](Duration time) {
+    return network.shard.get_state(time).get_shortest_delay(Endpoint::for_caller(0, 0, 0),
+                                                            Endpoint::for_caller(1, 0, 1));
+  };
+  EXPECT_EQ(get_delay(1s), 55ms);
+  EXPECT_EQ(get_delay(2s), 70ms);
+  EXPECT_EQ(get_delay(3s), std::nullopt);
+}
+
+TEST(WireCounters, CountMeasuredTimeAndWindowsAndMergeThroughJson) {
+  TestNetwork network("", R"(windows = [{ name = "late", from_s = 5, until_s = 6 }])");
+  AccessLink caller(Endpoint::for_caller(0, 0, 0));
+  network.send_datagram(-1s, kC0, kB0);
+  network.send_datagram(1s, kA0, kB0);
+  network.send_datagram(1s, kB0, kA0);
+  network.send_datagram(5s, kA0, kA1, 500);
+  network.measure_delay(5s, caller, network.get_relay(kB0));
+  WireCounters counters = network.shard.get_counters();
+  counters.merge_json(counters.to_json());
+  const WireSummary total = counters.get_total_summary();
+  EXPECT_EQ(total.relay_bytes, 5000);
+  EXPECT_EQ(total.access_bytes, 200);
+  EXPECT_EQ(total.relay_pair_count, 2);
+  EXPECT_EQ(total.max_relay_kbit_s, 16);
+  EXPECT_EQ(counters.get_window_summary(0).relay_bytes, 1000);
+  EXPECT_EQ(counters.get_window_summary(0).relay_pair_count, 1);
+  EXPECT_TRUE(counters.has_carried(kC0, kB0));
+  EXPECT_FALSE(counters.has_carried(kB0, kC0));
+}
+
+}  // namespace
+}  // namespace wovenline

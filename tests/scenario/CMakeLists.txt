@@ -1,0 +1,1 @@
+wovenline_add_tests(scenario unit wovenline_scenario)
