@@ -1,0 +1,1 @@
+wovenline_add_library(load wovenline_checker wovenline_http wovenline_sdk)

@@ -1,0 +1,119 @@
+#include "lab/load/admission_driver.h"
+
+#include <nlohmann/json.hpp>
+
+namespace wovenline {
+namespace {
+
+constexpr std::array<const char*, 3> kMethodNames{"PUT", "GET", "DELETE"};
+
+// A commit between far regions takes up to three round trips of 300 ms. The timeout grows by this much with each pass
+// over the control nodes, up to kMaxTimeoutFactor times it.
+constexpr Duration kRequestTimeout = 1s;
+constexpr int64_t kMaxTimeoutFactor = 4;
+// Short beside an election, which takes 300 ms or more.
+constexpr Duration kRetryDelay = 50ms;
+// How long after the end of the run requests are still retried: enough for a cold start of the control nodes.
+constexpr Duration kFinalRetryPeriod = 15s;
+
+}  // namespace
+
+AdmissionDriver::AdmissionDriver(const LoadContext& context, std::function<void(AdmittedCall)> start_call)
+    : context_(context), start_call_(std::move(start_call)) {
+  const LoadConfig& config = context.config;
+  for (size_t index = config.share_index; index < context.plan.calls.size(); index += config.share_count) {
+    scheduled_requests_.emplace(context.plan.calls[index].request_time, Request{Method::kPut, index});
+  }
+}
+
+void AdmissionDriver::process_requests(Duration timeout) {
+  while (!scheduled_requests_.empty()) {
+    const auto first = scheduled_requests_.begin();
+    const Duration delay = first->first - context_.read_time();
+    if (delay > 0s) {
+      timeout = std::min(timeout, delay);
+      break;
+    }
+    send_request(first->second);
+    scheduled_requests_.erase(first);
+  }
+  std::vector<Reply> replies;
+  {
+    std::unique_lock lock(mutex_);
+    reply_available_.wait_for(lock, timeout, [&] { return !replies_.empty(); });
+    replies.swap(replies_);
+  }
+  outstanding_count_ -= replies.size();
+  for (const Reply& reply : replies) handle_reply(reply);
+}
+
+void AdmissionDriver::send_request(const Request& request) {
+  HttpRequest message{.method = kMethodNames[static_cast<size_t>(request.method)],
+                      .target = "/v1/calls/" + format_call_id(request.call_index),
+                      .headers = {{"Authorization", "Bearer " + context_.config.api_token}}};
+  if (request.method == Method::kPut) {
+    message.headers.emplace_back("Content-Type", "application/json");
+    message.body = format_admission_request(context_.plan, request.call_index);
+    if (request.attempt_index == 0) {
+      context_.record.calls[request.call_index] = {.outcome = AdmissionOutcome::kUndecided,
+                                                   .request_time = context_.read_time()};
+    }
+  }
+  const std::vector<std::string>& urls = context_.config.control_urls;
+  const size_t url_index = (request.call_index / context_.config.share_count + request.attempt_index) % urls.size();
+  const Duration timeout =
+      kRequestTimeout * std::min<int64_t>(1 + request.attempt_index / urls.size(), kMaxTimeoutFactor);
+  ++outstanding_count_;
+  client_.send_request(urls[url_index], std::move(message), timeout, [this, request](HttpResult result) {
+    const std::scoped_lock lock(mutex_);
+    replies_.push_back({request, std::move(result), context_.read_time()});
+    reply_available_.notify_one();
+  });
+}
+
+void AdmissionDriver::handle_reply(const Reply& reply) {
+  Request request = reply.request;
+  const std::optional<HttpResponse>& response = reply.result.response;
+  if (!response || response->status >= 500) {
+    ++request.attempt_index;
+    if (reply.time < context_.plan.duration + kFinalRetryPeriod) {
+      scheduled_requests_.emplace(reply.time + kRetryDelay, request);
+    }
+  } else if (!apply_decision(reply)) {
+    throw std::runtime_error(std::string(kMethodNames[static_cast<size_t>(request.method)]) + " of call " +
+                             format_call_id(request.call_index) + " got status " + std::to_string(response->status) +
+                             ": " + response->body);
+  }
+}
+
+bool AdmissionDriver::apply_decision(const Reply& reply) {
+  const size_t call_index = reply.request.call_index;
+  const int status = reply.result.response->status;
+  const Duration end_time = context_.get_end_time(call_index);
+  CallRecord& call = context_.record.calls[call_index];
+  switch (reply.request.method) {
+    case Method::kPut:
+      call.decision_time = reply.time;
+      if (status == 429) {
+        call.outcome = AdmissionOutcome::kRefused;
+        ++context_.progress.refused_calls;
+      } else if (status == 200 || status == 201) {
+        const nlohmann::json participants = nlohmann::json::parse(reply.result.response->body).at("participants");
+        call.outcome = AdmissionOutcome::kAdmitted;
+        ++context_.progress.admitted_calls;
+        start_call_({call_index, {participants.at(0).at("ticket"), participants.at(1).at("ticket")}});
+        scheduled_requests_.emplace(end_time, Request{Method::kGet, call_index});
+      }
+      return call.outcome != AdmissionOutcome::kUndecided;
+    case Method::kGet:
+      call.check = status == 200 ? AdmissionCheck::kFound : AdmissionCheck::kLost;
+      if (end_time < context_.plan.duration)
+        scheduled_requests_.emplace(end_time, Request{Method::kDelete, call_index});
+      return status == 200 || status == 404;
+    case Method::kDelete:
+      return status == 204 || status == 404;
+  }
+  return false;
+}
+
+}  // namespace wovenline
