@@ -1,9 +1,9 @@
 #include "net/poller.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -38,11 +38,15 @@ int wait_for_epoll(int poller_fd, std::span<epoll_event> events, Duration timeou
 }  // namespace
 
 bool wait_until_readable(int fd, Duration timeout) {
-  const Instant start_time = read_monotonic_clock();
   pollfd entry{.fd = fd, .events = POLLIN};
+  return wait_until_ready({&entry, 1}, timeout);
+}
+
+bool wait_until_ready(std::span<pollfd> entries, Duration timeout) {
+  const Instant start_time = read_monotonic_clock();
   for (Duration elapsed{};; elapsed = read_monotonic_clock() - start_time) {
     const timespec interval = to_timespec(timeout - elapsed);
-    const int count = ppoll(&entry, 1, &interval, nullptr);
+    const int count = ppoll(entries.data(), entries.size(), &interval, nullptr);
     if (count >= 0 || errno != EINTR) return count > 0;
   }
 }
@@ -71,6 +75,15 @@ void WakeEvent::set_event() const { eventfd_write(get_fd(), 1); }
 void WakeEvent::clear_event() const {
   eventfd_t count = 0;
   eventfd_read(get_fd(), &count);
+}
+
+WakeTimer::WakeTimer()
+    : file_(check_system_call(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd_create")) {}
+
+void WakeTimer::set_timeout(Duration timeout) const {
+  // A value of 0 would disarm the timer.
+  const itimerspec setting{.it_value = to_timespec(std::max(timeout, Duration{1}))};
+  timerfd_settime(get_fd(), 0, &setting, nullptr);
 }
 
 }  // namespace wovenline

@@ -1,6 +1,8 @@
 // Waiting for file descriptors, with microsecond timeouts.
 #pragma once
 
+#include <poll.h>
+
 #include <array>
 #include <cstdint>
 #include <span>
@@ -12,6 +14,8 @@ namespace wovenline {
 
 // Returns false if fd is still not readable after timeout. A negative timeout counts as 0.
 bool wait_until_readable(int fd, Duration timeout);
+// As above for any of entries, whose revents it sets. Unlike a Poller, it costs senders nothing between waits.
+bool wait_until_ready(std::span<pollfd> entries, Duration timeout);
 
 // A level-triggered epoll instance. Closing a file descriptor removes it.
 class Poller {
@@ -45,6 +49,20 @@ class WakeEvent {
   void set_event() const;
   void clear_event() const;
   // Readable from set_event until clear_event.
+  int get_fd() const { return file_.get(); }
+
+ private:
+  FileDescriptor file_;
+};
+
+// A timerfd, with which any thread moves a poller's timeout without waking it.
+class WakeTimer {
+ public:
+  WakeTimer();
+
+  // Replaces the earlier timeout, and clears its expiry.
+  void set_timeout(Duration timeout) const;
+  // Readable from the expiry until the next set_timeout.
   int get_fd() const { return file_.get(); }
 
  private:

@@ -35,6 +35,10 @@ SocketAddress from_kernel_address(const KernelAddress& address);
 
 // Opens a non-blocking, close-on-exec socket. The result is not open if the kernel refuses.
 FileDescriptor open_socket(int family, int type);
+// False for AF_INET6 on a kernel that was built or booted without IPv6.
+inline bool has_kernel_support(int family) {
+  return open_socket(family, SOCK_DGRAM).is_open() || errno != EAFNOSUPPORT;
+}
 // These two throw std::system_error, naming address.
 void bind_socket(int fd, const SocketAddress& address);
 FileDescriptor open_tcp_listener(const SocketAddress& address);

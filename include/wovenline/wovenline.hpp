@@ -1,0 +1,109 @@
+// A header-only C++17 wrapper of wovenline.h: ownership, std::function callbacks and exceptions.
+#pragma once
+
+#include <wovenline/wovenline.h>
+
+#include <chrono>
+#include <functional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace wovenline {
+inline namespace v1 {
+
+class CallError : public std::runtime_error {
+ public:
+  explicit CallError(wovenline_result result) : std::runtime_error(wovenline_get_last_error()), result(result) {}
+
+  wovenline_result result;
+};
+
+// See wovenline_options. An exception that leaves a callback terminates the program.
+struct CallOptions {
+  std::string ticket;
+  std::string bind_ip;
+  bool use_application_loop = false;
+  bool disable_tls = false;
+  std::function<void(const wovenline_packet&)> on_packet;
+  std::function<void(const wovenline_event&)> on_event;
+};
+
+// Each method is the C function of the same name, and throws CallError where that returns an error.
+class Call {
+ public:
+  explicit Call(CallOptions options) : options_(std::move(options)) {
+    wovenline_options c_options{};
+    c_options.struct_size = sizeof c_options;
+    c_options.ticket = options_.ticket.c_str();
+    c_options.bind_ip = options_.bind_ip.empty() ? nullptr : options_.bind_ip.c_str();
+    c_options.use_application_loop = options_.use_application_loop;
+    c_options.disable_tls = options_.disable_tls;
+    c_options.user_data = &options_;
+    if (options_.on_packet) {
+      c_options.on_packet = [](void* user_data, const wovenline_packet* packet) noexcept {
+        static_cast<CallOptions*>(user_data)->on_packet(*packet);
+      };
+    }
+    if (options_.on_event) {
+      c_options.on_event = [](void* user_data, const wovenline_event* event) noexcept {
+        static_cast<CallOptions*>(user_data)->on_event(*event);
+      };
+    }
+    check_result(wovenline_open_call(&c_options, &call_));
+  }
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() { wovenline_close_call(call_, nullptr); }
+
+  // Returns the quality record.
+  wovenline_statistics close_call() {
+    wovenline_statistics record{};
+    record.struct_size = sizeof record;
+    wovenline_close_call(call_, &record);
+    call_ = nullptr;
+    return record;
+  }
+
+  // These two return false for WOVENLINE_DROPPED.
+  bool send_packet(wovenline_layer layer, const void* data, size_t size) {
+    return check_result(wovenline_send_packet(call_, layer, static_cast<const uint8_t*>(data), size));
+  }
+  bool send_frame(wovenline_layer layer, const std::vector<wovenline_buffer>& packets) {
+    return check_result(wovenline_send_frame(call_, layer, packets.data(), packets.size()));
+  }
+
+  void request_key_frame(wovenline_layer layer) { check_result(wovenline_request_key_frame(call_, layer)); }
+  void set_layer_paused(wovenline_layer layer, bool paused) {
+    check_result(wovenline_set_layer_paused(call_, layer, paused));
+  }
+
+  wovenline_state get_state() const {
+    wovenline_state state{};
+    check_result(wovenline_get_state(call_, &state));
+    return state;
+  }
+  wovenline_statistics get_statistics() const {
+    wovenline_statistics statistics{};
+    statistics.struct_size = sizeof statistics;
+    check_result(wovenline_get_statistics(call_, &statistics));
+    return statistics;
+  }
+
+  int get_fd() const { return wovenline_get_fd(call_); }
+  std::chrono::microseconds get_timeout() const { return std::chrono::microseconds(wovenline_get_timeout_us(call_)); }
+  void process_io() { check_result(wovenline_process_io(call_)); }
+
+ private:
+  static bool check_result(wovenline_result result) {
+    if (result < 0) throw CallError(result);
+    return result == WOVENLINE_OK;
+  }
+
+  CallOptions options_;
+  wovenline_call* call_ = nullptr;
+};
+
+}  // namespace v1
+}  // namespace wovenline

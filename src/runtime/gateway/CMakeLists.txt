@@ -1,0 +1,4 @@
+if(NOT TARGET wovenline_sdk)
+  return()
+endif()
+wovenline_add_library(gateway wovenline_sdk wovenline_support)

@@ -1,0 +1,164 @@
+#include "runtime/gateway/gateway.h"
+
+#include <bit>
+#include <nlohmann/json.hpp>
+#include <wovenline/wovenline.hpp>
+
+#include "common/input_error.h"
+#include "net/poller.h"
+#include "net/receive_batch.h"
+#include "runtime/support/logging.h"
+#include "runtime/support/signal_receiver.h"
+
+namespace wovenline {
+namespace {
+
+// Tokens below kLayerCount are the layers' input sockets.
+constexpr uint64_t kCallToken = kLayerCount;
+constexpr uint64_t kSignalToken = kLayerCount + 1;
+
+void log_event(const wovenline_event& event) {
+  const wovenline_state& state = event.state;
+  if (event.type == WOVENLINE_EVENT_STATUS) {
+    log_info("call status", {{"status", wovenline_get_status_name(state.status)},
+                             {"reason", wovenline_get_reason_name(state.reason)}});
+  } else if (event.type == WOVENLINE_EVENT_TARGET) {
+    log_info("send target", {{"kbit_s", state.target_kbit_s}, {"active_layer_mask", state.active_layer_mask}});
+  } else {
+    log_info("key frame requested", {{"layer", get_layer_name(kAllLayers[event.layer])}});
+  }
+}
+
+// Counts a fault, and returns true for the 1st, 2nd, 4th, ... so that a stream of them does not flood the log.
+bool count_fault(uint64_t& fault_count) { return std::has_single_bit(++fault_count); }
+
+class Gateway {
+ public:
+  explicit Gateway(const GatewayConfig& config) : config_(config) {
+    for (size_t index = 0; index < kLayerCount; ++index) {
+      if (const auto& address = config.send_addresses[index]) {
+        poller_.add_fd(input_sockets_[index].emplace(UdpSocketOptions{.address = *address}).get_fd(), index);
+      }
+      if (const auto& address = config.receive_addresses[index]) {
+        output_sockets_[index] = open_socket(get_family(address->ip), SOCK_DGRAM);
+        check_system_call(output_sockets_[index].get(), "cannot open a socket for a --receive address");
+      }
+    }
+    call_.emplace(CallOptions{.ticket = config.ticket,
+                              .bind_ip = config.bind_ip,
+                              .use_application_loop = true,
+                              .on_packet = [this](const wovenline_packet& packet) { forward_from_call(packet); },
+                              .on_event = log_event});
+    poller_.add_fd(call_->get_fd(), kCallToken);
+    poller_.add_fd(signals_.get_fd(), kSignalToken);
+  }
+
+  void run_until_signal() {
+    for (;;) {
+      bool is_call_readable = false;
+      for (const uint64_t token : poller_.wait_for_events(call_->get_timeout())) {
+        if (token == kSignalToken) return;
+        token == kCallToken ? void(is_call_readable = true) : forward_to_call(kAllLayers[token]);
+      }
+      if (is_call_readable || call_->get_timeout() == Duration::zero()) call_->process_io();
+    }
+  }
+
+  std::string close_call() {
+    const wovenline_statistics record = call_->close_call();
+    nlohmann::ordered_json result{{"duration_s", to_seconds(Duration{record.duration_us})},
+                                  {"audio_on_time_percent", 100 * record.audio_on_time_fraction},
+                                  {"longest_audio_gap_ms", to_milliseconds(Duration{record.longest_audio_gap_us})},
+                                  {"failovers", record.failover_count},
+                                  {"late_packets", record.late_packets},
+                                  {"local_drops", record.local_drops + undelivered_count_},
+                                  {"invalid_size_datagrams", invalid_size_count_}};
+    for (const Layer layer : kAllLayers) {
+      const size_t index = to_index(layer);
+      result[std::string(get_layer_name(layer))] = {{"offered", record.offered_packets[index]},
+                                                    {"sent", record.sent_packets[index]},
+                                                    {"expected", record.expected_packets[index]},
+                                                    {"delivered", record.delivered_packets[index]}};
+    }
+    return result.dump();
+  }
+
+ private:
+  void forward_to_call(Layer layer) {
+    frame_.clear();
+    for (const ReceivedDatagram& datagram : batch_.receive_datagrams(*input_sockets_[to_index(layer)])) {
+      if (!datagram.payload.empty() && datagram.payload.size() <= kMaxPayloadSize) {
+        frame_.push_back({datagram.payload.data(), datagram.payload.size()});
+      } else if (count_fault(invalid_size_count_)) {
+        log_warning(
+            "dropping a datagram whose size is not 1 to 1500 bytes",
+            {{"layer", get_layer_name(layer)}, {"size", datagram.payload.size()}, {"count", invalid_size_count_}});
+      }
+    }
+    if (!call_->send_frame(static_cast<wovenline_layer>(layer), frame_) &&
+        count_fault(dropped_counts_[to_index(layer)])) {
+      log_warning("dropping media: the layer is not admitted or is shed, or no relay is reachable",
+                  {{"layer", get_layer_name(layer)}, {"count", dropped_counts_[to_index(layer)]}});
+    }
+  }
+
+  // Sends at once and not in a batch, because the deadline has just been checked.
+  void forward_from_call(const wovenline_packet& packet) {
+    const std::optional<SocketAddress>& target = config_.receive_addresses[packet.layer];
+    if (!target) return;
+    const KernelAddress address = to_kernel_address(*target, get_family(target->ip));
+    const int fd = output_sockets_[packet.layer].get();
+    if (sendto(fd, packet.data, packet.size, 0, &address.generic, address.get_size()) < 0 &&
+        count_fault(undelivered_count_)) {
+      const std::string error = std::generic_category().message(errno);
+      log_warning("cannot send to a --receive address", {{"address", target->to_string()}, {"error", error}});
+    }
+  }
+
+  const GatewayConfig& config_;
+  SignalReceiver signals_{SIGINT, SIGTERM};
+  Poller poller_;
+  ReceiveBatch batch_;
+  std::vector<wovenline_buffer> frame_;
+  std::array<std::optional<UdpSocket>, kLayerCount> input_sockets_;
+  std::array<FileDescriptor, kLayerCount> output_sockets_;
+  std::array<uint64_t, kLayerCount> dropped_counts_{};
+  uint64_t invalid_size_count_ = 0;
+  uint64_t undelivered_count_ = 0;
+  std::optional<Call> call_;
+};
+
+}  // namespace
+
+LayerAddresses parse_layer_addresses(std::string_view option_name, const std::vector<std::string>& values) {
+  LayerAddresses addresses;
+  for (const std::string_view value : values) {
+    const auto make_error = [&](std::string_view reason) {
+      return InputError(fmt::format("{} {}: {}", option_name, value, reason));
+    };
+    const size_t separator_index = value.find('=');
+    if (separator_index == std::string_view::npos) throw make_error("expected LAYER=IP:PORT");
+    const std::optional<Layer> layer = parse_layer(value.substr(0, separator_index));
+    if (!layer) throw make_error("the layer must be audio, video0, video1 or video2");
+    const std::optional<SocketAddress> address = SocketAddress::parse_text(value.substr(separator_index + 1));
+    if (!address || address->port == 0)
+      throw make_error("the address must be of the form 127.0.0.1:5004 or [::1]:5004");
+    if (addresses[to_index(*layer)]) throw make_error("the layer already has an address");
+    addresses[to_index(*layer)] = address;
+  }
+  return addresses;
+}
+
+std::string run_gateway(const GatewayConfig& config) {
+  try {
+    Gateway gateway(config);
+    log_info("gateway started");
+    gateway.run_until_signal();
+    return gateway.close_call();
+  } catch (const CallError& error) {
+    if (error.result == WOVENLINE_ERROR_SYSTEM) throw;
+    throw InputError(error.what());
+  }
+}
+
+}  // namespace wovenline

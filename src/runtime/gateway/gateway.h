@@ -1,0 +1,32 @@
+// A caller for existing RTP tools: it bridges local UDP ports to the layers of one call.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+#include "common/ids.h"
+
+namespace wovenline {
+
+using LayerAddresses = std::array<std::optional<SocketAddress>, kLayerCount>;
+
+struct GatewayConfig {
+  std::string ticket;
+  // The local address toward relays; empty lets the kernel choose.
+  std::string bind_ip;
+  // Datagrams that arrive here are sent into the call.
+  LayerAddresses send_addresses;
+  // Packets from the call are sent here.
+  LayerAddresses receive_addresses;
+};
+
+// Parses LAYER=IP:PORT values. Throws InputError, naming option_name and the value.
+LayerAddresses parse_layer_addresses(std::string_view option_name, const std::vector<std::string>& values);
+
+// Runs until SIGINT or SIGTERM, then returns the call's quality record as JSON.
+std::string run_gateway(const GatewayConfig& config);
+
+}  // namespace wovenline

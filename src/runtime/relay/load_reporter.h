@@ -1,0 +1,48 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "relay/relay.h"
+#include "runtime/relay/relay_process_config.h"
+
+namespace wovenline {
+
+struct ControlNodeStatus {
+  std::string url;
+  // Whether the node accepted the last report that finished.
+  bool is_reachable = false;
+};
+
+// Posts load reports to every control node and applies the leader's replies. No worker ever waits for it. Thread-safe.
+class LoadReporter {
+ public:
+  LoadReporter(const RelayProcessConfig& config, Relay& relay);
+
+  // Skips each node that has not yet answered the previous report.
+  void send_report();
+  void wait_for_replies(Duration timeout);
+  void set_keys(const MeshKeys& keys);
+  std::vector<ControlNodeStatus> get_node_statuses() const;
+
+ private:
+  struct Node {
+    std::string url;
+    bool has_pending_request = false;
+    // Empty after a success, and nullopt before the first result.
+    std::optional<std::string> last_error;
+  };
+
+  void handle_result(Node& node, const HttpResult& result);
+  // Returns the error, or an empty string.
+  std::string apply_reply(const HttpResult& result);
+
+  Relay& relay_;
+  mutable std::mutex mutex_;
+  std::condition_variable has_reply_;
+  MeshKeys keys_;
+  std::vector<Node> nodes_;
+  HttpClient client_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,202 @@
+#include "runtime/relay/relay_process.h"
+
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+
+#include "common/input_error.h"
+#include "net/clocks.h"
+#include "runtime/http/http_server.h"
+#include "runtime/relay/relay_admin.h"
+#include "runtime/support/files.h"
+#include "runtime/support/key_file.h"
+#include "runtime/support/logging.h"
+#include "runtime/support/signal_receiver.h"
+#include "wire/datagram_header.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kClockObservationInterval = 250ms;
+// How often a draining relay checks whether it may exit.
+constexpr Duration kDrainCheckInterval = 20ms;
+// The last report is a courtesy: control nodes also notice a silent relay.
+constexpr Duration kLastReportTimeout = 200ms;
+// Scrapers, probes and operators.
+constexpr size_t kMaxAdminConnectionCount = 64;
+
+struct ClockReading {
+  Instant now;
+  MeshTime wall_time;
+};
+
+Duration read_wall_clock_offset(const std::filesystem::path& path) {
+  // About 30 years, far from an overflow.
+  constexpr double kMaxOffsetMilliseconds = 1e12;
+  std::error_code error;
+  double milliseconds = 0;
+  try {
+    if (!std::filesystem::exists(path, error) || !absl::SimpleAtod(read_trimmed_file(path), &milliseconds)) return {};
+  } catch (const InputError&) {
+    return {};
+  }
+  return std::abs(milliseconds) < kMaxOffsetMilliseconds ? from_milliseconds(milliseconds) : Duration{};
+}
+
+// Reads again if the thread was preempted between the two clocks, which would look like a step of the wall clock.
+ClockReading read_clocks(const std::filesystem::path& offset_file) {
+  constexpr Duration kMaxReadingTime = 100us;
+  const Duration offset = offset_file.empty() ? Duration{} : read_wall_clock_offset(offset_file);
+  for (;;) {
+    const ClockReading reading{read_monotonic_clock(), read_wall_clock() + offset};
+    if (read_monotonic_clock() - reading.now < kMaxReadingTime) return reading;
+  }
+}
+
+// One config file then serves hosts with and without IPv6.
+void remove_unsupported_families(RelayProcessConfig& config) {
+  if (config.listen_addresses.size() > 1 && !has_kernel_support(AF_INET6)) {
+    log_warning("the kernel has no IPv6, so the relay uses IPv4 only");
+    std::erase_if(config.listen_addresses, [](const SocketAddress& address) { return !address.ip.is_ipv4(); });
+    auto& advertised = config.relay.self.addresses;
+    if (advertised.size() > 1) advertised = {advertised[0].ip.is_ipv4() ? advertised[0] : advertised[1]};
+  }
+  config.relay.has_ipv4 = config.relay.has_ipv6 = false;
+  for (const SocketAddress& address : config.listen_addresses) {
+    (address.ip.is_ipv4() ? config.relay.has_ipv4 : config.relay.has_ipv6) = true;
+  }
+}
+
+// Returns each worker's sockets.
+std::vector<UdpSockets> open_worker_sockets(const RelayProcessConfig& config) {
+  std::vector<UdpSockets> worker_sockets(config.relay.worker_count);
+  for (const SocketAddress& address : config.listen_addresses) {
+    UdpSocketOptions options = config.socket_options;
+    options.address = address;
+    // SO_REUSEPORT would silently share the port with another relay; an exclusive bind fails if there is one.
+    const size_t granted_size = UdpSocket(options).get_receive_buffer_size();
+    if (granted_size < UdpSocketOptions{}.buffer_size || granted_size < options.buffer_size) {
+      log_warning(
+          "the receive buffer is small, so bursts may be dropped; raise net.core.rmem_max and socket_buffer_bytes",
+          {{"granted_bytes", granted_size}, {"requested_bytes", options.buffer_size}});
+    }
+    options.reuse_port = worker_sockets.size() > 1;
+    for (UdpSockets& sockets : worker_sockets) sockets.push_back(std::make_unique<UdpSocket>(options));
+    if (options.reuse_port &&
+        !worker_sockets[0].back()->attach_steering_program(kSteeringByteOffset, worker_sockets.size())) {
+      log_warning("the kernel refused the steering program, so datagrams are copied between workers");
+    }
+    log_info("listening", {{"address", address.to_string()}, {"workers", worker_sockets.size()}});
+  }
+  return worker_sockets;
+}
+
+class RelayProcess {
+ public:
+  explicit RelayProcess(const RelayProcessConfig& config) : config_(config) {
+    std::vector<UdpSockets> worker_sockets = open_worker_sockets(config);
+    if (config.has_tls_fallback) tls_listener_ = std::make_unique<TlsListener>(config.listen_addresses);
+    for (UdpSockets& sockets : worker_sockets) {
+      workers_.push_back(std::make_unique<RelayWorker>(workers_.size(), std::move(sockets), config.receive_batch_delay,
+                                                       tls_listener_.get()));
+    }
+    const ClockReading reading = read_clocks(config.wall_clock_offset_file);
+    relay_.emplace(config.relay, reading.now, reading.wall_time, entropy_,
+                   [this](size_t index) { workers_[index]->wake_worker(); });
+    reporter_.emplace(config, *relay_);
+    if (config.admin_address) start_admin_server(*config.admin_address);
+  }
+
+  ~RelayProcess() {
+    if (tls_listener_) tls_listener_->stop_thread();
+    for (const auto& worker : workers_) worker->stop_thread();
+  }
+
+  void run_until_drained() {
+    start_forwarding();
+    Instant next_report_time = kDistantPast;
+    for (bool is_draining = false; !is_draining || !relay_->is_drained();) {
+      const ClockReading reading = read_clocks(config_.wall_clock_offset_file);
+      relay_->observe_wall_clock(reading.now, reading.wall_time);
+      if (reading.now >= next_report_time) {
+        reporter_->send_report();
+        next_report_time = reading.now + kLoadReportInterval;
+      }
+      const Duration timeout = is_draining ? kDrainCheckInterval : kClockObservationInterval;
+      const std::optional<int> signal_number =
+          signals_.wait_for_signal(std::min(timeout, next_report_time - reading.now));
+      if (signal_number == SIGHUP) {
+        reload_keys();
+      } else if (signal_number) {
+        if (std::exchange(is_draining, true)) break;
+        log_info("draining", {{"timeout_ms", to_milliseconds(config_.relay.drain_timeout)}});
+        relay_->begin_drain();
+        next_report_time = kDistantPast;
+      }
+    }
+    reporter_->wait_for_replies(kLastReportTimeout);
+    reporter_->send_report();
+    reporter_->wait_for_replies(kLastReportTimeout);
+  }
+
+ private:
+  void start_forwarding() {
+    for (const auto& worker : workers_) worker->start_thread(*relay_);
+    if (!tls_listener_) return;
+    tls_listener_->start_thread([this](const NetworkPath& source, Bytes datagram) {
+      const size_t steering_byte = datagram.size() > kSteeringByteOffset ? datagram[kSteeringByteOffset] : 0;
+      workers_[steering_byte % workers_.size()]->deliver_tls_datagram(source, datagram);
+    });
+  }
+
+  void start_admin_server(const SocketAddress& address) {
+    if (!address.ip.is_loopback()) log_warning("the admin port has no authentication and is not on loopback");
+    admin_server_.emplace(HttpServerConfig{.address = address, .max_connection_count = kMaxAdminConnectionCount},
+                          [this](const HttpRequest& request, const HttpResponder& respond) {
+                            respond(build_admin_response(request, take_snapshot()));
+                          });
+  }
+
+  RelaySnapshot take_snapshot() const {
+    RelaySnapshot snapshot{.time = read_monotonic_clock(),
+                           .contact = config_.relay.self,
+                           .status = relay_->get_status(),
+                           .control_nodes = reporter_->get_node_statuses()};
+    for (const auto& worker : workers_) snapshot.workers.push_back(worker->get_statistics());
+    if (tls_listener_) {
+      snapshot.tls_stream_count = tls_listener_->get_stream_count();
+      snapshot.tls_drop_count = tls_listener_->get_drop_count();
+    }
+    return snapshot;
+  }
+
+  void reload_keys() {
+    try {
+      const MeshKeys keys = load_key_file(config_.key_file);
+      relay_->set_keys(keys);
+      reporter_->set_keys(keys);
+      log_info("reloaded keys", {{"active_key", keys.get_active_key().id}, {"key_count", keys.keys.size()}});
+    } catch (const InputError& error) {
+      log_error("cannot reload keys, so the old ones stay", {{"error", error.what()}});
+    }
+  }
+
+  const RelayProcessConfig& config_;
+  SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP};
+  SystemEntropy entropy_;
+  std::unique_ptr<TlsListener> tls_listener_;
+  std::vector<std::unique_ptr<RelayWorker>> workers_;
+  std::optional<Relay> relay_;
+  std::optional<LoadReporter> reporter_;
+  std::optional<HttpServer> admin_server_;
+};
+
+}  // namespace
+
+void run_relay(RelayProcessConfig config) {
+  remove_unsupported_families(config);
+  RelayProcess(config).run_until_drained();
+  log_info("stopped");
+}
+
+}  // namespace wovenline

@@ -1,0 +1,28 @@
+// The relay's configuration file. docs/relay.md describes each key.
+#pragma once
+
+#include "net/udp_socket.h"
+#include "relay/relay_config.h"
+#include "runtime/http/http_client.h"
+
+namespace wovenline {
+
+struct RelayProcessConfig {
+  RelayConfig relay;
+  std::vector<SocketAddress> listen_addresses;
+  // For every listen address; its own address is unused.
+  UdpSocketOptions socket_options;
+  // How long a busy worker lets datagrams accumulate between passes (journal/worker_loop.md).
+  Duration receive_batch_delay = 1ms;
+  bool has_tls_fallback = true;
+  std::filesystem::path key_file;
+  std::vector<std::string> control_urls;
+  HttpClientConfig control_client;
+  std::optional<SocketAddress> admin_address;
+  std::filesystem::path wall_clock_offset_file;
+};
+
+// Also reads the key file and the members file. Throws InputError.
+RelayProcessConfig load_relay_config(const std::filesystem::path& path);
+
+}  // namespace wovenline

@@ -1,0 +1,52 @@
+#include "runtime/relay/tls_listener.h"
+
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+// Longer than a caller's own timeout, so the caller is the one who decides to redial.
+constexpr Duration kIdleTimeout = 10s;
+// More than one thread can serve with video; it bounds the memory of unauthenticated streams to about 200 MiB.
+constexpr size_t kMaxStreamCount = 4096;
+
+}  // namespace
+
+TlsListener::TlsListener(const std::vector<SocketAddress>& addresses)
+    : transport_({.endpoint = TlsEndpoint::kServer, .idle_timeout = kIdleTimeout, .max_stream_count = kMaxStreamCount},
+                 poller_) {
+  for (const SocketAddress& address : addresses) transport_.listen_on(address);
+  poller_.add_fd(wake_event_.get_fd(), wake_event_.get_fd());
+}
+
+void TlsListener::start_thread(TlsTransport::DatagramHandler handle_datagram) {
+  thread_ = std::jthread([this, handler = std::move(handle_datagram)](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "tls");
+    run_loop(stop_token, handler);
+  });
+}
+
+void TlsListener::send_datagram(const NetworkPath& path, Bytes datagram) {
+  const DatagramQueue::PushResult result = outgoing_datagrams_.push_datagram(path, datagram);
+  if (result == DatagramQueue::PushResult::kQueuedFirst) wake_event_.set_event();
+  if (result == DatagramQueue::PushResult::kDropped) ++drop_count_;
+}
+
+void TlsListener::run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram) {
+  const std::stop_callback wake_on_stop(stop_token, [this] { wake_event_.set_event(); });
+  while (!stop_token.stop_requested()) {
+    const std::span<const uint64_t> tokens = poller_.wait_for_events(stream_count_ > 0 ? Duration{1s} : Duration{1h});
+    const Instant now = read_monotonic_clock();
+    for (const uint64_t token : tokens) {
+      if (token == static_cast<uint64_t>(wake_event_.get_fd())) wake_event_.clear_event();
+      transport_.handle_event(now, token, handle_datagram);
+    }
+    outgoing_datagrams_.drain_datagrams([&](const NetworkPath& path, Bytes datagram) {
+      if (!transport_.queue_datagram(now, path.remote, datagram)) ++drop_count_;
+    });
+    transport_.flush_streams(now);
+    stream_count_ = transport_.get_stream_count();
+  }
+}
+
+}  // namespace wovenline

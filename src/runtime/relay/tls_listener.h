@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "net/tls_transport.h"
+#include "runtime/relay/datagram_queue.h"
+
+namespace wovenline {
+
+// Serves the callers that fall back to TLS, on a thread of its own, so that handshakes never delay a worker.
+class TlsListener {
+ public:
+  // Throws std::system_error if it cannot bind.
+  explicit TlsListener(const std::vector<SocketAddress>& addresses);
+
+  // handle_datagram runs on the listener's thread.
+  void start_thread(TlsTransport::DatagramHandler handle_datagram);
+  void stop_thread() { thread_ = {}; }
+
+  // These three are thread-safe.
+  void send_datagram(const NetworkPath& path, Bytes datagram);
+  size_t get_stream_count() const { return stream_count_; }
+  uint64_t get_drop_count() const { return drop_count_; }
+
+ private:
+  void run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram);
+
+  Poller poller_;
+  WakeEvent wake_event_;
+  TlsTransport transport_;
+  DatagramQueue outgoing_datagrams_;
+  std::atomic<size_t> stream_count_ = 0;
+  std::atomic<uint64_t> drop_count_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace wovenline

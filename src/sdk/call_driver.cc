@@ -1,0 +1,233 @@
+#include "sdk/call_driver.h"
+
+#include <csignal>
+
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+// TlsTransport needs a call once a second.
+constexpr Duration kMaxTimeout = 1s;
+// Bounds one process_io, so that a flood cannot starve the application's loop or the timers.
+constexpr int kMaxBatchesPerPass = 16;
+// An application that sends but never processes I/O loses the oldest events; each event carries the whole state.
+constexpr size_t kMaxPendingEventCount = 64;
+
+static_assert(WOVENLINE_LAYER_COUNT == kLayerCount && WOVENLINE_MAX_PAYLOAD_SIZE == kMaxPayloadSize &&
+              WOVENLINE_MAX_ROUTE_LENGTH == kMaxRouteLength && WOVENLINE_DEADLINE_MS * 1ms == kDeliveryDeadline);
+static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnreachable) &&
+              WOVENLINE_REASON_CALL_ENDED == static_cast<int>(StatusReason::kCallEnded) &&
+              WOVENLINE_EVENT_KEY_FRAME_REQUEST == static_cast<int>(ClientEvent::Type::kKeyFrameRequested));
+
+wovenline_packet make_packet(Layer layer, Bytes payload, const Route& route) {
+  wovenline_packet packet{static_cast<wovenline_layer>(layer), payload.data(), payload.size(), route.size()};
+  std::copy(route.begin(), route.end(), packet.route);
+  return packet;
+}
+
+wovenline_statistics convert_statistics(const ClientStatistics& source) {
+  const uint64_t expected_audio = source.expected_packets[to_index(Layer::kAudio)];
+  const uint64_t delivered_audio = source.delivered_packets[to_index(Layer::kAudio)];
+  wovenline_statistics result{.struct_size = sizeof result,
+                              .late_packets = source.late_packets,
+                              .duplicate_packets = source.duplicate_packets,
+                              .invalid_datagrams = source.invalid_datagrams,
+                              .audio_on_time_fraction = delivered_audio >= expected_audio
+                                                            ? 1
+                                                            : static_cast<double>(delivered_audio) / expected_audio,
+                              .longest_audio_gap_us = source.longest_audio_gap.count(),
+                              .failover_count = source.failover_count,
+                              .primary_relay_id = source.primary_relay,
+                              .uses_tls = source.uses_tls,
+                              .access_round_trip_us = source.access_round_trip_time.count(),
+                              .access_loss_fraction = source.access_loss_fraction,
+                              .clock_uncertainty_us = source.clock_uncertainty.count()};
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    result.offered_packets[index] = source.offered_packets[index];
+    result.sent_packets[index] = source.sent_packets[index];
+    result.expected_packets[index] = source.expected_packets[index];
+    result.delivered_packets[index] = source.delivered_packets[index];
+  }
+  return result;
+}
+
+}  // namespace
+
+CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip)
+    : options_(options),
+      start_time_(read_clock()),
+      sockets_(bind_ip, options.disable_tls == 0),
+      client_(make_client_config(), ticket, start_time_, entropy_),
+      next_timeout_(start_time_) {}
+
+void CallDriver::start_call() {
+  if (options_.use_application_loop != 0) return;
+  wake_timer_.emplace();
+  // The thread inherits a full signal mask, so the application's signals never land on it.
+  struct SignalMaskGuard {
+    sigset_t previous_mask{};
+    ~SignalMaskGuard() { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); }
+  } guard;
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &guard.previous_mask);
+  thread_ = std::thread(&CallDriver::run_thread, this);
+}
+
+Instant CallDriver::read_clock() const {
+  return options_.read_clock_us != nullptr ? Instant{Duration{options_.read_clock_us(options_.user_data)}}
+                                           : read_boot_clock();
+}
+
+ClientConfig CallDriver::make_client_config() const {
+  ClientConfig config{.has_ipv4 = sockets_.can_reach(IpAddress::from_ipv4(INADDR_ANY)),
+                      .has_ipv6 = sockets_.can_reach(IpAddress{}),
+                      .has_tls = options_.disable_tls == 0};
+  if (options_.on_discarded_packet != nullptr) {
+    config.observe_discarded_packet = [this](Layer layer, Bytes payload) {
+      const wovenline_packet packet = make_packet(layer, payload, {});
+      options_.on_discarded_packet(options_.user_data, &packet);
+    };
+  }
+  return config;
+}
+
+bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_clock();
+  bool is_complete = true;
+  for (const wovenline_buffer& packet : packets) {
+    is_complete &= client_.send_packet(now, layer, {packet.data, packet.size}) == SendResult::kAccepted;
+  }
+  poll_client();
+  return is_complete;
+}
+
+void CallDriver::request_key_frame(Layer layer) {
+  const std::scoped_lock lock(mutex_);
+  client_.request_key_frame(read_clock(), layer);
+  poll_client();
+}
+
+void CallDriver::set_layer_paused(Layer layer, bool paused) {
+  const std::scoped_lock lock(mutex_);
+  client_.set_layer_paused(layer, paused);
+  poll_client();
+}
+
+wovenline_statistics CallDriver::close_call() {
+  stop_thread();
+  const wovenline_statistics statistics = get_statistics();
+  client_.close_call(read_clock(), sockets_);
+  sockets_.flush_datagrams();
+  return statistics;
+}
+
+wovenline_state CallDriver::get_state() {
+  const std::scoped_lock lock(mutex_);
+  return read_state();
+}
+
+wovenline_state CallDriver::read_state() const {
+  const SendTarget target = client_.get_send_target();
+  return {static_cast<wovenline_status>(client_.get_status()),
+          static_cast<wovenline_reason>(client_.get_status_reason()), target.rate_kbit_s, target.active_layer_mask};
+}
+
+wovenline_statistics CallDriver::get_statistics() {
+  const std::scoped_lock lock(mutex_);
+  wovenline_statistics statistics = convert_statistics(client_.get_statistics());
+  statistics.duration_us = (read_clock() - start_time_).count();
+  statistics.local_drops = sockets_.get_local_drop_count();
+  return statistics;
+}
+
+Duration CallDriver::get_timeout() {
+  const std::scoped_lock lock(mutex_);
+  return pending_events_.empty() ? std::clamp(next_timeout_ - read_clock(), Duration::zero(), kMaxTimeout)
+                                 : Duration::zero();
+}
+
+void CallDriver::process_io() {
+  std::unique_lock lock(mutex_);
+  const TlsTransport::DatagramHandler handle_datagram = [this](const NetworkPath& source, MutableBytes datagram) {
+    client_.receive_datagram(read_clock(), source, datagram);
+  };
+  bool has_more = true;
+  for (int batch_index = 0; has_more && batch_index < kMaxBatchesPerPass; ++batch_index) {
+    has_more = sockets_.receive_datagrams(handle_datagram);
+    deliver_packets(lock);
+  }
+  poll_client();
+  deliver_events(lock);
+}
+
+void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
+  // The client's own buffer would not survive a call back into it.
+  std::array<uint8_t, kMaxPayloadSize> buffer;
+  while (const std::optional<ReceivedPacket> received = client_.pop_packet(read_clock())) {
+    if (options_.on_packet == nullptr) continue;
+    std::copy(received->payload.begin(), received->payload.end(), buffer.begin());
+    const wovenline_packet packet =
+        make_packet(received->layer, {buffer.data(), received->payload.size()}, received->route);
+    lock.unlock();
+    options_.on_packet(options_.user_data, &packet);
+    lock.lock();
+  }
+}
+
+void CallDriver::deliver_events(std::unique_lock<std::mutex>& lock) {
+  while (!pending_events_.empty()) {
+    const wovenline_event event = pending_events_.front();
+    pending_events_.pop_front();
+    lock.unlock();
+    options_.on_event(options_.user_data, &event);
+    lock.lock();
+  }
+}
+
+void CallDriver::poll_client() {
+  const Instant now = read_clock();
+  next_timeout_ = std::min(client_.poll(now, sockets_), now + kMaxTimeout);
+  sockets_.flush_datagrams();
+  while (const std::optional<ClientEvent> event = client_.pop_event()) {
+    if (options_.on_event == nullptr) continue;
+    if (pending_events_.size() == kMaxPendingEventCount) pending_events_.pop_front();
+    pending_events_.push_back(
+        {static_cast<wovenline_event_type>(event->type), static_cast<wovenline_layer>(event->layer), read_state()});
+  }
+  // A timer that is set too early is left alone: that costs one wake-up, whereas moving it costs a system call per
+  // packet.
+  const Instant wake_time = pending_events_.empty() ? next_timeout_ : now;
+  if (wake_timer_ && !is_stopping_ && wake_time < wake_time_) {
+    wake_time_ = wake_time;
+    wake_timer_->set_timeout(wake_time - now);
+  }
+}
+
+void CallDriver::run_thread() {
+  pthread_setname_np(pthread_self(), "wovenline");
+  std::array<pollfd, 2> entries{{{sockets_.get_fd(), POLLIN}, {wake_timer_->get_fd(), POLLIN}}};
+  for (bool has_timer_expired = true;; has_timer_expired = entries[1].revents != 0) {
+    if (has_timer_expired) {
+      const std::scoped_lock lock(mutex_);
+      if (is_stopping_) return;
+      wake_time_ = kNever;
+    }
+    process_io();
+    wait_until_ready(entries, kMaxTimeout);
+  }
+}
+
+void CallDriver::stop_thread() {
+  if (!thread_.joinable()) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    wake_timer_->set_timeout(Duration::zero());
+  }
+  thread_.join();
+}
+
+}  // namespace wovenline

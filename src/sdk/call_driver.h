@@ -1,0 +1,63 @@
+// Drives one Client with real sockets and a real clock. c_api.cc validates the arguments.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "client/client.h"
+#include "sdk/call_sockets.h"
+#include "wovenline/wovenline.h"
+
+namespace wovenline {
+
+// Callbacks run without the lock held, so they may call back in.
+class CallDriver {
+ public:
+  CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip);
+  ~CallDriver() { stop_thread(); }
+
+  // Starts the call's thread, if it is to have one.
+  void start_call();
+  // Returns false if any packet is dropped.
+  bool send_frame(Layer layer, std::span<const wovenline_buffer> packets);
+  void request_key_frame(Layer layer);
+  void set_layer_paused(Layer layer, bool paused);
+  // Detaches from the relays and returns the final statistics. No other call follows.
+  wovenline_statistics close_call();
+
+  wovenline_state get_state();
+  wovenline_statistics get_statistics();
+
+  bool has_own_thread() const { return wake_timer_.has_value(); }
+  int get_fd() const { return sockets_.get_fd(); }
+  Duration get_timeout();
+  void process_io();
+
+ private:
+  Instant read_clock() const;
+  ClientConfig make_client_config() const;
+  void deliver_packets(std::unique_lock<std::mutex>& lock);
+  void deliver_events(std::unique_lock<std::mutex>& lock);
+  // These two need the lock.
+  void poll_client();
+  wovenline_state read_state() const;
+  void run_thread();
+  void stop_thread();
+
+  const wovenline_options options_;
+  const Instant start_time_;
+  std::mutex mutex_;
+  SystemEntropy entropy_;
+  CallSockets sockets_;
+  Client client_;
+  std::deque<wovenline_event> pending_events_;
+  Instant next_timeout_;
+
+  std::optional<WakeTimer> wake_timer_;
+  Instant wake_time_ = kDistantPast;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,82 @@
+#include "sdk/call_sockets.h"
+
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+// Over a second of a three-layer call, which is more than can still meet its deadline.
+constexpr size_t kSocketBufferSize = 512 << 10;
+// A video frame without GRO, as a rule.
+constexpr size_t kReceiveBatchSize = 16;
+
+struct ThreadBuffers {
+  ReceiveBatch receive_batch{kReceiveBatchSize};
+  SendBatch send_batch;
+  // The part of send_batch's drop count that has been charged to a call.
+  uint64_t charged_drop_count = 0;
+};
+
+// The buffers must work even after this thread's destructors have run, since a static object may close a call at exit.
+ThreadBuffers& get_thread_buffers() {
+  thread_local ThreadBuffers* buffers = nullptr;
+  struct Owner {
+    ~Owner() { delete std::exchange(buffers, nullptr); }
+  };
+  if (buffers == nullptr) {
+    buffers = new ThreadBuffers;
+    thread_local const Owner owner;
+  }
+  return *buffers;
+}
+
+}  // namespace
+
+CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls) {
+  UdpSocketOptions options{
+      .address = {bind_ip.value_or(IpAddress{})}, .dual_stack = true, .buffer_size = kSocketBufferSize};
+  if (!bind_ip && !has_kernel_support(AF_INET6)) options.address.ip = IpAddress::from_ipv4(INADDR_ANY);
+  udp_socket_.emplace(options);
+  if (!has_tls) return;
+  poller_.emplace();
+  poller_->add_fd(udp_socket_->get_fd(), udp_socket_->get_fd());
+  tls_transport_.emplace(TlsTransportConfig{.bind_ip = options.address.ip.is_unspecified() ? std::nullopt : bind_ip},
+                         *poller_);
+}
+
+bool CallSockets::receive_datagrams(const TlsTransport::DatagramHandler& handle_datagram) {
+  if (tls_transport_ && tls_transport_->get_stream_count() > 0) {
+    for (const uint64_t token : poller_->wait_for_events(Duration::zero())) {
+      tls_transport_->handle_event(read_boot_clock(), token, handle_datagram);
+    }
+  }
+  ReceiveBatch& batch = get_thread_buffers().receive_batch;
+  for (const ReceivedDatagram& datagram : batch.receive_datagrams(*udp_socket_)) {
+    // The local address is left out, so that replies follow the device to another network.
+    handle_datagram({.remote = datagram.source.remote}, datagram.payload);
+  }
+  return batch.was_full();
+}
+
+MutableBytes CallSockets::begin_datagram() { return get_thread_buffers().send_batch.begin_datagram(); }
+
+void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
+  SendBatch& batch = get_thread_buffers().send_batch;
+  if (path.transport == Transport::kUdp) {
+    batch.select_socket(*udp_socket_);
+    batch.commit_datagram(path, size);
+  } else if (!tls_transport_ ||
+             !tls_transport_->queue_datagram(read_boot_clock(), path.remote, batch.begin_datagram().first(size))) {
+    ++send_drop_count_;
+  }
+}
+
+void CallSockets::flush_datagrams() {
+  ThreadBuffers& buffers = get_thread_buffers();
+  buffers.send_batch.flush_datagrams();
+  const uint64_t drop_count = buffers.send_batch.get_counters().dropped_datagrams;
+  send_drop_count_ += drop_count - std::exchange(buffers.charged_drop_count, drop_count);
+  if (tls_transport_ && tls_transport_->get_stream_count() > 0) tls_transport_->flush_streams(read_boot_clock());
+}
+
+}  // namespace wovenline

@@ -1,0 +1,38 @@
+// The sockets of one call: UDP, and TLS streams while the client falls back to them.
+#pragma once
+
+#include <optional>
+
+#include "net/receive_batch.h"
+#include "net/send_batch.h"
+#include "net/tls_transport.h"
+
+namespace wovenline {
+
+// The batch buffers belong to the calling thread, so a process can hold thousands of calls. One thread at a time uses
+// an instance, and it calls flush_datagrams before it uses another.
+class CallSockets final : public DatagramSink {
+ public:
+  // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6.
+  CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls);
+
+  // Readable while receive_datagrams has work.
+  int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }
+  bool can_reach(const IpAddress& remote) const { return udp_socket_->can_reach(remote); }
+  uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
+
+  // Reads one batch, and returns whether more may be waiting. handle_datagram must not send.
+  bool receive_datagrams(const TlsTransport::DatagramHandler& handle_datagram);
+
+  MutableBytes begin_datagram() override;
+  void commit_datagram(const NetworkPath& path, size_t size) override;
+  void flush_datagrams();
+
+ private:
+  std::optional<UdpSocket> udp_socket_;
+  std::optional<Poller> poller_;
+  std::optional<TlsTransport> tls_transport_;
+  uint64_t send_drop_count_ = 0;
+};
+
+}  // namespace wovenline
