@@ -1,8 +1,7 @@
 #include "lab/report/report.h"
 
-#include <fstream>
-
 #include "lab/report/report_sections.h"
+#include "runtime/support/files.h"
 
 namespace wovenline {
 namespace {
@@ -48,11 +47,12 @@ Json describe_media(const MediaMetrics& media) {
   Json fields;
   for (Layer layer : kAllLayers) {
     const LayerMetrics& metrics = media.layers[to_index(layer)];
-    fields[std::string(get_layer_name(layer))] = {
-        {"offered", metrics.on_time_packets.total},
-        {"delivered", metrics.delivered_count},
-        {"on_time_percent", to_nullable(metrics.on_time_packets.get_percent())},
-        {"complete_frame_percent", to_nullable(metrics.complete_frames.get_percent())}};
+    Json& layer_fields = fields[std::string(get_layer_name(layer))];
+    layer_fields = {{"offered", metrics.on_time_packets.total},
+                    {"delivered", metrics.delivered_count},
+                    {"on_time_percent", to_nullable(metrics.on_time_packets.get_percent())}};
+    if (layer != Layer::kAudio)
+      layer_fields["complete_frame_percent"] = to_nullable(metrics.complete_frames.get_percent());
   }
   fields["audio"].update(describe_audio_quality(media));
   fields["shedding"]["inversion_percent"] = to_nullable(media.inverted_seconds.get_percent());
@@ -125,13 +125,6 @@ void add_measurements(Json& report, const Scenario& scenario, const RunResults& 
   report["emulator"] = describe_health(results.emulator_health);
 }
 
-void write_text_file(const std::filesystem::path& path, const std::string& text) {
-  std::ofstream stream(path, std::ios::binary);
-  stream << text;
-  stream.close();
-  if (!stream) throw std::runtime_error("cannot write " + path.string());
-}
-
 }  // namespace
 
 Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResults& results, size_t thread_count) {
@@ -167,8 +160,9 @@ int write_report(const Json& report, const std::filesystem::path& output_directo
   Json fields = report;
   fields.erase("timeline");
   std::filesystem::create_directories(output_directory);
-  write_text_file(output_directory / "report.json", fields.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
-  write_text_file(output_directory / "report.html", render_page(report));
+  write_file_atomically(output_directory / "report.json",
+                        fields.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+  write_file_atomically(output_directory / "report.html", render_page(report));
   output << "Report: " << std::filesystem::absolute(output_directory / "report.html").string() << std::endl;
   return report.at("exit_status");
 }

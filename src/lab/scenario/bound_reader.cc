@@ -26,7 +26,7 @@ const std::vector<ReportSection>& get_report_sections() {
       {{"calls"},
        true,
        false,
-       {"requested", "admitted", "refused", "undecided", "degraded", "false_degraded", "admission_p99_ms",
+       {"requested", "admitted", "refused", "undecided", "unchecked", "degraded", "false_degraded", "admission_p99_ms",
         "first_audio_p99_ms"}},
       {{"audio"},
        true,
@@ -47,6 +47,7 @@ const std::vector<ReportSection>& get_report_sections() {
         "max_relay_kbit_s"}},
       {{"cpu"}, false, false, {"relay_seconds", "calls_per_core"}},
       {{"memory"}, false, false, {"max_relay_mib"}},
+      {{"load_generator", "emulator"}, false, false, {"lateness_p99_ms", "lateness_max_ms", "lost_percent"}},
   };
   return sections;
 }

@@ -1,0 +1,39 @@
+# Entry points. Each first installs the Debian packages that it lacks. See docs/development.md.
+BUILD_DIRECTORY ?= build
+# A compiler process takes up to 1.5 GiB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 1500000) + 1; print jobs < cores ? jobs : cores }' /proc/meminfo)
+CMAKE_OPTIONS ?=
+
+CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+
+.PHONY: build build-all test demo bench format clean
+
+build:
+	scripts/install_packages.sh
+	$(CONFIGURE) $(if $(wildcard $(BUILD_DIRECTORY)/build.ninja),,-DWOVENLINE_TESTS=OFF)
+	$(COMPILE) --target wovenline wovenline_shared
+
+build-all:
+	scripts/install_packages.sh test bench
+	$(CONFIGURE) -DWOVENLINE_TESTS=ON
+	$(COMPILE)
+
+# A process test runs a cluster in real time, so each gets eight cores.
+test: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L unit --parallel $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -LE unit --parallel $$((($(JOBS) + 7) / 8))
+
+demo: build
+	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo
+
+# Each bench/*/run.sh takes the build directory, and writes its results into bench/ there.
+bench: build-all
+	mkdir -p $(BUILD_DIRECTORY)/bench
+	status=0; for script in bench/*/run.sh; do "$$script" $(BUILD_DIRECTORY) || status=1; done; exit $$status
+
+format:
+	git ls-files '*.h' '*.c' '*.cc' '*.hpp' | xargs clang-format -i
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Checks the #include lines under src/ against the layering in docs/architecture.md."""
+
+import re
+import sys
+from pathlib import Path
+
+PROTOCOL_BASE = {"common", "wire", "link"}
+BELOW_RUNTIME = PROTOCOL_BASE | {"routing", "relay", "client", "control", "net", "sdk"}
+
+# The other layers that each layer may include.
+ALLOWED_LAYERS: dict[str, set[str]] = {
+    "common": set(),
+    "wire": {"common"},
+    "link": {"common", "wire"},
+    "routing": PROTOCOL_BASE,
+    "relay": PROTOCOL_BASE | {"routing"},
+    "client": PROTOCOL_BASE,
+    "control": PROTOCOL_BASE | {"routing"},
+    "net": PROTOCOL_BASE,
+    "sdk": PROTOCOL_BASE | {"client", "net"},
+    "runtime": BELOW_RUNTIME,
+    "lab": BELOW_RUNTIME | {"runtime"},
+    "cli": BELOW_RUNTIME | {"runtime", "lab"},
+}
+
+# Protocol logic has no sockets, threads or clocks, so that the simulator can drive it.
+PROTOCOL_LAYERS = {"wire", "link", "routing", "relay", "client", "control"}
+DRIVER_HEADER = re.compile(r"sys/(socket|epoll|time)\.h|netinet/.*|unistd\.h|pthread\.h|thread|future|ctime|time\.h")
+CLOCK_CALL = re.compile(r"_clock::now\(|\bclock_gettime\(")
+
+# The SDK ships inside applications, so it depends on few libraries.
+SDK_LAYERS = PROTOCOL_BASE | {"client", "net", "sdk"}
+SERVER_LIBRARY_HEADER = re.compile(r"(absl|boost|fmt|spdlog|nlohmann|toml\+\+|prometheus|CLI)/.*")
+
+INCLUDE_LINE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+
+
+def find_violation(layer: str, line: str) -> str | None:
+    """Returns the rule that line breaks in a file of layer, or None."""
+    if layer in PROTOCOL_LAYERS and CLOCK_CALL.search(line):
+        return f"{layer} may not read a clock"
+    match = INCLUDE_LINE.match(line)
+    if match is None:
+        return None
+    header = match.group(1)
+    included_layer = header.split("/")[0]
+    if included_layer in ALLOWED_LAYERS and included_layer not in ALLOWED_LAYERS[layer] | {layer}:
+        return f"{layer} may not include {included_layer}"
+    if header.startswith(".."):
+        return f"{header} is not relative to src/"
+    if layer in PROTOCOL_LAYERS and DRIVER_HEADER.fullmatch(header):
+        return f"{layer} has no sockets, threads or clocks, and may not include {header}"
+    if layer in SDK_LAYERS and SERVER_LIBRARY_HEADER.fullmatch(header):
+        return f"{layer} is part of the SDK, and may not include {header}"
+    return None
+
+
+def list_violations(source_directory: Path) -> list[str]:
+    violations = []
+    for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cc")]):
+        layer = path.relative_to(source_directory).parts[0]
+        if layer not in ALLOWED_LAYERS:
+            violations.append(f"{path}: {layer} is not a layer")
+            continue
+        for line_number, line in enumerate(path.read_text(encoding="utf-8").splitlines(), start=1):
+            if violation := find_violation(layer, line):
+                violations.append(f"{path}:{line_number}: {violation}")
+    return violations
+
+
+if __name__ == "__main__":
+    directory = Path(sys.argv[1]) if len(sys.argv) > 1 else Path(__file__).resolve().parent.parent / "src"
+    sys.exit("\n".join(list_violations(directory)) or 0)

@@ -1,0 +1,1 @@
+wovenline_add_tests(checker unit wovenline_report)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdlib>
+#include <filesystem>
+#include <system_error>
+
+namespace wovenline {
+
+// An empty directory that is removed, with its contents, by the destructor.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::string name = (std::filesystem::temp_directory_path() / "wovenline-test-XXXXXX").string();
+    if (mkdtemp(name.data()) == nullptr) throw std::system_error(errno, std::generic_category(), "mkdtemp " + name);
+    path_ = name;
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(path_, ignored_error);
+  }
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,1 @@
+wovenline_add_tests(workload unit wovenline_workload wovenline_scenario)
