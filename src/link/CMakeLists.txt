@@ -1,2 +1,5 @@
 add_subdirectory(clock)
 add_subdirectory(congestion)
+
+find_library(ISAL_LIBRARY isal REQUIRED)
+wovenline_add_library(link wovenline_wire wovenline_clock wovenline_congestion ${ISAL_LIBRARY})

@@ -23,6 +23,8 @@ struct LinkSession {
   NetworkPath path;
   // From the handshake, where this side measured one.
   std::optional<Duration> round_trip_time;
+  // Where both sides start all sequence numbers. Tests set it to just below a wrap.
+  uint64_t first_number = 0;
 };
 
 struct MessageOptions {

@@ -6,10 +6,20 @@ namespace wovenline {
 
 enum class LinkKind : uint8_t { kAccess, kTrunk };
 
+enum class ParityMode : uint8_t { kOff, kBlock, kSlidingWindow };
+
 // Link options that an operator or an experiment may set.
 struct LinkTuning {
   // How long a partly filled trunk datagram waits for more messages.
   Duration trunk_batch_delay = 1ms;
+  // The repair mechanisms, which journal/link-repair.md compares alone and together.
+  bool uses_retransmission = true;
+  bool uses_copies = true;
+  bool uses_tail_probes = true;
+  ParityMode parity_mode = ParityMode::kBlock;
+  // Below this loss, messages are split so that all datagrams are full and a batch is one GSO message. A split message
+  // is exposed to loss twice, so above it they are kept whole.
+  double max_splitting_loss_fraction = 0.03;
 };
 
 struct LinkConfig {

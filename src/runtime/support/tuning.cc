@@ -1,9 +1,27 @@
 #include "runtime/support/tuning.h"
 
 namespace wovenline {
+namespace {
+
+ParityMode read_parity_mode(const TomlTable& table, ParityMode default_mode) {
+  if (!table.has_key("parity")) return default_mode;
+  const std::string name = table.get_string("parity");
+  if (name == "off") return ParityMode::kOff;
+  if (name == "block") return ParityMode::kBlock;
+  if (name == "sliding_window") return ParityMode::kSlidingWindow;
+  table.reject_value("parity", R"(must be "off", "block" or "sliding_window")");
+}
+
+}  // namespace
 
 void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& paths) {
   link.trunk_batch_delay = table.get_milliseconds("trunk_batch_delay_ms", 0ms, 50ms, link.trunk_batch_delay);
+  link.uses_retransmission = table.get_boolean("retransmission", link.uses_retransmission);
+  link.uses_copies = table.get_boolean("copies", link.uses_copies);
+  link.uses_tail_probes = table.get_boolean("tail_probes", link.uses_tail_probes);
+  link.parity_mode = read_parity_mode(table, link.parity_mode);
+  link.max_splitting_loss_fraction =
+      table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
   paths.always_best_path = table.get_boolean("always_best_path", paths.always_best_path);
 }
 

@@ -1,0 +1,85 @@
+#include "link/ack_tracker.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// One second of the busiest trunk.
+constexpr size_t kReplayWindowCapacity = 1 << 18;
+// A trunk's next batch usually leaves within this time and carries the acknowledgement for free.
+constexpr Duration kTrunkPromptDelay = 1ms;
+// After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
+constexpr uint32_t kBulkDatagramCount = 32;
+constexpr Duration kBulkAckDelay = 5ms;
+// The largest run length that a frame can encode.
+constexpr uint64_t kMaxAckDepth = 32'767;
+// Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
+constexpr size_t kMinRangeCount = 4;
+// From this loss on, the report of a gap is repeated after these delays, since a lost report delays repair.
+constexpr double kRepeatLossFraction = 0.03;
+constexpr std::array<Duration, 2> kRepeatDelays{10ms, 3ms};
+
+// Lists window from its end down to required_floor, and further while there are fewer than min_count ranges.
+void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_t min_count, RangeList& ranges) {
+  uint64_t end = window.get_end();
+  const uint64_t floor = end - std::min(end - window.get_begin(), kMaxAckDepth);
+  while (true) {
+    const uint64_t begin = window.find_run_begin(end, floor, true);
+    ranges.push_back({begin, end});
+    const bool is_sufficient = begin <= required_floor && ranges.size() >= min_count;
+    if (begin == floor || is_sufficient || ranges.size() == RangeList::kCapacity) return;
+    end = window.find_run_begin(begin, floor, false);
+  }
+}
+
+}  // namespace
+
+AckTracker::AckTracker(LinkKind kind, uint64_t first_number)
+    : received_(first_number, kReplayWindowCapacity),
+      prompt_delay_(kind == LinkKind::kTrunk ? kTrunkPromptDelay : Duration::zero()) {
+  lowest_reported_.fill(first_number);
+}
+
+void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
+  const uint64_t expected_number = received_.get_end();
+  received_.insert_number(now, number);
+  lowest_reported_[ack_index_] = std::min(lowest_reported_[ack_index_], number);
+  if (number >= expected_number) largest_arrival_time_ = now;
+  ++unreported_count_;
+  if ((flags & kAckEliciting) == 0) return;
+
+  if (number != expected_number || (flags & kAckImmediately) != 0) schedule_prompt_ack(now);
+  ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : kMaxAckDelay));
+  if (number != expected_number) repeat_count_ = kRepeatDelays.size() + 1;
+}
+
+void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
+  if (!recovered_) recovered_.emplace(received_.get_begin(), kReplayWindowCapacity);
+  if (number >= received_.get_end() || !recovered_->is_new(number)) return;
+  recovered_->insert_number(now, number);
+  lowest_reported_[ack_index_] = std::min(lowest_reported_[ack_index_], number);
+  schedule_prompt_ack(now);
+}
+
+void AckTracker::schedule_prompt_ack(Instant now) { ack_time_ = std::min(ack_time_, now + prompt_delay_); }
+
+uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& writer) {
+  AckFrame frame;
+  frame.arrival_timestamp = static_cast<uint32_t>(largest_arrival_time_.time_since_epoch().count());
+  frame.hold_time = now - largest_arrival_time_;
+  const uint64_t required_floor = *std::min_element(lowest_reported_.begin(), lowest_reported_.end());
+  collect_ranges(received_, required_floor, kMinRangeCount, frame.received);
+  if (recovered_ && recovered_->get_end() > required_floor) {
+    collect_ranges(*recovered_, required_floor, 1, frame.recovered);
+  }
+
+  ack_index_ = (ack_index_ + 1) % lowest_reported_.size();
+  lowest_reported_[ack_index_] = received_.get_end();
+  unreported_count_ = 0;
+  repeat_count_ = loss_fraction >= kRepeatLossFraction && repeat_count_ > 0 ? repeat_count_ - 1 : 0;
+  ack_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
+  return write_ack_frame(writer, frame);
+}
+
+}  // namespace wovenline

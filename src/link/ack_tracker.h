@@ -1,0 +1,47 @@
+#pragma once
+
+#include "link/frames.h"
+#include "link/link_config.h"
+#include "link/sequence_window.h"
+
+namespace wovenline {
+
+// Records the datagrams that arrived, and decides when to acknowledge them.
+class AckTracker {
+ public:
+  AckTracker(LinkKind kind, uint64_t first_number);
+
+  bool is_new(uint64_t number) const { return received_.is_new(number); }
+  // One past the largest received number.
+  uint64_t get_expected_number() const { return received_.get_end(); }
+
+  void record_datagram(Instant now, uint64_t number, uint8_t flags);
+  void record_recovered_datagram(Instant now, uint64_t number);
+
+  // When an acknowledgement must be sent even without other traffic.
+  Instant get_ack_time() const { return ack_time_; }
+  // Whether a datagram that is sent anyway should carry an acknowledgement.
+  bool has_unreported_state() const { return unreported_count_ > 0 || repeat_count_ > 0; }
+  // loss_fraction is that of the direction in which the acknowledgement travels. Returns the frame's flags.
+  uint8_t write_ack(Instant now, double loss_fraction, ByteWriter& writer);
+
+ private:
+  // Each acknowledgement repeats what its last 8 predecessors reported: at 30% loss, 2 in 100,000 reports are lost.
+  static constexpr size_t kRedundantAckCount = 8;
+
+  void schedule_prompt_ack(Instant now);
+
+  SequenceWindow received_;
+  // Created by the first recovery.
+  std::optional<SequenceWindow> recovered_;
+  Duration prompt_delay_;
+  Instant largest_arrival_time_;
+  Instant ack_time_ = kNever;
+  // For each recent acknowledgement, the lowest number that it was the first to report on.
+  std::array<uint64_t, kRedundantAckCount + 1> lowest_reported_;
+  uint32_t unreported_count_ = 0;
+  uint8_t ack_index_ = 0;
+  uint8_t repeat_count_ = 0;
+};
+
+}  // namespace wovenline

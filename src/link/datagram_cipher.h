@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "wire/crypto.h"
+#include "wire/datagram_header.h"
+
+namespace wovenline {
+
+// A data datagram is the common header, the low 32 bits of the packet number, the ciphertext and the tag.
+inline constexpr size_t kDataHeaderSize = kDatagramHeaderSize + 4;
+inline constexpr size_t kDataTagSize = 12;
+
+// Protects one direction of a link. The packet number is the nonce, and its high bits select a derived key.
+class DatagramCipher {
+ public:
+  // 2^23 datagrams per key is the confidentiality limit that QUIC sets for AES-128-GCM (RFC 9001, section 6.6).
+  static constexpr unsigned kKeyEpochShift = 23;
+
+  DatagramCipher(const SecretKey& secret, uint64_t first_number);
+
+  // The plaintext is the part of datagram between header and tag. number must exceed all earlier ones.
+  void seal_datagram(ConnectionId connection_id, uint64_t number, MutableBytes datagram);
+  // Decrypts in place and returns the plaintext. datagram must be longer than header and tag together.
+  std::optional<MutableBytes> open_datagram(uint64_t number, MutableBytes datagram);
+
+ private:
+  Aead derive_aead(uint64_t epoch) const;
+
+  SecretKey secret_;
+  uint64_t epoch_;
+  Aead aead_;
+};
+
+}  // namespace wovenline

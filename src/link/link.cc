@@ -1,0 +1,139 @@
+// The receiving direction of a link, and the facade over both.
+#include "link/link.h"
+
+#include "link/link_sender.h"
+#include "link/parity_decoder.h"
+#include "link/reassembler.h"
+
+namespace wovenline {
+
+class Link::Implementation {
+ public:
+  Implementation(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed)
+      : cipher_(session.receive_key, session.first_number),
+        acks_(config.kind, session.first_number),
+        reassembler_(config.kind, session.first_number),
+        last_receive_time_(now),
+        sender_(config, session, acks_, now, seed) {}
+
+  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
+                                 MessageHandler& handler) {
+    ByteReader header_reader(datagram);
+    const std::optional<DatagramHeader> header = read_datagram_header(header_reader);
+    if (!header || header->type != DatagramType::kData || datagram.size() <= kDataHeaderSize + kDataTagSize ||
+        datagram.size() > kMaxDatagramSize) {
+      return ReceiveResult::kMalformed;
+    }
+    const uint64_t number = expand_number(header_reader.read<uint32_t>(), acks_.get_expected_number());
+    const std::optional<MutableBytes> plaintext = cipher_.open_datagram(number, datagram);
+    if (!plaintext) return ReceiveResult::kUnauthentic;
+    if (!acks_.is_new(number)) return ReceiveResult::kDuplicate;
+
+    last_receive_time_ = now;
+    if (number >= acks_.get_expected_number() && source != sender_.get_path()) sender_.set_path(now, source);
+    return process_plaintext(now, number, *plaintext, handler) ? ReceiveResult::kAccepted : ReceiveResult::kMalformed;
+  }
+
+  void poll(Instant now, DatagramSink& sink) {
+    reassembler_.remove_stale_messages(now);
+    if (decoder_) {
+      decoder_->remove_stale_symbols(now);
+      if (decoder_->empty()) decoder_.reset();
+    }
+    sender_.poll(now, sink);
+  }
+
+  LinkSender& get_sender() { return sender_; }
+  Instant get_last_receive_time() const { return last_receive_time_; }
+
+ private:
+  bool process_plaintext(Instant now, uint64_t number, Bytes plaintext, MessageHandler& handler) {
+    ByteReader reader(plaintext);
+    const auto flags = reader.read<uint8_t>();
+    acks_.record_datagram(now, number, flags);
+    if ((flags & ~kAllDatagramFlags) != 0) return false;
+    if ((flags & kHasAck) != 0) {
+      AckFrame frame;
+      read_ack_frame(reader, flags, sender_.get_detector().get_next_number(), frame);
+      if (!reader.is_valid()) return false;
+      sender_.process_ack(now, frame);
+    }
+
+    if ((flags & kParity) != 0) {
+      const std::optional<ParityFrame> frame = read_parity_frame(reader);
+      if (!frame) return false;
+      get_decoder(frame->first_symbol).add_parity(now, *frame);
+      return deliver_recovered_symbols(now, handler);
+    }
+    if ((flags & kProtected) == 0) return reassembler_.receive_chunks(now, reader.read_remaining(), handler);
+
+    const Bytes chunks = reader.read_bytes(reader.get_remaining_size() - kSymbolNumberSize);
+    const auto symbol_number = reader.read<uint16_t>();
+    if (!reader.is_valid() || !reassembler_.receive_chunks(now, chunks, handler)) return false;
+    get_decoder(symbol_number).add_source(now, symbol_number, number, chunks);
+    return deliver_recovered_symbols(now, handler);
+  }
+
+  ParityDecoder& get_decoder(uint16_t symbol_number) {
+    if (!decoder_) decoder_ = std::make_unique<ParityDecoder>(symbol_number);
+    return *decoder_;
+  }
+
+  bool deliver_recovered_symbols(Instant now, MessageHandler& handler) {
+    bool is_valid = true;
+    while (const std::optional<Bytes> symbol = decoder_->take_recovered_symbol()) {
+      ByteReader reader(*symbol);
+      acks_.record_recovered_datagram(now, expand_number(reader.read<uint32_t>(), acks_.get_expected_number()));
+      is_valid = reassembler_.receive_chunks(now, reader.read_remaining(), handler) && is_valid;
+    }
+    return is_valid;
+  }
+
+  DatagramCipher cipher_;
+  AckTracker acks_;
+  Reassembler reassembler_;
+  // Exists while protected datagrams arrive.
+  std::unique_ptr<ParityDecoder> decoder_;
+  Instant last_receive_time_;
+  LinkSender sender_;
+};
+
+Link::Link(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed)
+    : implementation_(std::make_unique<Implementation>(config, session, now, seed)) {}
+
+Link::~Link() = default;
+
+bool Link::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
+  return implementation_->get_sender().send_message(now, header, body, options);
+}
+
+ReceiveResult Link::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
+                                     MessageHandler& handler) {
+  return implementation_->receive_datagram(now, source, datagram, handler);
+}
+
+void Link::poll(Instant now, DatagramSink& sink) { implementation_->poll(now, sink); }
+
+Instant Link::get_next_timeout() const { return implementation_->get_sender().get_next_timeout(); }
+
+bool Link::is_suspect() const { return implementation_->get_sender().get_liveness().is_suspect(); }
+
+Instant Link::get_last_acknowledged_send_time() const {
+  return implementation_->get_sender().get_detector().get_last_acknowledged_send_time();
+}
+
+Instant Link::get_last_receive_time() const { return implementation_->get_last_receive_time(); }
+
+void Link::request_probe(Instant now) { implementation_->get_sender().get_liveness().request_probe(now); }
+
+void Link::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor) {
+  implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor);
+}
+
+Priority Link::get_priority_limit() const { return implementation_->get_sender().get_queue().get_priority_limit(); }
+
+LinkStatistics Link::get_statistics() const { return implementation_->get_sender().get_statistics(); }
+
+const NetworkPath& Link::get_path() const { return implementation_->get_sender().get_path(); }
+
+}  // namespace wovenline

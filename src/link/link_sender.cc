@@ -1,0 +1,393 @@
+#include "link/link_sender.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+constexpr size_t kDatagramOverhead = kDataHeaderSize + kDataTagSize;
+// One GSO message holds 64 KiB, so waiting for more gains nothing.
+constexpr size_t kMaxBatchBytes = 60'000;
+// Room that a datagram keeps free so that parity for it fits the same MTU, and room for a usual acknowledgement.
+constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
+constexpr size_t kUsualAckSize = 32;
+// A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
+constexpr size_t kMaxAlignmentPadding = 40;
+// Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
+constexpr Duration kAudioPacingLead = 15ms;
+// The pacer wakes the link at most this often.
+constexpr Duration kPacingQuantum = 1ms;
+// Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
+constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
+// Long enough to average several video frames.
+constexpr Duration kRateInterval = 250ms;
+// The headers of a datagram, as a share of the chunks in a full one.
+constexpr double kHeaderShare = 0.04;
+
+}  // namespace
+
+LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, AckTracker& acks, Instant now,
+                       uint64_t seed)
+    : acks_(acks),
+      tuning_(config.tuning),
+      batch_delay_(config.kind == LinkKind::kTrunk ? config.tuning.trunk_batch_delay : Duration::zero()),
+      remote_id_(session.remote_id),
+      path_(session.path),
+      cipher_(session.send_key, session.first_number),
+      policy_(config),
+      queue_(config.kind, session.first_number, statistics_),
+      detector_(now, session, queue_, budget_),
+      liveness_(now, detector_.get_round_trip().get_upper_bound(), config.idle_probe_interval, combine_hashes(seed, 1)),
+      controller_(config, now, combine_hashes(seed, 2)),
+      next_symbol_number_(session.first_number),
+      rate_interval_start_(now) {
+  detector_.set_retransmits_media(tuning_.uses_retransmission && is_repairable());
+  update_repair_conditions();
+}
+
+bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
+  const size_t size = header.size() + body.size();
+  if (size == 0 || size > kMaxMessageSize) return false;
+  if (options.priority) {
+    const auto ip_size = static_cast<size_t>(static_cast<double>(size + kMaxChunkHeaderSize / 2) * (1 + kHeaderShare));
+    if (*options.priority < kNoPriorityLimit) controller_.record_offered_message(now, *options.priority, ip_size);
+    if (*options.priority >= queue_.get_priority_limit()) {
+      ++statistics_.shed_messages;
+      return false;
+    }
+  }
+  if (!queue_.add_message(header, body, options)) {
+    ++statistics_.shed_messages;
+    return false;
+  }
+  if (options.deferrable) {
+    flush_time_ =
+        std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
+  } else {
+    request_flush(now);
+  }
+  return true;
+}
+
+// Batches leave at most once per batch_delay_, so the first message after a pause does not wait.
+void LinkSender::request_flush(Instant now) {
+  const bool is_batch_full = queue_.get_queued_bytes() >= paced_backlog_bytes_ + kMaxBatchBytes;
+  const Instant batch_time = is_batch_full ? now : std::max(now, last_flush_time_ + batch_delay_);
+  flush_time_ = std::min(flush_time_, std::max(batch_time, get_pacer_ready_time(queue_.get_occupied_queues())));
+}
+
+void LinkSender::process_ack(Instant now, const AckFrame& frame) {
+  const size_t queued_bytes = queue_.get_queued_bytes();
+  const bool is_progress = detector_.process_ack(now, frame, liveness_.is_suspect());
+  apply_feedback(now);
+  if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
+  if (!is_progress) return;
+
+  liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound(),
+                            detector_.get_loss().get_loss_fraction());
+  for (uint64_t number = detector_.get_first_unreported_number();
+       number < detector_.get_next_number() && !liveness_.has_enough_outstanding(); ++number) {
+    if (const SentDatagram& datagram = detector_.get_datagram(number); datagram.is_ack_eliciting()) {
+      liveness_.record_outstanding_datagram(datagram.send_time, (datagram.flags & kAckImmediately) != 0);
+    }
+  }
+}
+
+void LinkSender::apply_feedback(Instant now) {
+  const std::optional<LinkFeedback> feedback = detector_.take_feedback(now);
+  if (!feedback) return;
+  statistics_.lost_datagrams += feedback->lost_datagrams;
+  if (feedback->delivered_datagrams + feedback->lost_datagrams > 0) controller_.record_feedback(now, *feedback);
+  queue_.set_priority_limit(controller_.get_priority_limit());
+  update_repair_conditions();
+}
+
+void LinkSender::update_repair_conditions() {
+  const LossEstimator& loss = detector_.get_loss();
+  double loss_fraction = is_repairable() ? loss.get_recent_loss_fraction() : 0;
+  // Behind a known bottleneck, part of the loss may be this link's own doing.
+  if (pacer_.is_active()) loss_fraction = std::min(loss_fraction, controller_.get_random_loss_fraction());
+  const RoundTripEstimator& round_trip = detector_.get_round_trip();
+  const Duration detection_delay = detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) +
+                                   loss.get_burst_duration() + 2 * batch_delay_;
+  policy_.set_conditions({loss_fraction, loss.get_burst_duration(),
+                          round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us});
+}
+
+void LinkSender::set_path(Instant now, const NetworkPath& path) {
+  path_ = path;
+  detector_.set_retransmits_media(tuning_.uses_retransmission && is_repairable());
+  detector_.get_path_mtu().restart_search(now);
+  liveness_.reset_backoff(now);
+  update_repair_conditions();
+}
+
+Instant LinkSender::get_next_timeout() const {
+  Instant timeout = std::min(
+      {flush_time_, tail_probe_time_, acks_.get_ack_time(), detector_.get_loss_time(), liveness_.get_next_timeout()});
+  // These may share the next batch.
+  Instant batched_timeout = queue_.get_copy_time();
+  if (parity_) batched_timeout = std::min(batched_timeout, parity_->get_due_time());
+  timeout = std::min(timeout, std::max(batched_timeout, last_flush_time_ + batch_delay_));
+  if (probe_pacer_.is_active()) {
+    timeout = std::min(
+        timeout, std::max({probe_pacer_.get_ready_time(), pacer_.get_ready_time(), last_poll_time_ + kPacingQuantum}));
+  }
+  return timeout;
+}
+
+void LinkSender::poll(Instant now, DatagramSink& sink) {
+  last_poll_time_ = now;
+  const size_t queued_bytes = queue_.get_queued_bytes();
+  detector_.run_timers(now);
+  apply_feedback(now);
+  update_pacing(now);
+  update_rates(now);
+  run_probe_timers(now);
+  queue_.run_timers(now);
+  if (parity_) parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
+  if (queue_.get_queued_bytes() > queued_bytes || (parity_ && parity_->has_parity())) request_flush(now);
+
+  const bool is_ack_due = now >= acks_.get_ack_time();
+  if (now >= flush_time_ || is_ack_due || owes_probe_) {
+    owes_ack_ = is_ack_due || acks_.has_unreported_state();
+    flush_queues(now, sink);
+    if (owes_probe_ || (is_ack_due && owes_ack_)) {
+      OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+      append_ack(now, datagram);
+      commit_datagram(now, datagram, sink);
+    }
+  }
+  if (probe_pacer_.is_active()) send_padding(now, sink);
+}
+
+void LinkSender::update_pacing(Instant now) {
+  controller_.update_state(now, paced_backlog_bytes_);
+  queue_.set_priority_limit(controller_.get_priority_limit());
+  pacer_.set_rate(now, controller_.get_pacing_rate().value_or(DataRate()));
+  probe_pacer_.set_rate(now, liveness_.is_suspect() ? DataRate() : controller_.get_probe_rate());
+}
+
+void LinkSender::update_rates(Instant now) {
+  const Duration elapsed = now - rate_interval_start_;
+  if (elapsed < kRateInterval) return;
+  statistics_.send_rate =
+      DataRate::from_bytes(static_cast<double>(statistics_.sent_bytes - rate_interval_start_bytes_), elapsed);
+  statistics_.audio_rate =
+      DataRate::from_bytes(static_cast<double>(rate_interval_audio_bytes_) * (1 + kHeaderShare), elapsed);
+  rate_interval_start_ = now;
+  rate_interval_start_bytes_ = statistics_.sent_bytes;
+  rate_interval_audio_bytes_ = 0;
+  budget_.expire_credit(now);
+}
+
+void LinkSender::run_probe_timers(Instant now) {
+  liveness_.update_suspicion(now);
+  if (liveness_.is_idle(now)) {
+    queue_.release_idle_storage();
+    detector_.release_idle_storage();
+  }
+  if (liveness_.take_probe(now)) {
+    owes_probe_ = true;
+    if (liveness_.is_first_timeout() && is_repairable() && tuning_.uses_retransmission) {
+      detector_.repeat_overdue_fragments(now - detector_.get_round_trip().get_upper_bound());
+    }
+  }
+  if (now >= tail_probe_time_) {
+    owes_probe_ = true;
+    --tail_probe_count_;
+    tail_probe_time_ = tail_probe_count_ > 0 ? now + kTailProbeDelays[tail_probe_count_ - 1] : kNever;
+  }
+}
+
+Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
+  if ((queues & kControlAndAudioQueues) == 0) return pacer_.get_ready_time();
+  return pacer_.get_ready_time(PathMtu::kMaxPacketSize + pacer_.get_rate().get_bytes_in(kAudioPacingLead));
+}
+
+QueueMask LinkSender::get_permitted_queues(Instant now) const {
+  if (pacer_.get_ready_time() <= now) return kAllQueues;
+  return get_pacer_ready_time(kControlAndAudioQueues) <= now ? kControlAndAudioQueues : 0;
+}
+
+void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
+  const uint64_t first_number = detector_.get_next_number();
+  update_parity_encoder();
+  while (true) {
+    const QueueMask queues = get_permitted_queues(now);
+    const bool has_urgent_chunks = (queue_.get_occupied_queues() & kControlAndAudioQueues) != 0;
+    if (queues == kAllQueues && parity_ && parity_->has_parity() && !has_urgent_chunks) {
+      send_parity(now, sink);
+    } else if (queue_.peek_transmission(now, queues)) {
+      send_chunks(now, queues, sink);
+    } else if (queues != kAllQueues || !parity_ || !parity_->has_parity()) {
+      break;
+    }
+  }
+
+  if (detector_.get_next_number() > first_number) {
+    const Duration gap = std::min(now - last_flush_time_, tail_probe_count_ > 0 ? kTailProbeDelays[0] : kMaxAckDelay);
+    mean_send_gap_ += (gap - mean_send_gap_) / 8;
+    last_flush_time_ = now;
+    if (now >= detector_.get_path_mtu().get_probe_time() && is_repairable() && !liveness_.is_suspect()) {
+      send_mtu_probe(now, sink);
+    }
+  }
+  // A starved queue never reaches the packer, which would drop its expired and shed messages.
+  for (QueueMask queues = queue_.get_occupied_queues(); queues != 0; queues &= queues - 1) {
+    queue_.peek_transmission(now, queues & -queues);
+  }
+  paced_backlog_bytes_ = queue_.get_queued_bytes();
+  flush_time_ = kNever;
+  if (paced_backlog_bytes_ > 0 || (parity_ && parity_->has_parity())) {
+    flush_time_ = std::max(get_pacer_ready_time(queue_.get_occupied_queues()), now + kPacingQuantum);
+  }
+}
+
+void LinkSender::update_parity_encoder() {
+  const bool is_useful = tuning_.parity_mode != ParityMode::kOff && policy_.has_loss();
+  if (is_useful && !parity_) {
+    parity_ = std::make_unique<ParityEncoder>(tuning_.parity_mode, next_symbol_number_, budget_);
+  } else if (!is_useful && parity_ && parity_->get_settled_number() == UINT64_MAX) {
+    parity_.reset();
+  }
+}
+
+size_t LinkSender::get_max_datagram_size() const {
+  const size_t packet_size = is_repairable() ? detector_.get_path_mtu().get_packet_size() : PathMtu::kMaxPacketSize;
+  return packet_size - path_.remote.ip.get_header_size();
+}
+
+void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
+  const size_t max_size = get_max_datagram_size();
+  OpenDatagram datagram = open_datagram(sink, max_size);
+  append_ack(now, datagram);
+  const PackingRules rules{
+      .queues = queues,
+      .splits_messages = policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction,
+      .allows_parity = parity_ != nullptr,
+      .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
+  const MutableBytes space =
+      datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(),
+                              datagram.writer.get_remaining_size() - (parity_ ? kParityReserve : 0));
+  const PackedChunks packed = ChunkPacker(queue_, detector_, policy_, budget_).pack_chunks(now, rules, space);
+  const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
+
+  const bool is_protected = packed.parity_penalty > 0;
+  const size_t unused_size = datagram.writer.get_remaining_size() - (is_protected ? kSymbolNumberSize : 0);
+  if (packed.is_full && unused_size <= kMaxAlignmentPadding) append_zeros(datagram, unused_size);
+  if (is_protected) {
+    datagram.flags |= kProtected;
+    datagram.writer.write<uint16_t>(next_symbol_number_++);
+    parity_->add_symbol(detector_.get_next_number(), chunks, packed.parity_penalty, packed.parity_due_time);
+    parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
+  }
+
+  if (packed.needs_tail_probe && tuning_.uses_tail_probes) tail_probe_count_ = kTailProbeDelays.size();
+  if (tail_probe_count_ > 0) {
+    tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + batch_delay_;
+  }
+  statistics_.retransmitted_bytes += packed.retransmitted_size;
+  statistics_.redundant_bytes += packed.copied_size;
+  rate_interval_audio_bytes_ += packed.audio_size;
+  datagram.repair_size = packed.retransmitted_size + packed.copied_size;
+  datagram.flags |= kAckEliciting;
+  commit_datagram(now, datagram, sink);
+}
+
+void LinkSender::send_parity(Instant now, DatagramSink& sink) {
+  OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+  datagram.repair_size = parity_->get_parity_size();
+  // The MTU fell after the sources were sent.
+  if (datagram.repair_size > datagram.writer.get_remaining_size()) return parity_->discard_parity();
+  parity_->write_parity(datagram.writer);
+  // The sender holds retransmissions until it hears what the last parity achieved.
+  const bool ends_block = !parity_->has_parity() && tuning_.parity_mode == ParityMode::kBlock;
+  datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
+  statistics_.redundant_bytes += datagram.repair_size;
+  commit_datagram(now, datagram, sink);
+}
+
+void LinkSender::send_padding(Instant now, DatagramSink& sink) {
+  while (std::max(probe_pacer_.get_ready_time(), pacer_.get_ready_time()) <= now) {
+    if (queue_.peek_transmission(now, kAllQueues)) {
+      send_chunks(now, kAllQueues, sink);
+      continue;
+    }
+    OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+    datagram.flags |= kAckEliciting;
+    datagram.padding_size = datagram.writer.get_remaining_size();
+    append_zeros(datagram, datagram.padding_size);
+    commit_datagram(now, datagram, sink);
+  }
+}
+
+void LinkSender::send_mtu_probe(Instant now, DatagramSink& sink) {
+  const size_t packet_size = detector_.get_path_mtu().take_probe_size(now);
+  OpenDatagram datagram = open_datagram(sink, packet_size - path_.remote.ip.get_header_size());
+  datagram.is_mtu_probe = true;
+  datagram.padding_size = datagram.writer.get_remaining_size();
+  append_zeros(datagram, datagram.padding_size);
+  commit_datagram(now, datagram, sink);
+}
+
+LinkSender::OpenDatagram LinkSender::open_datagram(DatagramSink& sink, size_t max_size) {
+  const MutableBytes buffer = sink.begin_datagram();
+  OpenDatagram datagram{buffer, ByteWriter(buffer.subspan(kDataHeaderSize, max_size - kDatagramOverhead))};
+  // commit_datagram stores the flags here.
+  datagram.writer.write<uint8_t>(0);
+  return datagram;
+}
+
+void LinkSender::append_ack(Instant now, OpenDatagram& datagram) {
+  if (!std::exchange(owes_ack_, false)) return;
+  datagram.flags |= acks_.write_ack(now, detector_.get_loss().get_recent_loss_fraction(), datagram.writer);
+}
+
+void LinkSender::append_zeros(OpenDatagram& datagram, size_t size) {
+  const MutableBytes padding = datagram.writer.reserve_bytes(size);
+  std::fill(padding.begin(), padding.end(), 0);
+}
+
+void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink) {
+  const size_t size = datagram.writer.get_size() + kDatagramOverhead;
+  const size_t ip_size = size + path_.remote.ip.get_header_size();
+  // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
+  if (owes_probe_ && ip_size <= PathMtu::kMinPacketSize) {
+    datagram.flags |= kAckEliciting | kAckImmediately;
+    owes_probe_ = false;
+  }
+  const uint64_t number = detector_.get_next_number();
+  datagram.buffer[kDataHeaderSize] = datagram.flags;
+  cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
+  sink.commit_datagram(path_, size);
+
+  const uint64_t settled_number = std::min(parity_ ? parity_->get_settled_number() : UINT64_MAX, number + 1);
+  detector_.record_datagram(
+      {.send_time = now,
+       .unsettled_count = static_cast<uint16_t>(std::min<uint64_t>(number + 1 - settled_number, UINT16_MAX)),
+       .ip_size = static_cast<uint16_t>(ip_size),
+       .flags = datagram.flags,
+       .is_mtu_probe = datagram.is_mtu_probe});
+  ++statistics_.sent_datagrams;
+  statistics_.sent_bytes += ip_size;
+  if ((datagram.flags & kAckEliciting) != 0) {
+    controller_.record_sent_datagram(now, ip_size, datagram.repair_size, datagram.padding_size);
+    pacer_.record_sent_bytes(ip_size);
+    probe_pacer_.record_sent_bytes(ip_size);
+    liveness_.record_eliciting_send(now);
+    liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
+  }
+}
+
+LinkStatistics LinkSender::get_statistics() const {
+  LinkStatistics statistics = statistics_;
+  statistics.round_trip_time = detector_.get_round_trip().get_smoothed();
+  statistics.min_round_trip_time = detector_.get_round_trip().get_minimum();
+  statistics.loss_fraction = detector_.get_loss().get_loss_fraction();
+  statistics.capacity = controller_.get_capacity();
+  statistics.max_datagram_size = get_max_datagram_size();
+  return statistics;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "link/ack_tracker.h"
+#include "link/chunk_packer.h"
+#include "link/datagram_cipher.h"
+#include "link/liveness_monitor.h"
+#include "link/loss_detector.h"
+#include "link/pacer.h"
+#include "link/parity_encoder.h"
+
+namespace wovenline {
+
+// The sending direction of a link: decides when a datagram leaves and what kind it is.
+class LinkSender {
+ public:
+  // acks belongs to the receiving direction; its acknowledgements ride on this one.
+  LinkSender(const LinkConfig& config, const LinkSession& session, AckTracker& acks, Instant now, uint64_t seed);
+
+  bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
+  void process_ack(Instant now, const AckFrame& frame);
+  void poll(Instant now, DatagramSink& sink);
+  Instant get_next_timeout() const;
+
+  void set_path(Instant now, const NetworkPath& path);
+  const NetworkPath& get_path() const { return path_; }
+  LinkStatistics get_statistics() const;
+  SendQueue& get_queue() { return queue_; }
+  LivenessMonitor& get_liveness() { return liveness_; }
+  const LossDetector& get_detector() const { return detector_; }
+
+ private:
+  // A datagram in the sink's buffer. writer appends to its plaintext.
+  struct OpenDatagram {
+    MutableBytes buffer;
+    ByteWriter writer;
+    uint8_t flags = 0;
+    size_t repair_size = 0;
+    size_t padding_size = 0;
+    bool is_mtu_probe = false;
+  };
+
+  bool is_repairable() const { return path_.transport == Transport::kUdp; }
+  size_t get_max_datagram_size() const;
+  void request_flush(Instant now);
+  void apply_feedback(Instant now);
+  void update_repair_conditions();
+  void update_pacing(Instant now);
+  void update_rates(Instant now);
+  void run_probe_timers(Instant now);
+  QueueMask get_permitted_queues(Instant now) const;
+  Instant get_pacer_ready_time(QueueMask queues) const;
+
+  void flush_queues(Instant now, DatagramSink& sink);
+  void update_parity_encoder();
+  void send_chunks(Instant now, QueueMask queues, DatagramSink& sink);
+  void send_parity(Instant now, DatagramSink& sink);
+  void send_padding(Instant now, DatagramSink& sink);
+  void send_mtu_probe(Instant now, DatagramSink& sink);
+  static OpenDatagram open_datagram(DatagramSink& sink, size_t max_size);
+  void append_ack(Instant now, OpenDatagram& datagram);
+  static void append_zeros(OpenDatagram& datagram, size_t size);
+  void commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink);
+
+  AckTracker& acks_;
+  LinkTuning tuning_;
+  Duration batch_delay_;
+  ConnectionId remote_id_;
+  NetworkPath path_;
+  DatagramCipher cipher_;
+  LinkStatistics statistics_;
+  RepairBudget budget_;
+  RepairPolicy policy_;
+  SendQueue queue_;
+  LossDetector detector_;
+  LivenessMonitor liveness_;
+  CongestionController controller_;
+  Pacer pacer_;
+  // Runs at the probe rate; padding fills what other traffic leaves of it.
+  Pacer probe_pacer_;
+  // Exists while the link has measurable loss.
+  std::unique_ptr<ParityEncoder> parity_;
+  uint64_t next_symbol_number_;
+
+  Instant flush_time_ = kNever;
+  Instant last_flush_time_ = kDistantPast;
+  Instant last_poll_time_ = kDistantPast;
+  // The mean wait from a datagram to the next one, which reveals its loss.
+  Duration mean_send_gap_{};
+  size_t paced_backlog_bytes_ = 0;
+  Instant tail_probe_time_ = kNever;
+  uint8_t tail_probe_count_ = 0;
+  // Within one poll: the next datagram must ask for an immediate acknowledgement, or should carry one.
+  bool owes_probe_ = false;
+  bool owes_ack_ = false;
+
+  Instant rate_interval_start_;
+  uint64_t rate_interval_start_bytes_ = 0;
+  uint64_t rate_interval_audio_bytes_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,88 @@
+#include "link/liveness_monitor.h"
+
+#include "link/frames.h"
+
+namespace wovenline {
+namespace {
+
+// Counted from when the first missing acknowledgement could have arrived. It leaves time to send audio on a backup.
+constexpr Duration kSuspicionDelay = 80ms;
+// Allows for a late wake-up at either end.
+constexpr Duration kTimeoutMargin = 10ms;
+// Suspicion also needs this many datagrams overdue, so that the loss of one idle probe raises none. At 15% loss in
+// each direction, 6 probes in a row fail once in 2,000 times.
+constexpr double kMinOverdueCount = 3;
+constexpr double kOverdueCountPerLoss = 20;
+// Probes follow each other this fast for the first 200 ms, and then back off to the longest interval.
+constexpr Duration kMinRetryInterval = 20ms;
+constexpr uint32_t kFastRetryCount = 10;
+// A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
+constexpr Duration kMaxRetryInterval = 200ms;
+// After about 10 s the peer is probably gone, and the idle interval applies.
+constexpr uint32_t kMaxRetryCount = 65;
+
+Duration draw_idle_interval(Random& random, Duration interval) {
+  return random.draw_duration(interval * 3 / 4, interval);
+}
+
+}  // namespace
+
+LivenessMonitor::LivenessMonitor(Instant now, Duration round_trip_bound, Duration idle_probe_interval, uint64_t seed)
+    : last_eliciting_time_(now),
+      round_trip_bound_(round_trip_bound),
+      idle_probe_interval_(idle_probe_interval),
+      random_(seed),
+      required_count_(kMinOverdueCount) {
+  next_idle_interval_ = draw_idle_interval(random_, idle_probe_interval);
+}
+
+void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_acknowledged_immediately) {
+  if (has_enough_outstanding()) return;
+  // A growing queue delays acknowledgements beyond the estimate, but they keep coming.
+  const Instant due_time = std::max(send_time + round_trip_bound_, last_progress_time_);
+  const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + kTimeoutMargin;
+  if (++outstanding_count_ == 1) first_due_time_ = due_time;
+  if (timeout_count_ == 0) timeout_time_ = std::min(timeout_time_, overdue_time);
+  if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + kSuspicionDelay, overdue_time);
+}
+
+void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound, double loss_fraction) {
+  last_progress_time_ = now;
+  round_trip_bound_ = round_trip_bound;
+  required_count_ = static_cast<uint8_t>(kMinOverdueCount + kOverdueCountPerLoss * std::min(loss_fraction, 0.3));
+  outstanding_count_ = 0;
+  timeout_count_ = 0;
+  timeout_time_ = suspicion_time_ = kNever;
+  is_suspect_ = false;
+}
+
+bool LivenessMonitor::take_probe(Instant now) {
+  if (now >= timeout_time_) {
+    ++timeout_count_;
+    Duration interval = kMinRetryInterval * std::max<int64_t>(1, int64_t{timeout_count_} - kFastRetryCount);
+    interval = std::min(interval, timeout_count_ > kMaxRetryCount ? idle_probe_interval_ : kMaxRetryInterval);
+    // An address that has never answered may be a third party's, named by a replayed handshake.
+    if (last_progress_time_ == kDistantPast) interval = std::max(interval, kMaxRetryInterval / 2);
+    timeout_time_ = now + interval;
+  } else if (is_idle(now)) {
+    next_idle_interval_ = draw_idle_interval(random_, idle_probe_interval_);
+  } else if (now < requested_probe_time_) {
+    return false;
+  }
+  requested_probe_time_ = kNever;
+  last_eliciting_time_ = now;
+  return true;
+}
+
+void LivenessMonitor::reset_backoff(Instant now) {
+  timeout_count_ = std::min<uint32_t>(timeout_count_, 1);
+  if (timeout_count_ > 0) timeout_time_ = now + kMinRetryInterval;
+  request_probe(now);
+}
+
+Instant LivenessMonitor::get_next_timeout() const {
+  return std::min(
+      {timeout_time_, requested_probe_time_, get_idle_probe_time(), is_suspect_ ? kNever : suspicion_time_});
+}
+
+}  // namespace wovenline

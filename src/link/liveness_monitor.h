@@ -1,0 +1,53 @@
+#pragma once
+
+#include "common/random.h"
+#include "link/round_trip_estimator.h"
+
+namespace wovenline {
+
+// Decides when the sending direction needs a probe and when it is suspect. Only acknowledgements count as evidence.
+class LivenessMonitor {
+ public:
+  LivenessMonitor(Instant now, Duration round_trip_bound, Duration idle_probe_interval, uint64_t seed);
+
+  // Call for each ack-eliciting datagram, and after record_progress again for those that are still unreported.
+  void record_outstanding_datagram(Instant send_time, bool is_acknowledged_immediately);
+  // True once further outstanding datagrams would change nothing.
+  bool has_enough_outstanding() const { return outstanding_count_ >= required_count_; }
+  // An acknowledgement reported a newer datagram than any before. The estimates apply until the next one.
+  void record_progress(Instant now, Duration round_trip_bound, double loss_fraction);
+  void record_eliciting_send(Instant now) { last_eliciting_time_ = now; }
+
+  // Returns true if the next datagram must ask for an immediate acknowledgement, and be sent now.
+  bool take_probe(Instant now);
+  void request_probe(Instant now) { requested_probe_time_ = std::min(requested_probe_time_, now); }
+  // The peer's address changed, so the earlier silence says nothing.
+  void reset_backoff(Instant now);
+  void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= suspicion_time_; }
+  Instant get_next_timeout() const;
+
+  bool is_suspect() const { return is_suspect_; }
+  // True when take_probe has just found the first acknowledgement overdue.
+  bool is_first_timeout() const { return timeout_count_ == 1; }
+  bool is_idle(Instant now) const { return now >= get_idle_probe_time(); }
+
+ private:
+  Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
+
+  Instant last_eliciting_time_;
+  Instant last_progress_time_ = kDistantPast;
+  Instant first_due_time_ = kNever;
+  Instant timeout_time_ = kNever;
+  Instant suspicion_time_ = kNever;
+  Instant requested_probe_time_ = kNever;
+  Duration round_trip_bound_;
+  Duration idle_probe_interval_;
+  Duration next_idle_interval_;
+  Random random_;
+  uint32_t timeout_count_ = 0;
+  uint8_t outstanding_count_ = 0;
+  uint8_t required_count_;
+  bool is_suspect_ = false;
+};
+
+}  // namespace wovenline

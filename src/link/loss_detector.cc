@@ -1,0 +1,224 @@
+#include "link/loss_detector.h"
+
+#include <algorithm>
+
+#include "link/sequence_window.h"
+
+namespace wovenline {
+namespace {
+
+// The window covers the largest reordering of the last 5 to 10 s with a margin for the timing of acknowledgements.
+// Beyond the maximum, waiting would cost more than a needless retransmission.
+constexpr Duration kReorderInterval = 5s;
+constexpr Duration kReorderMargin = 2ms;
+constexpr Duration kMaxReorderWindow = 30ms;
+// A gap is remembered this long, to notice that it was reordering and to wait for parity.
+constexpr Duration kGapLifetime = 100ms;
+// A datagram with no report after this long is given up. It bounds the records of a dead link, and the round trip.
+constexpr Duration kMaxUnreportedTime = 3s;
+// The audio of a busy trunk is saved by its reroute instead.
+constexpr uint64_t kMaxRepeatedDatagramCount = 8;
+
+// Tests ascending numbers against a descending list.
+class RangeCursor {
+ public:
+  explicit RangeCursor(const RangeList& ranges) : ranges_(ranges), remaining_(ranges.size()) {}
+
+  bool contains(uint64_t number) {
+    while (remaining_ > 0 && ranges_[remaining_ - 1].end <= number) --remaining_;
+    return remaining_ > 0 && ranges_[remaining_ - 1].begin <= number;
+  }
+
+ private:
+  const RangeList& ranges_;
+  size_t remaining_;
+};
+
+}  // namespace
+
+LossDetector::LossDetector(Instant now, const LinkSession& session, SendQueue& queue, RepairBudget& budget)
+    : queue_(queue),
+      budget_(budget),
+      sent_(session.first_number),
+      unreported_begin_(session.first_number),
+      reorder_interval_start_(now),
+      round_trip_(now, session.round_trip_time) {}
+
+void LossDetector::record_datagram(SentDatagram datagram) {
+  datagram.first_fragment_index = std::exchange(next_fragment_index_, fragment_ids_.get_end_index());
+  datagram.fragment_count = next_fragment_index_ - datagram.first_fragment_index;
+  sent_.push_back(datagram);
+}
+
+bool LossDetector::process_ack(Instant now, const AckFrame& frame, bool ends_outage) {
+  const uint64_t end = frame.received[0].end;
+  const bool is_progress = end > unreported_begin_;
+  if (is_progress) {
+    const SentDatagram& newest = sent_[end - 1];
+    settled_number_ = end - newest.unsettled_count;
+    record_timing(now, newest, frame);
+    process_new_numbers(now, frame.received, ends_outage);
+  }
+  if (!gaps_.empty()) {
+    process_old_gaps(now, frame);
+    loss_time_ = now;
+  }
+  run_timers(now);
+  return is_progress;
+}
+
+void LossDetector::record_timing(Instant now, const SentDatagram& newest, const AckFrame& frame) {
+  // The peer's clock advanced about as far as this one, which resolves the wrap after a silence of any length.
+  const Duration expected_arrival = feedback_.send_time == kDistantPast
+                                        ? Duration(frame.arrival_timestamp)
+                                        : feedback_.peer_arrival_time + (newest.send_time - feedback_.send_time);
+  feedback_.peer_arrival_time =
+      Duration(static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_arrival.count())));
+  feedback_.send_time = newest.send_time;
+  if (const Duration elapsed = now - newest.send_time; frame.hold_time <= elapsed) {
+    feedback_.round_trip_time = elapsed - frame.hold_time;
+    round_trip_.add_sample(now, feedback_.round_trip_time);
+  } else {
+    feedback_.round_trip_time = round_trip_.get_smoothed();
+  }
+}
+
+void LossDetector::process_new_numbers(Instant now, const RangeList& received, bool ends_outage) {
+  RangeCursor cursor(received);
+  const uint64_t known_begin = received[received.size() - 1].begin;
+  for (; unreported_begin_ < received[0].end; ++unreported_begin_) {
+    const SentDatagram& datagram = sent_[unreported_begin_];
+    const bool is_received = cursor.contains(unreported_begin_);
+    const bool is_known = unreported_begin_ >= known_begin && !datagram.is_mtu_probe;
+    if (is_received) {
+      record_delivery(datagram);
+      if (is_known) path_mtu_.record_delivered_packet(now, datagram.ip_size, loss_.get_loss_fraction());
+    } else {
+      if (is_known) path_mtu_.record_missing_packet(datagram.ip_size);
+      gaps_.push_back({unreported_begin_, now, is_known && !ends_outage});
+    }
+    if (is_known && !ends_outage) loss_.record_arrival_pattern(datagram.send_time, !is_received);
+  }
+}
+
+void LossDetector::process_old_gaps(Instant now, const AckFrame& frame) {
+  RangeCursor received(frame.received);
+  RangeCursor recovered(frame.recovered);
+  std::erase_if(gaps_, [&](Gap& gap) {
+    if (received.contains(gap.number)) {
+      if (gap.is_counted_in_estimates) record_reordering(now - gap.report_time);
+      record_delivery(sent_[gap.number]);
+      return true;
+    }
+    if (!gap.is_resolved && recovered.contains(gap.number)) {
+      acknowledge_fragments(sent_[gap.number]);
+      gap.is_resolved = true;
+    }
+    return false;
+  });
+}
+
+void LossDetector::record_delivery(const SentDatagram& datagram) {
+  ++delivered_count_;
+  if (datagram.is_ack_eliciting()) {
+    ++feedback_.delivered_datagrams;
+    feedback_.delivered_bytes += datagram.ip_size;
+  }
+  if (datagram.is_mtu_probe) path_mtu_.record_delivered_probe(datagram.ip_size);
+  acknowledge_fragments(datagram);
+}
+
+void LossDetector::record_loss(const SentDatagram& datagram) {
+  ++lost_count_;
+  if (datagram.is_ack_eliciting()) {
+    ++feedback_.lost_datagrams;
+    feedback_.lost_bytes += datagram.ip_size;
+  }
+}
+
+void LossDetector::record_reordering(Duration extent) {
+  reorder_window_ = std::max(reorder_window_, std::min(extent + kReorderMargin, kMaxReorderWindow));
+}
+
+void LossDetector::acknowledge_fragments(const SentDatagram& datagram) {
+  for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
+    queue_.acknowledge_fragment(fragment_ids_[datagram.first_fragment_index + offset]);
+  }
+}
+
+void LossDetector::declare_fragments_lost(Instant now, const SentDatagram& datagram) {
+  for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
+    queue_.record_lost_fragment(now, fragment_ids_[datagram.first_fragment_index + offset], retransmits_media_,
+                                budget_);
+  }
+}
+
+void LossDetector::run_timers(Instant now) {
+  if (now - reorder_interval_start_ >= kReorderInterval) {
+    previous_reorder_window_ = std::exchange(reorder_window_, {});
+    reorder_interval_start_ = now;
+  }
+  if (now >= loss_time_) {
+    loss_time_ = kNever;
+    for (Gap& gap : gaps_) {
+      if (gap.is_declared_lost && gap.is_resolved) continue;
+      const SentDatagram& datagram = sent_[gap.number];
+      if (const Instant lost_time = gap.report_time + get_reorder_window(); now < lost_time) {
+        loss_time_ = std::min(loss_time_, lost_time);
+        break;
+      }
+      if (!std::exchange(gap.is_declared_lost, true) && gap.is_counted_in_estimates &&
+          datagram.ip_size <= path_mtu_.get_packet_size()) {
+        record_loss(datagram);
+      }
+      if (gap.is_resolved) continue;
+      const bool awaits_parity = (datagram.flags & kProtected) != 0 && gap.number >= settled_number_;
+      if (awaits_parity && now < gap.report_time + kGapLifetime) {
+        loss_time_ = std::min(loss_time_, gap.report_time + kGapLifetime);
+        continue;
+      }
+      gap.is_resolved = true;
+      declare_fragments_lost(now, datagram);
+    }
+  }
+  remove_old_records(now);
+}
+
+void LossDetector::remove_old_records(Instant now) {
+  for (; sent_.contains(unreported_begin_); ++unreported_begin_) {
+    if (now - sent_[unreported_begin_].send_time < kMaxUnreportedTime) break;
+    declare_fragments_lost(now, sent_[unreported_begin_]);
+  }
+  gaps_.erase(gaps_.begin(), std::find_if(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {
+                return !gap.is_resolved || now - gap.report_time < kGapLifetime;
+              }));
+  const uint64_t needed_begin = gaps_.empty() ? unreported_begin_ : gaps_.front().number;
+  for (; sent_.get_begin_index() < needed_begin; sent_.pop_front()) {
+    for (size_t count = sent_.front().fragment_count; count > 0; --count) fragment_ids_.pop_front();
+  }
+}
+
+std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
+  if (delivered_count_ == 0 && lost_count_ == 0) return std::nullopt;
+  loss_.record_outcomes(now, std::exchange(delivered_count_, 0), std::exchange(lost_count_, 0));
+  const LinkFeedback feedback = feedback_;
+  feedback_.delivered_datagrams = feedback_.delivered_bytes = feedback_.lost_datagrams = feedback_.lost_bytes = 0;
+  return feedback;
+}
+
+void LossDetector::repeat_overdue_fragments(Instant sent_before) {
+  const uint64_t end = std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
+  for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
+    for (size_t offset = 0; offset < sent_[number].fragment_count; ++offset) {
+      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset], budget_);
+    }
+  }
+}
+
+void LossDetector::release_idle_storage() {
+  sent_.release_storage_if_empty();
+  fragment_ids_.release_storage_if_empty();
+  if (gaps_.empty()) gaps_.shrink_to_fit();
+}
+
+}  // namespace wovenline

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace wovenline {
+
+// Spaces datagrams at a rate that may change. Sending puts the balance in debt, so any size can be sent.
+class Pacer {
+ public:
+  bool is_active() const { return rate_ > DataRate(); }
+
+  // A zero rate deactivates the pacer.
+  void set_rate(Instant now, DataRate rate) {
+    const double refilled = balance_ + rate_.get_bytes_in(std::max(now - update_time_, Duration::zero()));
+    balance_ = is_active() ? std::min(refilled, rate.get_bytes_in(kMaxBurst)) : 0;
+    rate_ = rate;
+    update_time_ = now;
+  }
+
+  void record_sent_bytes(size_t size) { balance_ -= is_active() ? static_cast<double>(size) : 0; }
+
+  // When the debt has fallen to allowed_debt bytes; kDistantPast if it already has.
+  Instant get_ready_time(double allowed_debt = 0) const {
+    if (!is_active() || balance_ >= -allowed_debt) return kDistantPast;
+    return update_time_ + rate_.get_time_for(-allowed_debt - balance_) + 1us;
+  }
+  DataRate get_rate() const { return rate_; }
+
+ private:
+  // Absorbs a wake-up that is 2 ms late, and stays below the 5 ms bucket of a strict policer.
+  static constexpr Duration kMaxBurst = 3ms;
+
+  DataRate rate_;
+  double balance_ = 0;
+  Instant update_time_;
+};
+
+}  // namespace wovenline

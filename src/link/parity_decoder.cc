@@ -1,0 +1,129 @@
+#include "link/parity_decoder.h"
+
+#include <algorithm>
+
+#include "common/datagram.h"
+#include "link/parity_code.h"
+#include "link/sequence_window.h"
+
+namespace wovenline {
+namespace {
+
+// The encoder's longest delay, plus its queue and the path's jitter.
+constexpr Duration kSymbolLifetime = 150ms;
+// Only the low 16 bits of a symbol number matter. This offset keeps numbers before the first one positive.
+constexpr uint64_t kSymbolNumberOffset = 1 << 16;
+
+}  // namespace
+
+ParityDecoder::ParityDecoder(uint16_t first_symbol_number)
+    : symbols_(kSymbolNumberOffset + first_symbol_number - kMaxParitySpan) {}
+
+void ParityDecoder::Equation::eliminate_pivot_of(Equation& other) {
+  if (get_coefficient(other.pivot) == 0) return;
+  const uint8_t factor = divide_elements(get_coefficient(other.pivot), other.get_coefficient(other.pivot));
+  add_scaled_bytes(coefficients, other.coefficients, factor);
+  add_scaled_bytes(data.get_bytes(), other.data.get_bytes(), factor);
+}
+
+void ParityDecoder::add_source(Instant now, uint16_t symbol_number, uint64_t packet_number, Bytes chunks) {
+  const uint64_t number = expand_number(symbol_number, symbols_.get_end_index());
+  const bool is_reordered = number < symbols_.get_end_index();
+  extend_symbols(now, number + 1);
+  if (!symbols_.contains(number) || !symbols_[number].bytes.empty()) return;
+  const PooledBuffer& symbol = symbols_[number].bytes = make_source_symbol(packet_number, chunks);
+  if (!is_reordered) return;
+
+  for (Equation& equation : equations_) {
+    if (const uint8_t coefficient = std::exchange(equation.get_coefficient(number), 0); coefficient != 0) {
+      add_scaled_bytes(equation.data.get_bytes(), symbol.get_bytes(), coefficient);
+    }
+  }
+  const auto without_pivot = std::find_if(equations_.begin(), equations_.end(),
+                                          [&](const Equation& equation) { return equation.pivot == number; });
+  if (without_pivot != equations_.end()) {
+    Equation equation = std::move(*without_pivot);
+    equations_.erase(without_pivot);
+    insert_equation(std::move(equation));
+  }
+  collect_solutions();
+}
+
+void ParityDecoder::add_parity(Instant now, const ParityFrame& frame) {
+  const uint64_t begin = expand_number(frame.first_symbol, symbols_.get_end_index());
+  const uint64_t end = begin + frame.symbol_count;
+  extend_symbols(now, end);
+  if (!symbols_.contains(begin)) return;
+  uint64_t first_missing = begin;
+  while (first_missing < end && !symbols_[first_missing].bytes.empty()) ++first_missing;
+  if (first_missing == end) return;
+
+  Equation equation{.data = PooledBuffer(kMaxDatagramSize)};
+  const MutableBytes data = equation.data.get_bytes();
+  std::fill(std::copy(frame.data.begin(), frame.data.end(), data.begin()), data.end(), 0);
+  for (uint64_t number = begin; number < end; ++number) {
+    const uint8_t coefficient = get_parity_coefficient(frame.row, number);
+    if (symbols_[number].bytes.empty()) {
+      equation.get_coefficient(number) = coefficient;
+    } else {
+      add_scaled_bytes(data, symbols_[number].bytes.get_bytes(), coefficient);
+    }
+  }
+  insert_equation(std::move(equation));
+  collect_solutions();
+}
+
+void ParityDecoder::insert_equation(Equation equation) {
+  for (Equation& other : equations_) equation.eliminate_pivot_of(other);
+  equation.pivot = symbols_.get_begin_index();
+  while (symbols_.contains(equation.pivot) && equation.get_coefficient(equation.pivot) == 0) ++equation.pivot;
+  if (!symbols_.contains(equation.pivot)) return;
+  for (Equation& other : equations_) other.eliminate_pivot_of(equation);
+  equations_.push_back(std::move(equation));
+}
+
+void ParityDecoder::collect_solutions() {
+  for (Equation& equation : equations_) {
+    if (std::count(equation.coefficients.begin(), equation.coefficients.end(), 0) != kCapacity - 1) continue;
+    PooledBuffer& symbol = symbols_[equation.pivot].bytes = PooledBuffer(kMaxDatagramSize);
+    std::fill_n(symbol.data(), symbol.size(), 0);
+    add_scaled_bytes(symbol.get_bytes(), equation.data.get_bytes(),
+                     divide_elements(1, equation.get_coefficient(equation.pivot)));
+    recovered_numbers_.push_back(equation.pivot);
+    equation.data.reset();
+  }
+  std::erase_if(equations_, [](const Equation& equation) { return equation.data.empty(); });
+}
+
+std::optional<Bytes> ParityDecoder::take_recovered_symbol() {
+  if (recovered_numbers_.empty()) return std::nullopt;
+  const uint64_t number = recovered_numbers_.back();
+  recovered_numbers_.pop_back();
+  return symbols_[number].bytes.get_bytes();
+}
+
+void ParityDecoder::extend_symbols(Instant now, uint64_t end_number) {
+  if (end_number > symbols_.get_end_index() + kCapacity) {
+    equations_.clear();
+    symbols_ = RingBuffer<Symbol>(end_number - kCapacity);
+  }
+  while (symbols_.get_end_index() < end_number) {
+    if (symbols_.size() == kCapacity) remove_oldest_symbol();
+    symbols_.push_back({{}, now});
+  }
+}
+
+void ParityDecoder::remove_oldest_symbol() {
+  // Only an equation whose pivot is the oldest symbol can have a term for it.
+  if (symbols_.front().bytes.empty()) {
+    std::erase_if(equations_, [&](const Equation& equation) { return equation.pivot == symbols_.get_begin_index(); });
+  }
+  symbols_.front().bytes.reset();
+  symbols_.pop_front();
+}
+
+void ParityDecoder::remove_stale_symbols(Instant now) {
+  while (!symbols_.empty() && now - symbols_.front().insertion_time > kSymbolLifetime) remove_oldest_symbol();
+}
+
+}  // namespace wovenline

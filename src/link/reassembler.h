@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "link/frames.h"
+#include "link/link.h"
+#include "link/pooled_buffer.h"
+#include "link/sequence_window.h"
+
+namespace wovenline {
+
+// Joins chunks into messages and delivers each message at most once.
+class Reassembler {
+ public:
+  Reassembler(LinkKind kind, uint64_t first_number);
+
+  // Returns false at the first malformed chunk; those before it are delivered.
+  bool receive_chunks(Instant now, Bytes chunks, MessageHandler& handler);
+  // Frees the messages whose missing fragments can no longer be expected.
+  void remove_stale_messages(Instant now);
+
+ private:
+  struct PartialMessage;
+
+  bool receive_fragment(Instant now, uint64_t number, const Chunk& chunk, MessageHandler& handler);
+  // Returns the slot of number, empty if the message is new.
+  PooledBuffer& find_slot(Instant now, uint64_t number);
+  void grow_table();
+  void clear_slot(PooledBuffer& slot);
+
+  SequenceWindow delivered_;
+  // Indexed by the low bits of the message number. A slot holds a PartialMessage followed by the message's bytes.
+  std::vector<PooledBuffer> slots_;
+  uint32_t partial_count_ = 0;
+  uint32_t max_partial_count_;
+  Instant next_sweep_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,198 @@
+#include "link/send_queue.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace wovenline {
+namespace {
+
+// A whole delivery deadline of a 40 Mbit/s call, and of a 2.5 Gbit/s trunk.
+constexpr size_t kMaxAccessStoredBytes = 2 << 20;
+constexpr size_t kMaxTrunkStoredBytes = 128 << 20;
+// Bounds the records too: a message counts as at least this size, even after its release, until all older ones are
+// gone.
+constexpr size_t kMinMessageCost = 128;
+constexpr Priority kFirstNewAudioPriority = make_priority(Layer::kAudio, 128);
+
+}  // namespace
+
+SendQueue::SendQueue(LinkKind kind, uint64_t first_message_number, LinkStatistics& statistics)
+    : statistics_(statistics),
+      max_stored_bytes_(kind == LinkKind::kTrunk ? kMaxTrunkStoredBytes : kMaxAccessStoredBytes),
+      next_message_number_(first_message_number) {}
+
+bool SendQueue::add_message(Bytes header, Bytes body, const MessageOptions& options) {
+  const TrafficClass traffic_class = get_traffic_class(options.priority);
+  const size_t size = header.size() + body.size();
+  // The last quarter is kept for control and audio.
+  const size_t limit = is_video(traffic_class) ? max_stored_bytes_ / 4 * 3 : max_stored_bytes_;
+  if (std::max(stored_bytes_, messages_.size() * kMinMessageCost) + size > limit) return false;
+
+  PooledBuffer bytes(size);
+  std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes.data()));
+  stored_bytes_ += size;
+  const uint64_t index = messages_.push_back({.bytes = std::move(bytes),
+                                              .latest_departure = options.latest_departure,
+                                              .unacknowledged_size = static_cast<uint16_t>(size),
+                                              .priority = options.priority.value_or(0),
+                                              .traffic_class = traffic_class,
+                                              .hops_ahead = options.hops_ahead});
+  const FragmentId id =
+      fragments_.push_back({.message_index = index, .size = static_cast<uint16_t>(size), .pending_count = 1});
+  enqueue_fragment(id, messages_[index], TransmissionKind::kOriginal);
+  return true;
+}
+
+SendQueue::Message* SendQueue::find_message(FragmentId id) {
+  if (!fragments_.contains(id)) return nullptr;
+  const Fragment& fragment = fragments_[id];
+  if (fragment.is_acknowledged || !messages_.contains(fragment.message_index)) return nullptr;
+  Message& message = messages_[fragment.message_index];
+  return message.bytes.empty() ? nullptr : &message;
+}
+
+void SendQueue::enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind) {
+  const size_t level =
+      static_cast<size_t>(message.traffic_class) + (message.priority >= kFirstNewAudioPriority ? 1 : 0);
+  const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
+  queues_[queue_index].push_back({id, fragments_[id].size});
+  queued_bytes_ += fragments_[id].size;
+  occupied_queues_ |= 1 << queue_index;
+}
+
+void SendQueue::pop_entry(size_t queue_index) {
+  RingBuffer<QueueEntry>& queue = queues_[queue_index];
+  queued_bytes_ -= queue.front().size;
+  queue.pop_front();
+  if (queue.empty()) occupied_queues_ &= ~(1 << queue_index);
+}
+
+void SendQueue::release_message(Message& message) {
+  stored_bytes_ -= message.bytes.size();
+  message.bytes.reset();
+}
+
+std::optional<Transmission> SendQueue::peek_transmission(Instant now, QueueMask queues) {
+  while ((occupied_queues_ & queues) != 0) {
+    const size_t queue_index = std::countr_zero<QueueMask>(occupied_queues_ & queues);
+    const FragmentId id = queues_[queue_index].front().id;
+    const auto kind = static_cast<TransmissionKind>(queue_index % kTransmissionKindCount);
+    Message* message = find_message(id);
+    if (message == nullptr || message->latest_departure < now) {
+      statistics_.expired_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
+    } else if (message->traffic_class != TrafficClass::kControl && message->priority >= priority_limit_) {
+      statistics_.shed_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
+      release_message(*message);
+    } else {
+      const Fragment& fragment = fragments_[id];
+      const Chunk chunk{message->has_number ? message->number : next_message_number_, fragment.offset,
+                        static_cast<uint16_t>(message->bytes.size()),
+                        message->bytes.get_bytes().subspan(fragment.offset, fragment.size)};
+      return Transmission{static_cast<QueueMask>(1 << queue_index),
+                          message->traffic_class,
+                          kind,
+                          message->hops_ahead,
+                          message->latest_departure,
+                          chunk};
+    }
+    pop_entry(queue_index);
+  }
+  return std::nullopt;
+}
+
+FragmentId SendQueue::take_transmission(const Transmission& transmission, size_t size) {
+  const size_t queue_index = std::countr_zero(transmission.queue);
+  QueueEntry& entry = queues_[queue_index].front();
+  const FragmentId id = entry.id;
+  Fragment& fragment = fragments_[id];
+  if (Message& message = messages_[fragment.message_index]; !message.has_number) {
+    message.has_number = true;
+    message.number = next_message_number_++;
+  }
+  if (size == fragment.size) {
+    pop_entry(queue_index);
+    return id;
+  }
+  // The old ID keeps the tail, so that the acknowledgement of an earlier, longer transmission stays true for it.
+  const Fragment head{fragment.message_index, fragment.offset, static_cast<uint16_t>(size), 1, false};
+  fragment.offset += size;
+  fragment.size -= size;
+  entry.size -= size;
+  queued_bytes_ -= size;
+  return fragments_.push_back(head);
+}
+
+void SendQueue::schedule_copies(Instant now, FragmentId id, const RepairPlan& plan) {
+  fragments_[id].pending_count += plan.copy_count;
+  for (int index = 0; index < plan.copy_count; ++index) {
+    const Instant time = now + plan.copy_spacing + index * (plan.copy_spacing + plan.copy_grace);
+    copies_.push_back({time, plan.copy_grace, id});
+    std::push_heap(copies_.begin(), copies_.end());
+  }
+}
+
+void SendQueue::run_timers(Instant now) {
+  while (!copies_.empty() && copies_.front().time <= now) {
+    const FragmentId id = copies_.front().id;
+    std::pop_heap(copies_.begin(), copies_.end());
+    copies_.pop_back();
+    if (const Message* message = find_message(id)) enqueue_fragment(id, *message, TransmissionKind::kCopy);
+  }
+  for (; !messages_.empty(); messages_.pop_front()) {
+    Message& message = messages_.front();
+    if (!message.bytes.empty() && message.latest_departure >= now) break;
+    release_message(message);
+  }
+  while (!fragments_.empty() && fragments_.front().message_index < messages_.get_begin_index()) fragments_.pop_front();
+}
+
+void SendQueue::acknowledge_fragment(FragmentId id) {
+  Message* message = find_message(id);
+  if (message == nullptr) return;
+  fragments_[id].is_acknowledged = true;
+  message->unacknowledged_size -= fragments_[id].size;
+  if (message->unacknowledged_size == 0) release_message(*message);
+}
+
+void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmits_media, RepairBudget& budget) {
+  Message* message = find_message(id);
+  if (message == nullptr || --fragments_[id].pending_count > 0 || message->latest_departure < now) return;
+  if (message->traffic_class != TrafficClass::kControl &&
+      (!retransmits_media || !budget.charge_retransmission(message->traffic_class, fragments_[id].size))) {
+    return;
+  }
+  fragments_[id].pending_count = 1;
+  enqueue_fragment(id, *message, TransmissionKind::kRetransmission);
+}
+
+void SendQueue::repeat_urgent_fragment(FragmentId id, RepairBudget& budget) {
+  const Message* message = find_message(id);
+  if (message == nullptr || is_video(message->traffic_class) || fragments_[id].pending_count != 1 ||
+      !budget.charge_redundancy(message->traffic_class, fragments_[id].size)) {
+    return;
+  }
+  ++fragments_[id].pending_count;
+  enqueue_fragment(id, *message, TransmissionKind::kCopy);
+}
+
+void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor) {
+  const uint64_t end_index = messages_.get_end_index();
+  for (uint64_t index = messages_.get_begin_index(); index < end_index; ++index) {
+    Message& message = messages_[index];
+    if (message.bytes.empty() || message.traffic_class == TrafficClass::kControl || message.is_visited ||
+        message.latest_departure < now) {
+      continue;
+    }
+    message.is_visited = true;
+    visitor(message.bytes.get_bytes(), {message.priority, message.latest_departure, message.hops_ahead});
+  }
+}
+
+void SendQueue::release_idle_storage() {
+  messages_.release_storage_if_empty();
+  fragments_.release_storage_if_empty();
+  for (RingBuffer<QueueEntry>& queue : queues_) queue.release_storage_if_empty();
+  if (copies_.empty()) copies_.shrink_to_fit();
+}
+
+}  // namespace wovenline

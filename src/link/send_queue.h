@@ -1,0 +1,127 @@
+#pragma once
+
+#include <vector>
+
+#include "link/frames.h"
+#include "link/link.h"
+#include "link/pooled_buffer.h"
+#include "link/repair_policy.h"
+#include "link/ring_buffer.h"
+
+namespace wovenline {
+
+// Names a part of a message that is acknowledged and repaired as a unit.
+using FragmentId = uint64_t;
+
+// In scheduling order within a traffic class.
+enum class TransmissionKind : uint8_t { kOriginal, kRetransmission, kCopy };
+inline constexpr size_t kTransmissionKindCount = 3;
+
+// Each traffic class has a queue per transmission kind. Audio has two sets: established flows precede new ones.
+inline constexpr size_t kQueueCount = (kTrafficClassCount + 1) * kTransmissionKindCount;
+
+// A set of queues; the lowest bit is served first.
+using QueueMask = uint32_t;
+inline constexpr QueueMask kAllQueues = (1 << kQueueCount) - 1;
+inline constexpr QueueMask kControlAndAudioQueues = (1 << 3 * kTransmissionKindCount) - 1;
+
+// The transmission at the head of a queue.
+struct Transmission {
+  QueueMask queue;
+  TrafficClass traffic_class;
+  TransmissionKind kind;
+  uint8_t hops_ahead;
+  Instant latest_departure;
+  Chunk chunk;
+};
+
+// Stores messages until they are acknowledged or expire, and orders their transmissions by strict priority.
+class SendQueue {
+ public:
+  SendQueue(LinkKind kind, uint64_t first_message_number, LinkStatistics& statistics);
+
+  // Returns false if the store is full.
+  bool add_message(Bytes header, Bytes body, const MessageOptions& options);
+
+  // Media at or above the limit is dropped when it reaches the head of its queue.
+  void set_priority_limit(Priority limit) { priority_limit_ = limit; }
+  Priority get_priority_limit() const { return priority_limit_; }
+
+  // The first transmission in queues that is still useful. It stays valid until the next non-const call.
+  std::optional<Transmission> peek_transmission(Instant now, QueueMask queues);
+  // Dequeues the first size bytes of what peek_transmission returned; the rest stays at the head.
+  FragmentId take_transmission(const Transmission& transmission, size_t size);
+  // Queues plan.copy_count spaced copies of a fragment that was just taken.
+  void schedule_copies(Instant now, FragmentId id, const RepairPlan& plan);
+  // Moves the copies whose spacing has passed into their queues, and frees expired messages.
+  void run_timers(Instant now);
+  // When run_timers must release a copy.
+  Instant get_copy_time() const { return copies_.empty() ? kNever : copies_.front().time + copies_.front().grace; }
+
+  void acknowledge_fragment(FragmentId id);
+  // One transmission of the fragment was lost. If it was the last one in flight, the fragment is queued again if its
+  // time and budget allow. Without retransmits_media, only control messages are.
+  void record_lost_fragment(Instant now, FragmentId id, bool retransmits_media, RepairBudget& budget);
+  // Queues an extra transmission of a control or audio fragment whose acknowledgement is overdue.
+  void repeat_urgent_fragment(FragmentId id, RepairBudget& budget);
+
+  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor);
+
+  QueueMask get_occupied_queues() const { return occupied_queues_; }
+  size_t get_queued_bytes() const { return queued_bytes_; }
+  void release_idle_storage();
+
+ private:
+  struct Message {
+    // Empty once the message is acknowledged, shed or expired.
+    PooledBuffer bytes;
+    Instant latest_departure;
+    // Assigned at the first transmission, so that the numbers within a datagram are mostly consecutive.
+    uint32_t number = 0;
+    uint16_t unacknowledged_size = 0;
+    Priority priority = 0;
+    TrafficClass traffic_class = TrafficClass::kControl;
+    uint8_t hops_ahead = 0;
+    bool has_number = false;
+    bool is_visited = false;
+  };
+  struct Fragment {
+    uint64_t message_index = 0;
+    uint16_t offset = 0;
+    uint16_t size = 0;
+    // Transmissions that are scheduled, queued or in flight.
+    uint8_t pending_count = 0;
+    bool is_acknowledged = false;
+  };
+  struct QueueEntry {
+    FragmentId id : 48;
+    uint64_t size : 16;
+  };
+  struct ScheduledCopy {
+    Instant time;
+    Duration grace;
+    FragmentId id;
+    bool operator<(const ScheduledCopy& other) const { return time + grace > other.time + other.grace; }
+  };
+
+  // nullptr if the fragment needs no further transmission.
+  Message* find_message(FragmentId id);
+  void enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind);
+  void pop_entry(size_t queue_index);
+  void release_message(Message& message);
+
+  LinkStatistics& statistics_;
+  RingBuffer<Message> messages_;
+  RingBuffer<Fragment> fragments_;
+  size_t stored_bytes_ = 0;
+  size_t max_stored_bytes_;
+  size_t queued_bytes_ = 0;
+  uint32_t next_message_number_;
+  Priority priority_limit_ = kNoPriorityLimit;
+  QueueMask occupied_queues_ = 0;
+  // A heap with the earliest due copy first.
+  std::vector<ScheduledCopy> copies_;
+  std::array<RingBuffer<QueueEntry>, kQueueCount> queues_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,2 @@
+wovenline_add_library(test_support wovenline_link wovenline_network wovenline_scenario wovenline_workload)
+target_include_directories(wovenline_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
