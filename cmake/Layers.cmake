@@ -19,6 +19,7 @@ endfunction()
 
 # Builds the .cc files of the current directory as the GoogleTest program <name>_test.
 # label is "unit" (no sockets or real time; also run under sanitizers) or "process" (real sockets or processes).
+# The target <label>_tests builds all programs of a label.
 function(wovenline_add_tests name label)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -27,6 +28,10 @@ function(wovenline_add_tests name label)
                                                   WOVENLINE_BINARY="${PROJECT_BINARY_DIR}/wovenline")
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${label} TIMEOUT 600)
+  if(NOT TARGET ${label}_tests)
+    add_custom_target(${label}_tests)
+  endif()
+  add_dependencies(${label}_tests ${name}_test)
 endfunction()
 
 # Lets the sources of target write `constexpr std::string_view kText =` followed by `#include "<file>.inc"`.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Checks the #include lines under src/ against the layering in docs/architecture.md."""
+"""Checks the #include lines under src/ against the layering in docs/architecture.md, and that the names of
+types and constants are unique."""
 
 import re
 import sys
@@ -34,6 +35,8 @@ SDK_LAYERS = PROTOCOL_BASE | {"client", "net", "sdk"}
 SERVER_LIBRARY_HEADER = re.compile(r"(absl|boost|fmt|spdlog|nlohmann|toml\+\+|prometheus|CLI)/.*")
 
 INCLUDE_LINE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+TYPE_DEFINITION = re.compile(r"^(?:class|struct|enum class) (\w+)(?: final)?(?: : [^{;]+)? \{", re.MULTILINE)
+CONSTANT_DEFINITION = re.compile(r"^inline constexpr [^=({]* (k\w+)", re.MULTILINE)
 
 
 def find_violation(layer: str, line: str) -> str | None:
@@ -69,6 +72,18 @@ def list_violations(source_directory: Path) -> list[str]:
     return violations
 
 
+def list_name_conflicts(source_directory: Path) -> list[str]:
+    """All layers share one namespace, where the linker would silently merge two definitions of the same name."""
+    conflicts = []
+    first_paths: dict[str, Path] = {}
+    for path in sorted(source_directory.rglob("*.h")):
+        text = path.read_text(encoding="utf-8")
+        for name in TYPE_DEFINITION.findall(text) + CONSTANT_DEFINITION.findall(text):
+            if first_paths.setdefault(name, path) != path:
+                conflicts.append(f"{path}: {name} is also defined in {first_paths[name]}")
+    return conflicts
+
+
 if __name__ == "__main__":
     directory = Path(sys.argv[1]) if len(sys.argv) > 1 else Path(__file__).resolve().parent.parent / "src"
-    sys.exit("\n".join(list_violations(directory)) or 0)
+    sys.exit("\n".join(list_violations(directory) + list_name_conflicts(directory)) or 0)

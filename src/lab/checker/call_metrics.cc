@@ -77,12 +77,13 @@ bool is_silently_starved(const FlowTrace& flow) {
   });
 }
 
-void CallMetrics::add_request(const CallRecord& call) {
+void CallMetrics::add_request(const AdmissionRecord& call) {
   requested_count += call.outcome != AdmissionOutcome::kNotRequested;
   refused_count += call.outcome == AdmissionOutcome::kRefused;
 }
 
-void CallMetrics::add_admitted_call(const PlannedCall& planned_call, const CallRecord& call, const CallTraces& flows) {
+void CallMetrics::add_admitted_call(const PlannedCall& planned_call, const AdmissionRecord& call,
+                                    const CallTraces& flows) {
   ++admitted_count;
   unchecked_count += call.check == AdmissionCheck::kNoReply;
   degraded_count += !list_counted_degraded_spans(flows).empty();

@@ -9,8 +9,8 @@ namespace wovenline {
 using CallTraces = std::array<FlowTrace, 2>;
 
 struct CallMetrics {
-  void add_request(const CallRecord& call);
-  void add_admitted_call(const PlannedCall& planned_call, const CallRecord& call, const CallTraces& flows);
+  void add_request(const AdmissionRecord& call);
+  void add_admitted_call(const PlannedCall& planned_call, const AdmissionRecord& call, const CallTraces& flows);
   void merge_metrics(const CallMetrics& other);
 
   uint64_t requested_count = 0;

@@ -37,7 +37,7 @@ class RouteBytes {
   std::vector<uint32_t> bytes_;
 };
 
-TimeSpan find_counted_span(const CallRecord& call, const CallerRecord& sender) {
+TimeSpan find_counted_span(const AdmissionRecord& call, const CallerRecord& sender) {
   const Duration start = std::max<Duration>(call.decision_time + kConnectAllowance, 0s);
   Duration end = start;
   for (const std::vector<OfferedFrame>& frames : sender.offered_frames) {

@@ -56,7 +56,7 @@ RunAnalysis analyze_run(const Scenario& scenario, const CallPlan& plan, const Ru
     NetworkCursor cursor(network);
     for (size_t call_index = first_call_index; call_index < plan.calls.size(); call_index += thread_count) {
       const PlannedCall& planned_call = plan.calls[call_index];
-      const CallRecord& call = record.calls[call_index];
+      const AdmissionRecord& call = record.calls[call_index];
       analysis.calls[planned_call.group_index].add_request(call);
       if (call.outcome != AdmissionOutcome::kAdmitted) continue;
 

@@ -1,6 +1,6 @@
 // What the applications of one run sent and received: 8 bytes per frame offered and per packet delivered.
-// The report is computed from it after the run. Each CallerRecord and CallRecord is written by one thread, so threads
-// share a RunRecord without locks; processes merge theirs.
+// The report is computed from it after the run. Each CallerRecord and AdmissionRecord is written by one thread, so
+// threads share a RunRecord without locks; processes merge theirs.
 #pragma once
 
 #include <vector>
@@ -61,7 +61,7 @@ enum class AdmissionOutcome : uint32_t { kNotRequested, kUndecided, kAdmitted, k
 // The reply to the GET at the end of an admitted call.
 enum class AdmissionCheck : uint32_t { kNoReply, kFound, kLost };
 
-struct CallRecord {
+struct AdmissionRecord {
   AdmissionOutcome outcome = AdmissionOutcome::kNotRequested;
   AdmissionCheck check = AdmissionCheck::kNoReply;
   // The first PUT, and the 2xx or 429 reply.
@@ -76,7 +76,7 @@ struct RunRecord {
   // Takes the calls and callers that other recorded. Throws InputError if it belongs to another plan.
   void merge_record(RunRecord&& other);
 
-  std::vector<CallRecord> calls;
+  std::vector<AdmissionRecord> calls;
   std::vector<CallerRecord> callers;
   ToolHealth load_health;
 };

@@ -90,7 +90,7 @@ bool AdmissionDriver::apply_decision(const Reply& reply) {
   const size_t call_index = reply.request.call_index;
   const int status = reply.result.response->status;
   const Duration end_time = context_.get_end_time(call_index);
-  CallRecord& call = context_.record.calls[call_index];
+  AdmissionRecord& call = context_.record.calls[call_index];
   switch (reply.request.method) {
     case Method::kPut:
       call.decision_time = reply.time;
