@@ -39,6 +39,9 @@ class Relay {
   // Up to 250 ms old.
   RelayStatus get_status() const;
 
+  // Passes the call's attachments to callback, on a worker's thread.
+  void describe_call(CallId call_id, std::function<void(std::vector<CallerDetails>)> callback);
+
   // Fault injection for tests: the relay acknowledges everything and forwards nothing.
   void set_black_hole(bool enabled);
 

@@ -65,4 +65,22 @@ struct RelayStatus {
   std::vector<RouteUsage> routes;
 };
 
+// One caller's attachment to this relay.
+struct CallerDetails {
+  ParticipantIndex participant = 0;
+  bool primary = false;
+  bool degraded = false;
+  // The route of the caller's newest packet; empty if it had none.
+  Route route;
+  Duration route_delay{};
+  LayerRates rates_kbit_s{};
+  // How many layers, counted from audio, the route carries from this caller and the access link carries to it.
+  uint8_t route_layer_count = 0;
+  uint8_t downlink_layer_count = 0;
+  uint64_t policed_packets = 0;
+  Duration access_round_trip_time{};
+  double downlink_loss_fraction = 0;
+  CallQuality quality;
+};
+
 }  // namespace wovenline
