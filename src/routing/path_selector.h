@@ -13,7 +13,9 @@
 namespace wovenline {
 
 struct PathSelectorConfig {
-  // Puts every flow on the cheapest path.
+  // Puts every flow on the path that is cheapest now. That gives the lowest latency while no link is full, and is off
+  // because all ingresses then overload the same detour and oscillate. Turn it on only to reproduce that herd; see
+  // journal/traffic-split.md.
   bool always_best_path = false;
 };
 

@@ -1,14 +1,27 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
+#include <memory>
+#include <mutex>
 #include <vector>
 
+#include "routing/advert.h"
+#include "routing/directory.h"
+#include "routing/region_graph.h"
 #include "wire/relay_contact.h"
 
 namespace wovenline {
 
+// Indexed by NodeIndex.
+using NodeSet = boost::dynamic_bitset<uint64_t>;
+using AdvertTable = std::vector<std::shared_ptr<const Advert>>;
+
 // An immutable view of the link-state database. Workers share it between threads.
 class Topology {
  public:
+  // The owner of the view has index 0. Successive views share their unchanged adverts.
+  Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable);
+
   const RelayContact* find_contact(RelayId relay) const;
 
   // Up to count live relays that are not draining, for a caller in region to attach to: some of that region, then some
@@ -17,6 +30,24 @@ class Topology {
 
   // The count live relays with the highest rendezvous hash for key.
   std::vector<RelayId> list_rendezvous_relays(uint64_t key, size_t count) const;
+
+  // True if usable links, any number of them, lead from the owner to relay.
+  bool is_live(RelayId relay) const;
+  const LinkState* find_link(RelayId origin, RelayId neighbour) const;
+
+  const Directory& get_directory() const { return *directory_; }
+  const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }
+  // Built on first use, so a relay without calls never pays for it.
+  const RegionGraph& get_region_graph() const;
+
+ private:
+  std::vector<float> measure_region_delays(const std::string& region) const;
+
+  std::shared_ptr<const Directory> directory_;
+  AdvertTable adverts_;
+  NodeSet reachable_;
+  mutable std::once_flag region_graph_flag_;
+  mutable std::unique_ptr<const RegionGraph> region_graph_;
 };
 
 }  // namespace wovenline

@@ -1,0 +1,92 @@
+// What one relay, the origin, tells the mesh about itself and its outgoing links.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/units.h"
+#include "routing/neighbour_plan.h"
+#include "wire/priority.h"
+#include "wire/relay_contact.h"
+
+namespace wovenline {
+
+// Bounds every table that is indexed by relay.
+inline constexpr size_t kMaxRelayCount = 4096;
+// Keeps a full advert within one control message.
+inline constexpr size_t kMaxAdvertLinkCount = 400;
+
+// An origin's update counter. It wraps and skips kNoVersion.
+using Version = uint32_t;
+inline constexpr Version kNoVersion = 0;
+
+constexpr bool is_newer_version(Version version, Version other) {
+  return version != kNoVersion && (other == kNoVersion || static_cast<int32_t>(version - other) > 0);
+}
+
+inline constexpr uint8_t kMaxFlapLevel = 3;
+// The priority limit is advertised in eighths of a layer.
+inline constexpr Priority kPriorityLimitStep = kRanksPerLayer / 8;
+inline constexpr uint8_t kNoLimitCode = kNoPriorityLimit / kPriorityLimitStep;
+
+// Delay codes step by 0.5 ms up to 32 ms, 1 ms up to 128 ms, 2 ms up to 256 ms and 16 ms from there.
+uint8_t encode_delay(Duration delay);
+constexpr float decode_delay_ms(uint8_t code) {
+  const auto value = static_cast<float>(code);
+  if (code < 64) return value / 2;
+  if (code < 160) return value - 32;
+  return code < 224 ? 2 * value - 192 : 16 * value - 3328;
+}
+
+// Headroom codes step by a factor of the square root of 2. Code 0 means that no bottleneck is known.
+uint8_t encode_headroom(std::optional<DataRate> headroom);
+std::optional<DataRate> decode_headroom(uint8_t code);
+
+// One direction of a trunk, quantized.
+struct LinkState {
+  RelayId neighbour = kNoRelay;
+  bool usable = false;
+  // Traffic has measured this link within the last seconds; an idle link's state can be a second or more old.
+  bool carries_media = false;
+  // Up to kMaxFlapLevel; rises with each outage and decays.
+  uint8_t flap_level = 0;
+  uint8_t delay_code = 0;
+  uint8_t loss_percent = 0;
+  uint8_t headroom_code = 0;
+  uint8_t limit_code = kNoLimitCode;
+
+  Priority get_priority_limit() const { return limit_code * kPriorityLimitStep; }
+  bool has_failed_under_media() const { return !usable && carries_media; }
+  bool operator==(const LinkState&) const = default;
+};
+
+struct AdvertLink {
+  LinkState state;
+  // No earlier than the version that last changed state, so any holder of the advert can build a delta.
+  Version changed_version = kNoVersion;
+};
+
+struct AdvertHeader {
+  RelayId origin = kNoRelay;
+  // Random per process start. A delta applies only to an advert of the same incarnation.
+  uint16_t incarnation = 0;
+  Version version = kNoVersion;
+  bool draining = false;
+  std::optional<Plane> claimed_plane;
+};
+
+// Immutable once shared. A member that is known only by its contact has kNoVersion and no links.
+struct Advert {
+  AdvertHeader header;
+  std::shared_ptr<const RelayContact> contact;
+  // The version of the last full advert. Links may have been removed before it, which a delta cannot express.
+  Version oldest_delta_base = kNoVersion;
+  // In ascending order of neighbour.
+  std::vector<AdvertLink> links;
+
+  const LinkState* find_link(RelayId neighbour) const;
+  void set_link(const LinkState& state, Version changed_version);
+};
+
+}  // namespace wovenline

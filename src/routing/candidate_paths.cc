@@ -1,0 +1,172 @@
+#include "routing/candidate_paths.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// A backup is worth this much more delay for each link, region pair and transit relay that it does not share.
+constexpr float kSharedLinkCost = 20;
+constexpr float kSharedRegionPairCost = 100;
+constexpr float kSharedRelayCost = 40;
+// Nobody knows which relay or link of a silent path is at fault, so the search avoids them all.
+constexpr float kSilentPartCost = 300;
+
+// One lost probe is covered by the answer to the next; two in a row make the path suspect.
+constexpr Duration kSuspectOverdueTime = 130ms;
+constexpr Duration kSilentOverdueTime = 350ms;
+// A little under the 100 ms between every second tick of the selector, so a late tick skips no probe.
+constexpr Duration kActiveProbeInterval = 90ms;
+constexpr Duration kBackupProbeInterval = 1s;
+// A path that has failed for longer is probed as a backup.
+constexpr Duration kFailureProbeDuration = 1s;
+
+// A path that no search finds any more is dropped after this long. A silent one is kept longer, because only its entry
+// keeps the search away from it.
+constexpr Duration kPathRetention = 5s;
+constexpr Duration kSilentPathRetention = 60s;
+
+// Audio is copied when retransmission alone would leave this share late.
+constexpr float kCopyMissProbability = 0.005;
+
+}  // namespace
+
+size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
+  const Route& route = first.choice.route;
+  const Route& other = second.choice.route;
+  size_t count = 0;
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    const RelayId* match = std::find(other.begin() + 1, other.end(), route[hop]);
+    if (match != other.end()) count += (hop + 1 < route.size()) + (match[-1] == route[hop - 1]);
+  }
+  for (RegionPair pair : first.metrics.region_pairs) count += second.metrics.region_pairs.contains(pair);
+  return count;
+}
+
+Duration CandidatePath::get_overdue_time(Instant now) const {
+  return probes.get_overdue_time(now, from_milliseconds(metrics.round_trip_ms));
+}
+
+CandidatePath* CandidatePaths::find_path(const Route& route) {
+  const auto path =
+      std::find_if(paths_.begin(), paths_.end(), [&](const auto& item) { return item.choice.route == route; });
+  return path == paths_.end() ? nullptr : &*path;
+}
+
+void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route& route) {
+  CandidatePath* path = find_path(route);
+  if (path == nullptr) {
+    path = find_path({});
+    if (path == nullptr && paths_.size() < kMaxPathCount) path = &paths_.emplace_back();
+    if (path == nullptr) {
+      // A full table gives up a path without flows: a down one first, else the one that was needed longest ago.
+      const auto get_rank = [](const CandidatePath& item) {
+        return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown, item.last_needed_time);
+      };
+      path = &*std::min_element(paths_.begin(), paths_.end(),
+                                [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+      // Flows on a down path have nowhere else to go, so they stay in its position and take the new route.
+      if (path->slot_count > 0 && path->health != PathHealth::kDown) return;
+    }
+    *path = {.choice = {.route = route}, .metrics = finder.evaluate_route(route), .slot_count = path->slot_count};
+  }
+  path->last_needed_time = now;
+}
+
+void CandidatePaths::search_paths(Instant now, PathFinder& finder, size_t count) {
+  SearchPenalties penalties;
+  for (CandidatePath& path : paths_) {
+    if (path.slot_count > 0) path.last_needed_time = now;
+    const bool is_failing_unadvertised = path.health != PathHealth::kHealthy && path.metrics.usable;
+    const bool must_keep = is_failing_unadvertised || now < path.hold_down_end;
+    if (now - path.last_needed_time > (must_keep ? kSilentPathRetention : kPathRetention)) {
+      path = {};
+    } else if (is_failing_unadvertised) {
+      penalties.add_route(path.choice.route, kSilentPartCost, 0, kSilentPartCost);
+    }
+  }
+  for (size_t round = 0; round < count; ++round) {
+    const std::optional<Route> route = finder.find_route({self_}, egress_, penalties);
+    if (!route) return;
+    add_path(now, finder, *route);
+    penalties.add_route(*route, kSharedLinkCost, kSharedRegionPairCost, kSharedRelayCost);
+  }
+}
+
+void CandidatePaths::update_metrics(const PathFinder& finder) {
+  for (CandidatePath& path : paths_) {
+    if (path.is_free()) continue;
+    const PathMetrics metrics = finder.evaluate_route(path.choice.route);
+    // The probes that an advertised outage swallowed say nothing about the path once it is over.
+    if (metrics.usable && !path.metrics.usable) path.probes = {};
+    if (metrics.usable) path.metrics = metrics;
+    path.metrics.usable = metrics.usable;
+  }
+}
+
+bool CandidatePaths::update_health(Instant now) {
+  bool has_new_failure = false;
+  for (CandidatePath& path : paths_) {
+    if (path.is_free()) continue;
+    const Duration overdue_time = path.get_overdue_time(now);
+    const PathHealth health = !path.metrics.usable || path.probes.is_rejected() ? PathHealth::kDown
+                              : overdue_time >= kSilentOverdueTime              ? PathHealth::kSilent
+                              : overdue_time >= kSuspectOverdueTime             ? PathHealth::kSuspect
+                                                                                : PathHealth::kHealthy;
+    if (health != PathHealth::kHealthy) {
+      if (path.health == PathHealth::kHealthy) path.failure_start = now;
+      has_new_failure |= path.slot_count > 0 && health > path.health;
+      path.failure_end = now;
+    }
+    path.health = health;
+    path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
+  }
+  if (has_new_failure) last_failure_time_ = now;
+  return has_new_failure;
+}
+
+const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path) const {
+  const CandidatePath* best = nullptr;
+  float best_cost = kInfiniteCost;
+  for (const CandidatePath& other : paths_) {
+    if (&other == &path || !other.is_healthy() || other.is_shedding_audio()) continue;
+    const size_t shared_count = count_shared_parts(path, other);
+    // Against loss or overload, a copy through the same bottleneck only adds load.
+    const bool is_independent = shared_count == 0 || other.metrics.miss_probability < path.metrics.miss_probability / 2;
+    if (path.is_healthy() && !is_independent) continue;
+    const float cost = other.get_target_cost() + kSharedRegionPairCost * static_cast<float>(shared_count);
+    if (cost < best_cost && from_milliseconds(other.metrics.delay_ms) < kDeliveryDeadline) {
+      best = &other;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+void CandidatePaths::update_choices(Instant now) {
+  const bool is_egress_suspect = std::none_of(paths_.begin(), paths_.end(), [&](const CandidatePath& path) {
+    return path.probes.get_answered_send_time() >= last_failure_time_;
+  });
+  for (CandidatePath& path : paths_) {
+    if (path.is_free()) continue;
+    const bool needs_copy =
+        !path.is_healthy() || path.is_shedding_audio() || path.metrics.miss_probability > kCopyMissProbability;
+    const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
+    PathChoice& choice = path.choice;
+    choice.delay = from_milliseconds(path.metrics.delay_ms);
+    choice.priority_limit = path.probes.get_priority_limit(now);
+    choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
+    choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
+    choice.is_egress_suspect = is_egress_suspect;
+  }
+}
+
+bool CandidatePaths::is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const {
+  if (path.is_free() || !path.metrics.usable) return false;
+  const bool is_in_doubt = path.is_healthy() ? is_alert || path.get_overdue_time(now) > 20ms
+                                             : now - path.failure_start < kFailureProbeDuration;
+  const Duration interval = path.slot_count > 0 || is_in_doubt ? kActiveProbeInterval : kBackupProbeInterval;
+  return now - path.probes.get_last_send_time() >= interval;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,91 @@
+// The few paths to one egress that an ingress keeps ready, and the health of each.
+#pragma once
+
+#include <vector>
+
+#include "routing/path_finder.h"
+#include "routing/path_selector.h"
+#include "routing/probe_monitor.h"
+
+namespace wovenline {
+
+// A position in CandidatePaths, stable while flows use the path.
+using PathIndex = uint8_t;
+inline constexpr PathIndex kNoPath = UINT8_MAX;
+inline constexpr size_t kMaxPathCount = 10;
+
+// In ascending order of severity.
+enum class PathHealth : uint8_t {
+  kHealthy,
+  // Probes are overdue: audio is copied to another path.
+  kSuspect,
+  // Probes are long overdue although every hop is acknowledged: flows move to a path that answers.
+  kSilent,
+  // A relay on the path reports that a hop has failed: flows move to any other path.
+  kDown,
+};
+
+struct CandidatePath {
+  // An empty route marks a free position.
+  PathChoice choice;
+  PathMetrics metrics;
+  ProbeMonitor probes;
+  PathHealth health = PathHealth::kHealthy;
+  // When health last left kHealthy, and the last time that it was anything else.
+  Instant failure_start = kDistantPast;
+  Instant failure_end = kDistantPast;
+  // The lower of the advertised and the probed limit.
+  Priority priority_limit = kNoPriorityLimit;
+  // The last search that found this path, or the last time that flows used it.
+  Instant last_needed_time = kDistantPast;
+
+  // The state of FlowSplitter.
+  uint16_t slot_count = 0;
+  Instant shedding_start = kNever;
+  Instant inferior_start = kNever;
+  Instant next_relief_time = kDistantPast;
+  // No flow moves here for latency until this time, because flows have left this path for lack of capacity.
+  Instant hold_down_end = kDistantPast;
+  uint8_t overload_count = 0;
+
+  bool is_free() const { return choice.route.empty(); }
+  bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
+  bool is_shedding_audio() const { return priority_limit < kRanksPerLayer; }
+  // What counts for moving flows onto the path.
+  float get_target_cost() const { return metrics.cost + metrics.risk; }
+  Duration get_overdue_time(Instant now) const;
+};
+
+class CandidatePaths {
+ public:
+  CandidatePaths(RelayId self, RelayId egress) : self_(self), egress_(egress) { paths_.reserve(2); }
+
+  // Searches for count paths, each as disjoint from the earlier ones and from failed paths as is worthwhile.
+  void search_paths(Instant now, PathFinder& finder, size_t count);
+  void update_metrics(const PathFinder& finder);
+  // Derives each path's health from its metrics and probes. Returns true if that of a path in use became worse.
+  bool update_health(Instant now);
+  // Fills in each path's PathChoice.
+  void update_choices(Instant now);
+  // Whether probes of path are due. All paths are probed at the full rate while is_alert holds.
+  bool is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const;
+
+  CandidatePath* find_path(const Route& route);
+  std::vector<CandidatePath>& get_paths() { return paths_; }
+  const std::vector<CandidatePath>& get_paths() const { return paths_; }
+
+ private:
+  void add_path(Instant now, const PathFinder& finder, const Route& route);
+  const CandidatePath* choose_copy_path(const CandidatePath& path) const;
+
+  RelayId self_;
+  RelayId egress_;
+  std::vector<CandidatePath> paths_;
+  // When a path in use last failed.
+  Instant last_failure_time_ = kDistantPast;
+};
+
+// The number of links, region pairs and transit relays that two paths have in common.
+size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
+
+}  // namespace wovenline

@@ -1,0 +1,351 @@
+#include "routing/flow_splitter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// About 2 s without a packet.
+constexpr uint8_t kMaxIdleIntervalCount = 8;
+constexpr Duration kDemandHalfLife = 10s;
+
+// Capacity is unknown until a link is full, so a forced move is spread evenly over the backups within this much of the
+// cheapest, and less up to twice as much. An ingress below kHerdRate cannot fill a link and spreads in proportion.
+constexpr float kSpreadTolerance = 30;
+constexpr DataRate kHerdRate = DataRate::from_mbit_s(10);
+// New flows are spread too for this long after a forced move.
+constexpr Duration kSpreadDuration = 10s;
+// The share of a link's advertised headroom that one ingress takes in one move.
+constexpr double kHeadroomShare = 0.25;
+constexpr float kShedCost = 300;
+constexpr float kHoldDownCost = 30;
+constexpr float kSuspectCost = 200;
+
+// An outage this short is undone, so a false alarm leaves every flow where it was.
+constexpr Duration kFalseAlarmWindow = 150ms;
+
+// Flows leave a shedding path after kReliefDelay, plus kReliefDelayPerCost for each millisecond that their alternative
+// costs more. So those with the cheapest alternative leave first, and the others need not.
+constexpr Duration kReliefDelay = 300ms;
+constexpr Duration kReliefDelayPerCost = 20ms;
+constexpr Duration kMaxReliefDelay = 3s;
+// The time for a priority limit to reflect a move, and for that to be reported.
+constexpr Duration kReliefInterval = 1s;
+// Flows move between two shedding paths only if their shed fractions differ by this much.
+constexpr float kMinShedDifference = 0.3;
+// Moving slightly more than the excess leaves room for key frames and repair.
+constexpr float kReliefMargin = 0.05;
+// A path that sheds more is not worth keeping for the remainder.
+constexpr float kAbandonShedFraction = 0.75;
+// Doubles with each overload, up to 16 times.
+constexpr Duration kHoldDown = 20s;
+constexpr uint8_t kMaxHoldDownDoublings = 4;
+
+// A flow moves for a gain above kMinGain and kMinRelativeGain. One that has just moved needs kStickiness more, which
+// halves every kStickinessHalfLife.
+constexpr float kMinGain = 6;
+constexpr float kMinRelativeGain = 0.08;
+constexpr float kStickiness = 60;
+constexpr Duration kStickinessHalfLife = 10s;
+// A gain must last for kGainDuration, or for one interval if it is at least kLargeGain.
+constexpr Duration kGainDuration = 1500ms;
+constexpr float kLargeGain = 40;
+// A gain of 100 ms moves a quarter of the flows per interval.
+constexpr float kFractionPerGain = 1.0 / 400;
+constexpr float kMaxMoveFraction = 0.5;
+// A path attracts flows once it has been healthy for this long and has answered a probe within kConfirmationAge.
+constexpr Duration kRecoveryDuration = 1s;
+constexpr Duration kConfirmationAge = 2s;
+
+float get_decay(Duration age, Duration half_life) {
+  return static_cast<float>(std::exp2(-to_seconds(age) / to_seconds(half_life)));
+}
+
+bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
+  const auto& pairs = first.metrics.region_pairs;
+  return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return second.metrics.region_pairs.contains(pair); });
+}
+
+}  // namespace
+
+FlowSplitter::FlowSplitter(std::vector<CandidatePath>& paths, Instant now, uint64_t seed)
+    : paths_(paths), random_(seed), rate_time_(now) {}
+
+void FlowSplitter::update_rates(Instant now) {
+  const Duration interval = std::max<Duration>(now - std::exchange(rate_time_, now), 1ms);
+  const auto seconds = static_cast<float>(to_seconds(interval));
+  double total = 0;
+  for (Slot& slot : slots_) {
+    const float sample = static_cast<float>(std::exchange(slot.byte_count, 0)) / seconds;
+    slot.bytes_per_second = slot.bytes_per_second == 0 ? sample : (slot.bytes_per_second + sample) / 2;
+    slot.idle_interval_count = sample > 0 ? 0 : slot.idle_interval_count + 1;
+    if (slot.idle_interval_count >= kMaxIdleIntervalCount) {
+      assign_slot(slot, kNoPath);
+      slot = {};
+    }
+    total += slot.bytes_per_second;
+  }
+  rate_ = DataRate::from_bytes_per_second(total);
+  const bool is_shedding = std::any_of(paths_.begin(), paths_.end(), [](const CandidatePath& path) {
+    return path.slot_count > 0 && path.priority_limit < kNoPriorityLimit;
+  });
+  const float decay = is_shedding ? get_decay(interval, kDemandHalfLife) : 0.5F;
+  for (size_t layer = 0; layer < kLayerCount; ++layer) {
+    const float sample = static_cast<float>(std::exchange(layer_byte_counts_[layer], 0)) / seconds;
+    layer_demands_[layer] = std::max(sample, layer_demands_[layer] * decay);
+  }
+}
+
+float FlowSplitter::get_shed_fraction(const CandidatePath& path) const {
+  if (path.priority_limit >= kNoPriorityLimit) return 0;
+  float shed = 0;
+  for (size_t layer = 0; layer < kLayerCount; ++layer) {
+    const float carried = static_cast<float>(path.priority_limit) / kRanksPerLayer - static_cast<float>(layer);
+    shed += layer_demands_[layer] * (1 - std::clamp(carried, 0.0F, 1.0F));
+  }
+  return shed / std::max(1.0F, std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
+}
+
+float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) const {
+  return path.get_target_cost() + kShedCost * get_shed_fraction(path) + (now < path.hold_down_end ? kHoldDownCost : 0) +
+         kSuspectCost * static_cast<float>(path.health);
+}
+
+float FlowSplitter::get_spread_tolerance() const {
+  return kSpreadTolerance * static_cast<float>(std::min(1.0, ingress_rate_ / kHerdRate));
+}
+
+std::optional<FlowSplitter::Weights> FlowSplitter::choose_targets(Instant now, float tolerance, DataRate moved_rate,
+                                                                  const PathFilter& is_eligible) const {
+  Weights costs;
+  costs.fill(kInfiniteCost);
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (!paths_[index].is_free() && is_eligible(paths_[index])) costs[index] = get_placement_cost(now, paths_[index]);
+  }
+  const auto cheapest = std::min_element(costs.begin(), costs.end());
+  if (*cheapest == kInfiniteCost) return std::nullopt;
+  Weights weights{};
+  weights[cheapest - costs.begin()] = 1;
+  if (tolerance <= 0) return weights;
+
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    weights[index] = std::clamp(2 - (costs[index] - *cheapest) / tolerance, 0.0F, 1.0F);
+  }
+  const Weights unshared = weights;
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (weights[index] == 0) continue;
+    // Paths through the same region pair share its capacity, so together they get the weight of one.
+    float shared_weight = unshared[index];
+    for (size_t other = 0; other < paths_.size(); ++other) {
+      if (other != index && share_region_pair(paths_[index], paths_[other])) shared_weight += unshared[other];
+    }
+    weights[index] *= unshared[index] / shared_weight;
+    const std::optional<DataRate> headroom = paths_[index].metrics.headroom;
+    if (headroom && *headroom < moved_rate)
+      weights[index] *= static_cast<float>(std::max(0.05, *headroom / moved_rate));
+  }
+  const float sum = std::accumulate(weights.begin(), weights.end(), 0.0F);
+  for (float& weight : weights) weight /= sum;
+  return weights;
+}
+
+std::vector<FlowSplitter::Slot*> FlowSplitter::list_slots(const CandidatePath& path) {
+  std::vector<Slot*> slots;
+  for (Slot& slot : slots_) {
+    if (slot.path == &path - paths_.data()) slots.push_back(&slot);
+  }
+  std::stable_sort(slots.begin(), slots.end(),
+                   [](auto* left, auto* right) { return left->move_time < right->move_time; });
+  return slots;
+}
+
+DataRate FlowSplitter::sum_rates(const std::vector<Slot*>& slots) {
+  double total = 0;
+  for (const Slot* slot : slots) total += slot->bytes_per_second;
+  return DataRate::from_bytes_per_second(total);
+}
+
+void FlowSplitter::assign_slot(Slot& slot, PathIndex path) {
+  if (slot.path != kNoPath) --paths_[slot.path].slot_count;
+  if (path != kNoPath) ++paths_[path].slot_count;
+  slot.path = path;
+}
+
+// Systematic sampling: the split of the rate is exact to one slot, and unbiased even for a single slot.
+void FlowSplitter::move_slots(Instant now, const std::vector<Slot*>& slots, const Weights& weights) {
+  const double total = sum_rates(slots).to_bytes_per_second() + static_cast<double>(slots.size());
+  double position = 0;
+  for (Slot* slot : slots) {
+    const double width = (slot->bytes_per_second + 1) / total;
+    double point = position + width * random_.draw_fraction();
+    position += width;
+    PathIndex target = kNoPath;
+    for (size_t index = 0; index < paths_.size() && (point >= 0 || target == kNoPath); ++index) {
+      if (weights[index] > 0) target = index;
+      point -= weights[index];
+    }
+    if (slot->path != kNoPath && slot->path != target) slot->move_time = now;
+    assign_slot(*slot, target);
+  }
+}
+
+PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
+  const float tolerance = now - last_forced_move_time_ < kSpreadDuration ? get_spread_tolerance() : 0;
+  const auto weights =
+      choose_targets(now, tolerance, {}, [](const CandidatePath& path) { return path.metrics.usable; });
+  if (!weights) return kNoPath;
+  Slot& slot = slots_[flow_hash % kSlotCount];
+  move_slots(now, {&slot}, *weights);
+  return slot.path;
+}
+
+void FlowSplitter::undo_false_alarms(Instant now) {
+  for (Slot& slot : slots_) {
+    if (slot.evacuated_path == kNoPath) continue;
+    const CandidatePath& path = paths_[slot.evacuated_path];
+    if (now - path.failure_start > kFalseAlarmWindow) {
+      slot.evacuated_path = kNoPath;
+    } else if (path.is_healthy()) {
+      assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
+      slot.move_time = kDistantPast;
+    }
+  }
+}
+
+void FlowSplitter::evacuate_paths(Instant now) {
+  if (now - last_evacuation_time_ < 2 * kFalseAlarmWindow) undo_false_alarms(now);
+  for (CandidatePath& path : paths_) {
+    if (path.slot_count == 0 || (path.health < PathHealth::kSilent && !path.metrics.crosses_draining_relay)) continue;
+    const std::vector<Slot*> slots = list_slots(path);
+    const auto weights =
+        choose_targets(now, get_spread_tolerance(), sum_rates(slots), [&](const CandidatePath& target) {
+          if (!path.metrics.usable) return target.metrics.usable;
+          if (path.health == PathHealth::kDown) return target.is_healthy();
+          // If the egress is dead or this relay was paused, every path is silent and a move would gain nothing.
+          if (path.health == PathHealth::kSilent) {
+            return target.is_healthy() && target.probes.get_answered_send_time() >= path.failure_start;
+          }
+          return target.is_healthy() && !target.metrics.crosses_draining_relay &&
+                 target.metrics.cost < path.metrics.cost;
+        });
+    if (!weights) continue;
+    for (Slot* slot : slots) {
+      if (slot->evacuated_path == kNoPath && path.health == PathHealth::kDown) slot->evacuated_path = slot->path;
+    }
+    move_slots(now, slots, *weights);
+    last_evacuation_time_ = last_forced_move_time_ = now;
+  }
+}
+
+void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
+  const float shed_fraction = get_shed_fraction(path);
+  const auto is_eligible = [&](const CandidatePath& target) {
+    if (&target == &path || !target.is_healthy() || target.metrics.crosses_draining_relay ||
+        target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
+      return false;
+    }
+    // Trunks on one bottleneck find their limits at different times, so one of them is no relief for another until
+    // the difference has lasted.
+    if (share_region_pair(path, target) && now - path.shedding_start < kMaxReliefDelay) return false;
+    if (path.is_shedding_audio()) return !target.is_shedding_audio();
+    const bool has_room = get_shed_fraction(target) == 0 && now >= target.next_relief_time;
+    return has_room || get_shed_fraction(target) + kMinShedDifference <= shed_fraction;
+  };
+  std::vector<Slot*> slots = list_slots(path);
+  const DataRate rate = sum_rates(slots);
+  const auto weights = choose_targets(now, kSpreadTolerance, rate * shed_fraction, is_eligible);
+  if (!weights) return;
+
+  float extra_cost = kInfiniteCost;
+  float target_shed_fraction = 0;
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if ((*weights)[index] == 0) continue;
+    extra_cost = std::min(extra_cost, std::max(0.0F, paths_[index].metrics.cost - path.metrics.cost));
+    target_shed_fraction += (*weights)[index] * get_shed_fraction(paths_[index]);
+  }
+  const Duration delay = std::min(kReliefDelay + kReliefDelayPerCost * static_cast<int>(extra_cost), kMaxReliefDelay);
+  if (!path.is_shedding_audio() && now - path.shedding_start < delay) return;
+
+  float fraction =
+      target_shed_fraction > 0 ? (shed_fraction - target_shed_fraction) / 2 : shed_fraction + kReliefMargin;
+  if (fraction > kAbandonShedFraction || (path.is_shedding_audio() && target_shed_fraction == 0)) fraction = 1;
+  const auto move_count = static_cast<size_t>(fraction * static_cast<double>(slots.size()) + random_.draw_fraction());
+  slots.resize(std::min(slots.size(), move_count));
+  move_slots(now, slots, *weights);
+  last_forced_move_time_ = now;
+  path.next_relief_time = now + random_.draw_duration(kReliefInterval, kReliefInterval * 3 / 2);
+  if (now >= path.hold_down_end)
+    path.overload_count = std::min<uint8_t>(path.overload_count, kMaxHoldDownDoublings) + 1;
+  path.hold_down_end = now + kHoldDown * (1 << (path.overload_count - 1));
+}
+
+void FlowSplitter::relieve_paths(Instant now) {
+  for (CandidatePath& path : paths_) {
+    if (path.slot_count == 0 || get_shed_fraction(path) == 0) {
+      path.shedding_start = kNever;
+      continue;
+    }
+    path.shedding_start = std::min(path.shedding_start, now);
+    if (now >= path.next_relief_time || path.is_shedding_audio()) relieve_path(now, path);
+  }
+}
+
+void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
+  const float min_gain = std::max(kMinGain, kMinRelativeGain * path.metrics.delay_ms);
+  const auto get_gain = [&](const CandidatePath& target) {
+    const bool is_ready = target.is_healthy() && target.priority_limit == kNoPriorityLimit &&
+                          now - target.failure_end >= kRecoveryDuration &&
+                          now - target.probes.get_answered_send_time() < kConfirmationAge;
+    const float hold_down_cost = now < target.hold_down_end ? 2 * kLargeGain : 0;
+    return is_ready ? path.metrics.cost - target.get_target_cost() - hold_down_cost : 0;
+  };
+  float gain = 0;
+  for (const CandidatePath& target : paths_) gain = std::max(gain, get_gain(target));
+  if (gain < min_gain) {
+    path.inferior_start = kNever;
+    return;
+  }
+  const Instant inferior_start = std::exchange(path.inferior_start, std::min(path.inferior_start, now));
+  if (now - inferior_start < (gain >= kLargeGain ? 0ms : kGainDuration)) return;
+
+  std::vector<Slot*> slots = list_slots(path);
+  std::erase_if(slots, [&](const Slot* slot) {
+    const float stickiness = kStickiness * get_decay(now - slot->move_time, kStickinessHalfLife);
+    return gain < min_gain + stickiness || !random_.draw_chance(std::min(kMaxMoveFraction, gain * kFractionPerGain));
+  });
+  // A large gain means that this path has degraded. Every ingress sees that at once, so the move is spread.
+  const float tolerance = gain >= kLargeGain ? get_spread_tolerance() : 0;
+  const auto weights = choose_targets(now, tolerance, sum_rates(slots), [&](const CandidatePath& target) {
+    return get_gain(target) >= std::max(min_gain, gain / 2);
+  });
+  for (size_t index = 0; index < paths_.size() && gain < kLargeGain; ++index) {
+    const std::optional<DataRate> headroom = paths_[index].metrics.headroom;
+    if ((*weights)[index] == 0 || !headroom) continue;
+    while (!slots.empty() && sum_rates(slots) > *headroom * kHeadroomShare) slots.pop_back();
+  }
+  move_slots(now, slots, *weights);
+}
+
+void FlowSplitter::improve_paths(Instant now) {
+  for (CandidatePath& path : paths_) {
+    if (path.slot_count > 0) {
+      improve_path(now, path);
+    } else {
+      path.inferior_start = kNever;
+    }
+  }
+}
+
+void FlowSplitter::move_to_best_path(Instant now) {
+  const auto weights = choose_targets(now, 0, {}, [](const CandidatePath& path) { return path.metrics.usable; });
+  if (!weights) return;
+  const auto best = static_cast<PathIndex>(std::max_element(weights->begin(), weights->end()) - weights->begin());
+  for (Slot& slot : slots_) {
+    if (slot.path != kNoPath) assign_slot(slot, best);
+  }
+}
+
+}  // namespace wovenline

@@ -1,0 +1,99 @@
+#include "routing/path_cost.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace wovenline {
+namespace {
+
+// The time from a loss to its retransmission, beyond the round trip.
+constexpr float kLossDetectionMs = 10;
+// 1% of packets missing the deadline, before parity, is worth 40 ms.
+constexpr float kMissCost = 4000;
+// The bytes of repair: 15% more traffic on one link is worth 9 ms.
+constexpr float kRepairByteCost = 60;
+// Delay beyond kMeshBudgetMs makes some callers miss the deadline, so it counts this many times more.
+constexpr float kLatenessFactor = 4;
+constexpr float kFlapLevelCost = 20;
+// Breaks ties towards trunks within a plane, so traffic forms few thick trunks that batch and repair well.
+constexpr float kCrossPlaneCost = 1.5;
+constexpr float kFailedRegionPairRisk = 40;
+constexpr float kFailedRelayRisk = 100;
+
+}  // namespace
+
+LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
+                           const LinkState& link) {
+  LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
+                        .priority_limit = link.get_priority_limit(),
+                        .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level,
+                        .risk = regions.has_failed_incoming_link(to) ? kFailedRelayRisk : 0};
+  float loss_percent = link.loss_percent;
+  const DirectoryEntry& source = directory.nodes[from];
+  const DirectoryEntry& target = directory.nodes[to];
+  if (source.region != target.region) {
+    const RegionLink& siblings = regions.get_link(source.region, target.region);
+    if (source.plane != target.plane) estimate.fixed_cost += kCrossPlaneCost;
+    if (siblings.has_failed_link) estimate.risk += kFailedRegionPairRisk;
+    if (siblings.media_link_count > 0 && !link.carries_media) {
+      loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
+      estimate.priority_limit = std::min<Priority>(
+          estimate.priority_limit, siblings.limit_code_sum * kPriorityLimitStep / siblings.media_link_count);
+    }
+  }
+  estimate.loss_fraction = loss_percent / 100;
+  return estimate;
+}
+
+// The number of rounds is fractional because the slack of real flows varies around slack_ms.
+float estimate_miss_probability(const LinkEstimate& link, float slack_ms) {
+  if (link.loss_fraction == 0) return 0;
+  const float round_count = std::max(0.0F, slack_ms) / (2 * link.delay_ms + kLossDetectionMs);
+  return std::pow(link.loss_fraction, 1 + round_count);
+}
+
+float compute_link_cost(const LinkEstimate& link, float slack_ms) {
+  const float cost = link.delay_ms + link.fixed_cost;
+  if (link.loss_fraction == 0) return cost;
+  const float retransmission_count = link.loss_fraction / std::max(0.05F, 1 - link.loss_fraction);
+  return cost + retransmission_count * (2 * link.delay_ms + kLossDetectionMs + kRepairByteCost) +
+         kMissCost * estimate_miss_probability(link, slack_ms);
+}
+
+float compute_lateness_cost(float delay_ms) { return kLatenessFactor * std::max(0.0F, delay_ms - kMeshBudgetMs); }
+
+PathMetrics evaluate_path(const Topology& topology, const Route& route) {
+  const Directory& directory = topology.get_directory();
+  PathMetrics metrics;
+  InlineVector<LinkEstimate, kMaxRouteLength> links;
+  for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
+    const NodeIndex from = directory.find_node(route[hop]);
+    const NodeIndex to = directory.find_node(route[hop + 1]);
+    if (from == kNoNode || to == kNoNode) return metrics;
+    const LinkState* link = topology.get_advert(from).find_link(route[hop + 1]);
+    if (link == nullptr || !link->usable) return metrics;
+    links.push_back(estimate_link(directory, topology.get_region_graph(), from, to, *link));
+    metrics.delay_ms += links.back().delay_ms;
+    const LinkState* reverse = topology.get_advert(to).find_link(route[hop]);
+    metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
+    metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
+    if (const std::optional<DataRate> headroom = decode_headroom(link->headroom_code)) {
+      metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
+    }
+    const RegionIndex from_region = directory.nodes[from].region;
+    const RegionIndex to_region = directory.nodes[to].region;
+    if (from_region != to_region) metrics.region_pairs.push_back(make_region_pair(from_region, to_region));
+  }
+  metrics.usable = true;
+  metrics.cost = compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
+  const float slack_ms = kMeshBudgetMs - metrics.delay_ms;
+  for (const LinkEstimate& link : links) {
+    metrics.cost += compute_link_cost(link, slack_ms);
+    metrics.risk += link.risk;
+    metrics.miss_probability += estimate_miss_probability(link, slack_ms);
+    metrics.priority_limit = std::min(metrics.priority_limit, link.priority_limit);
+  }
+  return metrics;
+}
+
+}  // namespace wovenline

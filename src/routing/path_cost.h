@@ -1,0 +1,60 @@
+// The cost of links and paths, in milliseconds of latency or their equivalent.
+#pragma once
+
+#include <optional>
+
+#include "routing/topology.h"
+#include "wire/route.h"
+
+namespace wovenline {
+
+// Each hop costs one more relay's CPU, bytes and batching delay.
+inline constexpr float kHopCost = 3;
+// The part of the deadline that is left for the mesh after two typical access links and the clock bound.
+inline constexpr float kMeshBudgetMs = 290;
+// The cost of transit through a draining relay: above that of any timely detour.
+inline constexpr float kDrainingCost = 500;
+
+// The regions at the two ends of a link.
+using RegionPair = uint16_t;
+constexpr RegionPair make_region_pair(RegionIndex from, RegionIndex to) { return from * kMaxRegionCount + to; }
+
+struct LinkEstimate {
+  float delay_ms = 0;
+  float loss_fraction = 0;
+  Priority priority_limit = kNoPriorityLimit;
+  // The cost of the hop itself and of flapping.
+  float fixed_cost = 0;
+  // The cost of signs that the link may have failed unnoticed. It counts against moving flows onto a link, and is no
+  // reason to move flows off it.
+  float risk = 0;
+};
+
+// link is a usable link from one node to another. Its own state is combined with that of its region pair.
+LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
+                           const LinkState& link);
+
+// The chance that repair on this link takes longer than slack_ms.
+float estimate_miss_probability(const LinkEstimate& link, float slack_ms);
+// Without risk.
+float compute_link_cost(const LinkEstimate& link, float slack_ms);
+float compute_lateness_cost(float delay_ms);
+
+struct PathMetrics {
+  // False if any link is advertised as unusable; the other fields then cover only the links before it.
+  bool usable = false;
+  bool crosses_draining_relay = false;
+  float delay_ms = 0;
+  float round_trip_ms = 0;
+  float cost = 0;
+  float risk = 0;
+  float miss_probability = 0;
+  Priority priority_limit = kNoPriorityLimit;
+  std::optional<DataRate> headroom;
+  // Of the links between regions.
+  InlineVector<RegionPair, kMaxRouteLength> region_pairs;
+};
+
+PathMetrics evaluate_path(const Topology& topology, const Route& route);
+
+}  // namespace wovenline

@@ -1,0 +1,144 @@
+#include "routing/path_finder.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// A link that sheds all video costs 150 ms more, so the search offers the ways around it.
+constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
+
+}  // namespace
+
+void SearchPenalties::add_route(const Route& route, float link_cost, float region_pair_cost, float relay_cost) {
+  for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
+    links.push_back({route[hop], route[hop + 1], link_cost, region_pair_cost, relay_cost});
+  }
+}
+
+void PathFinder::set_topology(std::shared_ptr<const Topology> topology) {
+  topology_ = std::move(topology);
+  distances_.clear();
+}
+
+bool PathFinder::is_neighbour_usable(RelayId neighbour) const {
+  return std::find(unusable_neighbours_.begin(), unusable_neighbours_.end(), neighbour) == unusable_neighbours_.end();
+}
+
+bool PathFinder::set_neighbour_usable(RelayId neighbour, bool usable) {
+  if (usable == is_neighbour_usable(neighbour)) return false;
+  if (usable) {
+    std::erase(unusable_neighbours_, neighbour);
+  } else {
+    unusable_neighbours_.push_back(neighbour);
+  }
+  return true;
+}
+
+PathMetrics PathFinder::evaluate_route(const Route& route) const {
+  PathMetrics metrics = evaluate_path(*topology_, route);
+  metrics.usable = metrics.usable && (route.size() < 2 || is_neighbour_usable(route[1]));
+  return metrics;
+}
+
+const std::vector<float>& PathFinder::get_distances(RegionIndex destination) {
+  distances_.resize(topology_->get_directory().region_names.size());
+  std::vector<float>& distances = distances_[destination];
+  if (distances.empty()) distances = topology_->get_region_graph().compute_distances(destination, kHopCost);
+  return distances;
+}
+
+void PathFinder::prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties) {
+  const Directory& directory = topology_->get_directory();
+  NodeScratch unvisited{};
+  unvisited.best_costs.fill(kInfiniteCost);
+  nodes_.assign(directory.nodes.size(), unvisited);
+  for (RelayId relay : crossed) {
+    if (const NodeIndex node = directory.find_node(relay); node != kNoNode) nodes_[node].best_costs.fill(-1);
+  }
+  for (const SearchPenalties::Link& link : penalties.links) {
+    const NodeIndex node = directory.find_node(link.to);
+    if (node != kNoNode && link.to != destination) nodes_[node].penalty += link.relay_cost;
+  }
+  labels_.assign(1, {.node = 0, .route_length = static_cast<uint8_t>(crossed.size())});
+  heap_.assign(1, {0, 0});
+  cost_bound_ = kInfiniteCost;
+}
+
+void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties) {
+  const Label label = labels_[label_index];
+  const Directory& directory = topology_->get_directory();
+  const RegionGraph& regions = topology_->get_region_graph();
+  const std::vector<float>& distances = get_distances(directory.nodes[destination].region);
+  const Advert& advert = topology_->get_advert(label.node);
+  const RegionIndex region = directory.nodes[label.node].region;
+  const auto route_length = static_cast<uint8_t>(label.route_length + 1);
+  const float start_cost = label.cost + (label_index != 0 && advert.header.draining ? kDrainingCost : 0);
+  region_penalties_.clear();
+  for (const SearchPenalties::Link& penalty : penalties.links) {
+    if (directory.find_region(penalty.from) == region) region_penalties_.push_back(penalty);
+  }
+
+  for (const AdvertLink& advert_link : advert.links) {
+    const LinkState& link = advert_link.state;
+    const NodeIndex next = directory.find_node(link.neighbour);
+    if (!link.usable || next == kNoNode || (route_length == kMaxRouteLength && next != destination)) continue;
+    const RegionIndex next_region = directory.nodes[next].region;
+    const float remainder = next == destination ? 0 : std::max(kHopCost, distances[next_region]);
+    NodeScratch& scratch = nodes_[next];
+    const float min_cost = start_cost + decode_delay_ms(link.delay_code) + kHopCost;
+    if (min_cost >= scratch.best_costs[route_length] || min_cost + remainder >= cost_bound_) continue;
+    if (label_index == 0 && (link.neighbour == penalties.excluded_next_hop || !is_neighbour_usable(link.neighbour))) {
+      continue;
+    }
+
+    const LinkEstimate estimate = estimate_link(directory, regions, label.node, next, link);
+    const float delay_ms = label.delay_ms + estimate.delay_ms;
+    float cost = start_cost + compute_link_cost(estimate, kMeshBudgetMs - delay_ms - remainder) + scratch.penalty +
+                 kCostPerShedRank * static_cast<float>(kNoPriorityLimit - estimate.priority_limit) + estimate.risk;
+    for (const SearchPenalties::Link& penalty : region_penalties_) {
+      if (penalty.from == advert.header.origin && penalty.to == link.neighbour) cost += penalty.link_cost;
+      if (next_region != region && directory.find_region(penalty.to) == next_region) cost += penalty.region_pair_cost;
+    }
+    if (cost >= scratch.best_costs[route_length]) continue;
+    for (size_t length = route_length; length <= kMaxRouteLength; ++length) {
+      scratch.best_costs[length] = std::min(scratch.best_costs[length], cost);
+    }
+    const float total = cost + remainder + compute_lateness_cost(delay_ms + remainder);
+    if (next == destination) cost_bound_ = std::min(cost_bound_, total);
+    heap_.emplace_back(total, labels_.size());
+    std::push_heap(heap_.begin(), heap_.end(), std::greater());
+    labels_.push_back({cost, delay_ms, next, route_length, label_index});
+  }
+}
+
+// A* over (relay, route length), guided by distances between regions. A label that returns to a relay of its own route
+// is longer and dearer than the label that first reached it, so it is discarded and no route has a loop.
+std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destination,
+                                            const SearchPenalties& penalties) {
+  if (!topology_ || !topology_->is_live(destination) || crossed.empty() || crossed.size() >= kMaxRouteLength ||
+      crossed.contains(destination)) {
+    return std::nullopt;
+  }
+  const Directory& directory = topology_->get_directory();
+  const NodeIndex destination_node = directory.find_node(destination);
+  prepare_search(crossed, destination, penalties);
+  while (!heap_.empty()) {
+    std::pop_heap(heap_.begin(), heap_.end(), std::greater());
+    uint32_t index = heap_.back().second;
+    heap_.pop_back();
+    const Label& label = labels_[index];
+    if (label.node == destination_node) {
+      Route route = crossed;
+      for (; index != 0; index = labels_[index].parent) route.push_back(directory.nodes[labels_[index].node].id);
+      std::reverse(route.begin() + crossed.size(), route.end());
+      return route;
+    }
+    if (index == 0 || label.cost <= nodes_[label.node].best_costs[label.route_length]) {
+      expand_label(index, destination_node, penalties);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,78 @@
+// Hop-limited search for the cheapest route in one topology.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "routing/path_cost.h"
+
+namespace wovenline {
+
+// Extra costs that steer a search away from parts of the mesh without excluding them.
+struct SearchPenalties {
+  struct Link {
+    RelayId from = kNoRelay;
+    RelayId to = kNoRelay;
+    float link_cost = 0;
+    // Applies to every link between the same two regions.
+    float region_pair_cost = 0;
+    // Applies to every link into `to`, unless it is the destination.
+    float relay_cost = 0;
+  };
+
+  void add_route(const Route& route, float link_cost, float region_pair_cost, float relay_cost);
+
+  std::vector<Link> links;
+  // Excluded as the first hop after the crossed relays.
+  RelayId excluded_next_hop = kNoRelay;
+};
+
+class PathFinder {
+ public:
+  void set_topology(std::shared_ptr<const Topology> topology);
+  // Returns true if that is a change.
+  bool set_neighbour_usable(RelayId neighbour, bool usable);
+  // Null before set_topology.
+  const Topology* get_topology() const { return topology_.get(); }
+
+  // Extends crossed, which ends with this relay, to destination. It finds a route whenever the topology has one within
+  // kMaxRouteLength relays.
+  std::optional<Route> find_route(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
+  // route starts with this relay.
+  PathMetrics evaluate_route(const Route& route) const;
+
+ private:
+  struct Label {
+    float cost = 0;
+    float delay_ms = 0;
+    NodeIndex node = kNoNode;
+    uint8_t route_length = 0;
+    uint32_t parent = 0;
+  };
+
+  struct NodeScratch {
+    // By route length: the lowest cost of a label of that length or less.
+    std::array<float, kMaxRouteLength + 1> best_costs;
+    float penalty = 0;
+  };
+
+  bool is_neighbour_usable(RelayId neighbour) const;
+  const std::vector<float>& get_distances(RegionIndex destination);
+  void prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
+  void expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties);
+
+  std::shared_ptr<const Topology> topology_;
+  std::vector<RelayId> unusable_neighbours_;
+  // By destination region; empty until needed.
+  std::vector<std::vector<float>> distances_;
+  // Kept between searches to avoid allocation.
+  std::vector<Label> labels_;
+  std::vector<std::pair<float, uint32_t>> heap_;
+  std::vector<NodeScratch> nodes_;
+  std::vector<SearchPenalties::Link> region_penalties_;
+  // The lowest total cost of a label at the destination.
+  float cost_bound_ = kInfiniteCost;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,287 @@
+#include "routing/path_selector.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "routing/flow_splitter.h"
+
+namespace wovenline {
+namespace {
+
+// All paths share one tick, so their probes share datagrams and wake-ups.
+constexpr Duration kTickInterval = 50ms;
+// Jittered by 20%, so that ingresses do not move in step.
+constexpr Duration kBalanceInterval = 250ms;
+constexpr Duration kIdleEgressTimeout = 3s;
+// A healthy egress has a best path and a backup. One in trouble gets enough backups to spread over.
+constexpr size_t kCalmPathCount = 2;
+constexpr size_t kAlertPathCount = 5;
+constexpr Duration kCalmSearchInterval = 2s;
+constexpr Duration kAlertSearchInterval = 300ms;
+// One poll runs the routine searches of at most this many egresses, which takes well under a millisecond.
+constexpr size_t kMaxSearchesPerPoll = 16;
+// A route with no alternative is still used for this long after it fails, in case the failure is a loss burst.
+constexpr Duration kLastRouteGrace = 300ms;
+constexpr Duration kProbeLifetime = 2s;
+constexpr size_t kMaxDetourCacheSize = 4096;
+// A detour avoids the failed hop's region pair and its far relay, because either may be the cause.
+constexpr float kFailedRegionPairCost = 80;
+constexpr float kFailedRelayCost = 300;
+
+struct Egress {
+  Egress(RelayId self, RelayId egress, Instant now, uint64_t seed)
+      : id(egress),
+        candidates(self, egress),
+        splitter(candidates.get_paths(), now, seed),
+        last_active_time(now),
+        next_balance_time(now + kBalanceInterval / 2) {}
+
+  RelayId id;
+  // The generation of the topology that the metrics come from, and of the last search.
+  uint64_t metrics_generation = 0;
+  uint64_t search_generation = 0;
+  // From this time the last route's grace is over and select_path returns null.
+  Instant unreachable_time = kNever;
+  CandidatePaths candidates;
+  FlowSplitter splitter;
+  Instant last_active_time;
+  Instant last_search_time = kDistantPast;
+  Instant next_balance_time;
+  bool was_search_wide = false;
+};
+
+struct SentProbe {
+  Route route;
+  Instant send_time;
+};
+
+// The crossed relays, padded with kNoRelay, then the destination and the avoided next hop.
+using DetourKey = std::array<RelayId, kMaxRouteLength + 2>;
+
+template <typename Predicate>
+bool has_path(const Egress& egress, Predicate predicate) {
+  const std::vector<CandidatePath>& paths = egress.candidates.get_paths();
+  return std::any_of(paths.begin(), paths.end(), [&](const auto& path) { return !path.is_free() && predicate(path); });
+}
+
+bool is_failing(const Egress& egress) {
+  return has_path(egress, [](const CandidatePath& path) { return path.slot_count > 0 && !path.is_healthy(); });
+}
+
+bool is_in_trouble(const Egress& egress) {
+  return is_failing(egress) || has_path(egress, [](const CandidatePath& path) {
+           return path.slot_count > 0 && (path.priority_limit < kNoPriorityLimit ||
+                                          path.metrics.crosses_draining_relay || path.inferior_start != kNever);
+         });
+}
+
+}  // namespace
+
+class PathSelector::Implementation {
+ public:
+  Implementation(const PathSelectorConfig& config, RelayId self, uint64_t seed)
+      : config_(config), self_(self), random_(seed), next_probe_id_(random_()) {}
+
+  void set_topology(std::shared_ptr<const Topology> topology) {
+    if (topology.get() == finder_.get_topology()) return;
+    finder_.set_topology(std::move(topology));
+    invalidate_paths();
+  }
+
+  void set_neighbour_usable(RelayId neighbour, bool usable) {
+    if (finder_.set_neighbour_usable(neighbour, usable)) invalidate_paths();
+  }
+
+  const PathChoice* select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Layer layer, size_t size) {
+    Egress* egress = find_egress(egress_id);
+    if (egress == nullptr) [[unlikely]] {
+      egress = add_egress(now, egress_id);
+      if (egress == nullptr) return nullptr;
+    }
+    if (egress->metrics_generation != generation_) [[unlikely]]
+      update_egress(now, *egress, false);
+    PathIndex path = egress->splitter.record_packet(flow_hash, layer, size);
+    if (now >= egress->unreachable_time) [[unlikely]]
+      return nullptr;
+    if (path == kNoPath) [[unlikely]] {
+      path = egress->splitter.place_flow(now, flow_hash);
+      if (path == kNoPath) return nullptr;
+    }
+    return &egress->candidates.get_paths()[path].choice;
+  }
+
+  std::optional<Detour> find_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop) {
+    DetourKey key{};
+    std::copy(crossed.begin(), crossed.end(), key.begin());
+    key[kMaxRouteLength] = destination;
+    key[kMaxRouteLength + 1] = avoided_next_hop;
+    if (const auto cached = detours_.find(key); cached != detours_.end()) return cached->second;
+    if (detours_.size() >= kMaxDetourCacheSize) detours_.clear();
+    return detours_[key] = search_detour(crossed, destination, avoided_next_hop);
+  }
+
+  void record_probe_result(Instant now, const PathProbeResult& result) {
+    const uint32_t age = next_probe_id_ - result.probe_id;
+    if (age == 0 || age > sent_probes_.size()) return;
+    const SentProbe& probe = sent_probes_[sent_probes_.size() - age];
+    Egress* egress = find_egress(probe.route.back());
+    CandidatePath* path = egress == nullptr ? nullptr : egress->candidates.find_path(probe.route);
+    if (path == nullptr) return;
+    if (result.delivered) {
+      path->probes.record_answer(now, probe.send_time, std::min(result.priority_limit, kNoPriorityLimit));
+    } else {
+      path->probes.record_rejection(probe.send_time);
+    }
+    const bool is_expected = result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
+                             result.priority_limit == path->choice.priority_limit;
+    if (!is_expected) update_egress(now, *egress, false);
+  }
+
+  void poll(Instant now, std::vector<PathProbe>& probes) {
+    if (now < next_tick_time_) return;
+    while (!sent_probes_.empty() && now - sent_probes_.front().send_time > kProbeLifetime) sent_probes_.pop_front();
+    remove_idle_egresses(now);
+    DataRate ingress_rate;
+    for (const auto& egress : egresses_) ingress_rate += egress->splitter.get_rate();
+    routine_search_count_ = 0;
+    for (const auto& egress : egresses_) {
+      egress->splitter.set_ingress_rate(ingress_rate);
+      if (now >= egress->next_balance_time) balance_egress(now, *egress);
+      update_egress(now, *egress, true);
+      send_probes(now, *egress, probes);
+    }
+    next_tick_time_ = egresses_.empty() ? kNever : now + kTickInterval;
+  }
+
+  Instant get_next_timeout() const { return next_tick_time_; }
+
+ private:
+  Egress* find_egress(RelayId relay) const { return relay < egress_by_id_.size() ? egress_by_id_[relay] : nullptr; }
+
+  // Only members get an entry, which bounds the table.
+  Egress* add_egress(Instant now, RelayId relay) {
+    if (relay == self_ || finder_.get_topology() == nullptr || !finder_.get_topology()->is_live(relay)) return nullptr;
+    egresses_.push_back(std::make_unique<Egress>(self_, relay, now, random_()));
+    if (relay >= egress_by_id_.size()) egress_by_id_.resize(relay + 1);
+    next_tick_time_ = std::min(next_tick_time_, now + kTickInterval);
+    return egress_by_id_[relay] = egresses_.back().get();
+  }
+
+  void remove_idle_egresses(Instant now) {
+    std::erase_if(egresses_, [&](const auto& egress) {
+      if (now - egress->last_active_time < kIdleEgressTimeout || egress->splitter.get_rate() > DataRate()) return false;
+      egress_by_id_[egress->id] = nullptr;
+      return true;
+    });
+  }
+
+  // Each egress is evaluated again by its next packet or the next tick, so the work is spread out.
+  void invalidate_paths() {
+    ++generation_;
+    detours_.clear();
+  }
+
+  void balance_egress(Instant now, Egress& egress) {
+    egress.splitter.update_rates(now);
+    if (egress.splitter.get_rate() > DataRate()) egress.last_active_time = now;
+    if (!config_.always_best_path && egress.metrics_generation != 0) egress.splitter.improve_paths(now);
+    egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
+  }
+
+  bool is_search_due(Instant now, const Egress& egress, bool has_new_failure, bool is_tick) {
+    const bool is_stale = egress.search_generation != generation_;
+    const auto is_usable = [](const CandidatePath& path) { return path.metrics.usable; };
+    if (has_new_failure || (is_stale && !has_path(egress, is_usable))) return true;
+    const bool is_alert = is_in_trouble(egress);
+    if (is_alert && !egress.was_search_wide) return true;
+    const Duration interval = is_alert ? kAlertSearchInterval : kCalmSearchInterval;
+    return is_tick && (is_stale || is_alert) && now - egress.last_search_time >= interval &&
+           routine_search_count_++ < kMaxSearchesPerPoll;
+  }
+
+  void update_egress(Instant now, Egress& egress, bool is_tick) {
+    CandidatePaths& candidates = egress.candidates;
+    if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
+    const bool has_new_failure = candidates.update_health(now);
+    if (is_search_due(now, egress, has_new_failure, is_tick)) {
+      egress.was_search_wide = is_in_trouble(egress);
+      candidates.search_paths(now, finder_, egress.was_search_wide ? kAlertPathCount : kCalmPathCount);
+      candidates.update_health(now);
+      egress.search_generation = generation_;
+      egress.last_search_time = now;
+    }
+    if (config_.always_best_path) {
+      egress.splitter.move_to_best_path(now);
+    } else {
+      egress.splitter.evacuate_paths(now);
+      egress.splitter.relieve_paths(now);
+    }
+    candidates.update_choices(now);
+    const bool is_reachable = has_path(egress, [](const CandidatePath& path) { return path.metrics.usable; });
+    egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
+  }
+
+  void send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes) {
+    const bool is_alert = is_failing(egress);
+    for (CandidatePath& path : egress.candidates.get_paths()) {
+      if (!egress.candidates.is_probe_due(now, path, is_alert)) continue;
+      path.probes.record_sent_probe(now);
+      sent_probes_.push_back({path.choice.route, now});
+      probes.push_back({next_probe_id_++, path.choice.route});
+    }
+  }
+
+  std::optional<Detour> search_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop) {
+    SearchPenalties penalties{.excluded_next_hop = avoided_next_hop};
+    if (avoided_next_hop != kNoRelay)
+      penalties.add_route({self_, avoided_next_hop}, 0, kFailedRegionPairCost, kFailedRelayCost);
+    const std::optional<Route> route = finder_.find_route(crossed, destination, penalties);
+    if (!route) return std::nullopt;
+    Route remainder;
+    for (size_t hop = crossed.size() - 1; hop < route->size(); ++hop) remainder.push_back((*route)[hop]);
+    return Detour{*route, from_milliseconds(finder_.evaluate_route(remainder).delay_ms)};
+  }
+
+  PathSelectorConfig config_;
+  RelayId self_;
+  Random random_;
+  PathFinder finder_;
+  // Rises whenever the topology or the usability of a first hop changes.
+  uint64_t generation_ = 1;
+  std::vector<Egress*> egress_by_id_;
+  std::vector<std::unique_ptr<Egress>> egresses_;
+  absl::flat_hash_map<DetourKey, std::optional<Detour>> detours_;
+  // Consecutive probe IDs, ending before next_probe_id_.
+  std::deque<SentProbe> sent_probes_;
+  uint32_t next_probe_id_;
+  size_t routine_search_count_ = 0;
+  Instant next_tick_time_ = kNever;
+};
+
+PathSelector::PathSelector(const PathSelectorConfig& config, RelayId self, uint64_t seed)
+    : implementation_(std::make_unique<Implementation>(config, self, seed)) {}
+PathSelector::~PathSelector() = default;
+
+void PathSelector::set_topology(Instant /*now*/, std::shared_ptr<const Topology> topology) {
+  implementation_->set_topology(std::move(topology));
+}
+void PathSelector::set_neighbour_usable(Instant /*now*/, RelayId neighbour, bool usable) {
+  implementation_->set_neighbour_usable(neighbour, usable);
+}
+const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_t flow_hash, Layer layer, size_t size) {
+  return implementation_->select_path(now, egress, flow_hash, layer, size);
+}
+std::optional<Detour> PathSelector::find_detour(Instant /*now*/, const Route& crossed, RelayId destination,
+                                                RelayId avoided_next_hop) {
+  return implementation_->find_detour(crossed, destination, avoided_next_hop);
+}
+void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
+  implementation_->record_probe_result(now, result);
+}
+void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) { implementation_->poll(now, probes); }
+Instant PathSelector::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+}  // namespace wovenline

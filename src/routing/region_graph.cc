@@ -1,0 +1,50 @@
+#include "routing/region_graph.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace wovenline {
+
+RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), links_(region_count * region_count) {}
+
+void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
+  const RegionIndex region = directory.nodes[directory.find_node(advert.header.origin)].region;
+  failed_nodes_.resize(directory.nodes.size());
+  for (const AdvertLink& advert_link : advert.links) {
+    const LinkState& state = advert_link.state;
+    const NodeIndex neighbour = directory.find_node(state.neighbour);
+    if (neighbour == kNoNode) continue;
+    RegionLink& link = links_[region * region_count_ + directory.nodes[neighbour].region];
+    if (state.has_failed_under_media()) {
+      link.has_failed_link = true;
+      failed_nodes_[neighbour] = true;
+    }
+    if (!state.usable) continue;
+    link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));
+    if (!state.carries_media) continue;
+    ++link.media_link_count;
+    link.loss_percent_sum += state.loss_percent;
+    link.limit_code_sum += state.limit_code;
+  }
+}
+
+// Dijkstra's algorithm without a heap, because the graph is small and dense.
+std::vector<float> RegionGraph::compute_distances(RegionIndex destination, float hop_cost) const {
+  std::vector<float> distances(region_count_, kInfiniteCost);
+  distances[destination] = 0;
+  std::vector<RegionIndex> open(region_count_);
+  std::iota(open.begin(), open.end(), 0);
+  while (!open.empty()) {
+    const auto nearest = std::min_element(open.begin(), open.end(), [&](RegionIndex left, RegionIndex right) {
+      return distances[left] < distances[right];
+    });
+    const RegionIndex to = *nearest;
+    open.erase(nearest);
+    for (RegionIndex from : open) {
+      distances[from] = std::min(distances[from], distances[to] + get_link(from, to).min_delay_ms + hop_cost);
+    }
+  }
+  return distances;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,41 @@
+// The links between each pair of regions, taken together. They usually share one path and one bottleneck, so what
+// traffic has measured on one of them is the best estimate for the idle ones.
+#pragma once
+
+#include <vector>
+
+#include "routing/advert.h"
+#include "routing/directory.h"
+
+namespace wovenline {
+
+inline constexpr float kInfiniteCost = 1e9;
+
+struct RegionLink {
+  // Over the usable links.
+  float min_delay_ms = kInfiniteCost;
+  // The usable links that carry media, and sums over them.
+  uint16_t media_link_count = 0;
+  uint32_t loss_percent_sum = 0;
+  uint32_t limit_code_sum = 0;
+  bool has_failed_link = false;
+};
+
+class RegionGraph {
+ public:
+  explicit RegionGraph(size_t region_count);
+  void add_advert(const Directory& directory, const Advert& advert);
+
+  const RegionLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * region_count_ + to]; }
+  // True if a link to node failed while it carried media, so node may be dead although idle links to it look usable.
+  bool has_failed_incoming_link(NodeIndex node) const { return node < failed_nodes_.size() && failed_nodes_[node]; }
+  // For each region, a lower bound on the cost of reaching destination: delay, plus hop_cost per link.
+  std::vector<float> compute_distances(RegionIndex destination, float hop_cost) const;
+
+ private:
+  size_t region_count_;
+  std::vector<RegionLink> links_;
+  std::vector<bool> failed_nodes_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,163 @@
+#include "routing/routing_message.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+enum RecordType : uint8_t { kAdvertUpdate = 1, kVersionNotice, kAdvertRequest, kDigestRequest, kPathRequest };
+
+constexpr uint8_t kKindMask = 3;
+constexpr uint8_t kDrainingFlag = 4;
+constexpr uint8_t kNoPlane = UINT8_MAX;
+
+// The low two bits of a link's flags are its flap level.
+constexpr uint8_t kUsableFlag = 4;
+constexpr uint8_t kMediaFlag = 8;
+constexpr uint8_t kLossFlag = 16;
+constexpr uint8_t kHeadroomFlag = 32;
+constexpr uint8_t kLimitFlag = 64;
+
+// One more advert of typical size still fits the same datagram.
+constexpr size_t kFullMessageSize = 950;
+constexpr size_t kMaxAdvertSize = 14 + (5 + 2 * kMaxNameSize + 38) + 7 * kMaxAdvertLinkCount;
+static_assert(kFullMessageSize + kMaxAdvertSize <= kMaxRoutingMessageSize);
+
+void write_link(ByteWriter& writer, const LinkState& link) {
+  const bool has_limit = link.limit_code != kNoLimitCode;
+  writer.write<RelayId>(link.neighbour);
+  writer.write<uint8_t>(link.flap_level | (link.usable ? kUsableFlag : 0) | (link.carries_media ? kMediaFlag : 0) |
+                        (link.loss_percent != 0 ? kLossFlag : 0) | (link.headroom_code != 0 ? kHeadroomFlag : 0) |
+                        (has_limit ? kLimitFlag : 0));
+  writer.write<uint8_t>(link.delay_code);
+  if (link.loss_percent != 0) writer.write<uint8_t>(link.loss_percent);
+  if (link.headroom_code != 0) writer.write<uint8_t>(link.headroom_code);
+  if (has_limit) writer.write<uint8_t>(link.limit_code);
+}
+
+LinkState read_link(ByteReader& reader) {
+  LinkState link{.neighbour = reader.read<RelayId>()};
+  const auto flags = reader.read<uint8_t>();
+  link.usable = (flags & kUsableFlag) != 0;
+  link.carries_media = (flags & kMediaFlag) != 0;
+  link.flap_level = flags & kMaxFlapLevel;
+  link.delay_code = reader.read<uint8_t>();
+  if ((flags & kLossFlag) != 0) link.loss_percent = reader.read<uint8_t>();
+  if ((flags & kHeadroomFlag) != 0) link.headroom_code = reader.read<uint8_t>();
+  if ((flags & kLimitFlag) != 0) link.limit_code = reader.read<uint8_t>();
+  if (link.loss_percent > 100 || link.limit_code > kNoLimitCode) reader.invalidate();
+  return link;
+}
+
+AdvertUpdate read_advert_update(ByteReader& reader) {
+  AdvertUpdate update{.header = {reader.read<RelayId>(), reader.read<uint16_t>(), reader.read<Version>()}};
+  AdvertHeader& header = update.header;
+  const auto base_distance = reader.read<uint8_t>();
+  const auto flags = reader.read<uint8_t>();
+  update.kind = static_cast<UpdateKind>(flags & kKindMask);
+  header.draining = (flags & kDrainingFlag) != 0;
+  if (const auto plane = reader.read<uint8_t>(); plane != kNoPlane) header.claimed_plane = plane;
+  if (base_distance == 0) {
+    update.contact = std::make_shared<const RelayContact>(read_contact(reader));
+    if (update.contact->id != header.origin) reader.invalidate();
+  } else {
+    update.base = header.version - base_distance;
+    if (update.base == kNoVersion) reader.invalidate();
+  }
+  const size_t link_count = reader.read<uint16_t>();
+  if (header.origin == kNoRelay || header.version == kNoVersion || update.kind > UpdateKind::kResponse ||
+      link_count > kMaxAdvertLinkCount) {
+    reader.invalidate();
+    return update;
+  }
+  update.links.reserve(link_count);
+  RelayId previous = kNoRelay;
+  while (update.links.size() < link_count && reader.is_valid()) {
+    const RelayId neighbour = update.links.emplace_back(read_link(reader)).neighbour;
+    if (neighbour <= previous || neighbour == header.origin) reader.invalidate();
+    previous = neighbour;
+  }
+  return update;
+}
+
+}  // namespace
+
+std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message) {
+  ByteReader reader(message);
+  if (message.size() > kMaxRoutingMessageSize || reader.read<uint8_t>() != kFormatVersion) return std::nullopt;
+  std::vector<RoutingRecord> records;
+  while (reader.get_remaining_size() > 0) {
+    switch (reader.read<uint8_t>()) {
+      case kAdvertUpdate:
+        records.emplace_back(read_advert_update(reader));
+        break;
+      case kVersionNotice:
+        records.emplace_back(VersionNotice{reader.read<RelayId>(), reader.read<Version>()});
+        break;
+      case kAdvertRequest:
+        records.emplace_back(AdvertRequest{reader.read<RelayId>(), reader.read<Version>()});
+        break;
+      case kDigestRequest:
+        records.emplace_back(DigestRequest{reader.read<uint64_t>()});
+        break;
+      case kPathRequest:
+        records.emplace_back(PathRequest{reader.read<RelayId>()});
+        break;
+      default:
+        reader.invalidate();
+    }
+  }
+  if (!reader.is_complete()) return std::nullopt;
+  return records;
+}
+
+RoutingMessageWriter::RoutingMessageWriter() { writer_.write<uint8_t>(kFormatVersion); }
+
+bool RoutingMessageWriter::is_full() const { return writer_.get_size() >= kFullMessageSize; }
+
+void RoutingMessageWriter::write_advert(const Advert& advert, Version base, UpdateKind kind) {
+  const AdvertHeader& header = advert.header;
+  const bool is_delta = base != kNoVersion && !is_newer_version(advert.oldest_delta_base, base) &&
+                        base != header.version && header.version - base <= UINT8_MAX;
+  const auto is_included = [&](const AdvertLink& link) {
+    return !is_delta || is_newer_version(link.changed_version, base);
+  };
+  writer_.write<uint8_t>(kAdvertUpdate);
+  writer_.write<RelayId>(header.origin);
+  writer_.write<uint16_t>(header.incarnation);
+  writer_.write<Version>(header.version);
+  writer_.write<uint8_t>(is_delta ? header.version - base : 0);
+  writer_.write<uint8_t>(static_cast<uint8_t>(kind) | (header.draining ? kDrainingFlag : 0));
+  writer_.write<uint8_t>(std::min<Plane>(header.claimed_plane.value_or(kNoPlane), kNoPlane));
+  if (!is_delta) write_contact(writer_, *advert.contact);
+  writer_.write<uint16_t>(std::count_if(advert.links.begin(), advert.links.end(), is_included));
+  for (const AdvertLink& link : advert.links) {
+    if (is_included(link)) write_link(writer_, link.state);
+  }
+}
+
+void RoutingMessageWriter::write_record(const VersionNotice& notice) {
+  writer_.write<uint8_t>(kVersionNotice);
+  writer_.write<RelayId>(notice.origin);
+  writer_.write<Version>(notice.version);
+}
+
+void RoutingMessageWriter::write_record(const AdvertRequest& request) {
+  writer_.write<uint8_t>(kAdvertRequest);
+  writer_.write<RelayId>(request.origin);
+  writer_.write<Version>(request.base);
+}
+
+void RoutingMessageWriter::write_record(const DigestRequest& request) {
+  writer_.write<uint8_t>(kDigestRequest);
+  writer_.write<uint64_t>(request.digest);
+}
+
+void RoutingMessageWriter::write_record(const PathRequest& request) {
+  writer_.write<uint8_t>(kPathRequest);
+  writer_.write<RelayId>(request.destination);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,81 @@
+// The format of the messages between routers: a format version, then any number of records (docs/routing.md).
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "routing/advert.h"
+
+namespace wovenline {
+
+inline constexpr size_t kMaxRoutingMessageSize = 4000;
+
+enum class UpdateKind : uint8_t {
+  kRoutine,
+  // Forwarded at once and over two parents.
+  kUrgent,
+  // The answer to an AdvertRequest.
+  kResponse,
+};
+
+// A full advert if base is kNoVersion, else the links that changed after base.
+struct AdvertUpdate {
+  AdvertHeader header;
+  UpdateKind kind = UpdateKind::kRoutine;
+  Version base = kNoVersion;
+  // Only in a full advert.
+  std::shared_ptr<const RelayContact> contact;
+  std::vector<LinkState> links;
+};
+
+// The sender holds this version of origin's advert.
+struct VersionNotice {
+  RelayId origin = kNoRelay;
+  Version version = kNoVersion;
+};
+
+// Asks for what changed in origin's advert after base.
+struct AdvertRequest {
+  RelayId origin = kNoRelay;
+  Version base = kNoVersion;
+};
+
+// Asks for a VersionNotice of every reachable relay, unless the receiver's digest is the same.
+struct DigestRequest {
+  uint64_t digest = 0;
+};
+
+// Asks the receiver to probe new relay pairs towards destination.
+struct PathRequest {
+  RelayId destination = kNoRelay;
+};
+
+using RoutingRecord = std::variant<AdvertUpdate, VersionNotice, AdvertRequest, DigestRequest, PathRequest>;
+
+// Returns nullopt if any part of message is malformed.
+std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message);
+
+class RoutingMessageWriter {
+ public:
+  RoutingMessageWriter();
+  RoutingMessageWriter(const RoutingMessageWriter&) = delete;
+  RoutingMessageWriter& operator=(const RoutingMessageWriter&) = delete;
+
+  // True once the message fills a datagram. Any one record fits a message that is not full.
+  bool is_full() const;
+  // Writes a delta if advert can express the changes after base, else the full advert.
+  void write_advert(const Advert& advert, Version base, UpdateKind kind);
+  void write_record(const VersionNotice& notice);
+  void write_record(const AdvertRequest& request);
+  void write_record(const DigestRequest& request);
+  void write_record(const PathRequest& request);
+  Bytes get_message() const { return writer_.get_written(); }
+
+ private:
+  std::array<uint8_t, kMaxRoutingMessageSize> buffer_;
+  ByteWriter writer_{buffer_};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,107 @@
+#include "routing/topology.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/random.h"
+
+namespace wovenline {
+namespace {
+
+// A caller's candidates outside its region span several regions, in case the nearest one fails too.
+constexpr size_t kCandidatesPerOtherRegion = 2;
+
+}  // namespace
+
+Topology::Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable)
+    : directory_(std::move(directory)), adverts_(std::move(adverts)), reachable_(std::move(reachable)) {}
+
+const RelayContact* Topology::find_contact(RelayId relay) const {
+  const NodeIndex node = directory_->find_node(relay);
+  return node == kNoNode ? nullptr : adverts_[node]->contact.get();
+}
+
+bool Topology::is_live(RelayId relay) const {
+  const NodeIndex node = directory_->find_node(relay);
+  return node != kNoNode && reachable_[node];
+}
+
+const LinkState* Topology::find_link(RelayId origin, RelayId neighbour) const {
+  const NodeIndex node = directory_->find_node(origin);
+  return node == kNoNode ? nullptr : adverts_[node]->find_link(neighbour);
+}
+
+const RegionGraph& Topology::get_region_graph() const {
+  std::call_once(region_graph_flag_, [this] {
+    auto graph = std::make_unique<RegionGraph>(directory_->region_names.size());
+    for (size_t node = 0; node < adverts_.size(); ++node) {
+      if (reachable_[node]) graph->add_advert(*directory_, *adverts_[node]);
+    }
+    region_graph_ = std::move(graph);
+  });
+  return *region_graph_;
+}
+
+// The delay of the shortest direct link from region to each region. It reads the last adverts of dead relays too,
+// because the callers of a dead region need it most. An unknown region is taken to be the owner's.
+std::vector<float> Topology::measure_region_delays(const std::string& region) const {
+  const auto& names = directory_->region_names;
+  const auto name = std::find(names.begin() + 1, names.end(), region);
+  const size_t source = name == names.end() ? directory_->nodes[0].region : name - names.begin();
+  std::vector<float> delays(names.size(), kInfiniteCost);
+  for (size_t node = 0; node < adverts_.size(); ++node) {
+    if (directory_->nodes[node].region != source) continue;
+    for (const AdvertLink& link : adverts_[node]->links) {
+      const NodeIndex neighbour = directory_->find_node(link.state.neighbour);
+      if (neighbour == kNoNode) continue;
+      float& delay = delays[directory_->nodes[neighbour].region];
+      delay = std::min(delay, decode_delay_ms(link.state.delay_code));
+    }
+  }
+  delays[source] = -1;
+  return delays;
+}
+
+std::vector<RelayContact> Topology::list_attachment_candidates(const std::string& region, uint64_t hash,
+                                                               size_t count) const {
+  const std::vector<float> delays = measure_region_delays(region);
+  std::vector<std::tuple<float, uint64_t, NodeIndex>> ranking;
+  for (size_t node = 0; node < adverts_.size(); ++node) {
+    if (!reachable_[node] || !adverts_[node]->contact || adverts_[node]->header.draining) continue;
+    const DirectoryEntry& entry = directory_->nodes[node];
+    ranking.emplace_back(delays[entry.region], combine_hashes(hash, entry.id), node);
+  }
+  std::sort(ranking.begin(), ranking.end());
+
+  // Each region first gets a quota; what is left of count is then filled in the same order.
+  std::vector<size_t> region_counts(delays.size());
+  std::vector<size_t> chosen;
+  std::vector<size_t> skipped;
+  for (size_t rank = 0; rank < ranking.size() && chosen.size() < count; ++rank) {
+    const auto [delay, score, node] = ranking[rank];
+    const size_t quota = delay < 0 ? std::max<size_t>(count / 2, count > 2 ? 2 : 1) : kCandidatesPerOtherRegion;
+    (region_counts[directory_->nodes[node].region]++ < quota ? chosen : skipped).push_back(rank);
+  }
+  skipped.resize(std::min(skipped.size(), count - chosen.size()));
+  chosen.insert(chosen.end(), skipped.begin(), skipped.end());
+  std::sort(chosen.begin(), chosen.end());
+
+  std::vector<RelayContact> contacts;
+  contacts.reserve(chosen.size());
+  for (size_t rank : chosen) contacts.push_back(*adverts_[std::get<2>(ranking[rank])]->contact);
+  return contacts;
+}
+
+std::vector<RelayId> Topology::list_rendezvous_relays(uint64_t key, size_t count) const {
+  std::vector<std::pair<uint64_t, RelayId>> ranking;
+  for (size_t node = 0; node < adverts_.size(); ++node) {
+    const RelayId relay = directory_->nodes[node].id;
+    if (reachable_[node]) ranking.emplace_back(combine_hashes(key, relay), relay);
+  }
+  std::vector<RelayId> relays(std::min(count, ranking.size()));
+  std::partial_sort(ranking.begin(), ranking.begin() + relays.size(), ranking.end(), std::greater());
+  for (size_t rank = 0; rank < relays.size(); ++rank) relays[rank] = ranking[rank].second;
+  return relays;
+}
+
+}  // namespace wovenline
