@@ -11,7 +11,7 @@ constexpr double kMinHeadroomKbitS = 32;
 // About 100 Tbit/s.
 constexpr double kMaxHeadroomCode = 64;
 
-bool precedes_neighbour(const AdvertLink& link, RelayId neighbour) { return link.state.neighbour < neighbour; }
+bool precedes_neighbour(const VersionedLink& link, RelayId neighbour) { return link.state.neighbour < neighbour; }
 
 }  // namespace
 
@@ -32,12 +32,12 @@ std::optional<DataRate> decode_headroom(uint8_t code) {
   return DataRate::from_kbit_s(kMinHeadroomKbitS * std::exp2((code - 1) / 2.0));
 }
 
-const LinkState* Advert::find_link(RelayId neighbour) const {
+const LinkAdvert* Advert::find_link(RelayId neighbour) const {
   const auto link = std::lower_bound(links.begin(), links.end(), neighbour, precedes_neighbour);
   return link != links.end() && link->state.neighbour == neighbour ? &link->state : nullptr;
 }
 
-void Advert::set_link(const LinkState& state, Version changed_version) {
+void Advert::set_link(const LinkAdvert& state, Version changed_version) {
   const auto link = std::lower_bound(links.begin(), links.end(), state.neighbour, precedes_neighbour);
   if (link != links.end() && link->state.neighbour == state.neighbour) {
     *link = {state, changed_version};

@@ -44,7 +44,7 @@ uint8_t encode_headroom(std::optional<DataRate> headroom);
 std::optional<DataRate> decode_headroom(uint8_t code);
 
 // One direction of a trunk, quantized.
-struct LinkState {
+struct LinkAdvert {
   RelayId neighbour = kNoRelay;
   bool usable = false;
   // Traffic has measured this link within the last seconds; an idle link's state can be a second or more old.
@@ -58,11 +58,11 @@ struct LinkState {
 
   Priority get_priority_limit() const { return limit_code * kPriorityLimitStep; }
   bool has_failed_under_media() const { return !usable && carries_media; }
-  bool operator==(const LinkState&) const = default;
+  bool operator==(const LinkAdvert&) const = default;
 };
 
-struct AdvertLink {
-  LinkState state;
+struct VersionedLink {
+  LinkAdvert state;
   // No earlier than the version that last changed state, so any holder of the advert can build a delta.
   Version changed_version = kNoVersion;
 };
@@ -83,10 +83,10 @@ struct Advert {
   // The version of the last full advert. Links may have been removed before it, which a delta cannot express.
   Version oldest_delta_base = kNoVersion;
   // In ascending order of neighbour.
-  std::vector<AdvertLink> links;
+  std::vector<VersionedLink> links;
 
-  const LinkState* find_link(RelayId neighbour) const;
-  void set_link(const LinkState& state, Version changed_version);
+  const LinkAdvert* find_link(RelayId neighbour) const;
+  void set_link(const LinkAdvert& state, Version changed_version);
 };
 
 }  // namespace wovenline

@@ -116,7 +116,7 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
   bool is_changed =
       is_full || header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane;
   for (const auto& [neighbour, link] : links_) {
-    const LinkState* advertised = advert->find_link(neighbour);
+    const LinkAdvert* advertised = advert->find_link(neighbour);
     if (advertised != nullptr && *advertised == link.get_state()) continue;
     advert->set_link(link.get_state(), version);
     is_changed = true;
@@ -140,7 +140,7 @@ std::shared_ptr<const Advert> Advertiser::build_local_advert() const {
   return advert;
 }
 
-const LinkState* Advertiser::find_link(RelayId neighbour) const {
+const LinkAdvert* Advertiser::find_link(RelayId neighbour) const {
   const auto link = links_.find(neighbour);
   return link == links_.end() ? nullptr : &link->second.get_state();
 }

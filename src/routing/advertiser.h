@@ -38,7 +38,7 @@ class Advertiser {
 
   // The links as measured now, without pacing.
   std::shared_ptr<const Advert> build_local_advert() const;
-  const LinkState* find_link(RelayId neighbour) const;
+  const LinkAdvert* find_link(RelayId neighbour) const;
 
  private:
   void record_change(Instant now, Urgency urgency);

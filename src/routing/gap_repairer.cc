@@ -24,8 +24,8 @@ uint64_t compute_digest(const std::vector<VersionNotice>& versions) {
 
 }  // namespace
 
-GapRepairer::GapRepairer(const LinkStateDatabase& database, SendQueue& send_queue, Instant now, uint64_t seed)
-    : database_(database), send_queue_(send_queue), random_(seed), next_digest_time_(now) {}
+GapRepairer::GapRepairer(const LinkStateDatabase& database, FloodingQueue& flooding_queue, Instant now, uint64_t seed)
+    : database_(database), flooding_queue_(flooding_queue), random_(seed), next_digest_time_(now) {}
 
 bool GapRepairer::is_missing(RelayId origin, Version version) const {
   const Advert* advert = database_.find_advert(origin);
@@ -48,7 +48,7 @@ GapRepairer::Gap* GapRepairer::open_gap(RelayId neighbour, const VersionNotice& 
 
 void GapRepairer::record_notice(Instant now, RelayId neighbour, const VersionNotice& notice) {
   const bool is_known = database_.find_advert(notice.origin) != nullptr;
-  const Duration tree_delay = kTreeDelayBatches * send_queue_.get_batch_delay() + kMaxPropagationDelay;
+  const Duration tree_delay = kTreeDelayBatches * flooding_queue_.get_batch_delay() + kMaxPropagationDelay;
   open_gap(neighbour, notice, is_known ? now + tree_delay : now);
 }
 
@@ -58,25 +58,25 @@ void GapRepairer::record_gap(Instant now, RelayId neighbour, const VersionNotice
 
 void GapRepairer::prioritize_neighbour(Instant now, RelayId neighbour) {
   priority_neighbours_.insert(neighbour);
-  const Instant earliest = last_digest_time_ + kPriorityDigestIntervalBatches * send_queue_.get_batch_delay();
+  const Instant earliest = last_digest_time_ + kPriorityDigestIntervalBatches * flooding_queue_.get_batch_delay();
   next_digest_time_ = std::min(next_digest_time_, std::max(now, earliest));
 }
 
 // All neighbours of a restarted relay ask it at once. Those that get no answer ask another neighbour next.
 void GapRepairer::answer_digest_request(Instant now, RelayId neighbour, const DigestRequest& request) {
-  const Duration interval = kPriorityDigestIntervalBatches * send_queue_.get_batch_delay();
-  if (now < next_answer_time_ - interval || send_queue_.is_backlogged(now)) return;
+  const Duration interval = kPriorityDigestIntervalBatches * flooding_queue_.get_batch_delay();
+  if (now < next_answer_time_ - interval || flooding_queue_.is_backlogged(now)) return;
   const std::vector<VersionNotice> versions = database_.list_versions();
   if (compute_digest(versions) == request.digest) return;
   next_answer_time_ = std::max(next_answer_time_, now) + interval;
-  for (const VersionNotice& notice : versions) send_queue_.push_notice(now, neighbour, notice.origin);
+  for (const VersionNotice& notice : versions) flooding_queue_.push_notice(now, neighbour, notice.origin);
 }
 
 void GapRepairer::request_adverts(Instant now, const Topology& topology) {
   // A restarted relay fetches each region's adverts from a neighbour there, so no neighbour sends the whole database.
   const Directory& directory = topology.get_directory();
   std::vector<RelayId> region_neighbours(directory.region_names.size(), kNoRelay);
-  const std::vector<RelayId> neighbours = send_queue_.list_usable_neighbours();
+  const std::vector<RelayId> neighbours = flooding_queue_.list_usable_neighbours();
   for (RelayId neighbour : neighbours) region_neighbours[directory.find_region(neighbour)] = neighbour;
 
   next_request_time_ = kNever;
@@ -90,25 +90,27 @@ void GapRepairer::request_adverts(Instant now, const Topology& topology) {
       const Version base = advert == nullptr || gap.needs_full_advert ? kNoVersion : advert->header.version;
       RelayId source = gap.holder;
       if (advert == nullptr && gap.request_count == 0 && region_neighbours[directory.find_region(origin)] != kNoRelay) {
-        source = send_queue_.is_neighbour_usable(origin) ? origin : region_neighbours[directory.find_region(origin)];
+        source =
+            flooding_queue_.is_neighbour_usable(origin) ? origin : region_neighbours[directory.find_region(origin)];
       }
-      send_queue_.push_request(now, source, AdvertRequest{origin, base});
+      flooding_queue_.push_request(now, source, AdvertRequest{origin, base});
       ++gap.request_count;
       gap.request_time = now + kRequestTimeout;
     }
     next_request_time_ = std::min(next_request_time_, gap.request_time);
   }
-  next_request_time_ = std::max(next_request_time_, now + send_queue_.get_batch_delay() / 2);
+  next_request_time_ = std::max(next_request_time_, now + flooding_queue_.get_batch_delay() / 2);
 }
 
 void GapRepairer::request_digest(Instant now) {
-  std::erase_if(priority_neighbours_, [&](RelayId neighbour) { return !send_queue_.is_neighbour_usable(neighbour); });
+  std::erase_if(priority_neighbours_,
+                [&](RelayId neighbour) { return !flooding_queue_.is_neighbour_usable(neighbour); });
   const std::vector<RelayId> neighbours = priority_neighbours_.empty()
-                                              ? send_queue_.list_usable_neighbours()
+                                              ? flooding_queue_.list_usable_neighbours()
                                               : std::vector(priority_neighbours_.begin(), priority_neighbours_.end());
   if (!neighbours.empty()) {
     const RelayId neighbour = neighbours[random_.draw_below(neighbours.size())];
-    send_queue_.push_request(now, neighbour, DigestRequest{compute_digest(database_.list_versions())});
+    flooding_queue_.push_request(now, neighbour, DigestRequest{compute_digest(database_.list_versions())});
     priority_neighbours_.erase(neighbour);
     // A few neighbours are enough to learn a whole component; the periodic comparison reaches the others.
     while (priority_neighbours_.size() > kMaxRequestCount) {
@@ -116,7 +118,7 @@ void GapRepairer::request_digest(Instant now) {
     }
     last_digest_time_ = now;
   }
-  const Duration interval = send_queue_.get_batch_delay() *
+  const Duration interval = flooding_queue_.get_batch_delay() *
                             (priority_neighbours_.empty() ? kDigestIntervalBatches : kPriorityDigestIntervalBatches);
   next_digest_time_ = now + random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
 }

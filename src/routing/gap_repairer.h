@@ -5,13 +5,13 @@
 #include <set>
 
 #include "common/random.h"
-#include "routing/send_queue.h"
+#include "routing/flooding_queue.h"
 
 namespace wovenline {
 
 class GapRepairer {
  public:
-  GapRepairer(const LinkStateDatabase& database, SendQueue& send_queue, Instant now, uint64_t seed);
+  GapRepairer(const LinkStateDatabase& database, FloodingQueue& flooding_queue, Instant now, uint64_t seed);
 
   // neighbour holds a version that the database may lack. It is requested unless the tree delivers it first.
   void record_notice(Instant now, RelayId neighbour, const VersionNotice& notice);
@@ -40,7 +40,7 @@ class GapRepairer {
   void request_digest(Instant now);
 
   const LinkStateDatabase& database_;
-  SendQueue& send_queue_;
+  FloodingQueue& flooding_queue_;
   Random random_;
   std::map<RelayId, Gap> gaps_;
   std::set<RelayId> priority_neighbours_;

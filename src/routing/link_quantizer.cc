@@ -23,7 +23,7 @@ bool is_delay_changed(uint8_t code, Duration delay) {
 }
 
 // An idle link has about one sample a second, so its estimate is much noisier.
-bool is_loss_changed(const LinkState& state, int loss_percent) {
+bool is_loss_changed(const LinkAdvert& state, int loss_percent) {
   const int difference = std::abs(loss_percent - state.loss_percent);
   const int larger = std::max<int>(loss_percent, state.loss_percent);
   if (state.carries_media) return difference >= 2 && difference * 3 >= larger;
@@ -39,7 +39,7 @@ double LinkQuantizer::get_flap_score(Instant now) const {
 }
 
 Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& measurement) {
-  const LinkState previous = state_;
+  const LinkAdvert previous = state_;
   state_.neighbour = measurement.neighbour;
   if (measurement.usable && measurement.audio_rate > DataRate()) last_media_time_ = now;
   state_.carries_media = now - last_media_time_ < kMediaHoldTime;
@@ -69,7 +69,7 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
 }
 
 Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
-  const LinkState previous = state_;
+  const LinkAdvert previous = state_;
   if (is_delay_changed(state_.delay_code, measurement.delay)) state_.delay_code = encode_delay(measurement.delay);
 
   const auto loss_percent = static_cast<int>(std::lround(100 * std::clamp(measurement.loss_fraction, 0.0, 1.0)));

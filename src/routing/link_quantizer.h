@@ -1,4 +1,4 @@
-// Turns the noisy measurements of one trunk into a LinkState that changes only when the change matters.
+// Turns the noisy measurements of one trunk into a LinkAdvert that changes only when the change matters.
 #pragma once
 
 #include "routing/advert.h"
@@ -23,7 +23,7 @@ class LinkQuantizer {
   // Makes a change of usability urgent for a while, as if the link carried media.
   void watch_link(Instant now);
 
-  const LinkState& get_state() const { return state_; }
+  const LinkAdvert& get_state() const { return state_; }
   // kNever while the link is usable.
   Instant get_outage_start() const { return state_.usable ? kNever : outage_start_; }
 
@@ -32,7 +32,7 @@ class LinkQuantizer {
   Urgency update_metrics(const LinkMeasurement& measurement);
   double get_flap_score(Instant now) const;
 
-  LinkState state_;
+  LinkAdvert state_;
   Instant outage_start_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
   Instant watch_end_ = kDistantPast;

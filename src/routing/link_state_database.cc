@@ -53,7 +53,7 @@ void LinkStateDatabase::add_member(Instant now, const RelayContact& contact, boo
   replace_advert(node, std::move(advert));
 }
 
-void LinkStateDatabase::index_link(Instant now, NodeIndex node, const LinkState& link) {
+void LinkStateDatabase::index_link(Instant now, NodeIndex node, const LinkAdvert& link) {
   // A failed link does not keep an expired member in the table.
   const NodeIndex neighbour = link.usable ? intern_relay(now, link.neighbour) : directory_.find_node(link.neighbour);
   if (neighbour == kNoNode) return;
@@ -76,7 +76,7 @@ void LinkStateDatabase::store_advert(Instant now, std::shared_ptr<const Advert> 
   if (node == kNoNode) return;
   visit_nodes(members_[node].successors, [&](size_t neighbour) { members_[neighbour].predecessors.reset(node); });
   members_[node].successors.reset();
-  for (const AdvertLink& link : advert->links) index_link(now, node, link.state);
+  for (const VersionedLink& link : advert->links) index_link(now, node, link.state);
   replace_advert(node, std::move(advert));
 }
 
@@ -96,9 +96,9 @@ UpdateResult LinkStateDatabase::apply_update(Instant now, const AdvertUpdate& up
   auto advert = std::make_shared<Advert>(is_delta ? stored : Advert{{}, update.contact, header.version});
   advert->header = header;
   advert->links.reserve(update.links.size());
-  for (const LinkState& link : update.links) advert->set_link(link, header.version);
+  for (const LinkAdvert& link : update.links) advert->set_link(link, header.version);
   if (is_delta) {
-    for (const LinkState& link : update.links) index_link(now, node, link);
+    for (const LinkAdvert& link : update.links) index_link(now, node, link);
     replace_advert(node, std::move(advert));
   } else {
     store_advert(now, std::move(advert));
@@ -212,7 +212,7 @@ std::shared_ptr<const Topology> LinkStateDatabase::build_topology(Instant now,
   members_[kSelf].last_live_time = now;
   remove_expired_members(now);
   std::vector<NodeIndex> neighbours;
-  for (const AdvertLink& link : local_advert->links) {
+  for (const VersionedLink& link : local_advert->links) {
     if (link.state.usable) neighbours.push_back(intern_relay(now, link.state.neighbour));
   }
   NodeSet first_hops(node_capacity_);

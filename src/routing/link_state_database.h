@@ -55,7 +55,7 @@ class LinkStateDatabase {
 
   // Returns kNoNode if the table is full.
   NodeIndex intern_relay(Instant now, RelayId relay);
-  void index_link(Instant now, NodeIndex node, const LinkState& link);
+  void index_link(Instant now, NodeIndex node, const LinkAdvert& link);
   void replace_advert(NodeIndex node, std::shared_ptr<const Advert> advert);
   // Replaces level with the successors of its nodes that are not in visited, and adds them to visited.
   void advance_level(NodeSet& level, NodeSet& visited, NodeSet& scratch) const;

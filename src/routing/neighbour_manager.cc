@@ -88,7 +88,7 @@ void NeighbourManager::update_plan(Instant now, const Topology& topology) {
 }
 
 bool NeighbourManager::start_trial(Instant now, const Topology& topology, RelayId relay) {
-  const LinkState* link = get_own_advert(topology).find_link(relay);
+  const LinkAdvert* link = get_own_advert(topology).find_link(relay);
   if (relay == get_own_advert(topology).header.origin || topology.find_contact(relay) == nullptr ||
       (link != nullptr && link->usable) || std::binary_search(planned_.begin(), planned_.end(), relay) ||
       trials_.size() >= kMaxTrialCount) {
@@ -134,7 +134,7 @@ void NeighbourManager::escape_minority(Instant now, const Topology& topology) {
 
 void NeighbourManager::expire_trials(Instant now, const Topology& topology) {
   for (auto& [neighbour, release_time] : trials_) {
-    const LinkState* link = get_own_advert(topology).find_link(neighbour);
+    const LinkAdvert* link = get_own_advert(topology).find_link(neighbour);
     if (link == nullptr) continue;
     if (link->carries_media || (link->usable && now >= release_time && database_.is_bridge(neighbour))) {
       release_time = now + kIdleTrunkDuration;

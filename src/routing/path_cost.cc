@@ -23,7 +23,7 @@ constexpr float kFailedRelayRisk = 100;
 }  // namespace
 
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
-                           const LinkState& link) {
+                           const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
                         .priority_limit = link.get_priority_limit(),
                         .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level,
@@ -32,7 +32,7 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
   const DirectoryEntry& source = directory.nodes[from];
   const DirectoryEntry& target = directory.nodes[to];
   if (source.region != target.region) {
-    const RegionLink& siblings = regions.get_link(source.region, target.region);
+    const RegionPairState& siblings = regions.get_link(source.region, target.region);
     if (source.plane != target.plane) estimate.fixed_cost += kCrossPlaneCost;
     if (siblings.has_failed_link) estimate.risk += kFailedRegionPairRisk;
     if (siblings.media_link_count > 0 && !link.carries_media) {
@@ -70,11 +70,11 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     const NodeIndex from = directory.find_node(route[hop]);
     const NodeIndex to = directory.find_node(route[hop + 1]);
     if (from == kNoNode || to == kNoNode) return metrics;
-    const LinkState* link = topology.get_advert(from).find_link(route[hop + 1]);
+    const LinkAdvert* link = topology.get_advert(from).find_link(route[hop + 1]);
     if (link == nullptr || !link->usable) return metrics;
     links.push_back(estimate_link(directory, topology.get_region_graph(), from, to, *link));
     metrics.delay_ms += links.back().delay_ms;
-    const LinkState* reverse = topology.get_advert(to).find_link(route[hop]);
+    const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
     if (const std::optional<DataRate> headroom = decode_headroom(link->headroom_code)) {

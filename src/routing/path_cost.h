@@ -32,7 +32,7 @@ struct LinkEstimate {
 
 // link is a usable link from one node to another. Its own state is combined with that of its region pair.
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
-                           const LinkState& link);
+                           const LinkAdvert& link);
 
 // The chance that repair on this link takes longer than slack_ms.
 float estimate_miss_probability(const LinkEstimate& link, float slack_ms);

@@ -79,8 +79,8 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
     if (directory.find_region(penalty.from) == region) region_penalties_.push_back(penalty);
   }
 
-  for (const AdvertLink& advert_link : advert.links) {
-    const LinkState& link = advert_link.state;
+  for (const VersionedLink& advert_link : advert.links) {
+    const LinkAdvert& link = advert_link.state;
     const NodeIndex next = directory.find_node(link.neighbour);
     if (!link.usable || next == kNoNode || (route_length == kMaxRouteLength && next != destination)) continue;
     const RegionIndex next_region = directory.nodes[next].region;

@@ -10,11 +10,11 @@ RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), lin
 void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
   const RegionIndex region = directory.nodes[directory.find_node(advert.header.origin)].region;
   failed_nodes_.resize(directory.nodes.size());
-  for (const AdvertLink& advert_link : advert.links) {
-    const LinkState& state = advert_link.state;
+  for (const VersionedLink& advert_link : advert.links) {
+    const LinkAdvert& state = advert_link.state;
     const NodeIndex neighbour = directory.find_node(state.neighbour);
     if (neighbour == kNoNode) continue;
-    RegionLink& link = links_[region * region_count_ + directory.nodes[neighbour].region];
+    RegionPairState& link = links_[region * region_count_ + directory.nodes[neighbour].region];
     if (state.has_failed_under_media()) {
       link.has_failed_link = true;
       failed_nodes_[neighbour] = true;

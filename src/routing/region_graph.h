@@ -11,7 +11,7 @@ namespace wovenline {
 
 inline constexpr float kInfiniteCost = 1e9;
 
-struct RegionLink {
+struct RegionPairState {
   // Over the usable links.
   float min_delay_ms = kInfiniteCost;
   // The usable links that carry media, and sums over them.
@@ -26,7 +26,7 @@ class RegionGraph {
   explicit RegionGraph(size_t region_count);
   void add_advert(const Directory& directory, const Advert& advert);
 
-  const RegionLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * region_count_ + to]; }
+  const RegionPairState& get_link(RegionIndex from, RegionIndex to) const { return links_[from * region_count_ + to]; }
   // True if a link to node failed while it carried media, so node may be dead although idle links to it look usable.
   bool has_failed_incoming_link(NodeIndex node) const { return node < failed_nodes_.size() && failed_nodes_[node]; }
   // For each region, a lower bound on the cost of reaching destination: delay, plus hop_cost per link.
@@ -34,7 +34,7 @@ class RegionGraph {
 
  private:
   size_t region_count_;
-  std::vector<RegionLink> links_;
+  std::vector<RegionPairState> links_;
   std::vector<bool> failed_nodes_;
 };
 

@@ -31,8 +31,8 @@ class Router::Implementation {
       : self_(config.self.id),
         database_(config.self),
         advertiser_(config.self, now, combine_hashes(seed, 1)),
-        send_queue_(database_),
-        gap_repairer_(database_, send_queue_, now, combine_hashes(seed, 2)),
+        flooding_queue_(database_),
+        gap_repairer_(database_, flooding_queue_, now, combine_hashes(seed, 2)),
         neighbour_manager_(database_, now, combine_hashes(seed, 3)) {
     for (const RelayContact& contact : config.seeds) database_.add_member(now, contact, true);
     publish_topology(now);
@@ -45,12 +45,12 @@ class Router::Implementation {
 
   void update_link(Instant now, const LinkMeasurement& measurement) {
     const RelayId neighbour = measurement.neighbour;
-    const bool was_usable = send_queue_.is_neighbour_usable(neighbour);
+    const bool was_usable = flooding_queue_.is_neighbour_usable(neighbour);
     if (neighbour_manager_.is_trial_neighbour(neighbour)) advertiser_.watch_link(now, neighbour);
     const Urgency urgency = advertiser_.record_measurement(now, measurement);
     if (urgency == Urgency::kNone) return;
-    const LinkState& link = *advertiser_.find_link(neighbour);
-    send_queue_.set_neighbour_usable(neighbour, link.usable);
+    const LinkAdvert& link = *advertiser_.find_link(neighbour);
+    flooding_queue_.set_neighbour_usable(neighbour, link.usable);
     invalidate_topology(now, urgency >= Urgency::kStructural);
     if (was_usable && link.has_failed_under_media()) verify_related_links(now, self_, neighbour);
     if (!was_usable && link.usable) synchronize_neighbour(now, neighbour);
@@ -58,9 +58,9 @@ class Router::Implementation {
 
   void notify_trunk_established(Instant now, RelayId neighbour) {
     neighbours_[neighbour].is_session_new = true;
-    if (!send_queue_.is_neighbour_usable(neighbour)) return;
+    if (!flooding_queue_.is_neighbour_usable(neighbour)) return;
     // The neighbour restarted before the link was seen to fail, so no new advert will follow.
-    send_queue_.push_update(now, neighbour, self_, kNoVersion, UpdateKind::kRoutine);
+    flooding_queue_.push_update(now, neighbour, self_, kNoVersion, UpdateKind::kRoutine);
     synchronize_neighbour(now, neighbour);
   }
 
@@ -76,9 +76,9 @@ class Router::Implementation {
   void request_path(Instant now, RelayId destination) {
     if (!neighbour_manager_.request_path(now, destination, false)) return;
     size_t delegate_count = 0;
-    for (RelayId neighbour : send_queue_.list_usable_neighbours()) {
+    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
       if (get_region(neighbour) == get_region(self_) && delegate_count++ < kMaxDelegateCount) {
-        send_queue_.push_request(now, neighbour, PathRequest{destination});
+        flooding_queue_.push_request(now, neighbour, PathRequest{destination});
       }
     }
   }
@@ -93,9 +93,9 @@ class Router::Implementation {
     if (now >= advertiser_.get_next_timeout()) publish_advert(now);
     neighbour_manager_.poll(now, *topology_, output);
     gap_repairer_.poll(now, *topology_);
-    send_queue_.send_messages(now, output);
+    flooding_queue_.send_messages(now, output);
     return std::min({next_topology_time_, advertiser_.get_next_timeout(), neighbour_manager_.get_next_timeout(),
-                     gap_repairer_.get_next_timeout(), send_queue_.get_next_timeout()});
+                     gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout()});
   }
 
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
@@ -109,7 +109,7 @@ class Router::Implementation {
   RegionIndex get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
 
   void invalidate_topology(Instant now, bool is_urgent) {
-    const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * send_queue_.get_batch_delay();
+    const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * flooding_queue_.get_batch_delay();
     next_topology_time_ = std::min(next_topology_time_, std::max(now, last_topology_time_ + gap));
   }
 
@@ -127,10 +127,10 @@ class Router::Implementation {
     const std::optional<Publication> publication = advertiser_.publish_advert(now);
     if (!publication) return;
     database_.store_advert(now, publication->advert);
-    for (RelayId neighbour : send_queue_.list_usable_neighbours()) {
+    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
       const bool needs_full_advert = std::exchange(neighbours_[neighbour].is_session_new, false);
-      send_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
-                              publication->kind);
+      flooding_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
+                                  publication->kind);
     }
   }
 
@@ -138,7 +138,7 @@ class Router::Implementation {
     plane_claim_time_ = std::min(plane_claim_time_, now + kPlaneClaimDelay);
     // A restarted neighbour must number its adverts above those of its earlier process.
     if (neighbours_[neighbour].is_session_new && database_.find_advert(neighbour) != nullptr) {
-      send_queue_.push_notice(now, neighbour, neighbour);
+      flooding_queue_.push_notice(now, neighbour, neighbour);
     }
     if (!topology_->is_live(neighbour)) gap_repairer_.prioritize_neighbour(now, neighbour);
   }
@@ -147,13 +147,13 @@ class Router::Implementation {
   // to notice the same fault and would attract the evacuated flows meanwhile, so they are tested now.
   void verify_related_links(Instant now, RelayId origin, RelayId target) {
     const bool shares_region_pair = get_region(origin) == get_region(self_) && get_region(target) != get_region(self_);
-    for (RelayId neighbour : send_queue_.list_usable_neighbours()) {
+    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
       if (neighbour != target && !(shares_region_pair && get_region(neighbour) == get_region(target))) continue;
       advertiser_.watch_link(now, neighbour);
       Instant& next_ping_time = neighbours_[neighbour].next_ping_time;
       if (now < next_ping_time) continue;
       next_ping_time = now + kMinPingGap;
-      send_queue_.push_ping(now, neighbour);
+      flooding_queue_.push_ping(now, neighbour);
     }
   }
 
@@ -161,7 +161,7 @@ class Router::Implementation {
     const RelayId origin = update.header.origin;
     const bool is_urgent = update.kind == UpdateKind::kUrgent;
     if (!database_.list_children(origin, is_urgent ? kUrgentParentCount : 1, children_) && is_urgent) {
-      children_ = send_queue_.list_usable_neighbours();
+      children_ = flooding_queue_.list_usable_neighbours();
     }
     // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.
     const bool is_offer = update.kind == UpdateKind::kResponse && update.base == kNoVersion;
@@ -171,9 +171,9 @@ class Router::Implementation {
     for (RelayId child : children_) {
       if (child == source) continue;
       if (is_offer) {
-        send_queue_.push_notice(now, child, origin);
+        flooding_queue_.push_notice(now, child, origin);
       } else {
-        send_queue_.push_update(now, child, origin, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine);
+        flooding_queue_.push_update(now, child, origin, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine);
       }
     }
   }
@@ -184,9 +184,9 @@ class Router::Implementation {
     const Advert* stored = database_.find_advert(header.origin);
     const AdvertHeader previous = stored == nullptr ? AdvertHeader{} : stored->header;
     std::vector<RelayId> failed_links;
-    for (const LinkState& link : update.links) {
+    for (const LinkAdvert& link : update.links) {
       if (!link.has_failed_under_media() || stored == nullptr) continue;
-      const LinkState* stored_link = stored->find_link(link.neighbour);
+      const LinkAdvert* stored_link = stored->find_link(link.neighbour);
       if (stored_link != nullptr && stored_link->usable) failed_links.push_back(link.neighbour);
     }
     const UpdateResult result = database_.apply_update(now, update);
@@ -208,7 +208,7 @@ class Router::Implementation {
   void handle_record(Instant now, RelayId neighbour, const AdvertRequest& request) {
     const Advert* advert = database_.find_advert(request.origin);
     if (advert != nullptr && is_newer_version(advert->header.version, request.base)) {
-      send_queue_.push_update(now, neighbour, request.origin, request.base, UpdateKind::kResponse);
+      flooding_queue_.push_update(now, neighbour, request.origin, request.base, UpdateKind::kResponse);
     }
   }
 
@@ -223,7 +223,7 @@ class Router::Implementation {
   RelayId self_;
   LinkStateDatabase database_;
   Advertiser advertiser_;
-  SendQueue send_queue_;
+  FloodingQueue flooding_queue_;
   GapRepairer gap_repairer_;
   NeighbourManager neighbour_manager_;
   std::map<RelayId, NeighbourState> neighbours_;

@@ -25,7 +25,7 @@ constexpr size_t kFullMessageSize = 950;
 constexpr size_t kMaxAdvertSize = 14 + (5 + 2 * kMaxNameSize + 38) + 7 * kMaxAdvertLinkCount;
 static_assert(kFullMessageSize + kMaxAdvertSize <= kMaxRoutingMessageSize);
 
-void write_link(ByteWriter& writer, const LinkState& link) {
+void write_link(ByteWriter& writer, const LinkAdvert& link) {
   const bool has_limit = link.limit_code != kNoLimitCode;
   writer.write<RelayId>(link.neighbour);
   writer.write<uint8_t>(link.flap_level | (link.usable ? kUsableFlag : 0) | (link.carries_media ? kMediaFlag : 0) |
@@ -37,8 +37,8 @@ void write_link(ByteWriter& writer, const LinkState& link) {
   if (has_limit) writer.write<uint8_t>(link.limit_code);
 }
 
-LinkState read_link(ByteReader& reader) {
-  LinkState link{.neighbour = reader.read<RelayId>()};
+LinkAdvert read_link(ByteReader& reader) {
+  LinkAdvert link{.neighbour = reader.read<RelayId>()};
   const auto flags = reader.read<uint8_t>();
   link.usable = (flags & kUsableFlag) != 0;
   link.carries_media = (flags & kMediaFlag) != 0;
@@ -121,7 +121,7 @@ void RoutingMessageWriter::write_advert(const Advert& advert, Version base, Upda
   const AdvertHeader& header = advert.header;
   const bool is_delta = base != kNoVersion && !is_newer_version(advert.oldest_delta_base, base) &&
                         base != header.version && header.version - base <= UINT8_MAX;
-  const auto is_included = [&](const AdvertLink& link) {
+  const auto is_included = [&](const VersionedLink& link) {
     return !is_delta || is_newer_version(link.changed_version, base);
   };
   writer_.write<uint8_t>(kAdvertUpdate);
@@ -133,7 +133,7 @@ void RoutingMessageWriter::write_advert(const Advert& advert, Version base, Upda
   writer_.write<uint8_t>(std::min<Plane>(header.claimed_plane.value_or(kNoPlane), kNoPlane));
   if (!is_delta) write_contact(writer_, *advert.contact);
   writer_.write<uint16_t>(std::count_if(advert.links.begin(), advert.links.end(), is_included));
-  for (const AdvertLink& link : advert.links) {
+  for (const VersionedLink& link : advert.links) {
     if (is_included(link)) write_link(writer_, link.state);
   }
 }

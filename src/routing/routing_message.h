@@ -27,7 +27,7 @@ struct AdvertUpdate {
   Version base = kNoVersion;
   // Only in a full advert.
   std::shared_ptr<const RelayContact> contact;
-  std::vector<LinkState> links;
+  std::vector<LinkAdvert> links;
 };
 
 // The sender holds this version of origin's advert.

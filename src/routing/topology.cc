@@ -26,7 +26,7 @@ bool Topology::is_live(RelayId relay) const {
   return node != kNoNode && reachable_[node];
 }
 
-const LinkState* Topology::find_link(RelayId origin, RelayId neighbour) const {
+const LinkAdvert* Topology::find_link(RelayId origin, RelayId neighbour) const {
   const NodeIndex node = directory_->find_node(origin);
   return node == kNoNode ? nullptr : adverts_[node]->find_link(neighbour);
 }
@@ -51,7 +51,7 @@ std::vector<float> Topology::measure_region_delays(const std::string& region) co
   std::vector<float> delays(names.size(), kInfiniteCost);
   for (size_t node = 0; node < adverts_.size(); ++node) {
     if (directory_->nodes[node].region != source) continue;
-    for (const AdvertLink& link : adverts_[node]->links) {
+    for (const VersionedLink& link : adverts_[node]->links) {
       const NodeIndex neighbour = directory_->find_node(link.state.neighbour);
       if (neighbour == kNoNode) continue;
       float& delay = delays[directory_->nodes[neighbour].region];

@@ -33,7 +33,7 @@ class Topology {
 
   // True if usable links, any number of them, lead from the owner to relay.
   bool is_live(RelayId relay) const;
-  const LinkState* find_link(RelayId origin, RelayId neighbour) const;
+  const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;
 
   const Directory& get_directory() const { return *directory_; }
   const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }

@@ -12,9 +12,9 @@ namespace wovenline {
 
 // An entry names an origin, and the record is built from the database when it is sent. So later updates replace
 // earlier ones, and a neighbour's queue is bounded by the number of members.
-class SendQueue {
+class FloodingQueue {
  public:
-  explicit SendQueue(const LinkStateDatabase& database) : database_(database) {}
+  explicit FloodingQueue(const LinkStateDatabase& database) : database_(database) {}
 
   // Entries for a neighbour that is not usable are dropped; digests repair what it misses.
   void set_neighbour_usable(RelayId neighbour, bool usable);

@@ -1,4 +1,4 @@
-#include "routing/send_queue.h"
+#include "routing/flooding_queue.h"
 
 #include <algorithm>
 #include <utility>
@@ -28,7 +28,7 @@ void drain_entries(Container& entries, const RoutingMessageWriter& writer, Visit
 
 }  // namespace
 
-void SendQueue::set_neighbour_usable(RelayId neighbour, bool usable) {
+void FloodingQueue::set_neighbour_usable(RelayId neighbour, bool usable) {
   if (usable) {
     queues_.try_emplace(neighbour);
   } else {
@@ -36,18 +36,18 @@ void SendQueue::set_neighbour_usable(RelayId neighbour, bool usable) {
   }
 }
 
-std::vector<RelayId> SendQueue::list_usable_neighbours() const {
+std::vector<RelayId> FloodingQueue::list_usable_neighbours() const {
   std::vector<RelayId> neighbours;
   neighbours.reserve(queues_.size());
   for (const auto& [neighbour, queue] : queues_) neighbours.push_back(neighbour);
   return neighbours;
 }
 
-Duration SendQueue::get_batch_delay() const {
+Duration FloodingQueue::get_batch_delay() const {
   return kBaseBatchDelay + kBatchDelayPerMember * static_cast<int>(database_.get_member_count());
 }
 
-SendQueue::NeighbourQueue* SendQueue::open_queue(Instant now, RelayId neighbour, bool is_urgent) {
+FloodingQueue::NeighbourQueue* FloodingQueue::open_queue(Instant now, RelayId neighbour, bool is_urgent) {
   const auto queue = queues_.find(neighbour);
   if (queue == queues_.end()) return nullptr;
   if (is_urgent) {
@@ -59,7 +59,7 @@ SendQueue::NeighbourQueue* SendQueue::open_queue(Instant now, RelayId neighbour,
   return &queue->second;
 }
 
-void SendQueue::push_update(Instant now, RelayId neighbour, RelayId origin, Version base, UpdateKind kind) {
+void FloodingQueue::push_update(Instant now, RelayId neighbour, RelayId origin, Version base, UpdateKind kind) {
   NeighbourQueue* queue = open_queue(now, neighbour, kind == UpdateKind::kUrgent);
   if (queue == nullptr) return;
   PendingUpdate update{base, kind};
@@ -75,33 +75,33 @@ void SendQueue::push_update(Instant now, RelayId neighbour, RelayId origin, Vers
   (update.kind == UpdateKind::kUrgent ? queue->urgent_updates : queue->updates).emplace(origin, update);
 }
 
-void SendQueue::push_notice(Instant now, RelayId neighbour, RelayId origin) {
+void FloodingQueue::push_notice(Instant now, RelayId neighbour, RelayId origin) {
   if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->notices.insert(origin);
 }
 
-void SendQueue::push_request(Instant now, RelayId neighbour, const AdvertRequest& request) {
+void FloodingQueue::push_request(Instant now, RelayId neighbour, const AdvertRequest& request) {
   if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->advert_requests[request.origin] = request.base;
 }
 
-void SendQueue::push_request(Instant now, RelayId neighbour, const DigestRequest& request) {
+void FloodingQueue::push_request(Instant now, RelayId neighbour, const DigestRequest& request) {
   if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->digest_request = request;
 }
 
-void SendQueue::push_request(Instant now, RelayId neighbour, const PathRequest& request) {
+void FloodingQueue::push_request(Instant now, RelayId neighbour, const PathRequest& request) {
   if (NeighbourQueue* queue = open_queue(now, neighbour, true)) queue->path_request = request;
 }
 
-void SendQueue::push_ping(Instant now, RelayId neighbour) { open_queue(now, neighbour, true); }
+void FloodingQueue::push_ping(Instant now, RelayId neighbour) { open_queue(now, neighbour, true); }
 
-bool SendQueue::is_backlogged(Instant now) const { return routine_time_ < now; }
+bool FloodingQueue::is_backlogged(Instant now) const { return routine_time_ < now; }
 
 // A backlog waits until the bucket is full, so that one wake-up sends several messages.
-Instant SendQueue::get_next_timeout() const {
+Instant FloodingQueue::get_next_timeout() const {
   return std::min(std::max(urgent_time_, bucket_full_time_ - kUrgentBurst + kUrgentBatchDelay),
                   std::max(routine_time_, bucket_full_time_ - kRoutineBurst / 2));
 }
 
-void SendQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue& queue, RouterOutput& output) {
+void FloodingQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue& queue, RouterOutput& output) {
   RoutingMessageWriter writer;
   const auto write_update = [&](const auto& entry) {
     if (const Advert* advert = database_.find_advert(entry.first)) {
@@ -130,7 +130,7 @@ void SendQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue& que
   output.send_routing_message(neighbour, writer.get_message());
 }
 
-void SendQueue::send_messages(Instant now, RouterOutput& output) {
+void FloodingQueue::send_messages(Instant now, RouterOutput& output) {
   if (now < get_next_timeout()) return;
   // Serves the neighbours for which is_due holds, one message each in turn. Returns false if the budget ran out.
   const auto serve_neighbours = [&](Duration burst, auto is_due) {

@@ -1,0 +1,1 @@
+wovenline_add_tests(routing unit wovenline_routing)
