@@ -13,7 +13,7 @@
 namespace wovenline {
 
 // Bounds every table that is indexed by relay.
-inline constexpr size_t kMaxRelayCount = 4096;
+inline constexpr size_t kMaxNodeCount = 4096;
 // Keeps a full advert within one control message.
 inline constexpr size_t kMaxAdvertLinkCount = 400;
 

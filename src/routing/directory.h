@@ -13,7 +13,7 @@ inline constexpr NodeIndex kNoNode = UINT16_MAX;
 
 using RegionIndex = uint8_t;
 // Regions beyond this count share the last index, which only makes path choice less precise.
-inline constexpr size_t kMaxRegionCount = 256;
+inline constexpr size_t kRegionIndexCount = 256;
 
 struct DirectoryEntry {
   RelayId id = kNoRelay;

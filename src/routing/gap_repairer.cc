@@ -34,7 +34,7 @@ bool GapRepairer::is_missing(RelayId origin, Version version) const {
 
 GapRepairer::Gap* GapRepairer::open_gap(RelayId neighbour, const VersionNotice& notice, Instant request_time) {
   if (notice.origin == kNoRelay || !is_missing(notice.origin, notice.version)) return nullptr;
-  if (gaps_.size() >= kMaxRelayCount && !gaps_.contains(notice.origin)) return nullptr;
+  if (gaps_.size() >= kMaxNodeCount && !gaps_.contains(notice.origin)) return nullptr;
   Gap& gap = gaps_[notice.origin];
   if (!is_missing(notice.origin, gap.version)) gap = {};
   if (!is_newer_version(gap.version, notice.version)) {

@@ -23,7 +23,7 @@ LinkStateDatabase::LinkStateDatabase(const RelayContact& self) { add_member(kDis
 
 NodeIndex LinkStateDatabase::intern_relay(Instant now, RelayId relay) {
   if (const NodeIndex node = directory_.find_node(relay); node != kNoNode) return node;
-  if (adverts_.size() >= kMaxRelayCount) return kNoNode;
+  if (adverts_.size() >= kMaxNodeCount) return kNoNode;
   if (adverts_.size() >= node_capacity_) {
     node_capacity_ += NodeSet::bits_per_block;
     for (Member& member : members_) {
@@ -199,8 +199,8 @@ void LinkStateDatabase::rebuild_directory() {
   names.resize(1);
   std::map<std::string_view, RegionIndex> region_indices;
   for (const PlanMember& member : plan_members) {
-    const auto [region, is_new] = region_indices.emplace(member.region, std::min(names.size(), kMaxRegionCount - 1));
-    if (is_new && names.size() < kMaxRegionCount) names.emplace_back(member.region);
+    const auto [region, is_new] = region_indices.emplace(member.region, std::min(names.size(), kRegionIndexCount - 1));
+    if (is_new && names.size() < kRegionIndexCount) names.emplace_back(member.region);
     directory_.nodes[directory_.find_node(member.id)] = {member.id, region->second, *member.plane};
   }
   shared_directory_ = std::make_shared<const Directory>(directory_);
