@@ -158,7 +158,8 @@ function addTopology() {
     const index = Math.floor(time / timeline.interval_s);
     const paths = timeline.paths
       .map((path) => ({ regions: path.regions, flows: path.audio_packets[index] / AUDIO_PACKETS_PER_SECOND / timeline.interval_s }))
-      .filter((path) => path.flows > 0).sort((first, second) => second.flows - first.flows);
+      .filter((path) => path.flows > 0)
+      .sort((first, second) => (second.regions.length > 1) - (first.regions.length > 1) || second.flows - first.flows);
     const faults = timeline.faults.filter((fault) => fault.start_s <= time && time < fault.end_s);
     slider.value = time;
     drawTopology(drawing, positions, paths, faults);
