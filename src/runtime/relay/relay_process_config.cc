@@ -6,6 +6,7 @@
 
 #include "runtime/support/key_file.h"
 #include "runtime/support/toml_table.h"
+#include "runtime/support/tuning.h"
 
 namespace wovenline {
 namespace {
@@ -70,8 +71,7 @@ void read_protocol_settings(const TomlTable& root, RelayConfig& relay) {
   relay.capacity_callers = root.get_integer("capacity_callers", 0, kMaxCapacityCallers, relay.capacity_callers);
   relay.max_wall_clock_error = root.get_milliseconds("max_wall_clock_error_ms", 0ms, 100ms, relay.max_wall_clock_error);
   relay.drain_timeout = root.get_milliseconds("drain_timeout_ms", 0ms, 1h, relay.drain_timeout);
-  Duration& trunk_batch_delay = relay.link_tuning.trunk_batch_delay;
-  trunk_batch_delay = root.get_milliseconds("trunk_batch_delay_ms", 0ms, 20ms, trunk_batch_delay);
+  if (root.has_key("tuning")) read_tuning(root.get_table("tuning"), relay.link_tuning, relay.path_selection);
 }
 
 void read_socket_settings(const TomlTable& root, RelayProcessConfig& config) {
