@@ -54,14 +54,6 @@ struct CallQuality {
   bool operator==(const CallQuality&) const = default;
 };
 
-// What one participant received, counted since its SDK started.
-struct CallQuality {
-  std::array<uint32_t, kLayerCount> expected_packets{};
-  std::array<uint32_t, kLayerCount> on_time_packets{};
-  uint32_t longest_audio_gap_ms = 0;
-  uint16_t failover_count = 0;
-};
-
 // Made when a caller leaves its primary relay, or times out there.
 struct QualityRecord {
   CallId call_id = 0;
