@@ -54,6 +54,12 @@ void require_private_file(const std::filesystem::path& path) {
   }
 }
 
+void create_output_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) throw InputError("cannot create the directory '" + path.string() + "': " + error.message());
+}
+
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
   const std::string operation = "cannot write " + path.string();
   std::string temporary_path = path.string() + ".XXXXXX";

@@ -19,6 +19,9 @@ std::string read_trimmed_file(const std::filesystem::path& path, size_t max_size
 // Throws InputError if users other than the owner may access path.
 void require_private_file(const std::filesystem::path& path);
 
+// Creates path and its parents where they are missing. Throws InputError if that fails.
+void create_output_directory(const std::filesystem::path& path);
+
 struct WriteOptions {
   // Mode 0600 instead of 0644.
   bool is_private = false;

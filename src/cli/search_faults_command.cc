@@ -1,0 +1,51 @@
+// `wovenline search-faults`.
+#include <fmt/format.h>
+
+#include <iostream>
+#include <thread>
+
+#include "cli/command.h"
+#include "common/input_error.h"
+#include "lab/simulator/search/fault_search.h"
+#include "runtime/support/files.h"
+
+namespace wovenline {
+namespace {
+
+// Far above any machine's cores; each thread needs about 20 MiB.
+constexpr uint32_t kMaxThreadCount = 1024;
+
+struct SearchArguments {
+  FaultSearchOptions options;
+  std::string output_directory;
+  uint32_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+};
+
+int run_search(SearchArguments& arguments) {
+  FaultSearchOptions& options = arguments.options;
+  if (arguments.thread_count == 0 || arguments.thread_count > kMaxThreadCount) {
+    throw InputError(fmt::format("--threads must be from 1 to {}, but is {}", kMaxThreadCount, arguments.thread_count));
+  }
+  if (options.seed_count == 0 || options.first_seed > INT64_MAX ||
+      options.seed_count > INT64_MAX - options.first_seed) {
+    throw InputError(fmt::format("--seeds must be at least 1, and its sum with --first-seed at most {}", INT64_MAX));
+  }
+  options.thread_count = arguments.thread_count;
+  options.output_directory = arguments.output_directory;
+  create_output_directory(options.output_directory);
+  return run_fault_search(options, std::cout) == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+void register_search_faults_command(Command root) {
+  const auto arguments = std::make_shared<SearchArguments>();
+  Command command = root.add_subcommand("search-faults", "Simulate random scenarios and check every promise");
+  command.add_required_option("--out", arguments->output_directory, "The directory for the failing scenarios");
+  command.add_option("--seeds", arguments->options.seed_count, "How many seeds to play (default 100)");
+  command.add_option("--first-seed", arguments->options.first_seed, "The first seed (default 1)");
+  command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
+  command.set_action([arguments] { return run_search(*arguments); });
+}
+
+}  // namespace wovenline

@@ -1,0 +1,311 @@
+#include "lab/simulator/engine/engine.h"
+
+#include "lab/simulator/engine/addressing.h"
+
+namespace wovenline {
+namespace {
+
+// With fewer events in a step, at about 1 microsecond each, waking other threads costs more than it saves.
+constexpr size_t kMinParallelEventCount = 100;
+// Crossing a capped link costs about a tenth of an event.
+constexpr size_t kLinkCrossingsPerEvent = 10;
+constexpr size_t kCacheLineSize = 64;
+
+// A datagram with its sort key, so that sorting does not touch the datagrams.
+struct PostedDatagram {
+  Duration send_time;
+  // The source's index, then its sequence number.
+  uint64_t order;
+  SimulatedDatagram* datagram;
+};
+
+std::vector<int> index_capped_links(const Scenario& scenario) {
+  const size_t region_count = scenario.regions.size();
+  std::vector<int> indexes(region_count * region_count, -1);
+  const auto has_cap_event = [&](const RegionLink& link) {
+    return std::any_of(scenario.events.begin(), scenario.events.end(), [&](const Event& event) {
+      if (!event.settings.capacity && !event.settings.reverse_capacity) return false;
+      const auto is_end = [&](const NodeSelector& node) {
+        return node.kind == NodeSelector::Kind::kRegion &&
+               (node.index == link.regions[0] || node.index == link.regions[1]);
+      };
+      if (event.action == EventAction::kBrownout) return is_end(event.target);
+      return event.action == EventAction::kSetLink && is_end(event.between[0]) && is_end(event.between[1]);
+    });
+  };
+  int link_count = 0;
+  for (const RegionLink& link : scenario.links) {
+    if (!link.forward.capacity && !link.reverse.capacity && !has_cap_event(link)) continue;
+    indexes[link.regions[0] * region_count + link.regions[1]] = link_count++;
+    indexes[link.regions[1] * region_count + link.regions[0]] = link_count++;
+  }
+  return indexes;
+}
+
+size_t count_capped_links(const std::vector<int>& indexes) {
+  return *std::max_element(indexes.begin(), indexes.end()) + 1;
+}
+
+}  // namespace
+
+struct alignas(kCacheLineSize) Engine::ThreadState {
+  NetworkShard network;
+  DatagramCache datagram_cache;
+  // Indexed by mailbox.
+  std::vector<std::vector<PostedDatagram>> outboxes;
+  std::vector<PostedDatagram> collected;
+  std::array<uint8_t, kMaxDatagramSize> send_buffer{};
+  std::array<uint8_t, kMaxDatagramSize> receive_buffer{};
+  size_t event_count = 0;
+  size_t capped_datagram_count = 0;
+  uint64_t sent_count = 0;
+};
+
+struct alignas(kCacheLineSize) SimulatedNode::Partition {
+  Duration now{};
+  Duration next_event_time = kEndOfTime;
+  Random random{0};
+  // The thread that runs the partition at present.
+  Engine::ThreadState* thread = nullptr;
+  EventQueue<SimulatedDatagram*> datagrams;
+  EventQueue<SimulatedNode*> timers;
+  EventQueue<std::function<void()>> actions;
+
+  Duration find_next_event_time() const {
+    return std::min({datagrams.get_next_time(), timers.get_next_time(), actions.get_next_time()});
+  }
+};
+
+struct alignas(kCacheLineSize) Engine::CappedLink {
+  Random random;
+};
+
+// The datagrams themselves are in the outboxes of the threads.
+struct Engine::Mailbox {
+  // One bit per thread that has posted.
+  std::atomic<uint64_t> thread_mask{0};
+};
+
+MutableBytes SimulatedNode::begin_datagram() { return partition_->thread->send_buffer; }
+
+void SimulatedNode::commit_datagram(const NetworkPath& path, size_t size) {
+  engine_->send_datagram(*this, path.remote, size);
+}
+
+Duration SimulatedNode::get_time() const { return partition_->now; }
+
+// A timer that moves later keeps its queue entry, and is queued again when that expires.
+void SimulatedNode::set_timer(Duration time) {
+  timer_time_ = std::max(time, partition_->now);
+  if (timer_time_ >= queued_timer_time_) return;
+  queued_timer_time_ = timer_time_;
+  partition_->timers.push_item(timer_time_, this);
+}
+
+Engine::Engine(NetworkModel& model, EngineLayout layout, Duration start_time, size_t thread_count)
+    : scenario_(model.get_timeline().get_scenario()),
+      layout_(std::move(layout)),
+      nodes_(layout_.nodes.size()),
+      partitions_(layout_.partition_count),
+      capped_link_indexes_(index_capped_links(scenario_)),
+      mailboxes_(get_link_mailbox(count_capped_links(capped_link_indexes_))),
+      time_(start_time),
+      task_pool_(thread_count, layout_.partition_count + count_capped_links(capped_link_indexes_),
+                 [this](size_t task_index, size_t thread_index) { run_task(task_index, thread_index); }) {
+  Random seeds(combine_hashes(scenario_.seed, kSimulatedNetwork));
+  for (Partition& partition : partitions_) partition.random = Random(seeds());
+  for (size_t count = count_capped_links(capped_link_indexes_); count > 0; --count) {
+    capped_links_.push_back({Random(seeds())});
+  }
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.push_back({NetworkShard(model), DatagramCache(datagram_pool_)});
+    threads_.back().outboxes.resize(mailboxes_.size());
+  }
+}
+
+Engine::~Engine() = default;
+
+void Engine::attach_node(NodeIndex index, SimulatedNode& node) {
+  nodes_[index] = &node;
+  node.engine_ = this;
+  node.partition_ = &partitions_[layout_.nodes[index].partition_index];
+  node.address_.node = index;
+  node.link_.emplace(layout_.nodes[index].endpoint);
+}
+
+void Engine::schedule_action(NodeIndex index, Duration time, std::function<void()> action) {
+  Partition& partition = *nodes_[index]->partition_;
+  partition.actions.push_item(std::max(time, time_), std::move(action));
+  partition.next_event_time = partition.find_next_event_time();
+}
+
+Duration Engine::get_next_event_time() const {
+  Duration time = kEndOfTime;
+  for (uint32_t index = 0; index < partitions_.size(); ++index) {
+    if (mailboxes_[get_partition_mailbox(index, step_ - 1)].thread_mask != 0) return time_;
+    time = std::min(time, partitions_[index].next_event_time);
+  }
+  return time;
+}
+
+void Engine::run_step(Duration end_time) {
+  step_end_time_ = end_time;
+  for (uint32_t index = 0; index < partitions_.size(); ++index) {
+    const bool has_mail = mailboxes_[get_partition_mailbox(index, step_ - 1)].thread_mask != 0;
+    if (has_mail || partitions_[index].next_event_time < end_time) task_indexes_.push_back(index);
+  }
+  run_tasks(last_step_event_count_);
+
+  last_step_event_count_ = 0;
+  size_t capped_datagram_count = 0;
+  for (ThreadState& thread : threads_) {
+    last_step_event_count_ += std::exchange(thread.event_count, 0);
+    capped_datagram_count += std::exchange(thread.capped_datagram_count, 0);
+  }
+  for (uint32_t index = 0; capped_datagram_count > 0 && index < capped_links_.size(); ++index) {
+    if (mailboxes_[get_link_mailbox(index)].thread_mask != 0) task_indexes_.push_back(layout_.partition_count + index);
+  }
+  run_tasks(capped_datagram_count / kLinkCrossingsPerEvent);
+  time_ = end_time;
+  ++step_;
+}
+
+void Engine::run_tasks(size_t work_estimate) {
+  if (work_estimate >= kMinParallelEventCount) {
+    task_pool_.run_round(task_indexes_);
+  } else {
+    for (const uint32_t task_index : task_indexes_) run_task(task_index, 0);
+  }
+  task_indexes_.clear();
+}
+
+void Engine::run_task(size_t task_index, size_t thread_index) {
+  if (task_index < layout_.partition_count) {
+    run_partition(task_index, threads_[thread_index]);
+  } else {
+    run_capped_link(task_index - layout_.partition_count, threads_[thread_index]);
+  }
+}
+
+void Engine::run_partition(uint32_t partition_index, ThreadState& thread) {
+  Partition& partition = partitions_[partition_index];
+  partition.thread = &thread;
+  partition.now = time_;
+  collect_datagrams(get_partition_mailbox(partition_index, step_ - 1), thread);
+  for (const PostedDatagram& posted : thread.collected) accept_datagram(posted.datagram, partition);
+
+  while ((partition.next_event_time = partition.find_next_event_time()) < step_end_time_) {
+    partition.now = partition.next_event_time;
+    ++thread.event_count;
+    if (partition.actions.get_next_time() == partition.now) {
+      partition.actions.pop_item()();
+    } else if (partition.datagrams.get_next_time() == partition.now) {
+      deliver_datagram(partition.datagrams.pop_item(), partition);
+    } else if (SimulatedNode& node = *partition.timers.pop_item(); node.queued_timer_time_ == partition.now) {
+      node.queued_timer_time_ = kEndOfTime;
+      const Duration timer_time = std::exchange(node.timer_time_, kEndOfTime);
+      timer_time <= partition.now ? node.handle_timer() : node.set_timer(timer_time);
+    }
+  }
+}
+
+void Engine::run_capped_link(uint32_t link_index, ThreadState& thread) {
+  collect_datagrams(get_link_mailbox(link_index), thread);
+  for (const PostedDatagram& posted : thread.collected) {
+    SimulatedDatagram* datagram = posted.datagram;
+    const NodePlacement& destination = layout_.nodes[datagram->destination.node];
+    thread.network.cross_mesh_link(datagram->transit, layout_.nodes[datagram->source.node].endpoint,
+                                   destination.endpoint, capped_links_[link_index].random);
+    post_datagram(datagram, get_partition_mailbox(destination.partition_index, step_), thread);
+  }
+}
+
+void Engine::send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size) {
+  const NodeAddress destination_address = to_node_address(destination);
+  if (destination_address.node >= nodes_.size()) return;
+  Partition& partition = *source.partition_;
+  ThreadState& thread = *partition.thread;
+  const Endpoint& sender = source.link_->caller;
+  const NodePlacement& receiver = layout_.nodes[destination_address.node];
+  ++thread.sent_count;
+
+  SimulatedDatagram* datagram = thread.datagram_cache.allocate_datagram({thread.send_buffer.data(), size});
+  datagram->transit = Transit(partition.now, size + destination.ip.get_header_size());
+  datagram->source = source.address_;
+  datagram->destination = destination_address;
+  datagram->sequence = source.sent_count_++;
+  if (sender.is_caller()) {
+    thread.network.cross_access_link(datagram->transit, *source.link_, LinkDirection::kForward, partition.random);
+  }
+  const int link_index = capped_link_indexes_[sender.region * scenario_.regions.size() + receiver.endpoint.region];
+  if (link_index >= 0) {
+    ++thread.capped_datagram_count;
+    return post_datagram(datagram, get_link_mailbox(link_index), thread);
+  }
+  thread.network.cross_mesh_link(datagram->transit, sender, receiver.endpoint, partition.random);
+  if (&partitions_[receiver.partition_index] == &partition) return accept_datagram(datagram, partition);
+  post_datagram(datagram, get_partition_mailbox(receiver.partition_index, step_), thread);
+}
+
+void Engine::post_datagram(SimulatedDatagram* datagram, uint32_t mailbox_index, ThreadState& thread) {
+  if (datagram->transit.copy_count == 0) return thread.datagram_cache.release_datagram(datagram);
+  std::vector<PostedDatagram>& outbox = thread.outboxes[mailbox_index];
+  if (outbox.empty()) mailboxes_[mailbox_index].thread_mask |= uint64_t{1} << (&thread - threads_.data());
+  const uint64_t order = uint64_t{datagram->source.node} << (64 - kNodeIndexBits) | datagram->sequence;
+  outbox.push_back({datagram->transit.send_time, order, datagram});
+}
+
+void Engine::collect_datagrams(uint32_t mailbox_index, ThreadState& thread) {
+  thread.collected.clear();
+  for (uint64_t mask = mailboxes_[mailbox_index].thread_mask.exchange(0); mask != 0; mask &= mask - 1) {
+    std::vector<PostedDatagram>& outbox = threads_[std::countr_zero(mask)].outboxes[mailbox_index];
+    for (const PostedDatagram& posted : outbox) __builtin_prefetch(posted.datagram, 1);
+    thread.collected.insert(thread.collected.end(), outbox.begin(), outbox.end());
+    outbox.clear();
+  }
+  std::sort(thread.collected.begin(), thread.collected.end(), [](const auto& first, const auto& second) {
+    return first.send_time != second.send_time ? first.send_time < second.send_time : first.order < second.order;
+  });
+}
+
+// The receiver's partition owns its downlink and the order of what reaches it.
+void Engine::accept_datagram(SimulatedDatagram* datagram, Partition& partition) {
+  SimulatedNode& node = *nodes_[datagram->destination.node];
+  Transit& transit = datagram->transit;
+  if (node.link_->caller.is_caller()) {
+    partition.thread->network.cross_access_link(transit, *node.link_, LinkDirection::kReverse, partition.random);
+  }
+  if (transit.copy_count == 0) return partition.thread->datagram_cache.release_datagram(datagram);
+  NetworkShard::finish_transit(transit, node.orders_[datagram->source.node]);
+  if (transit.corrupted) flip_random_bit(datagram->get_bytes(), partition.random);
+  partition.datagrams.push_item(std::max(transit.arrival_time, partition.now), datagram);
+}
+
+void Engine::deliver_datagram(SimulatedDatagram* datagram, Partition& partition) {
+  SimulatedNode& node = *nodes_[datagram->destination.node];
+  if (datagram->destination.generation == node.address_.generation) {
+    const NetworkPath source{to_socket_address(datagram->source)};
+    const MutableBytes bytes = datagram->get_bytes();
+    // A receiver decrypts in place, so each further copy needs its own bytes.
+    for (uint8_t copy_index = 1; copy_index < datagram->transit.copy_count; ++copy_index) {
+      std::copy(bytes.begin(), bytes.end(), partition.thread->receive_buffer.begin());
+      node.receive_datagram(source, {partition.thread->receive_buffer.data(), bytes.size()});
+    }
+    node.receive_datagram(source, bytes);
+  }
+  partition.thread->datagram_cache.release_datagram(datagram);
+}
+
+WireCounters Engine::collect_wire_counters() const {
+  WireCounters counters(scenario_);
+  for (const ThreadState& thread : threads_) counters.merge_counters(thread.network.get_counters());
+  return counters;
+}
+
+uint64_t Engine::count_sent_datagrams() const {
+  uint64_t count = 0;
+  for (const ThreadState& thread : threads_) count += thread.sent_count;
+  return count;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,136 @@
+// A conservative parallel discrete-event engine that carries datagrams between nodes (docs/simulator.md).
+//
+// Nodes are grouped into partitions. Time advances in steps no longer than the least delay between two partitions,
+// so within a step the partitions are independent and run on any thread. What they send is ordered by send time, source
+// and sequence before it touches shared state, so the result does not depend on the threads.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "lab/simulator/engine/datagram_pool.h"
+#include "lab/simulator/engine/event_queue.h"
+#include "lab/simulator/engine/task_pool.h"
+
+namespace wovenline {
+
+class Engine;
+
+// A mailbox has one bit per thread.
+inline constexpr size_t kMaxSimulationThreadCount = 64;
+
+// A relay or a caller. It sends through its own DatagramSink, from within its handlers and actions only.
+class SimulatedNode : public DatagramSink {
+ public:
+  MutableBytes begin_datagram() final;
+  void commit_datagram(const NetworkPath& path, size_t size) final;
+
+  // Gives the node a new address. What is sent to the old one is lost.
+  void change_address() { ++address_.generation; }
+
+ protected:
+  virtual void receive_datagram(const NetworkPath& source, MutableBytes datagram) = 0;
+  virtual void handle_timer() = 0;
+
+  Duration get_time() const;
+  // Replaces the node's timer; kEndOfTime cancels it.
+  void set_timer(Duration time);
+
+ private:
+  friend class Engine;
+
+  // A mailbox has one bit per thread.
+  inline constexpr size_t kMaxSimulationThreadCount = 64;
+  struct Partition;
+
+  Engine* engine_ = nullptr;
+  Partition* partition_ = nullptr;
+  NodeAddress address_;
+  uint64_t sent_count_ = 0;
+  Duration timer_time_ = kEndOfTime;
+  // The earliest entry of this node in the partition's timer queue.
+  Duration queued_timer_time_ = kEndOfTime;
+  // Relays use only the endpoint.
+  std::optional<AccessLink> link_;
+  absl::flat_hash_map<NodeIndex, ChannelOrder> orders_;
+};
+
+// Where a node is in the network and in the engine.
+struct NodePlacement {
+  Endpoint endpoint;
+  uint32_t partition_index = 0;
+};
+
+struct EngineLayout {
+  // Indexed by NodeIndex.
+  std::vector<NodePlacement> nodes;
+  uint32_t partition_count = 0;
+  // A datagram between partitions takes at least this long, even if its link is shorter.
+  Duration lookahead{};
+};
+
+class Engine {
+ public:
+  // model outlives the engine. thread_count is from 1 to kMaxSimulationThreadCount.
+  Engine(NetworkModel& model, EngineLayout layout, Duration start_time, size_t thread_count);
+  ~Engine();
+
+  // The methods below are for the thread that owns the engine, between steps.
+
+  // Every node of the layout is attached before the first step, and outlives the last one.
+  void attach_node(NodeIndex index, SimulatedNode& node);
+  // Runs action in the node's partition at time, or at the start of the next step if that is later.
+  void schedule_action(NodeIndex index, Duration time, std::function<void()> action);
+
+  // Everything before this time has happened.
+  Duration get_time() const { return time_; }
+  // The earliest time at which a partition may have work.
+  Duration get_next_event_time() const;
+  Duration get_lookahead() const { return layout_.lookahead; }
+  // end_time is at most get_lookahead() after get_next_event_time().
+  void run_step(Duration end_time);
+
+  WireCounters collect_wire_counters() const;
+  uint64_t count_sent_datagrams() const;
+
+ private:
+  friend class SimulatedNode;
+  using Partition = SimulatedNode::Partition;
+  struct ThreadState;
+  struct CappedLink;
+  struct Mailbox;
+
+  void send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size);
+  void run_partition(uint32_t partition_index, ThreadState& thread);
+  void run_capped_link(uint32_t link_index, ThreadState& thread);
+  void post_datagram(SimulatedDatagram* datagram, uint32_t mailbox_index, ThreadState& thread);
+  void collect_datagrams(uint32_t mailbox_index, ThreadState& thread);
+  void accept_datagram(SimulatedDatagram* datagram, Partition& partition);
+  void deliver_datagram(SimulatedDatagram* datagram, Partition& partition);
+  void run_tasks(size_t work_estimate);
+  // A partition has two mailboxes: one is filled during a step while the other is read.
+  uint32_t get_partition_mailbox(uint32_t partition_index, uint64_t step) const {
+    return 2 * partition_index + step % 2;
+  }
+  uint32_t get_link_mailbox(uint32_t link_index) const { return 2 * layout_.partition_count + link_index; }
+  void run_task(size_t task_index, size_t thread_index);
+
+  const Scenario& scenario_;
+  EngineLayout layout_;
+  std::vector<SimulatedNode*> nodes_;
+  std::vector<Partition> partitions_;
+  // The directions of links between regions that have a cap at any time.
+  std::vector<CappedLink> capped_links_;
+  // Per ordered region pair: its index in capped_links_, or -1.
+  std::vector<int> capped_link_indexes_;
+  std::vector<Mailbox> mailboxes_;
+  DatagramPool datagram_pool_;
+  std::vector<ThreadState> threads_;
+  Duration time_;
+  Duration step_end_time_{};
+  uint64_t step_ = 1;
+  size_t last_step_event_count_ = 0;
+  std::vector<uint32_t> task_indexes_;
+  TaskPool task_pool_;
+};
+
+}  // namespace wovenline

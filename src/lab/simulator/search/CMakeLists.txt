@@ -1,0 +1,1 @@
+wovenline_add_library(fault_search wovenline_simulator)

@@ -1,0 +1,22 @@
+// The seeded random-fault search (docs/simulator.md).
+#pragma once
+
+#include "lab/simulator/search/promise_checks.h"
+
+namespace wovenline {
+
+struct FaultSearchOptions {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 100;
+  size_t thread_count = 1;
+  // It exists, and gets seed-N.toml for each failing seed.
+  std::filesystem::path output_directory;
+};
+
+// Plays one scenario on one thread.
+std::vector<BrokenPromise> check_scenario(const Scenario& scenario);
+
+// Prints each breach, then a summary. Returns the number of failing seeds.
+uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& output);
+
+}  // namespace wovenline

@@ -1,0 +1,131 @@
+#include "lab/simulator/search/path_oracle.h"
+
+#include "relay/relay_config.h"
+#include "wire/route.h"
+
+namespace wovenline {
+namespace {
+
+// The IP rate that one flow's audio may use: 48 kbit/s of payload, with headers, feedback and repair.
+constexpr DataRate kAudioFlowRate = DataRate::from_kbit_s(200);
+// What the probes and updates between the relays of two small regions may use.
+constexpr DataRate kControlRate = DataRate::from_kbit_s(200);
+// The smallest MTU that the product supports: that which every IPv4 host must accept.
+constexpr uint32_t kMinSupportedMtu = 576;
+
+bool meets_requirement(const LinkConditions& conditions, const PathRequirement& requirement, DataRate needed_rate) {
+  return conditions.loss_fraction + conditions.corrupt_fraction <= requirement.max_loss_fraction &&
+         conditions.mtu >= kMinSupportedMtu && conditions.capacity.value_or(needed_rate) >= needed_rate;
+}
+
+}  // namespace
+
+PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
+    : scenario_(scenario), plan_(plan), timeline_(scenario, scenario.events), network_(timeline_), change_times_{0us} {
+  for (const EventStep& step : list_event_steps(scenario.events)) {
+    if (step.time > change_times_.back() && step.time < scenario.duration) change_times_.push_back(step.time);
+  }
+  change_times_.push_back(scenario.duration);
+  for (const CallGroup& group : scenario.groups) {
+    // Both flows of a call within one region cross a link in each direction if its callers attach next door.
+    total_audio_rate_ += kAudioFlowRate * (group.count * (group.from.region == group.to.region ? 2 : 1));
+  }
+}
+
+std::vector<TimeSpan> PathOracle::list_spans_with_path(CallerIndex sender, const PathRequirement& requirement) {
+  std::vector<TimeSpan> spans;
+  for (size_t index = 0; index + 1 < change_times_.size(); ++index) {
+    const TimeSpan epoch{change_times_[index], change_times_[index + 1]};
+    std::vector<Duration> start_times{epoch.start};
+    for (const Duration time : change_times_) {
+      if (epoch.contains_time(time + kSettlingTime)) start_times.push_back(time + kSettlingTime);
+    }
+    const auto start_time = std::find_if(start_times.begin(), start_times.end(), [&](Duration time) {
+      return has_path(sender, requirement, {time - kSettlingTime, epoch.end});
+    });
+    if (start_time != start_times.end()) spans.push_back({*start_time, epoch.end});
+  }
+  return spans;
+}
+
+bool PathOracle::is_relay_working(RelayIndex relay, const TimeSpan& span) const {
+  return std::none_of(scenario_.events.begin(), scenario_.events.end(), [&](const Event& event) {
+    if (event.action != EventAction::kKill && event.action != EventAction::kPause &&
+        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole) {
+      return false;
+    }
+    // A drained relay restarts only after it has exited.
+    Duration end_time = event.end_time.value_or(scenario_.duration);
+    if (event.action == EventAction::kDrain)
+      end_time = std::max(end_time, event.start_time + RelayConfig{}.drain_timeout);
+    const std::vector<RelayIndex> relays = scenario_.list_relays(event.target);
+    return span.overlaps_with({event.start_time, end_time}) && std::count(relays.begin(), relays.end(), relay) > 0;
+  });
+}
+
+std::optional<Duration> PathOracle::find_hop_cost(const Endpoint& source, const Endpoint& destination,
+                                                  const PathRequirement& requirement,
+                                                  const std::vector<Duration>& times) {
+  const bool is_access = source.is_caller() || destination.is_caller();
+  Duration worst_cost{};
+  for (const Duration time : times) {
+    const NetworkState& state = network_.get_state(time);
+    Duration cost{};
+    for (const bool is_forward : {true, false}) {
+      const Endpoint& from = is_forward ? source : destination;
+      const Endpoint& to = is_forward ? destination : source;
+      LinkConditions conditions = state.get_mesh_link(from, to).conditions;
+      const DataRate shared_rate = total_audio_rate_ + kControlRate;
+      const LinkConditions shared_cap{.capacity = state.get_region_link(from.region, to.region).conditions.capacity};
+      if (!state.is_reachable(from, to) || !meets_requirement(conditions, requirement, shared_rate) ||
+          !meets_requirement(shared_cap, requirement, shared_rate)) {
+        return std::nullopt;
+      }
+      Duration delay = conditions.delay + conditions.jitter;
+      if (is_access) {
+        conditions = from.is_caller() ? state.get_access_conditions(from, LinkDirection::kForward)
+                                      : state.get_access_conditions(to, LinkDirection::kReverse);
+        if (!meets_requirement(conditions, requirement, kAudioFlowRate)) return std::nullopt;
+        delay += conditions.delay + conditions.jitter;
+      }
+      // Acknowledgements must come back within the deadline too, or the hop cannot be told from a dead one.
+      if (delay > requirement.max_delay) return std::nullopt;
+      cost += delay * (static_cast<int>(is_forward) + static_cast<int>(is_access));
+    }
+    worst_cost = std::max(worst_cost, cost);
+  }
+  return worst_cost;
+}
+
+// The Bellman-Ford algorithm, stopped after kMaxRouteLength relays.
+bool PathOracle::has_path(CallerIndex sender, const PathRequirement& requirement, const TimeSpan& span) {
+  std::vector<Duration> times{span.start};
+  std::copy_if(change_times_.begin(), change_times_.end(), std::back_inserter(times),
+               [&](Duration time) { return span.contains_time(time); });
+  std::vector<Endpoint> relays;
+  for (RelayIndex relay = 0; relay < scenario_.relays.size(); ++relay) {
+    if (is_relay_working(relay, span)) relays.push_back(Endpoint::for_relay(scenario_, relay));
+  }
+  const Duration too_long = requirement.max_delay + 1us;
+  const auto get_cost = [&](const Endpoint& source, const Endpoint& destination) {
+    return find_hop_cost(source, destination, requirement, times).value_or(too_long);
+  };
+  const Endpoint receiver = get_caller_endpoint(plan_, get_peer_index(sender));
+  std::vector<Duration> costs(relays.size());
+  std::transform(relays.begin(), relays.end(), costs.begin(),
+                 [&](const Endpoint& relay) { return get_cost(get_caller_endpoint(plan_, sender), relay); });
+  for (size_t relay_count = 1; relay_count <= kMaxRouteLength; ++relay_count) {
+    std::vector<Duration> next_costs = costs;
+    for (size_t last = 0; last < relays.size(); ++last) {
+      if (costs[last] >= too_long) continue;
+      if (costs[last] + get_cost(relays[last], receiver) < too_long) return true;
+      for (size_t next = 0; next < relays.size(); ++next) {
+        next_costs[next] = std::min(next_costs[next], costs[last] + get_cost(relays[last], relays[next]));
+      }
+    }
+    costs = std::move(next_costs);
+  }
+  return false;
+}
+
+}  // namespace wovenline

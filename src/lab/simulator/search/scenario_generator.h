@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace wovenline {
+
+// Returns the text of a small scenario with a random topology, random calls and overlapping faults of every kind.
+// One seed gives one text, in which it is also the scenario's seed. seed is at most INT64_MAX.
+std::string generate_scenario(uint64_t seed);
+
+}  // namespace wovenline

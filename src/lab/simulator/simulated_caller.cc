@@ -1,0 +1,91 @@
+#include "lab/simulator/simulated_caller.h"
+
+namespace wovenline {
+namespace {
+
+// The least time between timeouts, so that a client that asks for one in the past cannot stop virtual time.
+constexpr Duration kMinTimeout = 50us;
+
+}  // namespace
+
+struct SimulatedCaller::Call {
+  TestCaller application;
+  Ticket ticket;
+  std::optional<Client> client;
+};
+
+SimulatedCaller::SimulatedCaller(const CallPlan& plan, CallerIndex caller_index, const LinkTuning& link_tuning,
+                                 CallerRecord& record)
+    : SimulatedProcess(plan.get_caller(caller_index), combine_hashes(~plan.seed, caller_index)),
+      plan_(plan),
+      caller_index_(caller_index),
+      link_tuning_(link_tuning),
+      record_(record) {}
+
+SimulatedCaller::~SimulatedCaller() = default;
+
+void SimulatedCaller::join_call(const Ticket& ticket) {
+  call_.reset(new Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
+  set_stopped(is_stopped_);
+}
+
+void SimulatedCaller::leave_call() {
+  if (call_ && call_->client) call_->client->close_call(get_local_time(), *this);
+  call_.reset();
+  close_socket();
+}
+
+void SimulatedCaller::set_stopped(bool is_stopped) {
+  is_stopped_ = is_stopped;
+  if (!call_) return;
+  call_->client.reset();
+  if (!is_stopped) {
+    const auto observe_discarded_packet = [this](Layer layer, Bytes payload) {
+      call_->application.record_discard(get_time(), layer, payload);
+    };
+    const ClientConfig config{.link_tuning = link_tuning_, .observe_discarded_packet = observe_discarded_packet};
+    call_->client.emplace(config, call_->ticket, get_local_time(), entropy_);
+  }
+  set_timer(get_time());
+}
+
+const Client* SimulatedCaller::get_client() const { return call_ && call_->client ? &*call_->client : nullptr; }
+
+void SimulatedCaller::process_datagram(const NetworkPath& source, MutableBytes datagram) {
+  if (!call_ || !call_->client) return;
+  call_->client->receive_datagram(get_local_time(), source, datagram);
+  poll_client();
+}
+
+void SimulatedCaller::process_timer() {
+  if (!call_) return;
+  const Instant now = get_local_time();
+  while (call_->application.get_next_frame_time().value_or(kEndOfTime) <= get_time()) {
+    call_->application.send_next_frame(get_time(), [&](Layer layer, Bytes payload) {
+      if (call_->client && !is_muted_) call_->client->send_packet(now, layer, payload);
+    });
+  }
+  poll_client();
+}
+
+void SimulatedCaller::poll_client() {
+  TestCaller& application = call_->application;
+  Duration timer_time = application.get_next_frame_time().value_or(kEndOfTime);
+  if (call_->client) {
+    Client& client = *call_->client;
+    const Instant now = get_local_time();
+    const Instant timeout = client.poll(now, *this);
+    while (const std::optional<ReceivedPacket> packet = client.pop_packet(now)) {
+      application.record_delivery(get_time(), packet->layer, packet->payload,
+                                  {packet->route.begin(), packet->route.end()});
+    }
+    while (const std::optional<ClientEvent> event = client.pop_event()) {
+      if (event->type != ClientEvent::Type::kStatusChanged) continue;
+      application.record_status(get_time(), client.get_status(), client.get_status_reason());
+    }
+    timer_time = std::min(timer_time, std::max(to_true_time(timeout), get_time() + kMinTimeout));
+  }
+  set_timer(timer_time);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,111 @@
+#include "lab/simulator/simulated_relay.h"
+
+#include "wire/datagram_header.h"
+
+namespace wovenline {
+namespace {
+
+// From a datagram or a timeout to the poll: the wake-up of a real worker. What arrives meanwhile joins the batch.
+constexpr Duration kWakeUpDelay = 50us;
+// How often a relay process reads its wall clock and checks whether its drain is over.
+constexpr Duration kPeriodicWorkInterval = 250ms;
+
+}  // namespace
+
+SimulatedRelay::SimulatedRelay(const NodeClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
+                               ReportCallback send_report)
+    : SimulatedProcess(clock, seed), make_config_(std::move(make_config)), send_report_(std::move(send_report)) {}
+
+void SimulatedRelay::start_relay() {
+  if (relay_ || stop_count_ > 0) return;
+  close_socket();
+  const RelayConfig config = make_config_();
+  worker_poll_times_.assign(config.worker_count, get_time());
+  periodic_work_time_ = report_time_ = get_time() + kPeriodicWorkInterval;
+  relay_ = std::make_unique<Relay>(config, get_local_time(), get_wall_time(), entropy_,
+                                   [this](size_t worker_index) { wake_worker(worker_index); });
+  relay_->set_black_hole(black_hole_count_ > 0);
+  update_timer();
+}
+
+void SimulatedRelay::stop_relay() {
+  relay_.reset();
+  is_draining_ = false;
+  close_socket();
+}
+
+void SimulatedRelay::apply_event(const Event& event, bool is_undo) {
+  const int sign = is_undo ? -1 : 1;
+  switch (event.action) {
+    case EventAction::kKill:
+    case EventAction::kDrain:
+      stop_count_ += sign;
+      if (is_undo) {
+        start_relay();
+      } else if (event.action == EventAction::kKill) {
+        stop_relay();
+      } else if (relay_ && !std::exchange(is_draining_, true)) {
+        relay_->begin_drain();
+      }
+      break;
+    case EventAction::kPause:
+      is_undo ? resume_process() : pause_process();
+      break;
+    case EventAction::kStepClock:
+      wall_clock_offset_ += sign * event.clock_offset;
+      break;
+    case EventAction::kBlackHole:
+      black_hole_count_ += sign;
+      if (relay_) relay_->set_black_hole(black_hole_count_ > 0);
+      break;
+    default:
+      break;
+  }
+}
+
+void SimulatedRelay::process_datagram(const NetworkPath& source, MutableBytes datagram) {
+  if (!relay_) return;
+  const size_t steering_byte = datagram.size() > kSteeringByteOffset ? datagram[kSteeringByteOffset] : 0;
+  const size_t worker_index = steering_byte % worker_poll_times_.size();
+  relay_->receive_datagram(worker_index, get_local_time(), source, datagram);
+  wake_worker(worker_index);
+}
+
+void SimulatedRelay::wake_worker(size_t worker_index) {
+  if (worker_poll_times_[worker_index] <= get_time() + kWakeUpDelay) return;
+  worker_poll_times_[worker_index] = get_time() + kWakeUpDelay;
+  update_timer();
+}
+
+void SimulatedRelay::process_timer() {
+  if (relay_ && get_time() >= periodic_work_time_) run_periodic_work();
+  if (!relay_) return;
+  for (size_t worker_index = 0; worker_index < worker_poll_times_.size(); ++worker_index) {
+    Duration& poll_time = worker_poll_times_[worker_index];
+    if (poll_time > get_time()) continue;
+    // A wake-up during the poll lowers poll_time again.
+    poll_time = kEndOfTime;
+    const Duration timeout = to_true_time(relay_->poll(worker_index, get_local_time(), *this));
+    poll_time = std::min(poll_time, timeout + kWakeUpDelay);
+  }
+  update_timer();
+}
+
+void SimulatedRelay::run_periodic_work() {
+  periodic_work_time_ = get_time() + kPeriodicWorkInterval;
+  relay_->observe_wall_clock(get_local_time(), get_wall_time());
+  if (get_time() >= report_time_) {
+    report_time_ = get_time() + kLoadReportInterval;
+    send_report_(get_time(), relay_->build_load_report());
+  }
+  if (is_draining_ && relay_->is_drained()) {
+    stop_relay();
+    start_relay();
+  }
+}
+
+void SimulatedRelay::update_timer() {
+  set_timer(std::min(periodic_work_time_, *std::min_element(worker_poll_times_.begin(), worker_poll_times_.end())));
+}
+
+}  // namespace wovenline

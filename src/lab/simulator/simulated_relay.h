@@ -1,0 +1,49 @@
+// A relay process on virtual time.
+#pragma once
+
+#include "lab/simulator/simulated_process.h"
+#include "relay/relay.h"
+
+namespace wovenline {
+
+// Methods that change it run as actions of its partition.
+class SimulatedRelay final : public SimulatedProcess {
+ public:
+  using ReportCallback = std::function<void(Duration time, LoadReport report)>;
+
+  // make_config gives the configuration at each start. send_report is called on the partition's thread.
+  SimulatedRelay(const NodeClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
+                 ReportCallback send_report);
+
+  // Starts the relay unless it runs, or a kill or drain event still holds it down.
+  void start_relay();
+  // event is a kill, pause, drain, step_clock or black_hole.
+  void apply_event(const Event& event, bool is_undo);
+
+  // Null while the process does not run.
+  Relay* get_relay() { return relay_.get(); }
+  const Relay* get_relay() const { return relay_.get(); }
+
+ private:
+  void process_datagram(const NetworkPath& source, MutableBytes datagram) override;
+  void process_timer() override;
+  void stop_relay();
+  void run_periodic_work();
+  void wake_worker(size_t worker_index);
+  void update_timer();
+  MeshTime get_wall_time() const { return kSimulationEpoch + get_time() + wall_clock_offset_; }
+
+  std::function<RelayConfig()> make_config_;
+  ReportCallback send_report_;
+  std::unique_ptr<Relay> relay_;
+  std::vector<Duration> worker_poll_times_;
+  Duration periodic_work_time_{};
+  Duration report_time_{};
+  Duration wall_clock_offset_{};
+  // The active kill and drain events, and the active black_hole events.
+  int stop_count_ = 0;
+  int black_hole_count_ = 0;
+  bool is_draining_ = false;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,1 @@
+wovenline_add_tests(simulator_engine unit wovenline_simulator_engine)

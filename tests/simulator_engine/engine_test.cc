@@ -1,0 +1,160 @@
+#include "lab/simulator/engine/engine.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/engine/addressing.h"
+
+namespace wovenline {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeIndex kRelayCount = 6;
+constexpr NodeIndex kNodeCount = 40;
+
+// Records what it receives. With a non-zero interval, it sends to random nodes, with contents that depend on all of it.
+class TestNode final : public SimulatedNode {
+ public:
+  using SimulatedNode::set_timer;
+
+  void send_to(NodeAddress destination) {
+    ByteVector bytes(100 + digest % 1300, static_cast<uint8_t>(digest));
+    send_datagram({to_socket_address(destination)}, bytes);
+  }
+
+  uint64_t digest = 0;
+  Duration send_interval{};
+  std::vector<Duration> arrival_times;
+  std::vector<Duration> timer_times;
+
+ private:
+  void receive_datagram(const NetworkPath& source, MutableBytes datagram) override {
+    arrival_times.push_back(get_time());
+    const uint64_t byte_sum = std::accumulate(datagram.begin(), datagram.end(), uint64_t{0});
+    digest = combine_hashes(combine_hashes(digest, byte_sum), source.remote.ip.to_ipv4() + get_time().count());
+  }
+
+  void handle_timer() override {
+    timer_times.push_back(get_time());
+    if (send_interval == 0us) return;
+    digest = combine_hashes(digest, 1);
+    send_to({static_cast<NodeIndex>(digest % kRelayCount)});
+    send_to({static_cast<NodeIndex>(digest % kNodeCount)});
+    set_timer(get_time() + send_interval);
+  }
+};
+
+// Three regions of two relays, each region a partition, and callers in four more partitions.
+class TestMesh {
+ public:
+  TestMesh(const std::string& conditions, size_t thread_count)
+      : scenario_(parse_scenario(R"(duration_s = 1
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }, { between = ["a", "c"], delay_ms = 2 }]
+[[calls]]
+name = "main"
+count = 20
+from = "a"
+to = "b"
+[calls.access]
+)" + conditions + "\n[link_defaults]\n" +
+                                     conditions,
+                                 "test.toml")),
+        engine(model_, make_layout(), 0us, thread_count) {
+    for (NodeIndex index = 0; index < kNodeCount; ++index) engine.attach_node(index, nodes[index]);
+  }
+
+  void run_until(Duration end_time) {
+    while (engine.get_time() < end_time) {
+      engine.run_step(std::min(engine.get_next_event_time() + engine.get_lookahead(), end_time));
+    }
+  }
+
+ private:
+  EngineLayout make_layout() const {
+    EngineLayout layout{.partition_count = 7, .lookahead = 2ms};
+    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+      layout.nodes.push_back(index < kRelayCount
+                                 ? NodePlacement{Endpoint::for_relay(scenario_, index), index / 2}
+                                 : NodePlacement{Endpoint::for_caller(index % 2, 0, index), 3 + index % 4});
+    }
+    return layout;
+  }
+
+  Scenario scenario_;
+  NetworkModel model_{scenario_, scenario_.events};
+
+ public:
+  std::array<TestNode, kNodeCount> nodes;
+  Engine engine;
+};
+
+TEST(Engine, DeliversAfterTheExactLinkDelay) {
+  TestMesh mesh("", 1);
+  mesh.engine.schedule_action(0, 1234us, [&] {
+    for (const NodeIndex destination : {1, 2, 4, 6, 7}) mesh.nodes[0].send_to({destination});
+  });
+  mesh.run_until(1s);
+  EXPECT_THAT(mesh.nodes[1].arrival_times, ElementsAre(1484us));
+  EXPECT_THAT(mesh.nodes[2].arrival_times, ElementsAre(31234us));
+  EXPECT_THAT(mesh.nodes[4].arrival_times, ElementsAre(3234us));
+  EXPECT_THAT(mesh.nodes[6].arrival_times, ElementsAre(11234us));
+  EXPECT_THAT(mesh.nodes[7].arrival_times, ElementsAre(41234us));
+}
+
+TEST(Engine, DropsWhatIsSentToAnOldAddress) {
+  TestMesh mesh("", 1);
+  mesh.engine.schedule_action(6, 5ms, [&] { mesh.nodes[6].change_address(); });
+  mesh.engine.schedule_action(0, 0ms, [&] { mesh.nodes[0].send_to({6, 0}); });
+  mesh.engine.schedule_action(0, 1ms, [&] { mesh.nodes[0].send_to({6, 1}); });
+  mesh.run_until(1s);
+  EXPECT_THAT(mesh.nodes[6].arrival_times, ElementsAre(11ms));
+}
+
+TEST(Engine, OnlyTheLastTimerOfANodeExpires) {
+  TestMesh mesh("", 1);
+  mesh.engine.schedule_action(0, 0ms, [&] {
+    for (const Duration time : {30ms, 10ms, 20ms}) mesh.nodes[0].set_timer(time);
+    for (const Duration time : {Duration{10ms}, kEndOfTime}) mesh.nodes[1].set_timer(time);
+  });
+  mesh.run_until(1s);
+  EXPECT_THAT(mesh.nodes[0].timer_times, ElementsAre(20ms));
+  EXPECT_THAT(mesh.nodes[1].timer_times, ElementsAre());
+}
+
+TEST(Engine, ResultIsTheSameForAnyThreadCount) {
+  const auto compute_digests = [](size_t thread_count) {
+    TestMesh mesh("jitter_ms = 3\nloss_percent = 5\nduplicate_percent = 2\ncorrupt_percent = 2\ncapacity_mbit_s = 40",
+                  thread_count);
+    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+      mesh.nodes[index].digest = index;
+      mesh.nodes[index].send_interval = 250us;
+      mesh.engine.schedule_action(index, 0us, [&mesh, index] { mesh.nodes[index].set_timer(0us); });
+    }
+    mesh.run_until(300ms);
+    EXPECT_GT(mesh.engine.collect_wire_counters().get_total_summary().max_queue_drop_percent, 10);
+    std::vector<uint64_t> digests;
+    for (const TestNode& node : mesh.nodes) digests.push_back(node.digest);
+    return digests;
+  };
+  const std::vector<uint64_t> expected_digests = compute_digests(1);
+  EXPECT_EQ(compute_digests(2), expected_digests);
+  EXPECT_EQ(compute_digests(7), expected_digests);
+}
+
+TEST(TaskPool, RunsEachTaskOncePerRoundAndRethrows) {
+  std::vector<int> run_counts(9);
+  TaskPool pool(4, run_counts.size(), [&](size_t task_index, size_t) {
+    if (task_index == 8) throw std::runtime_error("task 8");
+    ++run_counts[task_index];
+  });
+  for (int round = 0; round < 2000; ++round) pool.run_round(std::vector<uint32_t>{0, 1, 2, 5, 7});
+  EXPECT_THAT(run_counts, ElementsAre(2000, 2000, 2000, 0, 0, 2000, 0, 2000, 0));
+  EXPECT_THROW(pool.run_round(std::vector<uint32_t>{0, 8}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace wovenline
