@@ -11,13 +11,13 @@ namespace wovenline {
 using NodeIndex = uint16_t;
 inline constexpr NodeIndex kNoNode = UINT16_MAX;
 
-using RegionIndex = uint8_t;
+using RegionSlot = uint8_t;
 // Regions beyond this count share the last index, which only makes path choice less precise.
 inline constexpr size_t kRegionIndexCount = 256;
 
 struct DirectoryEntry {
   RelayId id = kNoRelay;
-  RegionIndex region = 0;
+  RegionSlot region = 0;
   Plane plane = 0;
 
   bool operator==(const DirectoryEntry&) const = default;
@@ -30,7 +30,7 @@ struct Directory {
   std::vector<std::string> region_names{""};
 
   NodeIndex find_node(RelayId relay) const { return relay < index_by_id.size() ? index_by_id[relay] : kNoNode; }
-  RegionIndex find_region(RelayId relay) const {
+  RegionSlot find_region(RelayId relay) const {
     const NodeIndex node = find_node(relay);
     return node == kNoNode ? 0 : nodes[node].region;
   }

@@ -197,7 +197,7 @@ void LinkStateDatabase::rebuild_directory() {
   assign_planes(plan_members);
   std::vector<std::string>& names = directory_.region_names;
   names.resize(1);
-  std::map<std::string_view, RegionIndex> region_indices;
+  std::map<std::string_view, RegionSlot> region_indices;
   for (const PlanMember& member : plan_members) {
     const auto [region, is_new] = region_indices.emplace(member.region, std::min(names.size(), kRegionIndexCount - 1));
     if (is_new && names.size() < kRegionIndexCount) names.emplace_back(member.region);

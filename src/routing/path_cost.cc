@@ -80,8 +80,8 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     if (const std::optional<DataRate> headroom = decode_headroom(link->headroom_code)) {
       metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
     }
-    const RegionIndex from_region = directory.nodes[from].region;
-    const RegionIndex to_region = directory.nodes[to].region;
+    const RegionSlot from_region = directory.nodes[from].region;
+    const RegionSlot to_region = directory.nodes[to].region;
     if (from_region != to_region) metrics.region_pairs.push_back(make_region_pair(from_region, to_region));
   }
   metrics.usable = true;

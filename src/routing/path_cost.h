@@ -17,7 +17,7 @@ inline constexpr float kDrainingCost = 500;
 
 // The regions at the two ends of a link.
 using RegionPair = uint16_t;
-constexpr RegionPair make_region_pair(RegionIndex from, RegionIndex to) { return from * kRegionIndexCount + to; }
+constexpr RegionPair make_region_pair(RegionSlot from, RegionSlot to) { return from * kRegionIndexCount + to; }
 
 struct LinkEstimate {
   float delay_ms = 0;

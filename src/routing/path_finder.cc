@@ -41,7 +41,7 @@ PathMetrics PathFinder::evaluate_route(const Route& route) const {
   return metrics;
 }
 
-const std::vector<float>& PathFinder::get_distances(RegionIndex destination) {
+const std::vector<float>& PathFinder::get_distances(RegionSlot destination) {
   distances_.resize(topology_->get_directory().region_names.size());
   std::vector<float>& distances = distances_[destination];
   if (distances.empty()) distances = topology_->get_region_graph().compute_distances(destination, kHopCost);
@@ -71,7 +71,7 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
   const RegionGraph& regions = topology_->get_region_graph();
   const std::vector<float>& distances = get_distances(directory.nodes[destination].region);
   const Advert& advert = topology_->get_advert(label.node);
-  const RegionIndex region = directory.nodes[label.node].region;
+  const RegionSlot region = directory.nodes[label.node].region;
   const auto route_length = static_cast<uint8_t>(label.route_length + 1);
   const float start_cost = label.cost + (label_index != 0 && advert.header.draining ? kDrainingCost : 0);
   region_penalties_.clear();
@@ -83,7 +83,7 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
     const LinkAdvert& link = advert_link.state;
     const NodeIndex next = directory.find_node(link.neighbour);
     if (!link.usable || next == kNoNode || (route_length == kMaxRouteLength && next != destination)) continue;
-    const RegionIndex next_region = directory.nodes[next].region;
+    const RegionSlot next_region = directory.nodes[next].region;
     const float remainder = next == destination ? 0 : std::max(kHopCost, distances[next_region]);
     NodeScratch& scratch = nodes_[next];
     const float min_cost = start_cost + decode_delay_ms(link.delay_code) + kHopCost;

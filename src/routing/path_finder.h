@@ -58,7 +58,7 @@ class PathFinder {
   };
 
   bool is_neighbour_usable(RelayId neighbour) const;
-  const std::vector<float>& get_distances(RegionIndex destination);
+  const std::vector<float>& get_distances(RegionSlot destination);
   void prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   void expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties);
 

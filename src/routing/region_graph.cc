@@ -8,7 +8,7 @@ namespace wovenline {
 RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), links_(region_count * region_count) {}
 
 void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
-  const RegionIndex region = directory.nodes[directory.find_node(advert.header.origin)].region;
+  const RegionSlot region = directory.nodes[directory.find_node(advert.header.origin)].region;
   failed_nodes_.resize(directory.nodes.size());
   for (const VersionedLink& advert_link : advert.links) {
     const LinkAdvert& state = advert_link.state;
@@ -29,18 +29,18 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
 }
 
 // Dijkstra's algorithm without a heap, because the graph is small and dense.
-std::vector<float> RegionGraph::compute_distances(RegionIndex destination, float hop_cost) const {
+std::vector<float> RegionGraph::compute_distances(RegionSlot destination, float hop_cost) const {
   std::vector<float> distances(region_count_, kInfiniteCost);
   distances[destination] = 0;
-  std::vector<RegionIndex> open(region_count_);
+  std::vector<RegionSlot> open(region_count_);
   std::iota(open.begin(), open.end(), 0);
   while (!open.empty()) {
-    const auto nearest = std::min_element(open.begin(), open.end(), [&](RegionIndex left, RegionIndex right) {
+    const auto nearest = std::min_element(open.begin(), open.end(), [&](RegionSlot left, RegionSlot right) {
       return distances[left] < distances[right];
     });
-    const RegionIndex to = *nearest;
+    const RegionSlot to = *nearest;
     open.erase(nearest);
-    for (RegionIndex from : open) {
+    for (RegionSlot from : open) {
       distances[from] = std::min(distances[from], distances[to] + get_link(from, to).min_delay_ms + hop_cost);
     }
   }

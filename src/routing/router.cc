@@ -106,7 +106,7 @@ class Router::Implementation {
     Instant next_ping_time = kDistantPast;
   };
 
-  RegionIndex get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
+  RegionSlot get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
 
   void invalidate_topology(Instant now, bool is_urgent) {
     const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * flooding_queue_.get_batch_delay();
