@@ -52,14 +52,13 @@ void ChunkPacker::arrange_repair(Instant now, const Transmission& transmission, 
     budget_.record_original(traffic_class, size);
   }
 
-  const RepairPlan plan = policy_.plan_transmission(traffic_class, transmission.latest_departure - now,
-                                                    transmission.hops_ahead, is_retransmission, allows_parity);
+  RepairPlan plan = policy_.plan_transmission(traffic_class, size, transmission.latest_departure - now,
+                                              transmission.hops_ahead, is_retransmission, allows_parity);
   packed.needs_tail_probe = packed.needs_tail_probe || plan.needs_tail_probe;
-  if (plan.parity_penalty > 0) {
-    packed.parity_penalty += plan.parity_penalty * static_cast<double>(size);
-    packed.parity_due_time = std::min(packed.parity_due_time, now + plan.parity_delay);
-  }
-  if (plan.copy_count > 0 && budget_.charge_redundancy(traffic_class, plan.copy_count * size)) {
+  packed.parity_penalty += plan.parity_penalty * static_cast<double>(size);
+  packed.parity_due_time = std::min(packed.parity_due_time, now + plan.parity_delay);
+  if (plan.copy_count > 0) {
+    plan.copy_count = budget_.charge_copies(traffic_class, size, plan.copy_count);
     queue_.schedule_copies(now, id, plan);
   }
 }

@@ -30,7 +30,7 @@ struct PackedChunks {
 // Fills one datagram from the send queue, and arranges the repair of each chunk that it takes.
 class ChunkPacker {
  public:
-  ChunkPacker(SendQueue& queue, LossDetector& detector, const RepairPolicy& policy, RepairBudget& budget)
+  ChunkPacker(SendQueue& queue, LossDetector& detector, RepairPolicy& policy, RepairBudget& budget)
       : queue_(queue), detector_(detector), policy_(policy), budget_(budget) {}
 
   PackedChunks pack_chunks(Instant now, const PackingRules& rules, MutableBytes output);
@@ -41,7 +41,7 @@ class ChunkPacker {
 
   SendQueue& queue_;
   LossDetector& detector_;
-  const RepairPolicy& policy_;
+  RepairPolicy& policy_;
   RepairBudget& budget_;
 };
 

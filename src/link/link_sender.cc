@@ -13,6 +13,10 @@ constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
 constexpr size_t kUsualAckSize = 32;
 // A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
 constexpr size_t kMaxAlignmentPadding = 40;
+// From this rate on, datagrams of unequal sizes would cost a quarter of a core in kernel messages.
+constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
+// Copies included. With one video layer, audio sent twice is 28% of a call.
+constexpr double kMaxCheapAudioShare = 0.35;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
 // The pacer wakes the link at most this often.
@@ -110,8 +114,11 @@ void LinkSender::update_repair_conditions() {
   const RoundTripEstimator& round_trip = detector_.get_round_trip();
   const Duration detection_delay = detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) +
                                    loss.get_burst_duration() + 2 * batch_delay_;
+  const bool is_audio_cheap =
+      is_repairable() && !pacer_.is_active() && statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
   policy_.set_conditions({loss_fraction, loss.get_burst_duration(),
-                          round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us});
+                          round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us,
+                          is_audio_cheap});
 }
 
 void LinkSender::set_path(Instant now, const NetworkPath& path) {
@@ -179,6 +186,7 @@ void LinkSender::update_rates(Instant now) {
   rate_interval_start_bytes_ = statistics_.sent_bytes;
   rate_interval_audio_bytes_ = 0;
   budget_.expire_credit(now);
+  policy_.finish_rate_interval(elapsed);
 }
 
 void LinkSender::run_probe_timers(Instant now) {
@@ -258,13 +266,18 @@ size_t LinkSender::get_max_datagram_size() const {
   return packet_size - path_.remote.ip.get_header_size();
 }
 
+bool LinkSender::is_splitting_preferred() const {
+  return policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
+         statistics_.send_rate > kMinForcedSplittingRate || policy_.is_parity_dominant(statistics_.send_rate);
+}
+
 void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
   const size_t max_size = get_max_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
   append_ack(now, datagram);
   const PackingRules rules{
       .queues = queues,
-      .splits_messages = policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction,
+      .splits_messages = is_splitting_preferred(),
       .allows_parity = parity_ != nullptr,
       .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
   const MutableBytes space =

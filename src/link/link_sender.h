@@ -41,6 +41,7 @@ class LinkSender {
 
   bool is_repairable() const { return path_.transport == Transport::kUdp; }
   size_t get_max_datagram_size() const;
+  bool is_splitting_preferred() const;
   void request_flush(Instant now);
   void apply_feedback(Instant now);
   void update_repair_conditions();

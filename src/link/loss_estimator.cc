@@ -10,6 +10,9 @@ constexpr double kFastSeconds = 0.1;
 constexpr double kFastCount = 32;
 constexpr double kSlowSeconds = 1;
 constexpr double kSlowCount = 400;
+// A whole outage is one sample, so longer bursts stretch the memory: four times for those of 10 ms or more.
+constexpr double kBurstSecondsPerMemory = 0.0025;
+constexpr double kMaxMemoryScale = 4;
 // But never over longer than this, so that an idle link notices a change.
 constexpr double kMaxMemorySeconds = 20;
 // One early loss on a new link must not read as 100%.
@@ -17,7 +20,7 @@ constexpr double kMinSampleCount = 16;
 // Fewer recent losses than this are no evidence of a jump.
 constexpr double kMinJumpLossCount = 2.5;
 // Burst statistics average this many runs: under a second of a lossy single call.
-constexpr uint32_t kRunMemory = 24;
+constexpr uint32_t kRunMemory = 32;
 // A run's ends are known to within the gaps to the neighbouring datagrams; a longer gap says nothing about an outage.
 constexpr Duration kMaxRunExtension = 5ms;
 // Copies spaced for longer outages would not arrive in time.
@@ -38,8 +41,9 @@ void LossEstimator::record_outcomes(Instant now, uint32_t delivered_count, uint3
     // Exactly zero selects the fast path of the repair policy, and avoids subnormal arithmetic.
     if (average.lost < 0.01) average.lost = 0;
   };
-  update_average(fast_, kFastSeconds, kFastCount);
-  update_average(slow_, kSlowSeconds, kSlowCount);
+  const double scale = std::clamp(to_seconds(burst_duration_) / kBurstSecondsPerMemory, 1.0, kMaxMemoryScale);
+  update_average(fast_, scale * kFastSeconds, scale * kFastCount);
+  update_average(slow_, scale * kSlowSeconds, scale * kSlowCount);
 }
 
 double LossEstimator::get_recent_loss_fraction() const {

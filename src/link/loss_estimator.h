@@ -14,7 +14,7 @@ class LossEstimator {
   }
   void record_outcomes(Instant now, uint32_t delivered_count, uint32_t lost_count);
 
-  // The mean over about a second, or over 20 s on an idle link.
+  // The mean over about a second; longer under bursts, and up to 20 s on an idle link.
   double get_loss_fraction() const { return slow_.get_fraction(); }
   // As above, but it rises within about 100 ms of a jump.
   double get_recent_loss_fraction() const;

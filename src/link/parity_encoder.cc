@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/parity_code.h"
+#include "link/redundancy_table.h"
 
 namespace wovenline {
 namespace {
@@ -70,7 +71,7 @@ void ParityEncoder::add_job(Instant now, size_t parity_count) {
   for (uint64_t index = window_begin_; index < symbols_.get_end_index(); ++index) {
     job.symbol_size = std::max<size_t>(job.symbol_size, symbols_[index].bytes.size());
   }
-  while (job.parity_count < parity_count && budget_.charge_redundancy(TrafficClass::kVideo0, job.symbol_size)) {
+  while (job.parity_count < parity_count && budget_.charge_parity(job.symbol_size)) {
     ++job.parity_count;
   }
   if (job.parity_count > 0) jobs_.push_back(job);

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "link/frames.h"
+#include "link/link_config.h"
 #include "link/pooled_buffer.h"
-#include "link/repair_policy.h"
+#include "link/repair_budget.h"
 #include "link/ring_buffer.h"
 
 namespace wovenline {

@@ -24,13 +24,13 @@ constexpr double kMissingCountPerLoss = 20;
 
 void PathMtu::record_missing_packet(size_t size) {
   if (size <= std::max<size_t>(kMinPacketSize, largest_delivered_size_) || size > packet_size_) return;
-  largest_missing_size_ = std::max<size_t>(largest_missing_size_, size);
+  smallest_missing_size_ = std::min<size_t>(smallest_missing_size_, size);
   ++missing_count_;
   is_in_episode_ = true;
 }
 
 void PathMtu::record_delivery_after_loss(Instant now, size_t size, double loss_fraction) {
-  if (size >= largest_missing_size_) return clear_evidence();
+  if (size >= smallest_missing_size_) return clear_evidence();
   largest_delivered_size_ = std::max<size_t>(largest_delivered_size_, size);
   episode_count_ += is_in_episode_ ? 1 : 0;
   is_in_episode_ = false;
@@ -43,7 +43,8 @@ void PathMtu::record_delivery_after_loss(Instant now, size_t size, double loss_f
 }
 
 void PathMtu::clear_evidence() {
-  largest_missing_size_ = largest_delivered_size_ = 0;
+  smallest_missing_size_ = UINT16_MAX;
+  largest_delivered_size_ = 0;
   missing_count_ = episode_count_ = 0;
   is_in_episode_ = false;
 }

@@ -15,7 +15,7 @@ class PathMtu {
 
   // Call these two in sending order for every packet but probes.
   void record_delivered_packet(Instant now, size_t size, double loss_fraction) {
-    if (largest_missing_size_ > 0) record_delivery_after_loss(now, size, loss_fraction);
+    if (missing_count_ > 0) record_delivery_after_loss(now, size, loss_fraction);
   }
   void record_missing_packet(size_t size);
   void record_delivered_probe(size_t size);
@@ -34,9 +34,9 @@ class PathMtu {
   Duration search_interval_{};
   uint16_t packet_size_ = kMaxPacketSize;
   uint8_t candidate_index_ = 0;
-  // Evidence since a packet as large as the largest missing one was last delivered. An episode is a loss of large
+  // Evidence since a packet as large as a missing one was last delivered. An episode is a loss of large
   // packets followed by the delivery of a smaller one.
-  uint16_t largest_missing_size_ = 0;
+  uint16_t smallest_missing_size_ = UINT16_MAX;
   uint16_t largest_delivered_size_ = 0;
   uint32_t missing_count_ = 0;
   uint32_t episode_count_ = 0;

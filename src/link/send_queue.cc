@@ -168,7 +168,7 @@ void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmit
 void SendQueue::repeat_urgent_fragment(FragmentId id, RepairBudget& budget) {
   const Message* message = find_message(id);
   if (message == nullptr || is_video(message->traffic_class) || fragments_[id].pending_count != 1 ||
-      !budget.charge_redundancy(message->traffic_class, fragments_[id].size)) {
+      budget.charge_copies(message->traffic_class, fragments_[id].size, 1) == 0) {
     return;
   }
   ++fragments_[id].pending_count;

@@ -5,6 +5,7 @@
 #include "link/frames.h"
 #include "link/link.h"
 #include "link/pooled_buffer.h"
+#include "link/repair_budget.h"
 #include "link/repair_policy.h"
 #include "link/ring_buffer.h"
 

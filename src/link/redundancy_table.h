@@ -1,0 +1,32 @@
+// How many times to send a message, and how far apart, given the loss and the time that the message has left.
+#pragma once
+
+#include "link/traffic_class.h"
+
+namespace wovenline {
+
+// Times in this file are in rounds: the time from a transmission to its retransmission.
+struct RedundancyChoice {
+  uint8_t copy_count = 0;
+  // In burst durations. Zero for independent loss, where any spacing serves.
+  float copy_spacing = 0;
+  // How much the expected cost rises, in transmissions, if a single transmission is lost.
+  float loss_penalty = 0;
+};
+
+// Quantized link conditions. Level zero means no loss, and independent loss.
+struct LossProfile {
+  uint8_t loss_level = 0;
+  uint8_t burst_level = 0;
+
+  static LossProfile from_measurements(double loss_fraction, double burst_rounds);
+};
+
+// Thread-safe. The first call for a profile and class computes its table, in about 0.1 ms.
+RedundancyChoice choose_redundancy(LossProfile profile, TrafficClass traffic_class, double slack_rounds,
+                                   uint8_t hops_ahead);
+
+// The number of parity symbols for source_count symbols that minimizes bytes plus mean_penalty per unrecovered symbol.
+size_t choose_parity_count(size_t source_count, double loss_fraction, double mean_penalty);
+
+}  // namespace wovenline

@@ -1,0 +1,137 @@
+// Retransmission, copies, parity and their budget.
+#include "link/chain_helpers.h"
+
+namespace wovenline {
+namespace {
+
+// Two access links and the uncertainty of the callers' clocks take the rest of the 400 ms.
+constexpr Duration kMeshDeadline = 320ms;
+
+LinkChainConfig make_four_hops(const std::string& conditions) {
+  return {.hops = std::vector<HopConfig>(4, {"delay_ms = 30\n" + conditions}), .deadline = kMeshDeadline};
+}
+
+// One hop whose round trip exceeds the slack.
+LinkChainConfig make_long_hop(const std::string& conditions) {
+  return {.hops = {{"delay_ms = 120\n" + conditions}}, .deadline = 220ms};
+}
+
+TEST(LinkRepair, BusyChainDeliversThroughFifteenPercentLossPerHop) {
+  LinkChain chain(make_four_hops("loss_percent = 15"));
+  chain.add_calls(8, kThreeLayers);
+  run_and_drain(chain, 4s);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 1s), 99.9);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 1s), 99.5);
+  EXPECT_LT(get_wire_bytes_per_payload_byte(chain, 1), 1.55);
+}
+
+TEST(LinkRepair, SingleCallDeliversThroughFifteenPercentLossPerHop) {
+  LinkChain chain(make_four_hops("loss_percent = 15"));
+  chain.add_calls(1, kThreeLayers);
+  run_and_drain(chain, 15s);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 1s), 99.8);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 1s), 99);
+  EXPECT_LT(get_wire_bytes_per_payload_byte(chain, 1), 1.8);
+}
+
+TEST(LinkRepair, SpacedCopiesOutlastBursts) {
+  LinkChain chain(make_long_hop("loss_percent = 15\nburst_ms = 10"));
+  chain.add_calls(5, {});
+  run_and_drain(chain, 30s);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 2s), 99.5);
+}
+
+class LinkParity : public testing::TestWithParam<ParityMode> {};
+
+TEST_P(LinkParity, RepairsAHopWithNoTimeForARetransmission) {
+  LinkChainConfig config = make_long_hop("loss_percent = 10");
+  config.tuning.parity_mode = GetParam();
+  LinkChain chain(config);
+  chain.add_calls(8, kThreeLayers);
+  // Long enough that one failed block, which loses a dozen datagrams, does not decide the result.
+  run_and_drain(chain, 20s);
+  EXPECT_EQ(chain.get_link().get_statistics().retransmitted_bytes, 0);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 2s), 99.7);
+  // One copy of everything would cost 2.2 and deliver 99%.
+  EXPECT_LT(get_wire_bytes_per_payload_byte(chain), 1.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, LinkParity, testing::Values(ParityMode::kBlock, ParityMode::kSlidingWindow));
+
+TEST(LinkRepair, AudioWithNoTimeForARetransmissionSurvivesAJumpInLoss) {
+  LinkChain chain(make_long_hop(""));
+  chain.add_calls(20, {300});
+  chain.run_for(2s);
+  chain.set_conditions("loss_percent = 15");
+  run_and_drain(chain, 1s);
+  // The sender learns of the loss 240 ms later.
+  EXPECT_GT(chain.count_deliveries(Layer::kAudio, 2s, 2240ms).get_on_time_percent(), 94);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 2400ms), 99.5);
+}
+
+TEST(LinkRepair, RedundancyEndsAfterTheLoss) {
+  LinkChain chain(make_four_hops("loss_percent = 15"));
+  chain.add_calls(2, kThreeLayers);
+  chain.run_for(2s);
+  chain.set_conditions("loss_percent = 0");
+  chain.run_for(5s);
+  const uint64_t redundant_bytes = chain.get_link().get_statistics().redundant_bytes;
+  EXPECT_GT(redundant_bytes, 0);
+  chain.run_for(1s);
+  EXPECT_EQ(chain.get_link().get_statistics().redundant_bytes, redundant_bytes);
+}
+
+TEST(LinkRepair, ReorderingIsNotTakenForLoss) {
+  for (const size_t call_count : {1, 10}) {
+    LinkChain chain(make_single_hop("delay_ms = 30\njitter_ms = 1\nreorder_percent = 20"));
+    chain.add_calls(call_count, kThreeLayers);
+    run_and_drain(chain, 5s);
+    EXPECT_LT(get_repair_fraction(chain.get_link().get_statistics()), 0.02) << call_count << " calls";
+    EXPECT_EQ(get_on_time_percent(chain, Layer::kVideo2), 100);
+  }
+}
+
+TEST(LinkRepair, LastMessageBeforeASilenceIsRepaired) {
+  LinkChain chain({});
+  int dropped_count = 0;
+  chain.set_datagram_filter([&](CapturedDatagram&) { return dropped_count++ > 0; });
+  chain.send_message(kAudioPriority, 160);
+  run_and_drain(chain, 0s);
+  EXPECT_LT(chain.count_deliveries(Layer::kAudio).get_latency_quantile(1), 160ms);
+}
+
+TEST(LinkRepair, LostAcknowledgementsCauseNoRetransmission) {
+  LinkChain chain({});
+  chain.set_conditions("loss_percent = 30\none_way = true");
+  chain.add_flows(10, kThreeLayers, kReverse);
+  chain.add_flows(1, {}, kForward);
+  run_and_drain(chain, 3s);
+  EXPECT_EQ(chain.get_link(0, kReverse).get_statistics().retransmitted_bytes, 0);
+  EXPECT_EQ(chain.get_link(0, kReverse).get_statistics().lost_datagrams, 0);
+}
+
+TEST(LinkRepair, BudgetBoundsRepairUnderExtremeLoss) {
+  LinkChain chain(make_single_hop("delay_ms = 5\nloss_percent = 70"));
+  chain.add_flows(4, kThreeLayers, kForward);
+  chain.run_for(5s);
+  // The flows offer 7 Mbit/s. Unbounded retransmission would send 3.3 times that.
+  EXPECT_LT(DataRate::from_bytes(chain.get_link().get_statistics().sent_bytes, 5s).to_mbit_s(), 17);
+}
+
+TEST(LinkRepair, TlsPathRepairsOnlyControlMessages) {
+  LinkChainConfig config = make_single_hop("delay_ms = 10\nloss_percent = 10", LinkKind::kAccess);
+  config.transport = Transport::kTls;
+  LinkChain chain(config);
+  chain.add_calls(1, kThreeLayers);
+  chain.run_for(2s);
+  EXPECT_EQ(get_repair_fraction(chain.get_link().get_statistics()), 0);
+  for (int index = 0; index < 100; ++index) {
+    chain.send_message(std::nullopt, 100);
+    chain.run_for(10ms);
+  }
+  run_and_drain(chain, 500ms);
+  EXPECT_EQ(chain.count_deliveries(std::nullopt).get_on_time_percent(), 100);
+}
+
+}  // namespace
+}  // namespace wovenline
