@@ -209,7 +209,7 @@ void LinkSender::run_probe_timers(Instant now) {
 }
 
 Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
-  if ((queues & kControlAndAudioQueues) == 0) return pacer_.get_ready_time();
+  if ((queues & kControlAndAudioQueues) == 0 || controller_.is_policed()) return pacer_.get_ready_time();
   return pacer_.get_ready_time(PathMtu::kMaxPacketSize + pacer_.get_rate().get_bytes_in(kAudioPacingLead));
 }
 

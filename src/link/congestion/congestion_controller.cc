@@ -1,33 +1,326 @@
+// docs/congestion.md describes the states and thresholds.
 #include "link/congestion/congestion_controller.h"
 
-namespace wovenline {
+#include <cmath>
+#include <utility>
 
-// Measures loss and sets no limit.
+#include "common/random.h"
+#include "link/congestion/backoff.h"
+#include "link/congestion/capacity_probe.h"
+#include "link/congestion/load_shedder.h"
+#include "link/congestion/loss_monitor.h"
+#include "link/congestion/stall_detector.h"
+#include "link/congestion/tolerance.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
+// Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
+constexpr double kHoldPacingGain = 0.96;
+// Audio is paced at no less than this multiple of its cost, which leaves room to repair what congestion dropped.
+constexpr double kAudioRepairHeadroom = 1.3;
+constexpr double kStalledAudioHeadroom = 3;
+// Control messages and one audio flow with its copies.
+constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(160);
+// Other links' video gets this many rounds of a backoff to yield before new, and then established, audio is shed.
+constexpr int kNewAudioRoundCount = 2;
+constexpr int kEstablishedAudioRoundCount = 3;
+// Below this share of the audio's cost, the throughput is too low to wait for other links.
+constexpr double kAudioOverloadRatio = 0.6;
+// Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
+constexpr Duration kSuspicionPeriod = 2s;
+// Below this many datagrams a second, a test for moderate loss would take long enough to cost video. Such a link
+// first observes the loss for some round trips instead.
+constexpr double kMinTestedDatagramRate = 2000;
+constexpr int kObservedRoundTripCount = 2;
+constexpr Duration kMinObservationTime = 250ms;
+constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
+// The bottleneck is forgotten once probing has reached this multiple of the demand.
+constexpr double kProbeGoalHeadroom = 1.4;
+// Traffic that routing moved away returns only when the capacity is seen to be back, so probing aims for the rate
+// before the congestion, which is forgotten with this time constant.
+constexpr Duration kFormerRateMemory = 60s;
+// A policer above the mean rate still drops the end of each video frame, so the link stays paced for this long, at the
+// probe goal plus what drains its backlog in kSmoothingDrainTime.
+constexpr Duration kPolicerMemory = 60s;
+constexpr Duration kSmoothingDrainTime = 200ms;
+
+}  // namespace
+
 class CongestionController::Implementation {
  public:
-  double lost_count = 0;
-  double total_count = 0;
+  Implementation(const LinkConfig& config, Instant now, uint64_t seed)
+      : is_trunk_(config.kind == LinkKind::kTrunk),
+        random_(seed),
+        stall_(config.kind),
+        shedder_(config.kind, now),
+        rate_update_time_(now) {}
+
+  void record_offered_message(Priority priority, size_t size) { shedder_.record_offered_message(priority, size); }
+
+  void record_sent_datagram(Instant now, size_t size, size_t padding_size) {
+    shedder_.record_sent_bytes(size - padding_size);
+    stall_.record_send(now);
+  }
+
+  void record_feedback(Instant now, const LinkFeedback& feedback) {
+    LinkFeedback newest = feedback;
+    if (previous_feedback_ &&
+        (feedback.delivered_datagrams == 0 || feedback.send_time < previous_feedback_->send_time)) {
+      newest.send_time = previous_feedback_->send_time;
+      newest.peer_arrival_time = previous_feedback_->peer_arrival_time;
+      pending_span_ += DeliverySpan::from_feedback(newest, newest);
+      --pending_span_.feedback_count;
+      return;
+    }
+    if (feedback.delivered_datagrams == 0) return;
+    DeliverySpan span = DeliverySpan::from_feedback(previous_feedback_.value_or(feedback), feedback);
+    span += std::exchange(pending_span_, {});
+    previous_feedback_ = feedback;
+    stall_.record_feedback(now, feedback);
+    delay_.add_sample(feedback, span, tolerance_.delay);
+
+    if (backoff_) {
+      continue_backoff(now, backoff_->add_sample(now, feedback.send_time, span, delay_));
+      return;
+    }
+    loss_.add_sample(span, tolerance_.detected_loss_increase);
+    if (feedback.send_time <= probe_end_time_) {
+      // These datagrams were sent at the probe's rate, which is already known to be too high.
+      if (get_signal_span() && get_signal_span()->get_throughput(get_verified_loss()) < *capacity_ * 0.7)
+        start_backoff(now, *get_signal_span());
+      else if (loss_.has_signal())
+        loss_.restart_run();
+    } else if (const DeliverySpan* signal_span = get_signal_span()) {
+      handle_signal(now, *signal_span);
+    } else if (probe_) {
+      probe_->add_sample(now, feedback.send_time, span, get_verified_loss(),
+                         delay_.is_elevated() || loss_.is_suspect());
+      capacity_ = std::max(*capacity_, probe_->get_validated_rate());
+    }
+  }
+
+  void update_state(Instant now, size_t queued_bytes) {
+    queued_bytes_ = queued_bytes;
+    if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
+    if (probe_) probe_->update_rate(now);
+    is_stalled_ =
+        shedder_.get_marginal_priority() >= kAllAudioLimit && stall_.is_stalled(now, delay_.get_noise_margin());
+  }
+
+  std::optional<DataRate> get_pacing_rate() const {
+    if (is_stalled_)
+      return std::min(std::max(audio_cost_ * kStalledAudioHeadroom, kMinPacingRate),
+                      get_unstalled_pacing_rate().value_or(DataRate::from_mbit_s(1e6)));
+    return get_unstalled_pacing_rate();
+  }
+
+  DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
+  bool is_policed() const { return backoff_ ? !backoff_->has_queue() : is_policed_; }
+  double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
+  std::optional<DataRate> get_capacity() const { return capacity_; }
+  Priority get_priority_limit() const { return shedder_.get_limit(); }
+
+ private:
+  double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
+
+  std::optional<DataRate> get_unstalled_pacing_rate() const {
+    if (backoff_) return std::max(backoff_->get_pacing_rate(), min_pacing_rate_);
+    if (!capacity_ && !is_policed_) return std::nullopt;
+    if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+    return std::max({*capacity_ * kHoldPacingGain, min_pacing_rate_, probe_ ? probe_->get_rate() : DataRate()});
+  }
+
+  // The datagrams that show congestion, or null.
+  const DeliverySpan* get_signal_span() const {
+    if (delay_.has_signal()) return &delay_.get_elevated_span();
+    if (!loss_.has_signal()) return nullptr;
+    const DeliverySpan& span = loss_.get_suspect_span();
+    const bool is_signal = span.get_loss_fraction() > get_verified_loss() + tolerance_.brief_loss_increase ||
+                           span.send_duration > tolerance_.brief_loss_duration;
+    return is_signal ? &span : nullptr;
+  }
+
+  void handle_signal(Instant now, const DeliverySpan& signal_span) {
+    if (probe_) return end_probe(now, &signal_span);
+    const bool is_thin =
+        signal_span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(signal_span.send_duration);
+    if (capacity_ || delay_.is_elevated() || !is_thin) return start_backoff(now, signal_span);
+    // Repair raises the rate, which turns a policer's loss severe and leaves random loss as it is.
+    const double margin = kSevereLossMargin / std::sqrt(signal_span.get_datagram_count());
+    if (signal_span.get_loss_fraction() > kSevereLoss + margin) return start_backoff(now, signal_span);
+    if (signal_span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime)
+      return;
+    if (signal_span.get_loss_fraction() > kSevereLoss) return start_backoff(now, signal_span);
+    loss_.accept_as_random(signal_span, /*is_tested=*/false);
+  }
+
+  void start_backoff(Instant now, const DeliverySpan& signal_span) {
+    usual_rate_ = shedder_.get_cost(shedder_.get_limit());
+    backoff_.emplace(now, signal_span, delay_,
+                     loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_);
+    probe_.reset();
+    probe_end_time_ = kDistantPast;
+    loss_.restart_run();
+    continue_backoff(now, Backoff::Outcome::kPending);
+    update_limits(now);
+  }
+
+  void continue_backoff(Instant now, Backoff::Outcome outcome) {
+    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_.has_value();
+    const bool is_confirmed = backoff_->is_confirmed() || (outcome == Backoff::Outcome::kRelieved && was_suspected);
+    const Priority previous_protection = protected_limit_;
+    const std::optional<DataRate> previous_capacity = capacity_;
+    if (is_confirmed) {
+      capacity_ = std::max(backoff_->get_throughput(), kMinPacingRate);
+      former_rate_ = std::max(former_rate_, usual_rate_);
+      policer_time_ = backoff_->has_queue() ? kDistantPast : now;
+    }
+    if (is_trunk_) reduce_audio_protection();
+
+    if (outcome != Backoff::Outcome::kPending) {
+      if (outcome == Backoff::Outcome::kRelieved) suspicion_time_ = now;
+      if (outcome == Backoff::Outcome::kIndependent) {
+        loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
+        if (delay_.is_elevated()) delay_.raise_base_delay();
+      }
+      backoff_.reset();
+      delay_.restart_period();
+      failed_probe_count_ = 0;
+      schedule_probe(now);
+    } else if (capacity_ == previous_capacity && protected_limit_ == previous_protection) {
+      return;
+    }
+    update_limits(now);
+  }
+
+  void reduce_audio_protection() {
+    const int round_count = backoff_->get_round_count();
+    const bool is_overloaded = backoff_->get_throughput() < audio_cost_ * kAudioOverloadRatio;
+    if (is_overloaded || round_count > kNewAudioRoundCount)
+      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
+    if (round_count > kEstablishedAudioRoundCount) protected_limit_ = 0;
+  }
+
+  void schedule_probe(Instant now) {
+    const Duration interval = get_probe_interval(shedder_.get_limit(), failed_probe_count_);
+    next_probe_time_ = now + random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
+  }
+
+  // signal_span is null if the probe ended without congestion.
+  void end_probe(Instant now, const DeliverySpan* signal_span) {
+    if (signal_span) {
+      const DataRate throughput = signal_span->get_throughput(get_verified_loss());
+      capacity_ = std::min(*capacity_, std::max(throughput, shedder_.get_required_budget() * (1 / kHoldPacingGain)));
+      if (is_policed_) policer_time_ = delay_.has_signal() ? kDistantPast : now;
+      loss_.restart_run();
+      delay_.restart_period();
+    }
+    probe_.reset();
+    probe_end_time_ = now;
+    ++failed_probe_count_;
+    schedule_probe(now);
+    update_limits(now);
+  }
+
+  void update_rates(Instant now) {
+    former_rate_ =
+        former_rate_ * std::max(1 - to_seconds(now - rate_update_time_) / to_seconds(kFormerRateMemory), 0.0);
+    rate_update_time_ = now;
+    shedder_.update_rates(now, loss_.get_random_loss_fraction(), backoff_ || loss_.is_suspect() || is_stalled_);
+    if (capacity_ && !backoff_) update_probing(now);
+    update_limits(now);
+  }
+
+  void update_probing(Instant now) {
+    const DataRate goal = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, former_rate_);
+    if (*capacity_ >= goal && shedder_.get_limit() == kNoPriorityLimit && (probe_ || now >= next_probe_time_)) {
+      probe_.reset();
+      probe_end_time_ = kDistantPast;
+      capacity_.reset();
+    } else if (probe_ && probe_->has_timed_out(now)) {
+      end_probe(now, nullptr);
+    } else if (!probe_ && now >= next_probe_time_) {
+      probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time());
+    }
+  }
+
+  void update_limits(Instant now) {
+    if (!backoff_ && shedder_.get_limit() >= kAllAudioLimit) protected_limit_ = kAllAudioLimit;
+    shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
+                          backoff_ ? 0 : queued_bytes_, protected_limit_);
+    is_policed_ = now - policer_time_ < kPolicerMemory;
+    if (is_policed_)
+      smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
+    audio_cost_ = shedder_.get_cost(kAllAudioLimit);
+    min_pacing_rate_ = std::max(shedder_.get_cost(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
+    if (probe_) {
+      tolerance_ = get_probe_tolerance(shedder_.get_limit());
+    } else if (capacity_) {
+      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority());
+    } else {
+      tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
+    }
+    // On its own bottleneck, a datagram's transmission time is part of its delay.
+    if (capacity_ && !is_trunk_) tolerance_.delay.threshold += capacity_->get_time_for(kMaxPayloadSize);
+  }
+
+  const bool is_trunk_;
+  bool is_stalled_ = false;
+  bool is_policed_ = false;
+  Random random_;
+  DelayMonitor delay_;
+  LossMonitor loss_;
+  StallDetector stall_;
+  LoadShedder shedder_;
+  Tolerance tolerance_ = get_unlimited_tolerance(0);
+  std::optional<LinkFeedback> previous_feedback_;
+  // Reported by acknowledgements without a newer datagram.
+  DeliverySpan pending_span_;
+
+  // At most one of backoff_ and probe_ is set, and probe_ only with capacity_.
+  std::optional<DataRate> capacity_;
+  std::optional<Backoff> backoff_;
+  std::optional<CapacityProbe> probe_;
+
+  // Priorities below this are neither shed nor paced below their cost.
+  Priority protected_limit_ = kAllAudioLimit;
+  DataRate min_pacing_rate_ = kMinPacingRate;
+  DataRate audio_cost_;
+  DataRate smoothing_rate_;
+  DataRate usual_rate_;
+  DataRate former_rate_;
+  size_t queued_bytes_ = 0;
+  int failed_probe_count_ = 0;
+  Instant rate_update_time_;
+  Instant next_probe_time_ = kNever;
+  Instant probe_end_time_ = kDistantPast;
+  Instant suspicion_time_ = kDistantPast;
+  Instant policer_time_ = kDistantPast;
 };
 
-CongestionController::CongestionController(const LinkConfig&, Instant, uint64_t)
-    : implementation_(std::make_unique<Implementation>()) {}
+CongestionController::CongestionController(const LinkConfig& config, Instant now, uint64_t seed)
+    : implementation_(std::make_unique<Implementation>(config, now, seed)) {}
 CongestionController::~CongestionController() = default;
 
-void CongestionController::record_offered_message(Instant, Priority, size_t) {}
-void CongestionController::record_sent_datagram(Instant, size_t, size_t, size_t) {}
-void CongestionController::record_feedback(Instant, const LinkFeedback& feedback) {
-  const double count = feedback.lost_datagrams + feedback.delivered_datagrams;
-  const double decay = 500 / (500 + count);
-  implementation_->lost_count = implementation_->lost_count * decay + feedback.lost_datagrams;
-  implementation_->total_count = implementation_->total_count * decay + count;
+void CongestionController::record_offered_message(Instant /*now*/, Priority priority, size_t size) {
+  implementation_->record_offered_message(priority, size);
 }
-void CongestionController::update_state(Instant, size_t) {}
-std::optional<DataRate> CongestionController::get_pacing_rate() const { return std::nullopt; }
-DataRate CongestionController::get_probe_rate() const { return {}; }
-double CongestionController::get_random_loss_fraction() const {
-  return implementation_->lost_count / (implementation_->total_count + 1);
+void CongestionController::record_sent_datagram(Instant now, size_t size, size_t /*repair_size*/, size_t padding_size) {
+  implementation_->record_sent_datagram(now, size, padding_size);
 }
-std::optional<DataRate> CongestionController::get_capacity() const { return std::nullopt; }
-Priority CongestionController::get_priority_limit() const { return kNoPriorityLimit; }
+void CongestionController::record_feedback(Instant now, const LinkFeedback& feedback) {
+  implementation_->record_feedback(now, feedback);
+}
+void CongestionController::update_state(Instant now, size_t queued_bytes) {
+  implementation_->update_state(now, queued_bytes);
+}
+std::optional<DataRate> CongestionController::get_pacing_rate() const { return implementation_->get_pacing_rate(); }
+bool CongestionController::is_policed() const { return implementation_->is_policed(); }
+DataRate CongestionController::get_probe_rate() const { return implementation_->get_probe_rate(); }
+double CongestionController::get_random_loss_fraction() const { return implementation_->get_random_loss_fraction(); }
+std::optional<DataRate> CongestionController::get_capacity() const { return implementation_->get_capacity(); }
+Priority CongestionController::get_priority_limit() const { return implementation_->get_priority_limit(); }
 
 }  // namespace wovenline

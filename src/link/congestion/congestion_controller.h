@@ -4,24 +4,11 @@
 #include <memory>
 #include <optional>
 
+#include "link/congestion/link_feedback.h"
 #include "link/link_config.h"
 #include "wire/priority.h"
 
 namespace wovenline {
-
-// What one acknowledgement newly told the sender.
-struct LinkFeedback {
-  uint32_t delivered_datagrams = 0;
-  uint32_t delivered_bytes = 0;
-  uint32_t lost_datagrams = 0;
-  uint32_t lost_bytes = 0;
-  // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
-  // has an unknown offset, drifts by up to 200 ppm and does not wrap.
-  Instant send_time;
-  Duration peer_arrival_time{};
-  // Without the time that the peer held the acknowledgement.
-  Duration round_trip_time{};
-};
 
 class CongestionController {
  public:
@@ -38,10 +25,13 @@ class CongestionController {
 
   // Bounds all traffic but bare acknowledgements; nullopt while no bottleneck is known.
   std::optional<DataRate> get_pacing_rate() const;
+  // The bottleneck drops without queueing, so audio must not be sent ahead of the pacer.
+  bool is_policed() const;
   // While probing for capacity, the total rate that the link fills with parity or padding; otherwise zero.
   DataRate get_probe_rate() const;
   // The loss that sending less would not remove. Proactive repair is sized for this, never for congestion loss.
   double get_random_loss_fraction() const;
+  // This link's share of its bottleneck, before random loss; nullopt while none is confirmed.
   std::optional<DataRate> get_capacity() const;
   Priority get_priority_limit() const;
 

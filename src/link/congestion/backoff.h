@@ -1,0 +1,63 @@
+#pragma once
+
+#include "link/congestion/delay_monitor.h"
+
+namespace wovenline {
+
+// Above what is treated as random loss (30%), with a margin for small samples.
+inline constexpr double kSevereLoss = 0.4;
+
+// The experiment that follows a congestion signal: send below the measured throughput, in one or more rounds, and see
+// whether the delay or the loss falls. Random loss and a longer path do not respond.
+class Backoff {
+ public:
+  enum class Outcome : uint8_t {
+    kPending,
+    // The signal ended when the rate fell.
+    kRelieved,
+    // The signal ended before the rate fell.
+    kTransient,
+    // The signal does not depend on the rate.
+    kIndependent,
+  };
+
+  // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending.
+  Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
+          DataRate usual_rate);
+
+  Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
+
+  DataRate get_pacing_rate() const;
+  DataRate get_throughput() const { return throughput_; }
+  // There is evidence of a bottleneck that neither random loss nor a longer path explains.
+  bool is_confirmed() const { return is_confirmed_; }
+  bool has_queue() const { return has_queue_; }
+  int get_round_count() const { return round_count_; }
+  // The datagrams of the last round that ended.
+  const DeliverySpan& get_test_span() const { return test_span_; }
+
+ private:
+  void start_round(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay);
+  Outcome add_signal_sample(const DeliverySpan& span, const DelayMonitor& delay);
+  void update_throughput(const DelayMonitor& delay);
+  bool is_test_complete() const;
+  Outcome evaluate_test(Instant now, const DelayMonitor& delay);
+  bool has_excess_loss(const DeliverySpan& span) const;
+
+  double random_loss_fraction_;
+  DataRate usual_rate_;
+  bool is_confirmed_ = false;
+  bool has_queue_ = false;
+  int round_count_ = 0;
+  int unresponsive_round_count_ = 0;
+  Instant round_start_time_;
+  DataRate throughput_;
+  Duration queue_delay_{};
+  // Datagrams sent before this round, the newest of them not yet merged, and those sent during it.
+  DeliverySpan signal_span_;
+  DeliverySpan recent_span_;
+  DeliverySpan test_span_;
+  Duration test_start_queue_delay_{};
+};
+
+}  // namespace wovenline

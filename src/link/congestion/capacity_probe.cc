@@ -1,0 +1,61 @@
+#include "link/congestion/capacity_probe.h"
+
+#include <cmath>
+
+namespace wovenline {
+namespace {
+
+// Relative growth per second: slow near the known capacity, where congestion is likely, and fast far from it.
+constexpr double kMinGrowth = 0.3;
+constexpr double kMaxGrowth = 1.5;
+constexpr double kSlowDistance = 0.1;  // Natural logarithm of the ratio to the known capacity.
+constexpr double kGrowthPerDistance = 4;
+// The rate overshoots by the growth during one round trip and the detection time.
+constexpr double kMaxOvershoot = 0.25;
+constexpr Duration kDetectionTime = 80ms;
+// Slower links grow as if they had this rate, so that they reach the lowest video layer within a second.
+constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(400);
+// Without feedback the rate stops at this multiple of what is validated.
+constexpr double kMaxLead = 1.6;
+constexpr Duration kMinSpanDuration = 80ms;
+constexpr double kMinSpanDatagramCount = 10;
+constexpr Duration kProgressTimeout = 2s;
+
+}  // namespace
+
+CapacityProbe::CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time)
+    : start_time_(now),
+      update_time_(now),
+      progress_time_(now),
+      rate_(std::clamp(start_rate, known_capacity * 0.3, known_capacity)),
+      known_capacity_(known_capacity),
+      max_growth_(std::clamp(kMaxOvershoot / to_seconds(round_trip_time + kDetectionTime), kMinGrowth, kMaxGrowth)) {}
+
+void CapacityProbe::update_rate(Instant now) {
+  const Duration elapsed = std::min(now - update_time_, kDetectionTime);
+  if (elapsed < 5ms) return;
+  update_time_ = now;
+  const double distance = std::abs(std::log(rate_ / known_capacity_));
+  const double growth =
+      std::clamp(kMinGrowth + kGrowthPerDistance * (distance - kSlowDistance), kMinGrowth, max_growth_);
+  rate_ += std::max(rate_, kMinGrowthBase) * (growth * to_seconds(elapsed));
+  rate_ = std::min(rate_, std::max(validated_rate_, known_capacity_) * kMaxLead);
+}
+
+void CapacityProbe::add_sample(Instant now, Instant send_time, const DeliverySpan& span, double random_loss_fraction,
+                               bool is_congestion_suspected) {
+  if (send_time <= start_time_) return;
+  span_ += span;
+  if (is_congestion_suspected || span_.send_duration < kMinSpanDuration ||
+      span_.get_datagram_count() < kMinSpanDatagramCount)
+    return;
+  const DataRate throughput = std::min(span_.get_throughput(random_loss_fraction), rate_);
+  span_ = {};
+  if (throughput <= validated_rate_) return;
+  validated_rate_ = throughput;
+  progress_time_ = now;
+}
+
+bool CapacityProbe::has_timed_out(Instant now) const { return now - progress_time_ > kProgressTimeout; }
+
+}  // namespace wovenline

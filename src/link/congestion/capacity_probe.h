@@ -1,0 +1,32 @@
+#pragma once
+
+#include "link/congestion/delivery_span.h"
+
+namespace wovenline {
+
+// A rising rate that the link fills with padding. Media is restored only up to the rate that arrived without
+// congestion, so a failed probe changes no flow.
+class CapacityProbe {
+ public:
+  CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time);
+
+  void update_rate(Instant now);
+  void add_sample(Instant now, Instant send_time, const DeliverySpan& span, double random_loss_fraction,
+                  bool is_congestion_suspected);
+
+  DataRate get_rate() const { return rate_; }
+  DataRate get_validated_rate() const { return validated_rate_; }
+  bool has_timed_out(Instant now) const;
+
+ private:
+  Instant start_time_;
+  Instant update_time_;
+  Instant progress_time_;
+  DataRate rate_;
+  DataRate known_capacity_;
+  DataRate validated_rate_;
+  double max_growth_;
+  DeliverySpan span_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,57 @@
+#include "link/congestion/delay_monitor.h"
+
+namespace wovenline {
+namespace {
+
+// The base rises by 1 ms a second until a sample lowers it, which covers five times the clocks' drift.
+constexpr int kBaseRiseDivisor = 1000;
+constexpr int kJitterSmoothing = 32;  // Samples.
+// Shorter periods are bursts of the sender or stalls of a host.
+constexpr Duration kMinSignalDuration = 25ms;
+constexpr uint32_t kMinSignalSampleCount = 2;
+// Changes of delay, beyond jitter, that show a queue draining and growing.
+constexpr Duration kMinFall = 5ms;
+constexpr Duration kMinGrowth = 15ms;
+
+}  // namespace
+
+void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance) {
+  const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
+  if (!has_sample_) delay_ = base_delay_ = delay;
+  has_sample_ = true;
+  // The limit keeps a step or a growing queue from being learned as jitter.
+  const Duration change = std::min(std::chrono::abs(delay - delay_), 2 * jitter_ + 2ms);
+  jitter_ += (change - jitter_) / kJitterSmoothing;
+  base_delay_ = std::min(base_delay_ + span.send_duration / kBaseRiseDivisor, delay);
+  const Duration lower_delay = std::min(delay, delay_);
+  delay_ = delay;
+
+  const Duration threshold_delay = base_delay_ + tolerance.threshold + get_noise_margin();
+  if (!is_elevated_ || delay <= threshold_delay || delay < period_max_delay_ - kMinFall - get_noise_margin()) {
+    restart_period();
+    is_elevated_ = delay > threshold_delay;
+    return;
+  }
+  period_max_delay_ = std::max(period_max_delay_, delay);
+  elevated_span_ += span;
+  area_ms2_ += to_milliseconds(std::max(lower_delay - threshold_delay, 0us)) * to_milliseconds(span.arrival_duration);
+  has_signal_ = area_ms2_ >= tolerance.area_ms2 && elevated_span_.arrival_duration >= kMinSignalDuration &&
+                elevated_span_.feedback_count >= kMinSignalSampleCount;
+}
+
+void DelayMonitor::raise_base_delay() {
+  base_delay_ = std::max(base_delay_, std::min(period_start_delay_, delay_));
+  restart_period();
+  is_elevated_ = false;
+}
+
+void DelayMonitor::restart_period() {
+  has_signal_ = false;
+  period_start_delay_ = period_max_delay_ = delay_;
+  area_ms2_ = 0;
+  elevated_span_ = {};
+}
+
+bool DelayMonitor::has_grown() const { return delay_ - period_start_delay_ > kMinGrowth + get_noise_margin(); }
+
+}  // namespace wovenline

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "link/congestion/delivery_span.h"
+
+namespace wovenline {
+
+// When one-way delay above the base counts as a queue.
+struct DelayTolerance {
+  // Raised by the measured jitter.
+  Duration threshold{};
+  // The integral of the delay above the threshold over time, in square milliseconds.
+  double area_ms2 = 0;
+};
+
+// Detects a queue from one-way delay. An elevated period is a run of samples above the threshold that do not fall.
+class DelayMonitor {
+ public:
+  void add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance);
+  // Accepts the present delay as the path's own.
+  void raise_base_delay();
+  void restart_period();
+
+  Duration get_queue_delay() const { return delay_ - base_delay_; }
+  // The change of delay that jitter alone rarely exceeds.
+  Duration get_noise_margin() const { return 3 * jitter_; }
+  bool is_elevated() const { return is_elevated_; }
+  bool has_signal() const { return has_signal_; }
+  // Unlike a longer path, a queue keeps growing after it has crossed the threshold.
+  bool has_grown() const;
+  // Without the first sample, whose gap may be a change of path.
+  const DeliverySpan& get_elevated_span() const { return elevated_span_; }
+
+ private:
+  bool has_sample_ = false;
+  bool is_elevated_ = false;
+  bool has_signal_ = false;
+  Duration delay_{};
+  Duration base_delay_{};
+  Duration jitter_{};
+  Duration period_start_delay_{};
+  Duration period_max_delay_{};
+  double area_ms2_ = 0;
+  DeliverySpan elevated_span_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+
+#include "link/congestion/link_feedback.h"
+
+namespace wovenline {
+
+// The fate of the datagrams that were sent between two acknowledged ones.
+struct DeliverySpan {
+  uint32_t feedback_count = 0;
+  double delivered_count = 0;
+  double lost_count = 0;
+  double delivered_bytes = 0;
+  double lost_bytes = 0;
+  Duration send_duration{};
+  Duration arrival_duration{};
+
+  static DeliverySpan from_feedback(const LinkFeedback& previous, const LinkFeedback& feedback) {
+    return {1,
+            static_cast<double>(feedback.delivered_datagrams),
+            static_cast<double>(feedback.lost_datagrams),
+            static_cast<double>(feedback.delivered_bytes),
+            static_cast<double>(feedback.lost_bytes),
+            std::max(feedback.send_time - previous.send_time, 0us),
+            std::max(feedback.peer_arrival_time - previous.peer_arrival_time, 0us)};
+  }
+
+  DeliverySpan& operator+=(const DeliverySpan& other) {
+    feedback_count += other.feedback_count;
+    delivered_count += other.delivered_count;
+    lost_count += other.lost_count;
+    delivered_bytes += other.delivered_bytes;
+    lost_bytes += other.lost_bytes;
+    send_duration += other.send_duration;
+    arrival_duration += other.arrival_duration;
+    return *this;
+  }
+
+  double get_datagram_count() const { return delivered_count + lost_count; }
+  double get_loss_fraction() const { return lost_count / std::max(get_datagram_count(), 1.0); }
+  DataRate get_send_rate() const {
+    return DataRate::from_bytes(delivered_bytes + lost_bytes, std::max(send_duration, kMinDuration));
+  }
+
+  // The rate that left the bottleneck. Random loss applies after it, so the datagrams lost that way count.
+  DataRate get_throughput(double random_loss_fraction) const {
+    const double byte_count = std::min(delivered_bytes / (1 - random_loss_fraction), delivered_bytes + lost_bytes);
+    return DataRate::from_bytes(byte_count, std::max({send_duration, arrival_duration, kMinDuration}));
+  }
+
+ private:
+  static constexpr Duration kMinDuration = 1ms;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "common/units.h"
+
+namespace wovenline {
+
+// What one acknowledgement newly told the sender.
+struct LinkFeedback {
+  uint32_t delivered_datagrams = 0;
+  uint32_t delivered_bytes = 0;
+  uint32_t lost_datagrams = 0;
+  uint32_t lost_bytes = 0;
+  // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
+  // has an unknown offset, drifts by up to 200 ppm and does not wrap.
+  Instant send_time;
+  Duration peer_arrival_time{};
+  // Without the time that the peer held the acknowledgement.
+  Duration round_trip_time{};
+};
+
+}  // namespace wovenline

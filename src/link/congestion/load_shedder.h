@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "link/congestion/offered_load.h"
+
+namespace wovenline {
+
+inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
+inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, 128);
+
+// Turns a rate budget into a priority limit, with hysteresis. The cost of a limit is the rate on the wire, with headers
+// and repair, of the media below it.
+class LoadShedder {
+ public:
+  LoadShedder(LinkKind kind, Instant now);
+
+  void record_offered_message(Priority priority, size_t size);
+  // size excludes padding.
+  void record_sent_bytes(size_t size) { sent_bytes_ += size; }
+  // is_congested marks a period whose retransmissions say nothing about the usual overhead.
+  void update_rates(Instant now, double random_loss_fraction, bool is_congested);
+  // Priorities below min_limit are carried whatever the budget.
+  void update_limit(Instant now, std::optional<DataRate> budget, size_t queued_bytes, Priority min_limit);
+
+  Priority get_limit() const { return limit_; }
+  // The priority that would be shed next.
+  Priority get_marginal_priority() const { return marginal_priority_; }
+  DataRate get_cost(Priority limit) const;
+  // The smallest budget under which the present limit stays.
+  DataRate get_required_budget() const;
+
+ private:
+  Priority find_affordable_limit(DataRate budget, double video_utilization, double audio_utilization) const;
+
+  OfferedLoad offered_load_;
+  Priority limit_ = kNoPriorityLimit;
+  Priority marginal_priority_ = 0;
+  // The lowest limit of the current period and of the previous one. Traffic above them may not have returned yet.
+  std::array<Priority, 2> recent_limits_{kNoPriorityLimit, kNoPriorityLimit};
+  Instant period_start_time_;
+  Instant update_time_;
+  Instant shed_time_ = kDistantPast;
+  double admitted_bytes_ = 0;
+  double sent_bytes_ = 0;
+  // cost = offered rate * cost_factor_ + overhead_
+  double cost_factor_ = 1;
+  DataRate overhead_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,75 @@
+#include "link/congestion/loss_monitor.h"
+
+#include <cmath>
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kMinIntervalDuration = 8ms;  // Longer than a policer's bucket.
+constexpr double kMinIntervalDatagramCount = 8;
+// Independent loss reaches this score about once in e^8 runs.
+constexpr double kSignalScore = 8;
+// A signal takes 80 ms of uninterrupted loss and at least four intervals.
+constexpr double kMaxScorePerMillisecond = 0.1;
+constexpr double kMaxScorePerInterval = 2.5;
+constexpr double kMinAssumedLoss = 0.005;  // Keeps the ratio of one loss finite.
+constexpr double kMaxLoss = 0.9;           // Keeps divisions by the delivered share finite.
+// The average spans both: several outages of a bursty link, and enough datagrams on an idle one.
+constexpr Duration kAverageDuration = 2s;
+constexpr double kAverageDatagramCount = 300;
+// Per second. A load that grows slowly into a policer is still detected.
+constexpr double kMaxVerifiedLossRise = 0.01;
+
+}  // namespace
+
+void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase) {
+  interval_ += span;
+  if (interval_.send_duration < kMinIntervalDuration || interval_.get_datagram_count() < kMinIntervalDatagramCount)
+    return;
+  const DeliverySpan interval = interval_;
+  interval_ = {};
+
+  if (interval.lost_count > 0 || score_ > 0) {
+    const double usual_loss = std::max(verified_loss_, kMinAssumedLoss);
+    const double raised_loss = usual_loss + (detected_increase + usual_loss / 2) * (1 - usual_loss);
+    const double ratio = interval.lost_count * std::log(raised_loss / usual_loss) +
+                         interval.delivered_count * std::log((1 - raised_loss) / (1 - usual_loss));
+    const double max_score =
+        std::min(kMaxScorePerInterval, kMaxScorePerMillisecond * to_milliseconds(interval.send_duration));
+    (score_ > 0 ? suspect_span_ : first_suspect_interval_) += interval;
+    score_ = std::min(score_ + std::min(ratio, max_score), 2 * kSignalScore);
+    if (score_ > 0) return;
+    learn_loss(suspect_span_ += first_suspect_interval_);
+    restart_run();
+  } else {
+    learn_loss(interval);
+  }
+}
+
+void LossMonitor::accept_as_random(const DeliverySpan& span, bool is_tested) {
+  is_tested_ = is_tested;
+  window_fill_ = 0;
+  is_refining_ = true;
+  learn_loss(span);
+  restart_run();
+}
+
+void LossMonitor::restart_run() {
+  interval_ = first_suspect_interval_ = suspect_span_ = {};
+  score_ = 0;
+}
+
+bool LossMonitor::has_signal() const { return score_ >= kSignalScore; }
+
+void LossMonitor::learn_loss(const DeliverySpan& span) {
+  const double weight = std::min({to_seconds(span.send_duration) / to_seconds(kAverageDuration),
+                                  span.get_datagram_count() / kAverageDatagramCount, 1.0});
+  if (weight <= 0) return;
+  window_fill_ = std::min(window_fill_ + weight, 1.0);
+  mean_loss_ += (std::min(span.get_loss_fraction(), kMaxLoss) - mean_loss_) * weight / window_fill_;
+  const double max_rise = is_refining_ ? 1 : kMaxVerifiedLossRise * to_seconds(span.send_duration);
+  verified_loss_ = std::min(mean_loss_, verified_loss_ + max_rise);
+  is_refining_ = is_refining_ && window_fill_ < 1;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,27 @@
+// How much delay and loss a link accepts before it yields. Links that share a bottleneck see the same delay and loss,
+// and the one with the least important traffic yields first, so their limits converge without communication.
+#pragma once
+
+#include "link/congestion/delay_monitor.h"
+#include "wire/priority.h"
+
+namespace wovenline {
+
+struct Tolerance {
+  DelayTolerance delay;
+  // The rise of the loss fraction that is detected at all.
+  double detected_loss_increase = 0;
+  // A smaller rise for a shorter time is accepted: it is what another link's probe causes.
+  double brief_loss_increase = 0;
+  Duration brief_loss_duration{};
+};
+
+// While no bottleneck is known. marginal_priority is the highest one carried.
+Tolerance get_unlimited_tolerance(Priority marginal_priority);
+// While sending within a known capacity.
+Tolerance get_hold_tolerance(Priority marginal_priority);
+// While probing for the traffic at limit.
+Tolerance get_probe_tolerance(Priority limit);
+Duration get_probe_interval(Priority limit, int failed_probe_count);
+
+}  // namespace wovenline
