@@ -1,4 +1,4 @@
-foreach(part IN ITEMS scenario network workload checker report load emulator cluster simulator)
+foreach(part IN ITEMS scenario addressing network workload checker report load emulator cluster simulator)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${part}/CMakeLists.txt)
     add_subdirectory(${part})
   endif()

@@ -15,11 +15,14 @@ Value read_control_value(const cmsghdr* control) {
   return value;
 }
 
-// Sets local_ip and segment_size if header carries them.
-void read_control_messages(msghdr& header, IpAddress& local_ip, size_t& segment_size) {
+// Sets local_ip, segment_size and kernel_time if header carries them.
+void read_control_messages(msghdr& header, IpAddress& local_ip, size_t& segment_size, MeshTime& kernel_time) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == IPPROTO_UDP && control->cmsg_type == UDP_GRO) {
       segment_size = read_control_value<int>(control);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMP) {
+      const auto time = read_control_value<timeval>(control);
+      kernel_time = MeshTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_usec}};
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       local_ip = IpAddress::from_ipv4(ntohl(read_control_value<in_pktinfo>(control).ipi_addr.s_addr));
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
@@ -60,11 +63,12 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(const UdpSocke
     MutableBytes payload{&buffers_[index * kBufferStride], headers_[index].msg_len};
     NetworkPath source{.remote = from_kernel_address(messages_[index].address)};
     size_t segment_size = payload.size();
-    read_control_messages(headers_[index].msg_hdr, source.local, segment_size);
+    MeshTime kernel_time;
+    read_control_messages(headers_[index].msg_hdr, source.local, segment_size, kernel_time);
     reset_header(headers_[index].msg_hdr);
     do {
       const size_t size = std::min(segment_size, payload.size());
-      datagrams_.push_back({source, payload.first(size)});
+      datagrams_.push_back({source, payload.first(size), kernel_time});
       payload = payload.subspan(size);
     } while (!payload.empty());
   }

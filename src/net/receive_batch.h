@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/datagram.h"
+#include "common/units.h"
 #include "net/socket_calls.h"
 #include "net/udp_socket.h"
 
@@ -15,6 +16,8 @@ namespace wovenline {
 struct ReceivedDatagram {
   NetworkPath source;
   MutableBytes payload;
+  // When the kernel received it, on the wall clock. Set only for a socket with SO_TIMESTAMP.
+  MeshTime kernel_time;
 };
 
 // Buffers for recvmmsg, usable with any number of sockets by one thread.

@@ -1,0 +1,90 @@
+#include "lab/addressing/machine_layout.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "common/input_error.h"
+
+namespace wovenline {
+namespace {
+
+// Next to the lab's other ports.
+constexpr uint16_t kDefaultMachinePort = 15710;
+// Each emulator thread holds a connection to every other machine.
+constexpr size_t kMaxMachineCount = 256;
+
+SocketAddress parse_machine_address(const std::string& text) {
+  std::optional<SocketAddress> address = SocketAddress::parse_text(text);
+  if (const std::optional<IpAddress> ip = IpAddress::parse_text(text)) address = {*ip, kDefaultMachinePort};
+  if (!address || address->ip.is_unspecified() || address->port == 0 || address->port > UINT16_MAX - 2) {
+    throw InputError("--machines: '" + text + "' is not IP or IP:PORT, with a port from 1 to 65533");
+  }
+  return *address;
+}
+
+}  // namespace
+
+std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index) {
+  if (node_index < scenario.relays.size()) return scenario.relays[node_index].name;
+  return "control-" + std::to_string(node_index - scenario.relays.size());
+}
+
+MachineLayout::MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index)
+    : descriptions_(descriptions), local_index_(local_index) {
+  if (local_index >= std::max<size_t>(descriptions.size(), 1)) {
+    throw InputError("--machine-index " + std::to_string(local_index) + " is outside the " +
+                     std::to_string(descriptions.size()) + " entries of --machines; the first has index 0");
+  }
+  if (descriptions.size() > kMaxMachineCount) {
+    throw InputError("--machines has more than " + std::to_string(kMaxMachineCount) + " entries");
+  }
+  if (descriptions.empty()) return;
+  relay_machines_ = control_machines_ = caller_machines_ = {};
+  for (const std::string& description : descriptions) add_machine(description);
+  if (relay_machines_.empty() || control_machines_.empty() || caller_machines_.empty()) {
+    throw InputError("--machines: each of the roles relays, control and callers needs a machine");
+  }
+}
+
+void MachineLayout::add_machine(const std::string& description) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(description, absl::MaxSplits('/', 1));
+  const MachineIndex machine = addresses_.size();
+  const SocketAddress address = parse_machine_address(parts.first);
+  if (has_machine_ip(address.ip)) throw InputError("--machines lists " + address.ip.to_string() + " twice");
+  addresses_.push_back(address);
+  const std::string roles = parts.second.empty() ? "relays+control+callers" : parts.second;
+  for (const absl::string_view role : absl::StrSplit(roles, '+')) {
+    if (role == "relays") {
+      relay_machines_.push_back(machine);
+    } else if (role == "control") {
+      control_machines_.push_back(machine);
+    } else if (role == "callers") {
+      caller_machines_.push_back(machine);
+    } else {
+      throw InputError("--machines: role '" + std::string(role) + "' is not relays, control or callers");
+    }
+  }
+}
+
+SocketAddress MachineLayout::get_address(MachineIndex machine, MachinePort port) const {
+  return {addresses_[machine].ip, static_cast<uint16_t>(addresses_[machine].port + static_cast<uint16_t>(port))};
+}
+
+bool MachineLayout::has_machine_ip(const IpAddress& ip) const {
+  return std::any_of(addresses_.begin(), addresses_.end(), [&](const SocketAddress& other) { return other.ip == ip; });
+}
+
+// Round robin spreads the relays of a busy region over all machines.
+MachineIndex MachineLayout::get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const {
+  if (node_index < scenario.relays.size()) return relay_machines_[node_index % relay_machines_.size()];
+  return control_machines_[(node_index - scenario.relays.size()) % control_machines_.size()];
+}
+
+MachineIndex MachineLayout::get_cap_machine(const Scenario& scenario, RegionIndex source,
+                                            RegionIndex destination) const {
+  const Region& region = scenario.regions[source];
+  return get_node_machine(scenario, region.first_relay + (source + destination) % std::max(region.relay_count, 1U));
+}
+
+}  // namespace wovenline

@@ -1,0 +1,61 @@
+// Which machine runs which part of a scenario. Every machine computes the same layout from the same list.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+#include "lab/scenario/scenario.h"
+
+namespace wovenline {
+
+using MachineIndex = uint32_t;
+
+// Relays first, in scenario order, then control nodes.
+using LabNodeIndex = uint32_t;
+
+inline size_t get_node_count(const Scenario& scenario) { return scenario.relays.size() + scenario.control_node_count; }
+inline LabNodeIndex get_control_node_index(const Scenario& scenario, uint32_t control_index) {
+  return scenario.relays.size() + control_index;
+}
+std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index);
+
+// A machine listens on three consecutive TCP ports, from the port in its description.
+enum class MachinePort : uint16_t { kCoordination, kDatagramTunnel, kStreamTunnel };
+
+class MachineLayout {
+ public:
+  // One machine that runs everything and opens no port to others.
+  MachineLayout() = default;
+  // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control and callers; the default is all three.
+  // An empty list means one machine. Throws InputError.
+  MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index);
+
+  size_t get_machine_count() const { return std::max<size_t>(addresses_.size(), 1); }
+  MachineIndex get_local_index() const { return local_index_; }
+  bool is_distributed() const { return addresses_.size() > 1; }
+  const std::vector<std::string>& get_descriptions() const { return descriptions_; }
+  SocketAddress get_address(MachineIndex machine, MachinePort port) const;
+  bool has_machine_ip(const IpAddress& ip) const;
+
+  MachineIndex get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const;
+  bool is_local_node(const Scenario& scenario, LabNodeIndex node_index) const {
+    return get_node_machine(scenario, node_index) == local_index_;
+  }
+  // They play the calls in turn. Both callers of a call run on one machine, so each latency is measured on one clock.
+  const std::vector<MachineIndex>& get_caller_machines() const { return caller_machines_; }
+  // The one machine that applies the cap from source to destination, which all their relays share.
+  MachineIndex get_cap_machine(const Scenario& scenario, RegionIndex source, RegionIndex destination) const;
+
+ private:
+  void add_machine(const std::string& description);
+
+  std::vector<std::string> descriptions_;
+  std::vector<SocketAddress> addresses_;
+  MachineIndex local_index_ = 0;
+  std::vector<MachineIndex> relay_machines_{0};
+  std::vector<MachineIndex> control_machines_{0};
+  std::vector<MachineIndex> caller_machines_{0};
+};
+
+}  // namespace wovenline

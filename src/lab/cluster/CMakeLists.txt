@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+wovenline_add_library(cluster wovenline_emulator wovenline_load wovenline_report tomlplusplus::tomlplusplus)

@@ -1,0 +1,155 @@
+#include "lab/cluster/cluster_directory.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "common/input_error.h"
+#include "lab/network/network_state.h"
+#include "runtime/http/http_message.h"
+#include "runtime/support/files.h"
+#include "runtime/support/key_file.h"
+
+namespace wovenline {
+namespace {
+
+// The lowest value that docs/control.md allows, and the round trips that it asks for.
+constexpr Duration kMinElectionTimeout = 300ms;
+constexpr int kElectionTimeoutRoundTrips = 5;
+
+void write_toml_file(const std::filesystem::path& path, const toml::table& table) {
+  std::ostringstream text;
+  text << table << '\n';
+  write_file_atomically(path, text.str());
+}
+
+std::string format_address(const IpAddress& ip, uint16_t port) { return SocketAddress{ip, port}.to_string(); }
+
+Duration choose_election_timeout(const Scenario& scenario) {
+  const NetworkState network(scenario, {});
+  Duration timeout = kMinElectionTimeout;
+  for (uint32_t first = 0; first < scenario.control_node_count; ++first) {
+    for (uint32_t second = 0; second < scenario.control_node_count; ++second) {
+      const auto delay =
+          network.get_stream_delay(Endpoint::for_control(scenario, first), Endpoint::for_control(scenario, second));
+      timeout = std::max(timeout, kElectionTimeoutRoundTrips * 2 * delay.value_or(0us));
+    }
+  }
+  return timeout;
+}
+
+toml::table describe_relay(const Scenario& scenario, RelayIndex relay) {
+  return toml::table{{"id", to_relay_id(relay)},
+                     {"name", scenario.relays[relay].name},
+                     {"region", scenario.regions[scenario.relays[relay].region].name}};
+}
+
+toml::table make_members(const Scenario& scenario, const AddressPlan& addresses) {
+  toml::array relays;
+  for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
+    toml::table member = describe_relay(scenario, relay);
+    member.insert("addresses", toml::array{format_address(addresses.get_advertised_ip(relay), kLabRelayPort)});
+    relays.push_back(std::move(member));
+  }
+  return toml::table{{"relays", std::move(relays)}};
+}
+
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay) {
+  const IpAddress listen_ip = addresses.get_listen_ip(relay);
+  toml::array control_urls;
+  for (uint32_t control = 0; control < scenario.control_node_count; ++control) {
+    control_urls.push_back(
+        format_http_url(addresses.get_advertised_ip(get_control_node_index(scenario, control)), kLabControlApiPort));
+  }
+  toml::table config = describe_relay(scenario, relay);
+  config.insert("listen", toml::array{format_address(listen_ip, kLabRelayPort)});
+  config.insert("advertise", toml::array{format_address(addresses.get_advertised_ip(relay), kLabRelayPort)});
+  config.insert("admin_listen", format_address(listen_ip, kLabMetricsPort));
+  config.insert("key_file", "../mesh.keys");
+  config.insert("members_file", "../members.toml");
+  config.insert("control_urls", std::move(control_urls));
+  config.insert("control_bind_ip", listen_ip.to_string());
+  config.insert("workers", scenario.relay_worker_count);
+  config.insert("wall_clock_offset_file", "clock_offset");
+  if (!scenario.tuning_text.empty()) config.insert("tuning", toml::parse(scenario.tuning_text));
+  if (scenario.relay_capacity_calls) config.insert("capacity_callers", *scenario.relay_capacity_calls);
+  return config;
+}
+
+toml::table make_control_config(const Scenario& scenario, const AddressPlan& addresses, LabNodeIndex node) {
+  toml::array nodes;
+  for (uint32_t control = 0; control < scenario.control_node_count; ++control) {
+    const LabNodeIndex peer = get_control_node_index(scenario, control);
+    nodes.push_back(
+        toml::table{{"name", get_node_name(scenario, peer)},
+                    {"url", format_http_url(addresses.get_advertised_ip(peer), kLabControlApiPort)},
+                    {"etcd_peer_url", format_http_url(addresses.get_advertised_ip(peer), kLabEtcdPeerPort)}});
+  }
+  const IpAddress listen_ip = addresses.get_listen_ip(node);
+  return toml::table{{"name", get_node_name(scenario, node)},
+                     {"data_directory", "disk"},
+                     {"mesh_key_file", "../mesh.keys"},
+                     {"api_token_file", "../api.token"},
+                     {"listen", format_address(listen_ip, kLabControlApiPort)},
+                     {"admin_listen", format_address(listen_ip, kLabMetricsPort)},
+                     {"etcd", toml::table{{"client_listen", format_address(listen_ip, kLabEtcdClientPort)},
+                                          {"peer_listen", format_address(listen_ip, kLabEtcdPeerPort)},
+                                          {"election_timeout_ms", choose_election_timeout(scenario) / 1ms}}},
+                     {"nodes", std::move(nodes)}};
+}
+
+}  // namespace
+
+ClusterSecrets generate_cluster_secrets() {
+  SystemEntropy entropy;
+  std::array<uint8_t, 24> token{};
+  entropy.fill_bytes(token);
+  return {generate_mesh_key(1, entropy), absl::BytesToHexString(std::string(to_text(token)))};
+}
+
+ClusterDirectory::ClusterDirectory(const std::filesystem::path& root, const Scenario& scenario)
+    : root_(std::filesystem::absolute(root)), scenario_(scenario) {
+  const std::filesystem::path lock_file = root_ / "cluster.lock";
+  std::error_code error;
+  std::filesystem::create_directories(root_, error);
+  if (error) throw InputError("cannot create the directory " + root.string() + ": " + error.message());
+  if (std::filesystem::exists(root_ / "nodes") && !std::filesystem::exists(lock_file)) {
+    throw InputError((root / "nodes").string() + " exists and is not a cluster's; choose another directory");
+  }
+  lock_ = FileDescriptor(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  if (!lock_.is_open()) throw InputError("cannot write to " + root.string() + ": " + std::strerror(errno));
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) throw InputError("another cluster is using " + root.string());
+  std::filesystem::remove(get_cluster_file(root_));
+  std::filesystem::remove_all(root_ / "nodes");
+  std::filesystem::create_directory(root_ / "nodes");
+}
+
+ClusterDirectory::~ClusterDirectory() {
+  std::error_code ignored;
+  std::filesystem::remove(get_cluster_file(root_), ignored);
+  for (LabNodeIndex node = scenario_.relays.size(); node < get_node_count(scenario_); ++node) {
+    std::filesystem::remove_all(get_disk(node), ignored);
+    std::filesystem::remove_all(get_old_disk(node), ignored);
+  }
+}
+
+std::filesystem::path ClusterDirectory::get_node_directory(LabNodeIndex node) const {
+  return root_ / "nodes" / encode_percent_escapes(get_node_name(scenario_, node));
+}
+
+void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets) const {
+  save_key_file(root_ / "nodes" / "mesh.keys", {{secrets.mesh_key}});
+  write_file_atomically(get_token_file(), secrets.api_token + "\n", {.is_private = true});
+  write_toml_file(root_ / "nodes" / "members.toml", make_members(scenario_, addresses));
+  for (LabNodeIndex node = 0; node < get_node_count(scenario_); ++node) {
+    std::filesystem::create_directory(get_node_directory(node));
+    write_toml_file(get_config_file(node), node < scenario_.relays.size()
+                                               ? make_relay_config(scenario_, addresses, node)
+                                               : make_control_config(scenario_, addresses, node));
+  }
+}
+
+}  // namespace wovenline

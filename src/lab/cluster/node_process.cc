@@ -1,0 +1,160 @@
+#include "lab/cluster/node_process.h"
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <thread>
+
+#include "lab/emulator/process_tree.h"
+#include "net/clocks.h"
+#include "net/poller.h"
+#include "runtime/support/files.h"
+
+namespace wovenline {
+namespace {
+
+// After a signal, time for each thread to finish the system call that it is in.
+constexpr Duration kSignalSettleTime = 20ms;
+constexpr Duration kCopyTimeout = 60s;
+constexpr size_t kLogTailLineCount = 5;
+
+// cp skips the unwritten parts of etcd's preallocated 64 MiB files, which std::filesystem::copy would read and write.
+void copy_directory(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  std::filesystem::remove_all(destination);
+  ChildProcess copy({.arguments = {"cp", "--archive", "--sparse=always", "--", source, destination}});
+  if (copy.wait_for_exit(kCopyTimeout) != 0) {
+    throw std::runtime_error("cannot copy " + source.string() + " to " + destination.string());
+  }
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(const ClusterDirectory& directory, LabNodeIndex index, bool is_relay,
+                         std::function<void(pid_t)> observe_start)
+    : directory_(directory), index_(index), is_relay_(is_relay), observe_start_(std::move(observe_start)) {}
+
+std::optional<int> NodeProcess::reconcile_process() {
+  std::optional<int> unexpected_status;
+  if (process_ && wait_until_readable(process_->get_fd(), 0us)) {
+    // The CPU time is readable only until the process is reaped.
+    ended_cpu_time_ = read_cpu_time();
+    const std::optional<int> status = process_->wait_for_exit(0us);
+    has_crashed_ = !is_draining_;
+    if (!is_draining_ || status != 0) unexpected_status = status;
+    release_process();
+  }
+  start_if_due();
+  return unexpected_status;
+}
+
+void NodeProcess::start_if_due() {
+  if (process_ || stop_count_ > 0 || has_crashed_) return;
+  replace_disk();
+  process_ = std::make_unique<ChildProcess>(
+      ChildProcessOptions{.arguments = {get_executable_path(), is_relay_ ? "relay" : "control", "--config",
+                                        directory_.get_config_file(index_)},
+                          .log_file = directory_.get_log_file(index_)});
+  if (pause_count_ > 0) signal_processes(SIGSTOP);
+  observe_start_(process_->get_pid());
+}
+
+void NodeProcess::apply_event(const Event& event, bool is_undo) {
+  const int change = is_undo ? -1 : 1;
+  if (event.action == EventAction::kPause) {
+    pause_count_ += change;
+    signal_processes(pause_count_ > 0 ? SIGSTOP : SIGCONT);
+  } else if (event.action == EventAction::kStepClock) {
+    clock_step_ += change * event.clock_offset;
+    write_clock_offset();
+  } else if (event.action == EventAction::kBlackHole) {
+    black_hole_count_ += change;
+    apply_black_hole();
+  } else if (stop_count_ += change; is_undo) {
+    has_crashed_ = false;
+    if (event.disk != DiskState::kKeep) next_disk_ = event.disk;
+  } else if (event.action == EventAction::kKill) {
+    kill_processes();
+  } else if (process_ && !is_draining_) {
+    read_peak_memory_mib();
+    is_draining_ = true;
+    process_->send_signal(SIGTERM);
+  }
+}
+
+void NodeProcess::set_machine_clock_offset(Duration offset) {
+  machine_clock_offset_ = offset;
+  write_clock_offset();
+}
+
+void NodeProcess::write_clock_offset() const {
+  if (!is_relay_) return;
+  write_file_atomically(directory_.get_clock_offset_file(index_),
+                        std::to_string(to_milliseconds(clock_step_ + machine_clock_offset_)) + "\n");
+}
+
+void NodeProcess::apply_black_hole() const {}
+
+void NodeProcess::signal_processes(int signal_number) const {
+  if (!process_) return;
+  for (const pid_t pid : list_process_tree(process_->get_pid())) kill(pid, signal_number);
+}
+
+void NodeProcess::kill_processes() {
+  if (!process_) return;
+  read_peak_memory_mib();
+  ended_cpu_time_ = read_cpu_time();
+  signal_processes(SIGKILL);
+  release_process();
+}
+
+void NodeProcess::release_process() {
+  process_.reset();
+  is_draining_ = false;
+}
+
+void NodeProcess::save_old_disk() {
+  signal_processes(SIGSTOP);
+  std::this_thread::sleep_for(kSignalSettleTime);
+  copy_directory(directory_.get_disk(index_), directory_.get_old_disk(index_));
+  signal_processes(SIGCONT);
+}
+
+void NodeProcess::replace_disk() {
+  const DiskState disk = std::exchange(next_disk_, DiskState::kKeep);
+  if (is_relay_ || disk == DiskState::kKeep) return;
+  std::filesystem::remove_all(directory_.get_disk(index_));
+  if (disk == DiskState::kOld) copy_directory(directory_.get_old_disk(index_), directory_.get_disk(index_));
+}
+
+std::optional<pid_t> NodeProcess::get_pid() const {
+  return process_ ? std::optional(process_->get_pid()) : std::nullopt;
+}
+
+Duration NodeProcess::read_cpu_time() {
+  clockid_t clock_id{};
+  const bool has_clock = process_ && clock_getcpuclockid(process_->get_pid(), &clock_id) == 0;
+  return ended_cpu_time_ + (has_clock ? read_clock(clock_id) : 0us);
+}
+
+double NodeProcess::read_peak_memory_mib() {
+  if (!process_) return peak_memory_mib_;
+  std::ifstream status("/proc/" + std::to_string(process_->get_pid()) + "/status");
+  for (std::string word; status >> word;) {
+    if (double kib = 0; word == "VmHWM:" && status >> kib) peak_memory_mib_ = std::max(peak_memory_mib_, kib / 1024);
+  }
+  return peak_memory_mib_;
+}
+
+std::string read_log_tail(const std::filesystem::path& log_file) {
+  std::ifstream log(log_file);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back(line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  std::string tail = "; see " + log_file.string();
+  for (const std::string& line : lines) tail += "\n  " + line;
+  return tail;
+}
+
+}  // namespace wovenline

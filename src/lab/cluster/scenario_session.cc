@@ -1,0 +1,78 @@
+#include "lab/cluster/scenario_session.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <iostream>
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kMaxSleepDuration = 20ms;
+constexpr Duration kTerminalProgressInterval = 250ms;
+constexpr Duration kLogProgressInterval = 5s;
+// Returns to the start of the terminal's line and erases it.
+constexpr std::string_view kEraseLine = "\r\033[K";
+
+}  // namespace
+
+ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan, const ClusterOptions& options,
+                                 InterruptibleWaiter& waiter)
+    : waiter_(waiter),
+      is_endless_(options.is_endless),
+      has_terminal_(isatty(STDERR_FILENO) != 0),
+      cluster_(scenario, options, waiter),
+      player_(cluster_, [this](const std::string& line) { print_line(line); }) {
+  cluster_.start_warmup();
+  if (!is_endless_) player_.add_events(scenario.events, 0us);
+  const std::vector<MachineIndex>& caller_machines = cluster_.get_layout().get_caller_machines();
+  const LoadConfig config{
+      .control_urls = cluster_.get_control_urls(),
+      .api_token = cluster_.get_api_token(),
+      .start_time = std::chrono::steady_clock::time_point(cluster_.get_start_time().time_since_epoch()),
+      .endless = is_endless_,
+      .share_index = static_cast<size_t>(
+          std::find(caller_machines.begin(), caller_machines.end(), options.machine_index) - caller_machines.begin()),
+      .share_count = caller_machines.size()};
+  load_ = std::async(std::launch::async, [this, &plan, config] {
+    return config.share_index < config.share_count ? run_load(plan, config, stop_requested_, progress_)
+                                                   : RunRecord(plan);
+  });
+}
+
+ScenarioSession::~ScenarioSession() {
+  stop_requested_ = true;
+  if (load_.valid()) load_.wait();
+  if (has_terminal_) std::cerr << kEraseLine;
+}
+
+void ScenarioSession::run_once(Duration limit) {
+  player_.play_due_steps();
+  cluster_.supervise_processes();
+  if (!is_endless_) print_progress();
+  const Duration now = cluster_.get_scenario_time();
+  waiter_.sleep_for(std::min({limit, player_.get_next_step_time().value_or(limit), now + kMaxSleepDuration}) - now);
+}
+
+bool ScenarioSession::has_load_ended() const {
+  return load_.valid() && load_.wait_for(0s) == std::future_status::ready;
+}
+
+void ScenarioSession::print_progress() {
+  const Duration now = cluster_.get_scenario_time();
+  if (now < next_progress_time_) return;
+  next_progress_time_ = now + (has_terminal_ ? kTerminalProgressInterval : kLogProgressInterval);
+  const double duration_s = to_seconds(cluster_.get_scenario().duration);
+  const std::string text = fmt::format(
+      "{}: {} calls admitted, {} refused, {} audio packets delivered",
+      now < 0us ? "warm-up" : fmt::format("{:.0f} of {:g} s", std::min(to_seconds(now), duration_s), duration_s),
+      progress_.admitted_calls.load(), progress_.refused_calls.load(), progress_.delivered_audio.load());
+  std::cerr << (has_terminal_ ? std::string(kEraseLine) + text : text + "\n");
+}
+
+void ScenarioSession::print_line(const std::string& text) const {
+  std::cerr << fmt::format("{}{:.1f} s: {}\n", has_terminal_ ? kEraseLine : "",
+                           to_seconds(cluster_.get_scenario_time()), text);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,267 @@
+#include "lab/emulator/datagram_worker.h"
+
+#include <sys/prctl.h>
+
+#include "net/clocks.h"
+#include "runtime/support/logging.h"
+
+namespace wovenline {
+namespace {
+
+// While datagrams flow, a worker polls at this interval instead of blocking on its sockets. Senders then never pay
+// for waking it, and kernel timestamps keep the wait out of the emulated delay. See journal/emulator.md.
+constexpr Duration kPollInterval = 250us;
+// After this long without input it blocks, so that an idle emulator uses no CPU.
+constexpr Duration kPollingDuration = 2ms;
+constexpr Duration kMaxBlockingDuration = 20ms;
+// The mapping timeout of a typical NAT.
+constexpr Duration kChannelTimeout = 30s;
+constexpr Duration kCleanupInterval = 1s;
+// 400 ms of the most that one worker can carry, in 600 MiB.
+constexpr size_t kQueueCapacity = 400'000;
+// Bounds the time for which input can hold up deliveries.
+constexpr Duration kMaxReceiveDuration = 1ms;
+// A larger age of a timestamp means that the wall clock was stepped.
+constexpr Duration kMaxTimestampAge = 10s;
+
+void shift_transit(Transit& transit, Duration offset) {
+  transit.send_time += offset;
+  transit.arrival_time += offset;
+}
+
+bool is_valid_peer(const Peer& peer, const EmulatorContext& context) {
+  const Endpoint& endpoint = peer.endpoint;
+  const Scenario& scenario = context.scenario;
+  if (peer.machine >= context.config.machines.get_machine_count() || !peer.address.ip.is_loopback() ||
+      endpoint.region >= scenario.regions.size()) {
+    return false;
+  }
+  if (endpoint.is_relay()) return endpoint.index < scenario.relays.size();
+  return endpoint.is_caller() &&
+         (endpoint.group == kNoGroup ||
+          (endpoint.group < scenario.groups.size() && endpoint.index < 2 * scenario.groups[endpoint.group].count));
+}
+
+}  // namespace
+
+DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, Poller& poller)
+    : index_(index),
+      context_(context),
+      local_machine_(context.config.machines.get_local_index()),
+      ports_(ports),
+      poller_(poller),
+      shard_(context.model),
+      random_(combine_hashes(context.scenario.seed, uint64_t{local_machine_} << 32 | index)),
+      queue_(read_monotonic_clock(), kQueueCapacity) {
+  const MachineLayout& machines = context.config.machines;
+  for (MachineIndex machine = 0; machine < machines.get_machine_count(); ++machine) {
+    tunnels_.push_back(machine == local_machine_ ? nullptr : std::make_unique<TunnelWriter>(machines, machine));
+  }
+  poller_.add_fd(stop_event_.get_fd(), stop_target_.to_token());
+  thread_ = std::thread(&DatagramWorker::run_loop, this);
+}
+
+void DatagramWorker::stop_thread() {
+  stop_event_.set_event();
+  if (thread_.joinable()) thread_.join();
+}
+
+ToolHealth DatagramWorker::get_health() const {
+  ToolHealth health = health_;
+  health.lost_packet_count += send_batch_.get_counters().dropped_datagrams;
+  for (const auto& tunnel : tunnels_) health.lost_packet_count += tunnel ? tunnel->get_overflow_count() : 0;
+  return health;
+}
+
+void DatagramWorker::read_clocks() {
+  now_ = read_monotonic_clock();
+  wall_clock_offset_ = read_wall_clock().time_since_epoch() - now_.time_since_epoch();
+  clock_ = context_.clock.get_reading();
+  rebinds_ = context_.get_rebind_schedule();
+}
+
+void DatagramWorker::run_loop() {
+  prctl(PR_SET_NAME, "emulator-udp");
+  prctl(PR_SET_TIMERSLACK, 1000);
+  Instant polling_end_time = kDistantPast;
+  Instant cleanup_time = kDistantPast;
+  for (Duration timeout = 0us; !is_stopping_;) {
+    std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
+    read_clocks();
+    const Instant pass_start_time = now_;
+    if (!tokens.empty()) polling_end_time = now_ + kPollingDuration;
+    for (const uint64_t token : tokens) handle_event(PollTarget::from_token(token));
+    if (deliver_due_datagrams()) polling_end_time = now_ + kPollingDuration;
+    if (now_ >= cleanup_time) {
+      remove_idle_channels();
+      cleanup_time = now_ + kCleanupInterval;
+    }
+    now_ = read_monotonic_clock();
+    if (now_ < polling_end_time) {
+      std::this_thread::sleep_for(pass_start_time + kPollInterval - now_);
+      timeout = 0us;
+    } else {
+      timeout = queue_.find_next_due_time(now_ + kMaxBlockingDuration) - now_;
+    }
+  }
+}
+
+void DatagramWorker::handle_event(PollTarget& target) {
+  switch (target.kind) {
+    case PollTarget::Kind::kPortSocket:
+      receive_datagrams(static_cast<PortSocket&>(target));
+      break;
+    case PollTarget::Kind::kTunnelListener:
+      static_cast<TunnelListener&>(target).accept_tunnel();
+      break;
+    case PollTarget::Kind::kTunnelReader:
+      static_cast<TunnelReader&>(target).read_datagrams(
+          [this](const TunnelHeader& header, Bytes payload) { receive_from_tunnel(header, payload); });
+      break;
+    case PollTarget::Kind::kStopEvent:
+      is_stopping_ = true;
+      break;
+  }
+}
+
+void DatagramWorker::receive_datagrams(PortSocket& socket) {
+  Instant read_time;
+  do {
+    const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(socket.socket);
+    read_time = read_monotonic_clock();
+    Channel* channel = nullptr;
+    for (const ReceivedDatagram& datagram : datagrams) {
+      Instant send_time{datagram.kernel_time.time_since_epoch() - wall_clock_offset_};
+      if (send_time > read_time || send_time < read_time - kMaxTimestampAge) send_time = read_time;
+      Transit transit(clock_.to_scenario_time(send_time),
+                      datagram.payload.size() + datagram.source.remote.ip.get_header_size());
+      const std::optional<Endpoint> endpoint = context_.identify_source(datagram.source.remote.ip);
+      if (!endpoint || endpoint->kind == Endpoint::Kind::kControl) {
+        if (!std::exchange(has_logged_unknown_source_, true)) {
+          log_warning("dropping datagrams from an address that is no relay's or caller's",
+                      {{"source", datagram.source.remote.to_string()}});
+        }
+        continue;
+      }
+      const Peer source{*endpoint, datagram.source.remote, static_cast<uint16_t>(local_machine_),
+                        rebinds_->get_generation(*endpoint, transit.send_time)};
+      if (channel == nullptr || channel->source->peer != source) channel = find_channel(source, socket.port.peer);
+      ++health_.packet_count;
+      if (channel == nullptr || datagram.payload.size() > kMaxDatagramSize) continue;
+      if (endpoint->is_caller()) {
+        shard_.cross_access_link(transit, channel->source->access_link, LinkDirection::kForward, random_);
+      }
+      cross_mesh(*channel, transit, datagram.payload);
+    }
+  } while (receive_batch_.was_full() && read_time < now_ + kMaxReceiveDuration);
+}
+
+void DatagramWorker::receive_from_tunnel(const TunnelHeader& header, Bytes payload) {
+  if (!is_valid_peer(header.source, context_) || !is_valid_peer(header.destination, context_)) return;
+  Channel* channel = find_channel(header.source, header.destination);
+  if (channel == nullptr) return;
+  Transit transit = header.transit;
+  shift_transit(transit, -clock_.start_time);
+  if (header.stage == TransitStage::kMeshLink) {
+    shard_.cross_mesh_link(transit, header.source.endpoint, header.destination.endpoint, random_);
+  }
+  schedule_delivery(*channel, transit, payload);
+}
+
+DatagramWorker::Channel* DatagramWorker::find_channel(const Peer& source, const Peer& destination) {
+  auto entry = channels_.find(std::pair(source, destination));
+  if (entry == channels_.end()) {
+    try {
+      Channel channel{ports_.get_port(source, index_), ports_.get_port(destination, index_)};
+      entry = channels_.emplace(std::pair(source, destination), std::move(channel)).first;
+    } catch (const std::system_error& error) {
+      if (health_.lost_packet_count++ == 0) log_error("cannot open a public port", {{"error", error.what()}});
+      return nullptr;
+    }
+  }
+  entry->second.active_until = std::max(entry->second.active_until, now_);
+  return &entry->second;
+}
+
+void DatagramWorker::cross_mesh(Channel& channel, Transit transit, Bytes payload) {
+  const Endpoint& source = channel.source->peer.endpoint;
+  const Endpoint& destination = channel.destination->peer.endpoint;
+  const MachineLayout& machines = context_.config.machines;
+  if (machines.is_distributed() && transit.copy_count > 0 &&
+      shard_.get_state(transit.send_time).get_region_link(source.region, destination.region).conditions.capacity) {
+    const MachineIndex machine = machines.get_cap_machine(context_.scenario, source.region, destination.region);
+    if (machine != local_machine_) return send_to_machine(machine, TransitStage::kMeshLink, channel, transit, payload);
+  }
+  shard_.cross_mesh_link(transit, source, destination, random_);
+  schedule_delivery(channel, transit, payload);
+}
+
+void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes payload) {
+  if (transit.copy_count == 0) return;
+  const Peer& destination = channel.destination->peer;
+  if (destination.machine != local_machine_) {
+    return send_to_machine(destination.machine, TransitStage::kDelivery, channel, transit, payload);
+  }
+  if (destination.endpoint.is_caller()) {
+    shard_.cross_access_link(transit, channel.destination->access_link, LinkDirection::kReverse, random_);
+    if (rebinds_->get_generation(destination.endpoint, transit.arrival_time) != destination.generation) return;
+  }
+  NetworkShard::finish_transit(transit, channel.order);
+  const Instant due_time = clock_.to_instant(transit.arrival_time);
+  channel.active_until = std::max(channel.active_until, due_time);
+  const auto& source_sockets = channel.source->sockets;
+  Random corruption_random(random_());
+  for (size_t copy = 0; copy < transit.copy_count; ++copy) {
+    DelayedDatagram* datagram = queue_.push_datagram(due_time);
+    if (datagram == nullptr) {
+      ++health_.lost_packet_count;
+      return;
+    }
+    datagram->socket = &source_sockets[index_ % source_sockets.size()]->socket;
+    datagram->destination = destination.address;
+    datagram->size = payload.size();
+    std::copy(payload.begin(), payload.end(), datagram->payload.begin());
+    if (Random same_bit = corruption_random; transit.corrupted) flip_random_bit(datagram->get_payload(), same_bit);
+  }
+}
+
+void DatagramWorker::send_to_machine(MachineIndex machine, TransitStage stage, const Channel& channel, Transit transit,
+                                     Bytes payload) {
+  shift_transit(transit, clock_.start_time);
+  tunnels_[machine]->append_datagram(
+      {channel.source->peer, channel.destination->peer, transit, static_cast<uint16_t>(payload.size()), stage},
+      payload);
+}
+
+// Returns whether a tunnel has a backlog.
+bool DatagramWorker::deliver_due_datagrams() {
+  bool has_backlog = false;
+  for (const auto& tunnel : tunnels_) has_backlog |= tunnel && tunnel->flush_datagrams();
+
+  std::vector<DelayedDatagram*>& datagrams = queue_.pop_due_datagrams(read_monotonic_clock());
+  if (datagrams.empty()) return has_backlog;
+  // This makes the datagrams of a channel adjacent, for GSO, and keeps their order.
+  std::stable_sort(datagrams.begin(), datagrams.end(), [](const DelayedDatagram* first, const DelayedDatagram* second) {
+    return std::pair(first->socket->get_fd(), first->destination.ip.to_ipv4()) <
+           std::pair(second->socket->get_fd(), second->destination.ip.to_ipv4());
+  });
+  for (DelayedDatagram* datagram : datagrams) {
+    send_batch_.select_socket(*datagram->socket);
+    send_batch_.send_datagram({.remote = datagram->destination}, datagram->get_payload());
+  }
+  send_batch_.flush_datagrams();
+
+  const Instant sent_time = read_monotonic_clock();
+  if (clock_.to_scenario_time(sent_time) >= 0us) {
+    for (const DelayedDatagram* datagram : datagrams) health_.record_lateness(sent_time - datagram->due_time);
+  }
+  return has_backlog;
+}
+
+// It follows deliver_due_datagrams, so no queued datagram refers to the socket of a removed channel.
+void DatagramWorker::remove_idle_channels() {
+  absl::erase_if(channels_, [&](const auto& entry) { return entry.second.active_until + kChannelTimeout < now_; });
+  ports_.close_unused_ports(index_);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,77 @@
+// One thread of the emulator's UDP path: it reads its sockets and tunnels, applies the network model to each
+// datagram, and delivers it at its arrival time.
+#pragma once
+
+#include <thread>
+
+#include "lab/checker/tool_health.h"
+#include "lab/emulator/datagram_tunnel.h"
+#include "lab/emulator/delay_queue.h"
+#include "net/receive_batch.h"
+#include "net/send_batch.h"
+
+namespace wovenline {
+
+class DatagramWorker {
+ public:
+  // All arguments outlive the worker. Connects its tunnels, then starts its thread.
+  DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, Poller& poller);
+  ~DatagramWorker() { stop_thread(); }
+
+  void stop_thread();
+  // These two require a stopped thread. Lateness is that of the measured time.
+  ToolHealth get_health() const;
+  const WireCounters& get_wire_counters() const { return shard_.get_counters(); }
+
+ private:
+  // The datagrams from one peer to another.
+  struct Channel {
+    std::shared_ptr<PublicPort> source;
+    std::shared_ptr<PublicPort> destination;
+    ChannelOrder order;
+    // When its last datagram was sent or arrives, whichever is later.
+    Instant active_until;
+  };
+
+  void run_loop();
+  void read_clocks();
+  void handle_event(PollTarget& target);
+  void receive_datagrams(PortSocket& socket);
+  void receive_from_tunnel(const TunnelHeader& header, Bytes payload);
+  Channel* find_channel(const Peer& source, const Peer& destination);
+  void cross_mesh(Channel& channel, Transit transit, Bytes payload);
+  void schedule_delivery(Channel& channel, Transit transit, Bytes payload);
+  void send_to_machine(MachineIndex machine, TransitStage stage, const Channel& channel, Transit transit,
+                       Bytes payload);
+  bool deliver_due_datagrams();
+  void remove_idle_channels();
+
+  const size_t index_;
+  EmulatorContext& context_;
+  const MachineIndex local_machine_;
+  PortTable& ports_;
+  Poller& poller_;
+  NetworkShard shard_;
+  Random random_;
+  ReceiveBatch receive_batch_;
+  SendBatch send_batch_;
+  DelayQueue queue_;
+  absl::flat_hash_map<std::pair<Peer, Peer>, Channel> channels_;
+  // By machine; null for this one.
+  std::vector<std::unique_ptr<TunnelWriter>> tunnels_;
+  ToolHealth health_;
+  bool has_logged_unknown_source_ = false;
+
+  // Read once per pass of the loop.
+  Instant now_;
+  Duration wall_clock_offset_{};
+  EmulatorClock::Reading clock_{};
+  std::shared_ptr<const RebindSchedule> rebinds_;
+
+  WakeEvent stop_event_;
+  PollTarget stop_target_{PollTarget::Kind::kStopEvent};
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace wovenline

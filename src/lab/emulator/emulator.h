@@ -1,0 +1,47 @@
+// The link emulator (docs/lab.md): a scenario's network between real sockets on loopback.
+#pragma once
+
+#include "lab/checker/tool_health.h"
+#include "lab/emulator/emulator_context.h"
+#include "lab/emulator/stream_proxy.h"
+
+namespace wovenline {
+
+class DatagramWorker;
+class Poller;
+class PortTable;
+class TunnelListener;
+
+struct EmulatorResults {
+  WireCounters wire;
+  ToolHealth health;
+};
+
+class Emulator {
+ public:
+  // Binds every address. scenario outlives the emulator. Throws std::system_error if an address is in use.
+  Emulator(const Scenario& scenario, EmulatorConfig config);
+  ~Emulator();
+
+  // Starts carrying datagrams. With several machines, all their emulators must have been constructed.
+  // Scenario time is negative, so that no event applies, until get_context().clock.set_start_time.
+  void start_workers();
+  // Stops carrying datagrams.
+  EmulatorResults stop_workers();
+
+  EmulatorContext& get_context() { return context_; }
+  StreamProxy& get_stream_proxy() { return stream_proxy_; }
+
+ private:
+  EmulatorContext context_;
+  std::vector<Poller> pollers_;
+  std::unique_ptr<PortTable> ports_;
+  std::unique_ptr<TunnelListener> tunnel_listener_;
+  StreamProxy stream_proxy_;
+  std::vector<std::unique_ptr<DatagramWorker>> workers_;
+};
+
+// Enough workers for the scenario's packet rate, within a third of this machine's cores.
+size_t choose_worker_count(const Scenario& scenario, size_t machine_count);
+
+}  // namespace wovenline

@@ -1,0 +1,58 @@
+#include "lab/emulator/emulator_context.h"
+
+namespace wovenline {
+
+void RebindSchedule::add_events(const std::vector<Event>& events, Duration time_offset) {
+  for (const Event& event : events) {
+    if (event.action == EventAction::kRebind) rebinds_.emplace_back(event.start_time + time_offset, event.callers);
+  }
+}
+
+uint32_t RebindSchedule::get_generation(const Endpoint& caller, Duration time) const {
+  uint32_t generation = 0;
+  for (const auto& [rebind_time, callers] : rebinds_) {
+    generation += rebind_time <= time && callers.group == caller.group && callers.contains_caller(caller.index);
+  }
+  return generation;
+}
+
+EmulatorContext::EmulatorContext(const Scenario& scenario, EmulatorConfig config)
+    : scenario(scenario),
+      config(std::move(config)),
+      model(scenario, {}),
+      rebind_schedule_(std::make_shared<RebindSchedule>()) {
+  if (this->config.plays_scenario_events) add_events(scenario.events, 0us);
+}
+
+void EmulatorContext::add_events(const std::vector<Event>& events, Duration time_offset) {
+  model.get_timeline().add_events(events, time_offset);
+  const std::lock_guard lock(rebind_mutex_);
+  auto schedule = std::make_shared<RebindSchedule>(*rebind_schedule_);
+  schedule->add_events(events, time_offset);
+  rebind_schedule_ = std::move(schedule);
+}
+
+std::shared_ptr<const RebindSchedule> EmulatorContext::get_rebind_schedule() const {
+  const std::lock_guard lock(rebind_mutex_);
+  return rebind_schedule_;
+}
+
+Endpoint EmulatorContext::get_node_endpoint(LabNodeIndex node_index) const {
+  if (node_index < scenario.relays.size()) return Endpoint::for_relay(scenario, node_index);
+  return Endpoint::for_control(scenario, node_index - scenario.relays.size());
+}
+
+std::optional<Endpoint> EmulatorContext::identify_source(const IpAddress& ip) const {
+  if (const auto node = config.addresses.find_node_by_listen_ip(ip); node && *node < get_node_count(scenario)) {
+    return get_node_endpoint(*node);
+  }
+  if (const auto region = config.addresses.find_region_by_caller_ip(ip); region && *region < scenario.regions.size()) {
+    return Endpoint::for_caller(*region, kNoGroup, 0);
+  }
+  if (const auto caller = find_planned_caller(ip); caller && *caller < config.planned_callers.size()) {
+    return config.planned_callers[*caller];
+  }
+  return std::nullopt;
+}
+
+}  // namespace wovenline

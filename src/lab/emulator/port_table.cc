@@ -1,0 +1,86 @@
+#include "lab/emulator/port_table.h"
+
+#include "net/socket_calls.h"
+
+namespace wovenline {
+namespace {
+
+// Enough sockets per worker to even out the load when one relay is much busier than the rest.
+constexpr size_t kRelaySocketsPerWorker = 64;
+
+uint64_t count_receive_drops(const PublicPort& port) {
+  uint64_t drop_count = 0;
+  for (const auto& socket : port.sockets) drop_count += socket->socket.get_receive_drop_count();
+  return drop_count;
+}
+
+}  // namespace
+
+PortSocket::PortSocket(PublicPort& port, const UdpSocketOptions& options)
+    : PollTarget{Kind::kPortSocket}, port(port), socket(options) {
+  set_socket_option(socket.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+}
+
+PortTable::PortTable(const EmulatorContext& context, std::vector<Poller>& pollers)
+    : context_(context), pollers_(pollers) {
+  const Scenario& scenario = context.scenario;
+  const size_t port_count = std::max<size_t>(scenario.relays.size() * context.config.relay_udp_ports.size(), 1);
+  const size_t socket_count =
+      std::clamp<size_t>(kRelaySocketsPerWorker * pollers.size() / port_count, 1, pollers.size());
+  size_t next_worker = 0;
+  for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
+    for (const uint16_t port : context.config.relay_udp_ports) {
+      const Peer peer{.endpoint = Endpoint::for_relay(scenario, relay),
+                      .address = {context.config.addresses.get_listen_ip(relay), port},
+                      .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(scenario, relay))};
+      open_port(peer, next_worker, socket_count);
+      next_worker += socket_count;
+    }
+  }
+}
+
+std::shared_ptr<PublicPort> PortTable::open_port(const Peer& peer, size_t first_worker, size_t socket_count) {
+  const AddressPlan& addresses = context_.config.addresses;
+  const bool is_caller = peer.endpoint.is_caller();
+  const UdpSocketOptions options{
+      .address = is_caller ? SocketAddress{addresses.get_translated_ip(translation_count_++), 0}
+                           : SocketAddress{addresses.get_advertised_ip(peer.endpoint.index), peer.address.port},
+      .reuse_port = socket_count > 1,
+      // An access network hands a relay one datagram at a time.
+      .use_gso = !is_caller};
+  auto port = std::make_shared<PublicPort>(peer);
+  for (size_t index = 0; index < socket_count; ++index) {
+    PortSocket& socket = *port->sockets.emplace_back(std::make_unique<PortSocket>(*port, options));
+    pollers_[(first_worker + index) % pollers_.size()].add_fd(socket.socket.get_fd(), socket.to_token());
+  }
+  ports_[peer] = port;
+  return port;
+}
+
+std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_index) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = ports_.find(peer); entry != ports_.end()) return entry->second;
+  std::shared_ptr<PublicPort> port = open_port(peer, worker_index, 1);
+  port->owner_index = worker_index;
+  return port;
+}
+
+void PortTable::close_unused_ports(size_t worker_index) {
+  std::vector<std::shared_ptr<PublicPort>> unused_ports;
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(ports_, [&](const auto& entry) {
+    if (entry.second.use_count() > 1 || entry.second->owner_index != worker_index) return false;
+    closed_port_drop_count_ += count_receive_drops(*entry.second);
+    unused_ports.push_back(entry.second);
+    return true;
+  });
+}
+
+uint64_t PortTable::get_receive_drop_count() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t drop_count = closed_port_drop_count_;
+  for (const auto& entry : ports_) drop_count += count_receive_drops(*entry.second);
+  return drop_count;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,85 @@
+// The emulator's address translation. Each UDP socket of a relay or caller has a public port, which is a socket of
+// the emulator: datagrams for the peer arrive there, and the peer's datagrams are delivered from there.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "lab/emulator/emulator_context.h"
+#include "net/poller.h"
+#include "net/udp_socket.h"
+
+namespace wovenline {
+
+// A UDP socket of a relay or caller. Tunnels carry it as bytes.
+struct Peer {
+  Endpoint endpoint;
+  // The address to which it is bound on its machine.
+  SocketAddress address;
+  uint16_t machine = 0;
+  // A caller's count of rebinds. Each gives it a new public port.
+  uint32_t generation = 0;
+
+  bool operator==(const Peer& other) const {
+    return address == other.address && machine == other.machine && generation == other.generation;
+  }
+  template <typename State>
+  friend State AbslHashValue(State state, const Peer& peer) {
+    return State::combine(std::move(state), peer.address.ip.to_ipv4(), peer.address.port, peer.generation);
+  }
+};
+
+// What a token of a worker's Poller points to.
+struct PollTarget {
+  enum class Kind : uint8_t { kPortSocket, kTunnelListener, kTunnelReader, kStopEvent };
+  Kind kind;
+
+  uint64_t to_token() { return reinterpret_cast<uint64_t>(this); }
+  static PollTarget& from_token(uint64_t token) { return *reinterpret_cast<PollTarget*>(token); }
+};
+
+struct PublicPort;
+
+struct PortSocket : PollTarget {
+  PortSocket(PublicPort& port, const UdpSocketOptions& options);
+
+  PublicPort& port;
+  UdpSocket socket;
+};
+
+struct PublicPort : std::enable_shared_from_this<PublicPort> {
+  explicit PublicPort(const Peer& peer) : peer(peer), access_link(peer.endpoint) {}
+
+  Peer peer;
+  AccessLink access_link;
+  // A relay's port is an SO_REUSEPORT group with sockets on several workers. The kernel selects one by the source
+  // address, so the datagrams of each source stay in order.
+  std::vector<std::unique_ptr<PortSocket>> sockets;
+  // The worker that opened it and closes it; nullopt for a port that stays open.
+  std::optional<size_t> owner_index;
+};
+
+// Thread-safe. Workers use it once per pair of peers, not per datagram.
+class PortTable {
+ public:
+  // Opens the configured ports of all relays. pollers has one entry per worker and outlives the table.
+  PortTable(const EmulatorContext& context, std::vector<Poller>& pollers);
+
+  // Opens the port on the worker if peer has none. Throws std::system_error, as when out of file descriptors.
+  std::shared_ptr<PublicPort> get_port(const Peer& peer, size_t worker_index);
+  // Closes the worker's ports that nothing else refers to.
+  void close_unused_ports(size_t worker_index);
+  // The messages that the kernel dropped because a worker did not read them in time.
+  uint64_t get_receive_drop_count() const;
+
+ private:
+  std::shared_ptr<PublicPort> open_port(const Peer& peer, size_t first_worker, size_t socket_count);
+
+  const EmulatorContext& context_;
+  std::vector<Poller>& pollers_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<Peer, std::shared_ptr<PublicPort>> ports_;
+  uint64_t translation_count_ = 0;
+  uint64_t closed_port_drop_count_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,1 @@
+wovenline_add_tests(emulator process wovenline_emulator)
