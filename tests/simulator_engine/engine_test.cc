@@ -12,8 +12,8 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr NodeIndex kRelayCount = 6;
-constexpr NodeIndex kNodeCount = 40;
+constexpr EngineNodeId kRelayCount = 6;
+constexpr EngineNodeId kNodeCount = 40;
 
 // Records what it receives. With a non-zero interval, it sends to random nodes, with contents that depend on all of it.
 class TestNode final : public SimulatedNode {
@@ -41,8 +41,8 @@ class TestNode final : public SimulatedNode {
     timer_times.push_back(get_time());
     if (send_interval == 0us) return;
     digest = combine_hashes(digest, 1);
-    send_to({static_cast<NodeIndex>(digest % kRelayCount)});
-    send_to({static_cast<NodeIndex>(digest % kNodeCount)});
+    send_to({static_cast<EngineNodeId>(digest % kRelayCount)});
+    send_to({static_cast<EngineNodeId>(digest % kNodeCount)});
     set_timer(get_time() + send_interval);
   }
 };
@@ -64,7 +64,7 @@ to = "b"
                                      conditions,
                                  "test.toml")),
         engine(model_, make_layout(), 0us, thread_count) {
-    for (NodeIndex index = 0; index < kNodeCount; ++index) engine.attach_node(index, nodes[index]);
+    for (EngineNodeId index = 0; index < kNodeCount; ++index) engine.attach_node(index, nodes[index]);
   }
 
   void run_until(Duration end_time) {
@@ -76,7 +76,7 @@ to = "b"
  private:
   EngineLayout make_layout() const {
     EngineLayout layout{.partition_count = 7, .lookahead = 2ms};
-    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+    for (EngineNodeId index = 0; index < kNodeCount; ++index) {
       layout.nodes.push_back(index < kRelayCount
                                  ? NodePlacement{Endpoint::for_relay(scenario_, index), index / 2}
                                  : NodePlacement{Endpoint::for_caller(index % 2, 0, index), 3 + index % 4});
@@ -95,7 +95,7 @@ to = "b"
 TEST(Engine, DeliversAfterTheExactLinkDelay) {
   TestMesh mesh("", 1);
   mesh.engine.schedule_action(0, 1234us, [&] {
-    for (const NodeIndex destination : {1, 2, 4, 6, 7}) mesh.nodes[0].send_to({destination});
+    for (const EngineNodeId destination : {1, 2, 4, 6, 7}) mesh.nodes[0].send_to({destination});
   });
   mesh.run_until(1s);
   EXPECT_THAT(mesh.nodes[1].arrival_times, ElementsAre(1484us));
@@ -129,7 +129,7 @@ TEST(Engine, ResultIsTheSameForAnyThreadCount) {
   const auto compute_digests = [](size_t thread_count) {
     TestMesh mesh("jitter_ms = 3\nloss_percent = 5\nduplicate_percent = 2\ncorrupt_percent = 2\ncapacity_mbit_s = 40",
                   thread_count);
-    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+    for (EngineNodeId index = 0; index < kNodeCount; ++index) {
       mesh.nodes[index].digest = index;
       mesh.nodes[index].send_interval = 250us;
       mesh.engine.schedule_action(index, 0us, [&mesh, index] { mesh.nodes[index].set_timer(0us); });

@@ -5,7 +5,7 @@
 
 namespace wovenline {
 
-inline NodeIndex get_caller_node(const Scenario& scenario, CallerIndex caller_index) {
+inline EngineNodeId get_caller_node(const Scenario& scenario, CallerIndex caller_index) {
   return scenario.relays.size() + caller_index;
 }
 

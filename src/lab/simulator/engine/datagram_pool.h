@@ -10,11 +10,11 @@
 namespace wovenline {
 
 // Relays come first, with their RelayIndex; callers follow.
-using NodeIndex = uint32_t;
+using EngineNodeId = uint32_t;
 
 // A node's address. Each rebind gives the node another generation.
 struct NodeAddress {
-  NodeIndex node = 0;
+  EngineNodeId node = 0;
   uint16_t generation = 0;
 };
 

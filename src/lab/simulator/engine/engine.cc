@@ -125,7 +125,7 @@ Engine::Engine(NetworkModel& model, EngineLayout layout, Duration start_time, si
 
 Engine::~Engine() = default;
 
-void Engine::attach_node(NodeIndex index, SimulatedNode& node) {
+void Engine::attach_node(EngineNodeId index, SimulatedNode& node) {
   nodes_[index] = &node;
   node.engine_ = this;
   node.partition_ = &partitions_[layout_.nodes[index].partition_index];
@@ -133,7 +133,7 @@ void Engine::attach_node(NodeIndex index, SimulatedNode& node) {
   node.link_.emplace(layout_.nodes[index].endpoint);
 }
 
-void Engine::schedule_action(NodeIndex index, Duration time, std::function<void()> action) {
+void Engine::schedule_action(EngineNodeId index, Duration time, std::function<void()> action) {
   Partition& partition = *nodes_[index]->partition_;
   partition.actions.push_item(std::max(time, time_), std::move(action));
   partition.next_event_time = partition.find_next_event_time();

@@ -37,9 +37,6 @@ class SimulatedNode : public DatagramSink {
 
  private:
   friend class Engine;
-
-  // A mailbox has one bit per thread.
-  inline constexpr size_t kMaxSimulationThreadCount = 64;
   struct Partition;
 
   Engine* engine_ = nullptr;
@@ -51,7 +48,7 @@ class SimulatedNode : public DatagramSink {
   Duration queued_timer_time_ = kEndOfTime;
   // Relays use only the endpoint.
   std::optional<AccessLink> link_;
-  absl::flat_hash_map<NodeIndex, ChannelOrder> orders_;
+  absl::flat_hash_map<EngineNodeId, ChannelOrder> orders_;
 };
 
 // Where a node is in the network and in the engine.
@@ -61,7 +58,7 @@ struct NodePlacement {
 };
 
 struct EngineLayout {
-  // Indexed by NodeIndex.
+  // Indexed by EngineNodeId.
   std::vector<NodePlacement> nodes;
   uint32_t partition_count = 0;
   // A datagram between partitions takes at least this long, even if its link is shorter.
@@ -77,9 +74,9 @@ class Engine {
   // The methods below are for the thread that owns the engine, between steps.
 
   // Every node of the layout is attached before the first step, and outlives the last one.
-  void attach_node(NodeIndex index, SimulatedNode& node);
+  void attach_node(EngineNodeId index, SimulatedNode& node);
   // Runs action in the node's partition at time, or at the start of the next step if that is later.
-  void schedule_action(NodeIndex index, Duration time, std::function<void()> action);
+  void schedule_action(EngineNodeId index, Duration time, std::function<void()> action);
 
   // Everything before this time has happened.
   Duration get_time() const { return time_; }
