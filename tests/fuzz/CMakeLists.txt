@@ -1,0 +1,1 @@
+wovenline_add_tests(fuzz unit wovenline_fuzz_targets)

@@ -1,0 +1,8 @@
+option(WOVENLINE_FUZZER "Link the libFuzzer program; scripts/run_fuzzers.sh sets this" OFF)
+add_library(fuzzer_entry OBJECT fuzzer_entry.cc)
+target_link_libraries(fuzzer_entry PUBLIC wovenline_fuzz_targets)
+if(WOVENLINE_FUZZER)
+  add_executable(fuzzer)
+  target_link_libraries(fuzzer PRIVATE fuzzer_entry)
+  target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
+endif()

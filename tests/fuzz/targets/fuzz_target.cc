@@ -1,0 +1,19 @@
+#include "fuzz/targets/fuzz_target.h"
+
+namespace wovenline {
+
+RelayContact make_fuzz_contact(RelayId relay) {
+  const std::string region = "r" + std::to_string(relay);
+  return {relay, region + "-0", region, {{IpAddress::from_ipv4(0xc0000200 + relay), 7000}}};
+}
+
+MeshKeys make_fuzz_keys() { return {{{.id = 1, .secret = {1, 2, 3}}}}; }
+
+std::vector<FuzzTarget> list_fuzz_targets() {
+  std::vector<FuzzTarget> targets = list_format_targets();
+  targets.push_back(get_routing_target());
+  targets.push_back(get_link_target());
+  return targets;
+}
+
+}  // namespace wovenline
