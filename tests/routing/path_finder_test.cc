@@ -1,0 +1,123 @@
+#include "routing/path_finder.h"
+
+#include <gtest/gtest.h>
+
+#include "routing/router_mesh.h"
+#include "routing/topology_builder.h"
+
+namespace wovenline {
+namespace {
+
+std::optional<Route> find_route(const TopologyBuilder& builder, RelayId destination) {
+  PathFinder finder;
+  finder.set_topology(builder.build_topology(1));
+  return finder.find_route({1}, destination, {});
+}
+
+// Tries every route.
+float find_min_cost(const Topology& topology, const Route& route, RelayId destination, RelayId relay_count) {
+  const PathMetrics metrics = evaluate_path(topology, route);
+  if (!metrics.usable) return kInfiniteCost;
+  if (route.back() == destination) return metrics.cost;
+  float min_cost = kInfiniteCost;
+  for (RelayId next = 1; next <= relay_count && route.size() < kMaxRouteLength; ++next) {
+    if (route.contains(next)) continue;
+    Route longer = route;
+    longer.push_back(next);
+    min_cost = std::min(min_cost, find_min_cost(topology, longer, destination, relay_count));
+  }
+  return min_cost;
+}
+
+TEST(PathFinderTest, MatchesExhaustiveSearchOnRandomGraphs) {
+  constexpr RelayId kRelayCount = 14;
+  size_t reachable_count = 0;
+  size_t too_far_count = 0;
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    Random random(seed);
+    TopologyBuilder builder(make_contacts({3, 1, 2, 4, 1, 2, 1}));
+    for (RelayId first = 1; first <= kRelayCount; ++first) {
+      for (RelayId second = first + 1; second <= kRelayCount; ++second) {
+        if (second == first + 1 || random.draw_chance(0.08))
+          builder.add_link(first, second, random.draw_duration(0ms, 50ms));
+      }
+    }
+    const auto topology = builder.build_topology(1);
+    PathFinder finder;
+    finder.set_topology(topology);
+    for (RelayId destination = 2; destination <= kRelayCount; ++destination) {
+      const float expected_cost = find_min_cost(*topology, {1}, destination, kRelayCount);
+      const std::optional<Route> route = finder.find_route({1}, destination, {});
+      ASSERT_EQ(route.has_value(), expected_cost < kInfiniteCost) << "seed " << seed;
+      ++(route ? reachable_count : too_far_count);
+      if (!route) continue;
+      EXPECT_EQ(route->back(), destination);
+      EXPECT_NEAR(evaluate_path(*topology, *route).cost, expected_cost, 0.01) << "seed " << seed;
+    }
+  }
+  EXPECT_GT(reachable_count, 1000);
+  EXPECT_GT(too_far_count, 20);
+}
+
+TEST(PathFinderTest, TwoShortLossyHopsBeatOneLongLossyHop) {
+  TopologyBuilder builder(make_contacts({1, 1, 1}));
+  builder.add_link(1, 3, 130ms);
+  builder.add_link(1, 2, 70ms);
+  builder.add_link(2, 3, 70ms);
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 3}));
+  builder.get_link(1, 3).loss_percent = builder.get_link(1, 2).loss_percent = builder.get_link(2, 3).loss_percent = 15;
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 3}));
+}
+
+TEST(PathFinderTest, IdleLinkInheritsTheLossOfItsRegionPair) {
+  TopologyBuilder builder(make_contacts({2, 2, 1}));
+  for (auto [first, second] : {std::pair(1, 2), std::pair(3, 4)}) builder.add_link(first, second, 0ms);
+  for (auto [first, second] : {std::pair(1, 3), std::pair(2, 4)}) builder.add_link(first, second, 120ms);
+  for (auto [first, second] : {std::pair(1, 5), std::pair(5, 3)}) builder.add_link(first, second, 75ms);
+  builder.get_link(1, 3).loss_percent = 20;
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 4, 3}));
+  builder.get_link(1, 3).carries_media = true;
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 5, 3}));
+}
+
+TEST(PathFinderTest, FlappingAndDrainingRaiseTheCostButKeepTheLastPath) {
+  TopologyBuilder builder(make_contacts({1, 1, 1}));
+  builder.add_link(1, 2, 10ms);
+  builder.add_link(2, 3, 10ms);
+  builder.get_link(1, 2).flap_level = kMaxFlapLevel;
+  builder.add_link(1, 3, 60ms);
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 3}));
+  builder.get_link(1, 3).usable = false;
+  builder.set_draining(2);
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 3}));
+}
+
+TEST(TopologyTest, CandidatesComeFromTheRegionThenTheNearestRegions) {
+  TopologyBuilder builder(make_contacts({4, 2, 2}));
+  for (RelayId relay = 2; relay <= 8; ++relay) builder.add_link(1, relay, relay <= 4 ? 0ms : relay <= 6 ? 80ms : 20ms);
+  builder.set_draining(2);
+  const auto topology = builder.build_topology(1);
+  std::set<RelayId> first_choices;
+  for (uint64_t hash = 0; hash < 50; ++hash) {
+    const auto contacts = topology->list_attachment_candidates("r0", hash, 5);
+    std::string regions;
+    for (const RelayContact& contact : contacts) regions += contact.region;
+    ASSERT_EQ(regions, "r0r0r2r2r1");
+    first_choices.insert(contacts[0].id);
+  }
+  EXPECT_EQ(first_choices, (std::set<RelayId>{1, 3, 4}));
+  EXPECT_EQ(topology->list_attachment_candidates("unknown", 0, 20).size(), 7);
+}
+
+TEST(TopologyTest, RendezvousRelaysAgreeBetweenOwnersAndSkipDeadRelays) {
+  TopologyBuilder builder(make_contacts({6}));
+  for (RelayId relay = 2; relay <= 5; ++relay) builder.add_link(1, relay, 0ms);
+  for (uint64_t key = 0; key < 20; ++key) {
+    const auto relays = builder.build_topology(1)->list_rendezvous_relays(key, 3);
+    EXPECT_EQ(relays, builder.build_topology(4)->list_rendezvous_relays(key, 3));
+    EXPECT_EQ(std::count(relays.begin(), relays.end(), 6), 0);
+  }
+}
+
+}  // namespace
+}  // namespace wovenline

@@ -1,0 +1,219 @@
+#include "routing/path_selector.h"
+
+#include <gtest/gtest.h>
+
+#include "routing/router_mesh.h"
+#include "routing/topology_builder.h"
+
+namespace wovenline {
+namespace {
+
+constexpr RelayId kIngress = 1;
+constexpr RelayId kEgress = 2;
+constexpr size_t kFlowCount = 600;
+constexpr Duration kStep = 20ms;
+
+// One ingress with 400 kbit/s flows to one egress, a direct link of 35 ms, and detours of 40, 52 and 66 ms through
+// relays 3, 4 and 5. A first hop with a capacity sheds video in proportion to its excess.
+class PathSelectorTest : public testing::Test {
+ protected:
+  PathSelectorTest() {
+    builder_.add_link(kIngress, kEgress, 35ms);
+    for (auto [transit, delay] : {std::pair(3, 20ms), std::pair(4, 26ms), std::pair(5, 33ms)}) {
+      builder_.add_link(kIngress, transit, delay);
+      builder_.add_link(transit, kEgress, delay);
+    }
+  }
+
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
+      if (now_.time_since_epoch() % 100ms == 0ms) advertise_limits();
+      send_packets();
+      exchange_probes();
+    }
+  }
+
+  void advertise_limits() {
+    for (const auto& [next_hop, capacity] : capacities_) {
+      const double carried = std::min(1.0, capacity / (count_flows(next_hop) + 0.001));
+      const double video_share = std::max(0.0, (carried - 0.15) / 0.85);
+      builder_.get_link(kIngress, next_hop).limit_code = carried == 1 ? kNoLimitCode : 8 + 8 * video_share;
+    }
+    selector_->set_topology(now_, builder_.build_topology(kIngress));
+  }
+
+  void send_packets() {
+    for (size_t flow = 0; flow < kFlowCount; ++flow) {
+      selector_->select_path(now_, kEgress, mix_bits(flow), Layer::kVideo0, 850);
+      const PathChoice* choice = selector_->select_path(now_, kEgress, mix_bits(flow), Layer::kAudio, 150);
+      last_choice_ = choice != nullptr ? std::optional(*choice) : std::nullopt;
+      const RelayId next_hop = choice != nullptr ? choice->route[1] : kNoRelay;
+      move_counts_[flow] += next_hops_[flow] != kNoRelay && next_hops_[flow] != next_hop;
+      next_hops_[flow] = next_hop;
+    }
+  }
+
+  void exchange_probes() {
+    for (; !answers_.empty() && answers_.begin()->first <= now_; answers_.erase(answers_.begin())) {
+      selector_->record_probe_result(now_, answers_.begin()->second);
+    }
+    std::vector<PathProbe> probes;
+    if (now_ >= selector_->get_next_timeout()) selector_->poll(now_, probes);
+    for (const PathProbe& probe : probes) {
+      const auto is_black_hole = [&](RelayId relay) { return probe.route.contains(relay); };
+      if (std::any_of(black_holes_.begin(), black_holes_.end(), is_black_hole)) continue;
+      answers_.emplace(now_ + 100ms, PathProbeResult{probe.probe_id, true});
+    }
+  }
+
+  void cut_link(RelayId from, RelayId to) { builder_.get_link(from, to).usable = false; }
+  double count_flows(RelayId next_hop) const { return std::count(next_hops_.begin(), next_hops_.end(), next_hop); }
+  int get_max_move_count() const { return *std::max_element(move_counts_.begin(), move_counts_.end()); }
+
+  TopologyBuilder builder_{make_contacts({1, 1, 1, 1, 1})};
+  std::optional<PathSelector> selector_{std::in_place, PathSelectorConfig{}, kIngress, 1};
+  Instant now_;
+  // In flows, by first hop.
+  std::map<RelayId, double> capacities_;
+  std::vector<RelayId> black_holes_;
+  std::multimap<Instant, PathProbeResult> answers_;
+  std::array<RelayId, kFlowCount> next_hops_{};
+  std::array<int, kFlowCount> move_counts_{};
+  std::optional<PathChoice> last_choice_;
+};
+
+TEST_F(PathSelectorTest, EqualNoisyPathsCauseNoMoves) {
+  cut_link(kIngress, kEgress);
+  Random random(1);
+  for (int step = 0; step < 120; ++step) {
+    for (RelayId transit : {3, 4}) builder_.add_link(kIngress, transit, 26ms + random.draw_duration(0ms, 4ms));
+    builder_.add_link(3, kEgress, 26ms);
+    run_for(500ms);
+  }
+  EXPECT_EQ(get_max_move_count(), 0);
+  EXPECT_TRUE(last_choice_->audio_copy_route.empty());
+}
+
+TEST_F(PathSelectorTest, DeadPathIsEvacuatedAtOnceOverAllBackupsAndReturnIsSlow) {
+  run_for(1s);
+  EXPECT_EQ(count_flows(kEgress), kFlowCount);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(kStep);
+  for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, true);
+  run_for(8s);
+  EXPECT_EQ(count_flows(kEgress), 0);
+  run_for(60s);
+  EXPECT_GT(count_flows(kEgress), kFlowCount * 0.6);
+  EXPECT_EQ(get_max_move_count(), 2);
+}
+
+TEST_F(PathSelectorTest, FalseAlarmLeavesEveryFlowWhereItWas) {
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(60ms);
+  selector_->set_neighbour_usable(now_, kEgress, true);
+  run_for(kStep);
+  EXPECT_EQ(count_flows(kEgress), kFlowCount);
+}
+
+TEST_F(PathSelectorTest, BlackHoleGetsAudioCopiesAndIsThenAvoided) {
+  cut_link(kIngress, kEgress);
+  run_for(1s);
+  ASSERT_EQ(count_flows(3), kFlowCount);
+  black_holes_ = {3};
+  run_for(400ms);
+  ASSERT_FALSE(last_choice_->audio_copy_route.empty());
+  EXPECT_FALSE(last_choice_->audio_copy_route.contains(3));
+  run_for(300ms);
+  EXPECT_EQ(count_flows(3), 0);
+  run_for(30s);
+  EXPECT_EQ(count_flows(3), 0);
+  EXPECT_FALSE(last_choice_->is_egress_suspect);
+}
+
+TEST_F(PathSelectorTest, BlackHolesOnThePathAndItsBackupAreBothAvoided) {
+  cut_link(kIngress, kEgress);
+  run_for(1s);
+  black_holes_ = {3, 4};
+  run_for(800ms);
+  EXPECT_EQ(count_flows(5), kFlowCount);
+}
+
+TEST_F(PathSelectorTest, SilentEgressIsSuspectButKeepsItsRoute) {
+  run_for(1s);
+  black_holes_ = {kEgress};
+  run_for(3s);
+  EXPECT_TRUE(last_choice_->is_egress_suspect);
+  EXPECT_EQ(get_max_move_count(), 0);
+}
+
+TEST_F(PathSelectorTest, EgressThatAllNeighboursReportDeadIsUnreachableUntilItReturns) {
+  run_for(1s);
+  for (RelayId neighbour : {1, 3, 4, 5}) cut_link(neighbour, kEgress);
+  run_for(200ms);
+  EXPECT_TRUE(last_choice_->is_egress_suspect);
+  run_for(200ms);
+  EXPECT_FALSE(last_choice_);
+  builder_.add_link(5, kEgress, 33ms);
+  run_for(kStep);
+  EXPECT_EQ(count_flows(5), kFlowCount);
+}
+
+TEST_F(PathSelectorTest, UnrepairablePathCopiesAudioAndLosesItsFlows) {
+  run_for(1s);
+  builder_.get_link(kIngress, kEgress).loss_percent = 45;
+  run_for(kStep);
+  EXPECT_EQ(last_choice_->audio_copy_route, (Route{kIngress, 3, kEgress}));
+  run_for(3s);
+  EXPECT_LT(count_flows(kEgress), kFlowCount * 0.05);
+}
+
+TEST_F(PathSelectorTest, DrainingTransitRelayLosesItsFlowsAtOnce) {
+  cut_link(kIngress, kEgress);
+  run_for(1s);
+  builder_.set_draining(3);
+  run_for(kStep);
+  EXPECT_EQ(count_flows(3), 0);
+}
+
+TEST_F(PathSelectorTest, UnevenUnknownCapacitiesAreFoundWithinFiveSeconds) {
+  run_for(1s);
+  capacities_ = {{kEgress, 40}, {3, 80}, {4, 420}, {5, 260}};
+  run_for(5s);
+  for (const auto& [next_hop, capacity] : capacities_) EXPECT_LE(count_flows(next_hop), capacity) << next_hop;
+  const auto settled_next_hops = next_hops_;
+  run_for(8s);
+  EXPECT_EQ(next_hops_, settled_next_hops);
+  EXPECT_LE(get_max_move_count(), 3);
+}
+
+TEST_F(PathSelectorTest, OverloadOfEveryPathDoesNotOscillate) {
+  run_for(1s);
+  capacities_ = {{kEgress, 100}, {3, 100}, {4, 100}, {5, 100}};
+  run_for(30s);
+  EXPECT_LE(get_max_move_count(), 3);
+  for (const auto& [next_hop, capacity] : capacities_) EXPECT_GT(count_flows(next_hop), capacity * 0.7) << next_hop;
+}
+
+TEST_F(PathSelectorTest, AlwaysBestPathOscillates) {
+  selector_.emplace(PathSelectorConfig{.always_best_path = true}, kIngress, 1);
+  run_for(1s);
+  capacities_ = {{kEgress, 40}, {3, 260}, {4, 300}, {5, 300}};
+  run_for(5s);
+  EXPECT_GT(get_max_move_count(), 20);
+}
+
+TEST_F(PathSelectorTest, DetourRepeatsNoRelayAndRespectsTheHopLimit) {
+  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  const auto detour = selector_->find_detour(now_, {3, kIngress}, kEgress, kEgress);
+  ASSERT_TRUE(detour);
+  EXPECT_EQ(detour->route, (Route{3, kIngress, 4, kEgress}));
+  EXPECT_EQ(detour->delay, 52ms);
+  EXPECT_FALSE(selector_->find_detour(now_, {10, 11, 12, 13, kIngress}, kEgress, kEgress));
+  EXPECT_TRUE(selector_->find_detour(now_, {10, 11, 12, 13, kIngress}, kEgress, kNoRelay));
+}
+
+}  // namespace
+}  // namespace wovenline
