@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <system_error>
 
 namespace wovenline {
@@ -22,6 +23,14 @@ class TemporaryDirectory {
   }
 
   const std::filesystem::path& get_path() const { return path_; }
+
+  // Writes a file that only its owner can access, and returns its path.
+  std::filesystem::path write_file(const std::string& name, std::string_view contents) const {
+    std::ofstream(path_ / name) << contents;
+    std::filesystem::permissions(path_ / name,
+                                 std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+    return path_ / name;
+  }
 
  private:
   std::filesystem::path path_;

@@ -1,7 +1,9 @@
 #include "runtime/relay/relay_admin.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "common/input_error.h"
 #include "runtime/support/metrics.h"
 
 namespace wovenline {
@@ -11,6 +13,25 @@ using Json = nlohmann::ordered_json;
 
 // Ten times a worker's longest wait.
 constexpr Duration kLivenessTimeout = 5s;
+constexpr std::string_view kCallsPathPrefix = "/calls/";
+
+Json describe_caller(const CallerDetails& caller) {
+  return {{"participant", caller.participant},
+          {"primary", caller.primary},
+          {"degraded", caller.degraded},
+          {"route", std::vector(caller.route.begin(), caller.route.end())},
+          {"route_delay_ms", to_milliseconds(caller.route_delay)},
+          {"rates_kbit_s", caller.rates_kbit_s},
+          {"route_layer_count", caller.route_layer_count},
+          {"downlink_layer_count", caller.downlink_layer_count},
+          {"policed_packets", caller.policed_packets},
+          {"access_round_trip_ms", to_milliseconds(caller.access_round_trip_time)},
+          {"downlink_loss_percent", 100 * caller.downlink_loss_fraction},
+          {"expected_packets", caller.quality.expected_packets},
+          {"on_time_packets", caller.quality.on_time_packets},
+          {"longest_audio_gap_ms", to_milliseconds(caller.quality.longest_audio_gap)},
+          {"failovers", caller.quality.failover_count}};
+}
 
 Json describe_link(const LinkMeasurement& link) {
   return {{"neighbour", link.neighbour},
@@ -129,12 +150,7 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
   return page.render_text();
 }
 
-}  // namespace
-
-HttpResponse build_admin_response(const HttpRequest& request, const RelaySnapshot& snapshot) {
-  if (request.method != "GET" && request.method != "HEAD")
-    return make_error_response(405, "method_not_allowed", "use GET");
-  const std::string_view path = request.get_path();
+HttpResponse build_page(std::string_view path, const RelaySnapshot& snapshot) {
   if (path == "/metrics") return {.content_type = kMetricsContentType, .body = render_metrics(snapshot)};
   if (path == "/status") return {.body = render_status(snapshot)};
   if (path == "/healthz") {
@@ -146,9 +162,27 @@ HttpResponse build_admin_response(const HttpRequest& request, const RelaySnapsho
     if (snapshot.status.draining) return make_error_response(503, "draining", "the relay is draining");
     if (!snapshot.status.ready) return make_error_response(503, "starting", "the relay has no mesh time yet");
   } else {
-    return make_error_response(404, "not_found", "the pages are /healthz, /readyz, /status and /metrics");
+    return make_error_response(404, "not_found", "the pages are /healthz, /readyz, /status, /metrics and /calls/ID");
   }
   return {.content_type = "text/plain", .body = "ok\n"};
+}
+
+}  // namespace
+
+void answer_admin_request(const HttpRequest& request, const RelaySnapshot& snapshot, Relay& relay,
+                          const HttpResponder& respond) {
+  if (request.method != "GET" && request.method != "HEAD")
+    return respond(make_error_response(405, "method_not_allowed", "use GET"));
+  const std::string_view path = request.get_path();
+  if (!path.starts_with(kCallsPathPrefix)) return respond(build_page(path, snapshot));
+  CallId call_id = 0;
+  const auto [end, error] = std::from_chars(path.begin() + kCallsPathPrefix.size(), path.end(), call_id, 16);
+  if (error != std::errc{} || end != path.end()) throw InputError("a call's internal ID is 16 hexadecimal digits");
+  relay.describe_call(call_id, [respond](const std::vector<CallerDetails>& callers) {
+    Json page{{"callers", Json::array()}};
+    for (const CallerDetails& caller : callers) page["callers"].push_back(describe_caller(caller));
+    respond({.body = page.dump()});
+  });
 }
 
 }  // namespace wovenline

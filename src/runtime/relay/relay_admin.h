@@ -1,6 +1,7 @@
 // The pages of a relay's admin port.
 #pragma once
 
+#include "runtime/http/http_server.h"
 #include "runtime/relay/load_reporter.h"
 #include "runtime/relay/relay_worker.h"
 
@@ -16,6 +17,7 @@ struct RelaySnapshot {
   uint64_t tls_drop_count = 0;
 };
 
-HttpResponse build_admin_response(const HttpRequest& request, const RelaySnapshot& snapshot);
+void answer_admin_request(const HttpRequest& request, const RelaySnapshot& snapshot, Relay& relay,
+                          const HttpResponder& respond);
 
 }  // namespace wovenline

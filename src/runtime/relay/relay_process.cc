@@ -6,7 +6,6 @@
 
 #include "common/input_error.h"
 #include "net/clocks.h"
-#include "runtime/http/http_server.h"
 #include "runtime/relay/relay_admin.h"
 #include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
@@ -153,7 +152,7 @@ class RelayProcess {
     if (!address.ip.is_loopback()) log_warning("the admin port has no authentication and is not on loopback");
     admin_server_.emplace(HttpServerConfig{.address = address, .max_connection_count = kMaxAdminConnectionCount},
                           [this](const HttpRequest& request, const HttpResponder& respond) {
-                            respond(build_admin_response(request, take_snapshot()));
+                            answer_admin_request(request, take_snapshot(), *relay_, respond);
                           });
   }
 

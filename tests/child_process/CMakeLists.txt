@@ -1,0 +1,1 @@
+wovenline_add_tests(child_process process wovenline_support)

@@ -1,0 +1,1 @@
+wovenline_add_tests(http process wovenline_http)

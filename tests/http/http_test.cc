@@ -1,0 +1,157 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <future>
+
+#include "common/input_error.h"
+#include "net/socket_calls.h"
+#include "runtime/http/http_client.h"
+#include "runtime/http/http_server.h"
+#include "runtime/support/child_process.h"
+#include "support/temporary_directory.h"
+#include "support/wait_until.h"
+
+namespace wovenline {
+namespace {
+
+using testing::HasSubstr;
+
+const SocketAddress kLoopback{IpAddress::from_ipv4(INADDR_LOOPBACK)};
+
+void echo_request(const HttpRequest& request, const HttpResponder& respond) {
+  if (request.target == "/bad") throw InputError("bad field");
+  if (request.target != "/silent") respond({.body = request.body, .headers = {{"X-Target", request.target}}});
+}
+
+std::string get_url(const HttpServer& server, const std::string& scheme = "http") {
+  return scheme + "://" + server.get_local_address().to_string();
+}
+
+// Sends text on a fresh connection and returns everything up to the server's close.
+std::string exchange_text(const HttpServer& server, const std::string& text) {
+  const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+  const KernelAddress address = to_kernel_address(server.get_local_address(), AF_INET);
+  check_system_call(connect(connection.get(), &address.generic, address.get_size()), "connect");
+  check_system_call(send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL), "send");
+  std::string reply(4096, '\0');
+  reply.resize(check_system_call(recv(connection.get(), reply.data(), reply.size(), MSG_WAITALL), "recv"));
+  return reply;
+}
+
+TEST(Http, AnswersManyConcurrentRequestsOverFewConnections) {
+  const HttpServer server({.address = kLoopback, .thread_count = 3, .max_connection_count = 4}, echo_request);
+  std::atomic<int> correct_count = 0;
+  HttpClient client({.max_connections_per_origin = 4});
+  for (int index = 0; index < 2000; ++index) {
+    const std::string body = std::to_string(index);
+    client.send_request(get_url(server), {"PUT", "/" + body, {}, body}, 20s, [&, body](const HttpResult& result) {
+      correct_count += result.has_status(200) && result.response->body == body &&
+                       get_header(result.response->headers, "x-target") == "/" + body;
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return correct_count == 2000; }));
+}
+
+TEST(Http, ReportsLimitsAndBadInputAsJsonErrors) {
+  const HttpServer server({.address = kLoopback, .max_body_size = 100}, echo_request);
+  HttpClient client;
+  EXPECT_TRUE(client.fetch_response(get_url(server), {"PUT", "/", {}, std::string(100, 'a')}, 20s).has_status(200));
+  EXPECT_TRUE(client.fetch_response(get_url(server), {"PUT", "/", {}, std::string(101, 'a')}, 20s).has_status(413));
+  EXPECT_TRUE(client.fetch_response(get_url(server), {"PUT", "/", {}, std::string(8 << 20, 'a')}, 20s).has_status(413));
+  EXPECT_THAT(client.fetch_response(get_url(server), {"GET", "/bad"}, 20s).response->body, HasSubstr("bad field"));
+  EXPECT_THAT(exchange_text(server, "GET / HTTP/1.1\r\nA: " + std::string(20'000, 'a') + "\r\n\r\n"),
+              HasSubstr(" 431 "));
+  EXPECT_THAT(exchange_text(server, "\x01 nonsense\r\n\r\n"), HasSubstr(R"("code":"bad_request")"));
+  EXPECT_THAT(
+      exchange_text(server, "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nff\r\n" + std::string(255, 'a')),
+      HasSubstr(" 413 "));
+}
+
+TEST(Http, HandlesPipeliningExpectAndHead) {
+  const HttpServer server({.address = kLoopback}, echo_request);
+  const std::string reply = exchange_text(server,
+                                          "PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\nabc"
+                                          "HEAD /2 HTTP/1.1\r\nConnection: close\r\nContent-Length: 3\r\n\r\nxyz");
+  EXPECT_THAT(reply, testing::ContainsRegex("100 Continue.*X-Target: /1.*abc.*X-Target: /2"));
+  EXPECT_THAT(reply, testing::Not(HasSubstr("xyz")));
+}
+
+TEST(Http, TimesOutOnBothSides) {
+  const HttpServer server({.address = kLoopback, .io_timeout = 500ms, .handler_timeout = 2s}, echo_request);
+  HttpClient client({.max_connections_per_origin = 1});
+  EXPECT_EQ(exchange_text(server, "GET / HT"), "");
+  EXPECT_EQ(client.fetch_response(get_url(server), {"GET", "/silent"}, 50ms).error, "timeout");
+
+  std::promise<HttpResult> first_result;
+  client.send_request(get_url(server), {"GET", "/silent"}, 20s,
+                      [&](HttpResult result) { first_result.set_value(std::move(result)); });
+  const HttpResult waiting_result = client.fetch_response(get_url(server), {}, 50ms);
+  EXPECT_EQ(waiting_result.error, "timeout");
+  EXPECT_FALSE(waiting_result.may_have_been_sent);
+  EXPECT_TRUE(first_result.get_future().get().has_status(503));
+}
+
+TEST(Http, ClientSurvivesAServerRestartAndResponderSurvivesTheServer) {
+  HttpResponder kept_responder;
+  std::optional<HttpServer> server(std::in_place, HttpServerConfig{.address = kLoopback},
+                                   [&](const HttpRequest&, const HttpResponder& respond) {
+                                     kept_responder = respond;
+                                     respond({});
+                                   });
+  const SocketAddress address = server->get_local_address();
+  const std::string url = get_url(*server);
+  HttpClient client;
+  EXPECT_TRUE(client.fetch_response(url, {}, 20s).has_status(200));
+  server.reset();
+  kept_responder({});
+  server.emplace(HttpServerConfig{.address = address}, echo_request);
+  EXPECT_TRUE(client.fetch_response(url, {}, 20s).has_status(200));
+}
+
+TEST(Http, ClientRefusesAnOversizedResponse) {
+  const HttpServer server({.address = kLoopback}, echo_request);
+  EXPECT_THAT(
+      HttpClient({.max_body_size = 10}).fetch_response(get_url(server), {"PUT", "/", {}, "12345678901"}, 20s).error,
+      HasSubstr("body limit"));
+}
+
+TlsFiles create_certificate(const TemporaryDirectory& directory, const std::string& name, const std::string& ip) {
+  const std::string base = directory.get_path() / name;
+  ChildProcess openssl({{"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=" + name, "-addext",
+                         "subjectAltName=IP:" + ip, "-keyout", base + ".key", "-out", base + ".pem"},
+                        base + ".log"});
+  EXPECT_EQ(openssl.wait_for_exit(20s), 0);
+  return {base + ".pem", base + ".key"};
+}
+
+TEST(Http, TlsVerifiesAuthorityAddressAndClientCertificate) {
+  const TemporaryDirectory directory;
+  const TlsFiles matching = create_certificate(directory, "matching", "127.0.0.1");
+  const TlsFiles other = create_certificate(directory, "other", "127.0.0.9");
+  const auto can_connect = [](const TlsFiles& server_files, const TlsFiles& client_files) {
+    const HttpServer server({.address = kLoopback, .tls = server_files}, echo_request);
+    return HttpClient({.tls = client_files}).fetch_response(get_url(server, "https"), {}, 20s).has_status(200);
+  };
+  EXPECT_TRUE(can_connect(matching, {.ca_file = matching.certificate_file}));
+  EXPECT_FALSE(can_connect(matching, {.ca_file = other.certificate_file}));
+  EXPECT_FALSE(can_connect(other, {.ca_file = other.certificate_file}));
+  const TlsFiles mutual{matching.certificate_file, matching.key_file, other.certificate_file};
+  EXPECT_FALSE(can_connect(mutual, {.ca_file = matching.certificate_file}));
+  EXPECT_TRUE(can_connect(mutual, {other.certificate_file, other.key_file, matching.certificate_file}));
+  EXPECT_THROW(can_connect({matching.certificate_file, other.key_file}, {}), InputError);
+}
+
+TEST(HttpUrl, ParsesHostsPortsAndEscapes) {
+  const HttpUrl url = HttpUrl::parse_text("https://[::1]/base/").value();
+  EXPECT_EQ(std::tie(url.uses_tls, url.host, url.port, url.path), std::tuple(true, "::1", 443, "/base"));
+  for (const char* text :
+       {"", "ftp://a", "http://", "http://a:0", "http://a:65536", "http://::1", "http://u@a", "http://a b"}) {
+    EXPECT_FALSE(HttpUrl::parse_text(text)) << text;
+  }
+  const HttpRequest request{.target = "/p?a=1&b=x+" + encode_percent_escapes("&/%") + "&c=%4"};
+  EXPECT_EQ(request.find_query_parameter("b"), "x &/%");
+  EXPECT_EQ(request.find_query_parameter("c"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace wovenline

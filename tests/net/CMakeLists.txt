@@ -1,0 +1,1 @@
+wovenline_add_tests(net process wovenline_net)

@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+
+#include "net/poller.h"
+#include "net/receive_batch.h"
+#include "net/send_batch.h"
+
+namespace wovenline {
+namespace {
+
+SocketAddress parse_address(std::string_view text) { return SocketAddress::parse_text(text).value(); }
+
+struct Arrival {
+  NetworkPath source;
+  ByteVector payload;
+};
+
+std::vector<Arrival> receive_arrivals(const UdpSocket& socket, size_t count) {
+  ReceiveBatch batch;
+  std::vector<Arrival> arrivals;
+  while (arrivals.size() < count && wait_until_readable(socket.get_fd(), 5s)) {
+    for (const ReceivedDatagram& datagram : batch.receive_datagrams(socket)) {
+      arrivals.push_back({datagram.source, {datagram.payload.begin(), datagram.payload.end()}});
+    }
+  }
+  return arrivals;
+}
+
+// Sends datagrams of the given sizes, each filled with its index, and checks that they arrive intact and in order.
+SendCounters transfer_datagrams(SendBatch& batch, UdpSocket& sender, const UdpSocket& receiver,
+                                const std::vector<size_t>& sizes) {
+  batch.select_socket(sender);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    batch.send_datagram({receiver.get_local_address()}, ByteVector(sizes[index], index));
+  }
+  batch.flush_datagrams();
+  const std::vector<Arrival> arrivals = receive_arrivals(receiver, sizes.size());
+  EXPECT_EQ(arrivals.size(), sizes.size());
+  for (size_t index = 0; index < arrivals.size(); ++index)
+    EXPECT_EQ(arrivals[index].payload, ByteVector(sizes[index], index));
+  return batch.get_counters();
+}
+
+class UdpFamilyTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    try {
+      sender.emplace(UdpSocketOptions{.address = parse_address(GetParam())});
+    } catch (const std::system_error& error) {
+      GTEST_SKIP() << "this machine has no such loopback address: " << error.what();
+    }
+    receiver.emplace(UdpSocketOptions{.address = parse_address(GetParam())});
+  }
+
+  std::optional<UdpSocket> sender;
+  std::optional<UdpSocket> receiver;
+  SendBatch batch;
+};
+
+INSTANTIATE_TEST_SUITE_P(Families, UdpFamilyTest, testing::Values("127.0.0.1:0", "[::1]:0"));
+
+TEST_P(UdpFamilyTest, JoinsEqualDatagramsAndAShorterLastOneIntoOneMessage) {
+  EXPECT_EQ(transfer_datagrams(batch, *sender, *receiver, {1200, 1200, 1200, 300, 300, 1200}).messages, 3);
+}
+
+TEST_P(UdpFamilyTest, SplitsRunsAtTheKernelLimits) {
+  std::vector<size_t> sizes(100, 1400);
+  sizes.insert(sizes.end(), 100, 50);
+  const SendCounters counters = transfer_datagrams(batch, *sender, *receiver, sizes);
+  EXPECT_EQ(counters.gso_failures, 0);
+  EXPECT_LE(counters.messages, 6);
+}
+
+TEST_P(UdpFamilyTest, WorksWithoutOffloads) {
+  UdpSocket plain({.address = parse_address(GetParam()), .use_gso = false, .use_gro = false});
+  EXPECT_EQ(transfer_datagrams(batch, plain, *receiver, {900, 900, 0, 900}).messages, 4);
+  EXPECT_EQ(transfer_datagrams(batch, *sender, plain, {900, 900, 900}).messages, 5);
+}
+
+// Behaves like a device without checksum offload.
+int fail_segmented_messages(int fd, mmsghdr* headers, unsigned int count, int flags) {
+  unsigned int plain_count = 0;
+  while (plain_count < count && headers[plain_count].msg_hdr.msg_controllen == 0) ++plain_count;
+  errno = EIO;
+  return plain_count == 0 ? -1 : sendmmsg(fd, headers, plain_count, flags);
+}
+
+TEST_P(UdpFamilyTest, ResendsUnsegmentedAfterEioAndStopsUsingGso) {
+  SendBatch failing_batch(fail_segmented_messages);
+  SendCounters counters = transfer_datagrams(failing_batch, *sender, *receiver, {100, 800, 800, 500, 900, 900, 1000});
+  EXPECT_EQ(counters.gso_failures, 2);
+  counters = transfer_datagrams(failing_batch, *sender, *receiver, {800, 800});
+  EXPECT_EQ(counters.gso_failures, 2);
+  EXPECT_EQ(counters.dropped_datagrams, 0);
+}
+
+TEST(Udp, WildcardSocketAnswersFromTheAddressDialled) {
+  for (const char* wildcard : {"0.0.0.0:0", "[::]:0"}) {
+    if (wildcard[0] == '[' && !has_kernel_support(AF_INET6)) continue;
+    UdpSocket server({.address = parse_address(wildcard), .dual_stack = true});
+    UdpSocket client({.address = parse_address("127.0.0.1:0")});
+    const SocketAddress dialled{parse_address("127.0.0.2:0").ip, server.get_local_address().port};
+    SendBatch batch;
+    batch.select_socket(client);
+    batch.send_datagram({dialled}, to_bytes("request"));
+    batch.flush_datagrams();
+    batch.select_socket(server);
+    const NetworkPath reply_path = receive_arrivals(server, 1).at(0).source;
+    batch.send_datagram(reply_path, to_bytes("first"));
+    batch.send_datagram(reply_path, to_bytes("last"));
+    batch.flush_datagrams();
+    EXPECT_EQ(receive_arrivals(client, 2).at(1).source.remote, dialled);
+  }
+}
+
+TEST(Udp, CountsReceiveBufferOverflowAsLocalDrops) {
+  UdpSocket sender({.address = parse_address("127.0.0.1:0"), .use_gso = false});
+  const UdpSocket receiver({.address = parse_address("127.0.0.1:0"), .buffer_size = 4096});
+  EXPECT_EQ(receiver.get_receive_buffer_size(), 4096);
+  SendBatch batch;
+  batch.select_socket(sender);
+  for (int index = 0; index < 100; ++index) batch.send_datagram({receiver.get_local_address()}, ByteVector(1000));
+  batch.flush_datagrams();
+  const size_t received_count = receive_arrivals(receiver, 1).size();
+  EXPECT_LT(received_count, 10);
+  EXPECT_GT(receiver.get_receive_drop_count(), 0);
+  EXPECT_LE(receiver.get_receive_drop_count(), 100 - received_count);
+}
+
+TEST(Udp, OneRefusedDestinationDoesNotLoseTheRestOfABatch) {
+  UdpSocket socket({.address = parse_address("127.0.0.1:0")});
+  SendBatch batch;
+  batch.select_socket(socket);
+  for (const SocketAddress& address : {socket.get_local_address(), parse_address("127.0.0.1:0"),
+                                       parse_address("[::1]:9"), socket.get_local_address()}) {
+    batch.send_datagram({address}, to_bytes("payload"));
+  }
+  batch.flush_datagrams();
+  EXPECT_EQ(receive_arrivals(socket, 2).size(), 2);
+  EXPECT_EQ(batch.get_counters().dropped_datagrams, 2);
+}
+
+TEST(Udp, SteersDatagramsByOneByte) {
+  UdpSocket first({.address = parse_address("127.0.0.1:0"), .reuse_port = true});
+  const UdpSocket second({.address = first.get_local_address(), .reuse_port = true});
+  ASSERT_TRUE(first.attach_steering_program(1, 2));
+  UdpSocket sender({.address = parse_address("127.0.0.1:0"), .use_gso = false});
+  SendBatch batch;
+  batch.select_socket(sender);
+  for (const ByteVector& payload : {ByteVector{0, 5}, {0, 6}, {9}, {0, 255}})
+    batch.send_datagram({first.get_local_address()}, payload);
+  batch.flush_datagrams();
+  const auto has_payload = [](const ByteVector& payload) { return testing::Field(&Arrival::payload, payload); };
+  EXPECT_THAT(receive_arrivals(first, 2), testing::ElementsAre(has_payload({0, 6}), has_payload({9})));
+  EXPECT_THAT(receive_arrivals(second, 2), testing::ElementsAre(has_payload({0, 5}), has_payload({0, 255})));
+}
+
+}  // namespace
+}  // namespace wovenline

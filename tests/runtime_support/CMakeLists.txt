@@ -1,0 +1,1 @@
+wovenline_add_tests(runtime_support unit wovenline_support)

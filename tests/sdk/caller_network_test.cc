@@ -1,0 +1,102 @@
+// Callers on awkward networks.
+#include <gmock/gmock.h>
+
+#include "sdk/middlebox.h"
+#include "sdk/recording_caller.h"
+#include "sdk/test_mesh.h"
+
+namespace wovenline {
+namespace {
+
+void expect_working_call(TestMesh& mesh, const std::string& first_bind_ip, const std::string& second_bind_ip) {
+  const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {1}}});
+  RecordingCaller first(tickets[0], {.bind_ip = first_bind_ip, .disable_tls = true});
+  RecordingCaller second(tickets[1], {.bind_ip = second_bind_ip, .disable_tls = true});
+  EXPECT_TRUE(first.exchange_audio(second));
+  EXPECT_TRUE(first.transfer_packet(second, WOVENLINE_LAYER_VIDEO0, kMaxPayloadSize));
+}
+
+TEST(IpFamilies, Ipv6AloneCarriesACall) {
+  if (!has_ipv6_loopback()) GTEST_SKIP() << "this machine has no ::1";
+  TestMesh mesh({{{"::1"}}, {{"::1"}}});
+  expect_working_call(mesh, "::1", "");
+}
+
+TEST(IpFamilies, AnIpv4CallerReachesAnIpv6Caller) {
+  if (!has_ipv6_loopback()) GTEST_SKIP() << "this machine has no ::1";
+  TestMesh mesh({{{"::1", "127.0.0.1"}}, {{"::1"}}});
+  expect_working_call(mesh, "127.0.0.1", "::1");
+}
+
+TEST(IpFamilies, ADualStackCallerUsesTheFamilyThatWorks) {
+  if (!has_ipv6_loopback()) GTEST_SKIP() << "this machine has no ::1";
+  TestMesh mesh({{{"127.0.0.1"}, {"::1", "127.0.0.1"}}, {{"127.0.0.1", "::1"}}});
+  expect_working_call(mesh, "", "");
+}
+
+TEST(WildcardListener, AnswersFromTheAddressDialled) {
+  TestMesh mesh({{{"0.0.0.0"}, {"127.0.0.2"}}, {{"0.0.0.0"}, {"127.0.0.3"}}});
+  expect_working_call(mesh, "127.0.0.1", "");
+}
+
+class MiddleboxTest : public testing::Test {
+ protected:
+  MiddleboxTest() { tickets[0].relays[0].addresses = {middlebox.get_address()}; }
+
+  TestMesh mesh{{{.extra_config = "workers = 2"}, {}}};
+  Middlebox middlebox{mesh.get_relay(0).contact.addresses[0]};
+  std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {1}}});
+  RecordingCaller peer{tickets[1]};
+};
+
+TEST_F(MiddleboxTest, CallSurvivesANewSourcePort) {
+  RecordingCaller caller(tickets[0], {.disable_tls = true});
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.should_rebind = true;
+  ASSERT_TRUE(wait_until([&] { return !middlebox.should_rebind; }));
+  EXPECT_TRUE(peer.exchange_audio(caller));
+}
+
+TEST_F(MiddleboxTest, LargePayloadsSurviveASilentlyShrinkingMtu) {
+  RecordingCaller caller(tickets[0], {.disable_tls = true});
+  ASSERT_TRUE(caller.transfer_packet(peer, WOVENLINE_LAYER_VIDEO0, 1300));
+  ASSERT_TRUE(peer.transfer_packet(caller, WOVENLINE_LAYER_VIDEO0, 1300));
+  middlebox.max_datagram_size = 1124 - 28;
+  EXPECT_TRUE(caller.exchange_audio(peer));
+  EXPECT_TRUE(caller.transfer_packet(peer, WOVENLINE_LAYER_VIDEO0, 1300));
+  EXPECT_TRUE(peer.transfer_packet(caller, WOVENLINE_LAYER_VIDEO0, 1300));
+}
+
+TEST_F(MiddleboxTest, ConnectsOverTlsIfUdpIsBlockedFromTheStart) {
+  middlebox.max_datagram_size = 0;
+  RecordingCaller caller(tickets[0]);
+  EXPECT_TRUE(caller.exchange_audio(peer));
+  EXPECT_TRUE(peer.transfer_packet(caller, WOVENLINE_LAYER_VIDEO0, kMaxPayloadSize));
+  EXPECT_TRUE(caller.call.get_statistics().uses_tls);
+}
+
+TEST_F(MiddleboxTest, MovesToTlsWhenUdpIsDegradedThenBlockedAndReturnsAfterwards) {
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.udp_loss_percent = 30;
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.udp_loss_percent = 100;
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  EXPECT_TRUE(caller.call.get_statistics().uses_tls);
+  EXPECT_GT(middlebox.forwarded_tcp_bytes, 0);
+
+  middlebox.udp_loss_percent = 0;
+  EXPECT_TRUE(wait_until([&] { return caller.exchange_audio(peer) && !caller.call.get_statistics().uses_tls; }, 60s));
+  EXPECT_TRUE(caller.exchange_audio(peer));
+}
+
+TEST_F(MiddleboxTest, ReportsUnreachableIfUdpIsBlockedAndTlsIsDisabled) {
+  middlebox.max_datagram_size = 0;
+  RecordingCaller caller(tickets[0], {.disable_tls = true});
+  EXPECT_TRUE(wait_until([&] { return caller.call.get_state().status == WOVENLINE_STATUS_UNREACHABLE; }));
+  EXPECT_EQ(caller.call.get_state().reason, WOVENLINE_REASON_NO_RELAY);
+  EXPECT_EQ(middlebox.forwarded_tcp_bytes, 0);
+}
+
+}  // namespace
+}  // namespace wovenline
