@@ -151,6 +151,13 @@ TEST(RttMatrix, ReadsASpreadsheetExportWithReorderedColumns) {
   EXPECT_THAT(matrix.round_trip_times, ElementsAre(ElementsAre(0ms, 30ms), ElementsAre(41500us, 0ms)));
 }
 
+TEST(RttMatrix, AcceptsSemicolonsTabsAndTrailingSeparators) {
+  for (const std::string text : {"region;a\na;7.5", "region\ta\na\t7.5", "region,a,\na,7.5,"}) {
+    EXPECT_THAT(parse_rtt_matrix(text, "rtt.csv").round_trip_times, ElementsAre(ElementsAre(7500us)));
+  }
+  EXPECT_THROW(parse_rtt_matrix("region;a\na;7,5", "rtt.csv"), InputError);
+}
+
 TEST(RttMatrix, NamesTheLineOfABadRow) {
   for (const std::string row : {"b,1", "b,1,x", "b,-1,0", "c,1,0", "a,0,1"}) {
     EXPECT_THAT([&] { parse_rtt_matrix("region,a,b\na,0,1\n" + row, "rtt.csv"); },

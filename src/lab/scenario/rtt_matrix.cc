@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,10 +17,12 @@ namespace {
 // Twice the longest delay_ms of a scenario.
 constexpr double kMaxRoundTripMs = 20'000;
 
-std::vector<std::string> split_cells(const std::string& line) {
+// Empty cells at the end of line are dropped.
+std::vector<std::string> split_cells(const std::string& line, char separator) {
   std::vector<std::string> cells;
-  const boost::tokenizer tokens(line, boost::escaped_list_separator<char>("", ",", "\""));
+  const boost::tokenizer tokens(line, boost::escaped_list_separator<char>("", std::string(1, separator), "\""));
   for (const std::string& token : tokens) cells.emplace_back(absl::StripAsciiWhitespace(token));
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
   return cells;
 }
 
@@ -36,13 +37,17 @@ RttMatrix parse_rtt_matrix(std::string_view text, const std::string& source_name
   const std::vector<std::string> lines =
       absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}, {"\r", "\n"}}), '\n');
 
+  // The separator is the one that follows the first cell of the header.
+  const size_t separator_index = text.find_first_of(",;\t");
+  const char separator = separator_index == std::string_view::npos ? ',' : text[separator_index];
+
   std::vector<std::string> header;
   RttMatrix matrix;
   std::vector<size_t> row_columns;
   for (const std::string& line : lines) {
     ++line_number;
-    const std::vector<std::string> cells = split_cells(line);
-    if (std::all_of(cells.begin(), cells.end(), [](const std::string& cell) { return cell.empty(); })) continue;
+    const std::vector<std::string> cells = split_cells(line, separator);
+    if (cells.empty()) continue;
     if (header.empty()) {
       header = cells;
       if (header.size() < 2) throw make_error("the header must list the regions, separated by commas");

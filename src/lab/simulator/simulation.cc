@@ -86,6 +86,7 @@ void Simulation::apply_event(const Event& event, bool is_undo) {
   if (event.action == EventAction::kPartition || event.target.is_control()) {
     control_.apply_event(event, is_undo);
   } else if (event.action == EventAction::kRebind) {
+    if (is_undo) return;
     for (CallerIndex caller = 0; caller < plan_.get_caller_count(); ++caller) {
       const Endpoint endpoint = get_caller_endpoint(plan_, caller);
       if (endpoint.group != event.callers.group || !event.callers.contains_caller(endpoint.index)) continue;
