@@ -151,9 +151,11 @@ class AdmissionService::Implementation {
                                 "participants[" + std::to_string(index) + "].id \"" + change.participant_id +
                                     "\" is not a participant of this call");
       }
-      LayerRates& rates = participant->rates_kbit_s;
-      rates[0] = change.audio_kbit_s.value_or(rates[0]);
-      if (change.video_kbit_s) std::copy(change.video_kbit_s->begin(), change.video_kbit_s->end(), rates.begin() + 1);
+      if (change.region && change.region != participant->region) {
+        return make_error_reply(CallOutcome::kInvalid, "invalid_request",
+                                "participants[" + std::to_string(index) + "].region cannot change");
+      }
+      change.apply_to(participant->rates_kbit_s);
     }
     if (record == current) return make_call_reply(CallOutcome::kOk, std::move(record));
     if (record.revision == UINT16_MAX) {

@@ -30,6 +30,13 @@ struct RateChange {
   std::string participant_id;
   std::optional<uint32_t> audio_kbit_s;
   std::optional<std::array<uint32_t, kLayerCount - 1>> video_kbit_s;
+  // If given, it must be the participant's region, so that a backend can reuse the body of its PUT.
+  std::optional<std::string> region;
+
+  void apply_to(LayerRates& rates_kbit_s) const {
+    rates_kbit_s[0] = audio_kbit_s.value_or(rates_kbit_s[0]);
+    if (video_kbit_s) std::copy(video_kbit_s->begin(), video_kbit_s->end(), rates_kbit_s.begin() + 1);
+  }
 };
 
 enum class CallMethod : uint8_t { kPut, kGet, kPatch, kDelete };

@@ -16,7 +16,7 @@ constexpr Duration kMaxPathDelay = 300ms;
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.
 constexpr int kMaxPathsPerDemand = 8;
 
-double get_audio_capacity_kbit_s(const RegionLink& link) {
+double get_audio_capacity_kbit_s(const MeshLink& link) {
   double capacity = kUnlimited;
   if (link.measured_capacity) capacity = link.measured_capacity->to_kbit_s();
   if (link.configured_capacity) capacity = std::min(capacity, link.configured_capacity->to_kbit_s());
@@ -29,7 +29,7 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations)
     : region_count_(map.get_regions().size()) {
   for (size_t from = 0; from < region_count_; ++from) {
     for (size_t to = 0; to < region_count_; ++to) {
-      const RegionLink& link = map.get_link(from, to);
+      const MeshLink& link = map.get_link(from, to);
       // Callers of a region without live relays cross a link that no trunk measures.
       const bool usable =
           link.usable || map.get_regions()[from].live_relays.empty() != map.get_regions()[to].live_relays.empty();

@@ -22,7 +22,7 @@ class Placer {
   std::variant<Placement, PlacementFailure> place_call(std::array<RegionIndex, 2> caller_regions) const {
     std::array<RegionIndex, 2> serving{};
     for (size_t index = 0; index < serving.size(); ++index) {
-      const Region& home = regions_[caller_regions[index]];
+      const MeshRegion& home = regions_[caller_regions[index]];
       const std::optional<RegionIndex> region =
           find_serving_region(caller_regions[index], index == 1 ? std::optional(serving[0]) : std::nullopt);
       if (!region)
@@ -60,7 +60,7 @@ class Placer {
     return std::nullopt;
   }
 
-  RelayId find_least_loaded(const Region& region, uint32_t needed_room, RelayId excluded = kNoRelay) const {
+  RelayId find_least_loaded(const MeshRegion& region, uint32_t needed_room, RelayId excluded = kNoRelay) const {
     const RegionRelay* best = nullptr;
     for (const RegionRelay& relay : region.relays) {
       if (relay.id == excluded || get_room(relay) < needed_room) continue;
@@ -71,8 +71,8 @@ class Placer {
 
   // One relay for two callers of a region; else the least loaded pair with a trunk; else any two.
   std::array<RelayId, 2> choose_primaries(std::array<RegionIndex, 2> serving) const {
-    const Region& first = regions_[serving[0]];
-    const Region& second = regions_[serving[1]];
+    const MeshRegion& first = regions_[serving[0]];
+    const MeshRegion& second = regions_[serving[1]];
     if (const RelayId shared = serving[0] == serving[1] ? find_least_loaded(first, 2) : kNoRelay; shared != kNoRelay) {
       return {shared, shared};
     }
@@ -99,7 +99,7 @@ class Placer {
 
   // Appends a live relay of region that is not listed yet. Both callers use the same hash, so in regions of equal size
   // their standbys share a plane as their primaries do.
-  void add_live_relay(RelayList& relays, const Region& region) const {
+  void add_live_relay(RelayList& relays, const MeshRegion& region) const {
     const auto is_unlisted = [&](RelayId relay) { return !relays.contains(relay); };
     const size_t count = std::count_if(region.live_relays.begin(), region.live_relays.end(), is_unlisted);
     if (count == 0) return;
@@ -110,7 +110,7 @@ class Placer {
   }
 
   RelayList list_relays(RegionIndex home_index, RegionIndex serving, RelayId primary) const {
-    const Region& home = regions_[home_index];
+    const MeshRegion& home = regions_[home_index];
     RelayList relays{primary};
     add_live_relay(relays, regions_[serving]);
     // The two nearest regions other than the primary's, which start with the caller's own after a spill.
@@ -130,7 +130,7 @@ class Placer {
   }
 
   const RegionMap& map_;
-  const std::vector<Region>& regions_;
+  const std::vector<MeshRegion>& regions_;
   const Reservations& reservations_;
   uint64_t hash_;
 };

@@ -2,6 +2,10 @@
 
 namespace wovenline {
 
+CallQualityEntry make_quality_entry(const CallRecord& record) {
+  return {record.call_id, record.call_name, {record.participants[0].id, record.participants[1].id}};
+}
+
 void QualityStore::add_call(const CallRecord& record) {
   if (max_entries_ == 0 || by_id_.contains(record.call_id)) return;
   if (entries_.size() == max_entries_) {
@@ -10,8 +14,7 @@ void QualityStore::add_call(const CallRecord& record) {
     by_id_.erase(oldest.call_id);
     entries_.pop_front();
   }
-  CallQualityEntry& entry = entries_.emplace_back(
-      CallQualityEntry{record.call_id, record.call_name, {record.participants[0].id, record.participants[1].id}});
+  CallQualityEntry& entry = entries_.emplace_back(make_quality_entry(record));
   by_id_.emplace(entry.call_id, &entry);
   // The key points into its entry, so it is replaced together with the value.
   by_name_.erase(entry.call_name);

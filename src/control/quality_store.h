@@ -18,6 +18,9 @@ struct CallQualityEntry {
   std::array<std::optional<CallQuality>, 2> records;
 };
 
+// An entry without records.
+CallQualityEntry make_quality_entry(const CallRecord& record);
+
 class QualityStore {
  public:
   // Past max_entries, the oldest call is dropped.

@@ -2,24 +2,17 @@
 
 #include <algorithm>
 
+#include "control/trunk_totals.h"
+
 namespace wovenline {
 namespace {
 
 // Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
 constexpr double kSaturatedCpuLoad = 0.85;
-// A bottleneck belongs to the link between two regions, not to one relay pair, if trunks that carry this share of the
-// link's traffic have found it.
-constexpr double kBottleneckTrafficShare = 0.6;
 // Trunks forget a bottleneck while they probe or when they restart. It is retained for this long, unless the link
 // carries kDisprovingRateFactor times as much.
 constexpr Duration kCapacityRetention = 10s;
 constexpr double kDisprovingRateFactor = 1.2;
-
-struct LinkTotals {
-  DataRate limited_send_rate;
-  DataRate limited_capacity;
-  double lost_bytes_per_second = 0;
-};
 
 }  // namespace
 
@@ -48,7 +41,7 @@ std::optional<RegionIndex> RegionMap::find_region_of_relay(RelayId relay) const 
 
 bool RegionMap::has_live_relay() const {
   return std::any_of(regions_.begin(), regions_.end(),
-                     [](const Region& region) { return !region.live_relays.empty(); });
+                     [](const MeshRegion& region) { return !region.live_relays.empty(); });
 }
 
 std::optional<RegionIndex> RegionMap::add_region(const std::string& name) {
@@ -73,7 +66,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
       relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->unreserved_caller_count);
     }
   }
-  for (Region& region : regions_) {
+  for (MeshRegion& region : regions_) {
     // A relay without a usable trunk is passed over if its region has a connected one.
     const auto is_connected = [&](const RegionRelay& relay) {
       return relay.live && registry.find_relay(relay.id)->count_usable_links() > 0;
@@ -87,38 +80,29 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
 }
 
 void RegionMap::add_measured_links(Instant now, const RelayRegistry& registry) {
-  std::vector<LinkTotals> totals(links_.size());
+  std::vector<TrunkTotals> totals(links_.size());
   for (const auto& [id, state] : registry.get_relays()) {
     if (!find_region_of_relay(id)) continue;
     const RelayLocation from = relay_locations_[id];
     const bool running = registry.is_running(now, state);
-    for (const LinkMeasurement& trunk : state.report.links) {
+    for (LinkMeasurement trunk : state.report.links) {
       if (!find_region_of_relay(trunk.neighbour)) continue;
       const RelayLocation to = relay_locations_[trunk.neighbour];
-      RegionLink& link = get_mutable_link(from.region, to.region);
-      if (trunk.usable || trunk.delay > Duration::zero()) {
-        link.delay = std::min(link.delay.value_or(trunk.delay), trunk.delay);
-      }
-      if (!trunk.usable || !running) continue;
-      link.usable = true;
-      if (regions_[from.region].relays[from.index].live && regions_[to.region].relays[to.index].live) {
-        link.trunks.emplace_back(from.index, to.index);
-      }
-      link.send_rate += trunk.send_rate;
-      LinkTotals& total = totals[from.region * regions_.size() + to.region];
-      total.lost_bytes_per_second += trunk.loss_fraction * trunk.send_rate.to_bytes_per_second();
-      if (trunk.capacity) {
-        total.limited_send_rate += trunk.send_rate;
-        total.limited_capacity += *trunk.capacity;
+      trunk.usable = trunk.usable && running;
+      totals[from.region * regions_.size() + to.region].add_trunk(trunk);
+      if (trunk.usable && regions_[from.region].relays[from.index].live && regions_[to.region].relays[to.index].live) {
+        get_mutable_link(from.region, to.region).trunks.emplace_back(from.index, to.index);
       }
     }
   }
   for (size_t index = 0; index < links_.size(); ++index) {
-    RegionLink& link = links_[index];
-    if (link.send_rate == DataRate()) continue;
-    link.loss_fraction = totals[index].lost_bytes_per_second / link.send_rate.to_bytes_per_second();
-    if (totals[index].limited_send_rate / link.send_rate < kBottleneckTrafficShare) continue;
-    link.measured_capacity = totals[index].limited_capacity + (link.send_rate - totals[index].limited_send_rate);
+    const LinkMeasurement measurement = totals[index].get_measurement();
+    MeshLink& link = links_[index];
+    link.usable = measurement.usable;
+    if (totals[index].has_delay()) link.delay = measurement.delay;
+    link.send_rate = measurement.send_rate;
+    link.loss_fraction = measurement.loss_fraction;
+    link.measured_capacity = measurement.capacity;
     link.capacity_time = now;
   }
 }
@@ -127,7 +111,7 @@ void RegionMap::add_configured_link(const ConfiguredLink& configured) {
   const std::optional<RegionIndex> first = find_region(configured.regions[0]);
   const std::optional<RegionIndex> second = find_region(configured.regions[1]);
   if (!first || !second) return;
-  for (RegionLink* link : {&get_mutable_link(*first, *second), &get_mutable_link(*second, *first)}) {
+  for (MeshLink* link : {&get_mutable_link(*first, *second), &get_mutable_link(*second, *first)}) {
     link->configured_capacity = configured.capacity;
     if (!link->delay) link->delay = configured.delay;
   }
@@ -135,12 +119,12 @@ void RegionMap::add_configured_link(const ConfiguredLink& configured) {
 
 void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
   for (size_t index = 0; index < previous.links_.size(); ++index) {
-    const RegionLink& earlier = previous.links_[index];
+    const MeshLink& earlier = previous.links_[index];
     if (!earlier.measured_capacity || now - earlier.capacity_time > kCapacityRetention) continue;
     const std::optional<RegionIndex> from = find_region(previous.regions_[index / previous.regions_.size()].name);
     const std::optional<RegionIndex> to = find_region(previous.regions_[index % previous.regions_.size()].name);
     if (!from || !to) continue;
-    RegionLink& link = get_mutable_link(*from, *to);
+    MeshLink& link = get_mutable_link(*from, *to);
     if (link.measured_capacity || link.send_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
     link.measured_capacity = earlier.measured_capacity;
     link.capacity_time = earlier.capacity_time;
@@ -148,12 +132,12 @@ void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
 }
 
 void RegionMap::list_neighbours(RegionIndex index) {
-  Region& region = regions_[index];
+  MeshRegion& region = regions_[index];
   std::vector<std::pair<Duration, RegionIndex>> by_delay;
   for (size_t other = 0; other < regions_.size(); ++other) {
     if (other == index || regions_[other].live_relays.empty()) continue;
-    const RegionLink& outgoing = get_link(index, other);
-    const RegionLink& incoming = get_link(other, index);
+    const MeshLink& outgoing = get_link(index, other);
+    const MeshLink& incoming = get_link(other, index);
     // Without a live relay nothing measures the region's links, so the last measurement stands.
     if (!region.live_relays.empty() && !outgoing.usable) continue;
     if (const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : incoming.delay) {

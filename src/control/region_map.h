@@ -21,7 +21,7 @@ struct RegionRelay {
   uint32_t capacity_callers = 0;
 };
 
-struct Region {
+struct MeshRegion {
   std::string name;
   // By ID. A relay's index here is its plane.
   std::vector<RegionRelay> relays;
@@ -31,7 +31,7 @@ struct Region {
 };
 
 // One direction between two regions.
-struct RegionLink {
+struct MeshLink {
   // The usable trunks between live relays, as indexes into the two regions' relays.
   std::vector<std::pair<uint16_t, uint16_t>> trunks;
   bool usable = false;
@@ -54,10 +54,10 @@ class RegionMap {
   RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
             const std::vector<ConfiguredLink>& configured_links, const RegionMap& previous);
 
-  const std::vector<Region>& get_regions() const { return regions_; }
+  const std::vector<MeshRegion>& get_regions() const { return regions_; }
   std::optional<RegionIndex> find_region(std::string_view name) const;
   std::optional<RegionIndex> find_region_of_relay(RelayId relay) const;
-  const RegionLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
+  const MeshLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
   bool has_live_relay() const;
 
  private:
@@ -66,7 +66,7 @@ class RegionMap {
     uint16_t index = 0;
   };
 
-  RegionLink& get_mutable_link(RegionIndex from, RegionIndex to) { return links_[from * regions_.size() + to]; }
+  MeshLink& get_mutable_link(RegionIndex from, RegionIndex to) { return links_[from * regions_.size() + to]; }
   std::optional<RegionIndex> add_region(const std::string& name);
   void add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry);
   void add_measured_links(Instant now, const RelayRegistry& registry);
@@ -74,11 +74,11 @@ class RegionMap {
   void retain_capacities(Instant now, const RegionMap& previous);
   void list_neighbours(RegionIndex index);
 
-  std::vector<Region> regions_;
+  std::vector<MeshRegion> regions_;
   std::map<std::string, RegionIndex, std::less<>> region_indexes_;
   // Indexed by RelayId.
   std::vector<RelayLocation> relay_locations_;
-  std::vector<RegionLink> links_;
+  std::vector<MeshLink> links_;
 };
 
 }  // namespace wovenline

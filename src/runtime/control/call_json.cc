@@ -1,0 +1,175 @@
+#include "runtime/control/call_json.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "common/input_error.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+// Capacity is freed continuously, and the mesh's view is half a second old.
+constexpr const char* kRetryAfterSeconds = "1";
+// A valid body has a depth of 4.
+constexpr int kMaxNestingDepth = 8;
+
+json parse_document(std::string_view body) try {
+  return json::parse(body, [](int depth, json::parse_event_t, const json&) {
+    if (depth > kMaxNestingDepth)
+      throw InputError(fmt::format("the body is nested deeper than {} levels", kMaxNestingDepth));
+    return true;
+  });
+} catch (const json::parse_error& error) {
+  throw InputError(fmt::format("the body is not valid JSON: syntax error at byte {}", error.byte));
+} catch (const json::out_of_range&) {
+  throw InputError("the body has a number that is too large");
+}
+
+void require_object(const json& value, std::string_view field, std::initializer_list<std::string_view> known_keys) {
+  if (!value.is_object()) throw InputError(fmt::format("{} must be an object", field));
+  for (auto entry = value.begin(); entry != value.end(); ++entry) {
+    if (std::find(known_keys.begin(), known_keys.end(), entry.key()) != known_keys.end()) continue;
+    throw InputError(
+        fmt::format("{} has the unknown field \"{}\"; expected {}", field, entry.key(), fmt::join(known_keys, ", ")));
+  }
+}
+
+std::string read_text(const json& object, std::string_view field, const char* key) {
+  const auto found = object.find(key);
+  if (found == object.end() || !found->is_string()) throw InputError(fmt::format("{}.{} must be a string", field, key));
+  return *found;
+}
+
+// A fraction is rounded up. The upper limits are checked with the rest of the request.
+uint32_t read_rate(const json& value, std::string_view field, std::string_view key) {
+  if (!value.is_number() || value.get<double>() <= 0)
+    throw InputError(fmt::format("{}.{} must be a number above 0", field, key));
+  return static_cast<uint32_t>(std::min<double>(std::ceil(value.get<double>()), UINT32_MAX));
+}
+
+RateChange read_rates(const json& participant, std::string_view field) {
+  RateChange change{.participant_id = read_text(participant, field, "id")};
+  if (const auto audio = participant.find("audio_kbit_s"); audio != participant.end()) {
+    change.audio_kbit_s = read_rate(*audio, field, "audio_kbit_s");
+  }
+  if (const auto video = participant.find("video_kbit_s"); video != participant.end()) {
+    auto& rates = change.video_kbit_s.emplace();
+    if (!video->is_array() || video->size() > rates.size()) {
+      throw InputError(fmt::format("{}.video_kbit_s must be an array of at most {} numbers", field, rates.size()));
+    }
+    constexpr std::array<std::string_view, 3> kKeys{"video_kbit_s[0]", "video_kbit_s[1]", "video_kbit_s[2]"};
+    for (size_t index = 0; index < video->size(); ++index)
+      rates[index] = read_rate((*video)[index], field, kKeys[index]);
+  }
+  return change;
+}
+
+json describe_participant(const Participant& participant) {
+  json video_rates = json::array();
+  for (size_t index = 1; index < kLayerCount && participant.rates_kbit_s[index] > 0; ++index) {
+    video_rates.push_back(participant.rates_kbit_s[index]);
+  }
+  return {{"id", participant.id},
+          {"region", participant.region},
+          {"audio_kbit_s", participant.rates_kbit_s[0]},
+          {"video_kbit_s", std::move(video_rates)}};
+}
+
+}  // namespace
+
+void parse_request_body(std::string_view body, CallRequest& request) {
+  const json document = parse_document(body);
+  require_object(document, "the body", {"participants"});
+  const bool is_put = request.method == CallMethod::kPut;
+  const auto participants = document.find("participants");
+  if (participants == document.end() || !participants->is_array() || participants->size() > 2 ||
+      participants->size() < (is_put ? 2U : 1U)) {
+    throw InputError(fmt::format("participants must be an array of {} objects", is_put ? "2" : "1 or 2"));
+  }
+  for (size_t index = 0; index < participants->size(); ++index) {
+    const json& element = (*participants)[index];
+    const std::string_view field = index == 0 ? "participants[0]" : "participants[1]";
+    require_object(element, field, {"id", "region", "audio_kbit_s", "video_kbit_s"});
+    RateChange rates = read_rates(element, field);
+    if (!is_put) {
+      if (element.contains("region")) rates.region = read_text(element, field, "region");
+      request.rate_changes.push_back(std::move(rates));
+      continue;
+    }
+    Participant& participant = request.participants[index];
+    participant = {std::move(rates.participant_id), read_text(element, field, "region")};
+    rates.apply_to(participant.rates_kbit_s);
+  }
+}
+
+std::string decode_call_name(std::string_view escaped_name) try {
+  std::optional<std::string> name = decode_percent_escapes(escaped_name);
+  if (!name) throw InputError("call_id has a malformed percent escape");
+  // Serializing checks the encoding.
+  if (std::any_of(name->begin(), name->end(), [](unsigned char byte) { return byte >= 0x80; })) json(*name).dump();
+  return std::move(*name);
+} catch (const json::type_error&) {
+  throw InputError("call_id must be UTF-8");
+}
+
+HttpResponse make_json_response(const json& body, int status) {
+  return {.status = status, .body = body.dump(-1, ' ', false, json::error_handler_t::replace)};
+}
+
+HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys) {
+  const int status = static_cast<int>(reply.outcome);
+  if (reply.outcome == CallOutcome::kDeleted) return {.status = status};
+  if (reply.outcome >= CallOutcome::kInvalid) {
+    HttpResponse response = make_error_response(status, reply.error.code, reply.error.message);
+    if (reply.outcome == CallOutcome::kRefused) response.headers.emplace_back("Retry-After", kRetryAfterSeconds);
+    return response;
+  }
+  const std::array<Ticket, 2> tickets = issue_tickets(reply, keys);
+  json body = json::object();
+  body["call_id"] = reply.record.call_name;
+  for (size_t index = 0; index < tickets.size(); ++index) {
+    json& participant = body["participants"][index];
+    participant["id"] = reply.record.participants[index].id;
+    participant["ticket"] = encode_ticket(tickets[index]);
+  }
+  return make_json_response(body, status);
+}
+
+json describe_call(const CallRecord& record) {
+  return {
+      {"call_id", record.call_name},
+      {"participants", {describe_participant(record.participants[0]), describe_participant(record.participants[1])}}};
+}
+
+json describe_quality(const CallQualityEntry& entry) {
+  json participants = json::array();
+  for (size_t index = 0; index < entry.records.size(); ++index) {
+    json quality;
+    if (const std::optional<CallQuality>& record = entry.records[index]) {
+      quality = {{"layers", describe_packet_counts(record->expected_packets, record->on_time_packets)},
+                 {"longest_audio_gap_ms", to_milliseconds(record->longest_audio_gap)},
+                 {"failover_count", record->failover_count}};
+    }
+    participants.push_back({{"id", entry.participant_ids[index]}, {"quality", std::move(quality)}});
+  }
+  return {{"call_id", entry.call_name}, {"participants", std::move(participants)}};
+}
+
+json describe_packet_counts(const std::array<uint64_t, kLayerCount>& expected_packets,
+                            const std::array<uint64_t, kLayerCount>& on_time_packets) {
+  json layers;
+  for (Layer layer : kAllLayers) {
+    const uint64_t expected = expected_packets[to_index(layer)];
+    const uint64_t on_time = on_time_packets[to_index(layer)];
+    layers[std::string(get_layer_name(layer))] = {
+        {"expected_packets", expected},
+        {"on_time_packets", on_time},
+        {"on_time_percent", expected > 0 ? json(100.0 * on_time / expected) : json()}};
+  }
+  return layers;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,201 @@
+#include "runtime/control/control_process.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "runtime/control/call_json.h"
+#include "runtime/control/leader_api.h"
+#include "runtime/control/mesh_json.h"
+#include "runtime/control/node_status.h"
+#include "runtime/control/request_forwarder.h"
+#include "runtime/support/logging.h"
+#include "runtime/support/process_limits.h"
+#include "runtime/support/signal_receiver.h"
+#include "wire/load_report_codec.h"
+
+namespace wovenline {
+namespace {
+
+// Ten times a valid body with generous whitespace.
+constexpr size_t kMaxApiBodySize = 16 << 10;
+// A restart round, a membership change and an operator's command may block at the same time.
+constexpr size_t kSupervisorThreadCount = 3;
+
+bool has_token(const HttpRequest& request, const std::vector<std::string>& tokens) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view header = get_header(request.headers, "Authorization");
+  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, {kScheme.data(), kScheme.size()})) return false;
+  return std::any_of(tokens.begin(), tokens.end(), [&](const std::string& token) {
+    return compare_in_constant_time(to_bytes(header.substr(kScheme.size())), to_bytes(token));
+  });
+}
+
+HttpResponse make_unauthorized_response(std::string_view message) {
+  HttpResponse response = make_error_response(401, "unauthorized", message);
+  response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  return response;
+}
+
+// Returns the error response if the request's method is not in the comma-separated list.
+std::optional<HttpResponse> check_method(const HttpRequest& request, std::string_view allowed_methods) {
+  for (absl::string_view method :
+       absl::StrSplit(absl::string_view(allowed_methods.data(), allowed_methods.size()), ", ")) {
+    if (method == request.method) return std::nullopt;
+  }
+  HttpResponse response =
+      make_error_response(405, "method_not_allowed", fmt::format("this path allows {}", allowed_methods));
+  response.headers.emplace_back("Allow", allowed_methods);
+  return response;
+}
+
+HttpResponse make_unknown_path_response() {
+  return make_error_response(404, "unknown_path", "no resource has this path");
+}
+
+// Connects the parts of a node and routes its HTTP requests.
+class ControlNode {
+ public:
+  explicit ControlNode(ControlConfig config)
+      : config_(std::move(config)),
+        workers_(config_.get_config()->thread_count),
+        supervisor_workers_(kSupervisorThreadCount),
+        supervisor_(config_),
+        replicator_(config_, supervisor_),
+        leader_api_(config_, replicator_, workers_),
+        status_pages_(config_, supervisor_, replicator_),
+        forwarder_(config_, replicator_, [this](const HttpRequest& request, const HttpResponder& respond) {
+          leader_api_.execute_request(request, respond);
+        }) {
+    const auto settings = config_.get_config();
+    // Backends and relays authenticate with tokens and keys, so the server asks for no client certificate.
+    std::optional<TlsFiles> tls = settings->tls;
+    if (tls) tls->ca_file.clear();
+    server_.emplace(
+        HttpServerConfig{settings->listen, settings->thread_count, tls, kMaxLoadReportSize},
+        [this](HttpRequest request, HttpResponder respond) { handle_request(std::move(request), std::move(respond)); });
+    if (settings->admin_listen) {
+      admin_server_.emplace(
+          HttpServerConfig{*settings->admin_listen},
+          [this](const HttpRequest& request, const HttpResponder& respond) { respond(handle_admin_request(request)); });
+    }
+    log_info("control node is listening", {{"name", settings->name}, {"address", settings->listen.to_string()}});
+  }
+
+  ~ControlNode() {
+    admin_server_.reset();
+    server_.reset();
+    workers_.stop_threads();
+    supervisor_workers_.stop_threads();
+  }
+
+  void reload_config(const ControlConfig& loaded) {
+    config_.reload_config(loaded);
+    replicator_.modify_service([&](AdmissionService& service, Instant) { service.set_keys(loaded.admission.keys); });
+  }
+
+ private:
+  HttpResponse handle_admin_request(const HttpRequest& request) const {
+    if (request.get_path() == "/metrics") return status_pages_.make_metrics_response();
+    return status_pages_.find_health_response(request.get_path()).value_or(make_unknown_path_response());
+  }
+
+  void handle_request(HttpRequest request, HttpResponder respond) {
+    const std::string_view path = request.get_path();
+    if (path == kLoadReportPath) return respond(receive_load_report(request));
+    if (path.starts_with("/internal/")) return handle_peer_request(std::move(request), respond);
+    if (path.starts_with("/v1/")) return handle_api_request(std::move(request), std::move(respond));
+    respond(status_pages_.find_health_response(path).value_or(make_unknown_path_response()));
+  }
+
+  void handle_api_request(HttpRequest request, HttpResponder respond_to_client) {
+    HttpResponder respond = [this, respond_to_client = std::move(respond_to_client),
+                             start_time = read_monotonic_clock()](HttpResponse response) {
+      status_pages_.count_api_response(response.status, read_monotonic_clock() - start_time);
+      respond_to_client(std::move(response));
+    };
+    if (!has_token(request, config_.get_config()->api_tokens)) {
+      return respond(make_unauthorized_response("the Authorization header has no valid bearer token"));
+    }
+    if (request.body.size() > kMaxApiBodySize) {
+      return respond(
+          make_error_response(413, "body_too_large", fmt::format("the body exceeds {} bytes", kMaxApiBodySize)));
+    }
+    const std::string_view path = request.get_path();
+    const ApiTarget target = match_api_path(path);
+    const bool is_local = path == "/v1/status" || path == "/v1/mesh";
+    if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
+    if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
+      return respond(std::move(*error));
+    if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
+    if (path == "/v1/status") return respond(status_pages_.make_status_response());
+    workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
+      respond(make_json_response(describe_mesh(replicator_.read_service(take_mesh_snapshot), include_details)));
+    });
+  }
+
+  HttpResponse receive_load_report(const HttpRequest& request) {
+    const auto config = config_.get_config();
+    const std::optional<LoadReport> report = open_load_report(to_bytes(request.body), config->admission.keys);
+    status_pages_.count_load_report(report.has_value());
+    if (!report)
+      return make_unauthorized_response("the load report is malformed or is not sealed with a known mesh key");
+    std::optional<ControlUpdate> update;
+    replicator_.modify_service(
+        [&](AdmissionService& service, Instant now) { update = service.receive_load_report(now, *report); });
+    if (!update) return {.status = 204};
+    return {.content_type = "application/octet-stream",
+            .body = std::string(to_text(seal_control_update(*update, config->admission.keys)))};
+  }
+
+  void handle_peer_request(HttpRequest request, const HttpResponder& respond) {
+    if (!has_token(request, config_.get_config()->peer_tokens)) {
+      return respond(make_unauthorized_response("the nodes do not share a mesh key and an API token"));
+    }
+    const std::string_view path = request.get_path();
+    if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request.body, respond);
+    if (!path.starts_with(kSupervisorPathPrefix)) return respond(make_unknown_path_response());
+    std::string command(path.substr(kSupervisorPathPrefix.size()));
+    if (command == "status") return respond(make_json_response(supervisor_.get_status()));
+    supervisor_workers_.post_task([this, command = std::move(command), body = std::move(request.body), respond] {
+      try {
+        respond(make_json_response(supervisor_.execute_command(command, nlohmann::json::parse(body))));
+      } catch (const std::exception& error) {
+        respond(make_error_response(409, "command_failed", error.what()));
+      }
+    });
+  }
+
+  LiveConfig config_;
+  WorkerPool workers_;
+  WorkerPool supervisor_workers_;
+  MemberSupervisor supervisor_;
+  LedgerReplicator replicator_;
+  LeaderApi leader_api_;
+  NodeStatusPages status_pages_;
+  RequestForwarder forwarder_;
+  std::optional<HttpServer> server_;
+  std::optional<HttpServer> admin_server_;
+};
+
+}  // namespace
+
+void run_control_process(const std::filesystem::path& config_file) {
+  SignalReceiver signals({SIGINT, SIGTERM, SIGHUP});
+  raise_open_file_limit();
+  ControlNode node(load_control_config(config_file));
+  for (;;) {
+    const std::optional<int> signal_number = signals.wait_for_signal(1h);
+    if (!signal_number) continue;
+    if (signal_number != SIGHUP) break;
+    try {
+      node.reload_config(load_control_config(config_file));
+      log_info("configuration reloaded");
+    } catch (const std::exception& error) {
+      log_error("configuration not reloaded", {{"error", error.what()}});
+    }
+  }
+  log_info("control node is stopping");
+}
+
+}  // namespace wovenline

@@ -1,0 +1,53 @@
+// The requests that only the leader can answer: everything under /v1/calls and /v1/relays.
+#pragma once
+
+#include "runtime/control/ledger_replicator.h"
+#include "runtime/control/worker_pool.h"
+#include "runtime/http/http_server.h"
+
+namespace wovenline {
+
+// Thread-safe.
+class LeaderApi {
+ public:
+  // Tickets and JSON are built on workers, outside the service's lock. The references outlive the API.
+  LeaderApi(const LiveConfig& config, LedgerReplicator& replicator, WorkerPool& workers)
+      : config_(config), replicator_(replicator), workers_(workers) {}
+
+  // Never throws, and always answers.
+  void execute_request(const HttpRequest& request, const HttpResponder& respond);
+
+ private:
+  // Builds the response on a worker.
+  using ResponseBuilder = std::function<HttpResponse()>;
+
+  void submit_call_request(CallMethod method, std::string call_name, const std::string& body,
+                           const HttpResponder& respond);
+  void list_calls(const HttpRequest& request, const HttpResponder& respond);
+  void describe_diagnostics(const std::string& call_name, const HttpResponder& respond);
+  void describe_call_quality(const std::string& call_name, const HttpResponder& respond);
+  void remove_relay(std::string_view relay_text, const HttpResponder& respond);
+
+  // Answers with what read returns, once the state that it saw has proved current.
+  void read_linearizably(const HttpResponder& respond,
+                         const std::function<ResponseBuilder(const AdmissionService&, Instant)>& read);
+  ReplyCallback make_reply_callback(const HttpResponder& respond);
+
+  const LiveConfig& config_;
+  LedgerReplicator& replicator_;
+  WorkerPool& workers_;
+};
+
+enum class ApiRoute : uint8_t { kUnknown, kCallList, kCall, kCallDiagnostics, kCallQuality, kRelay };
+
+struct ApiTarget {
+  ApiRoute route = ApiRoute::kUnknown;
+  // The call_id or relay ID, still percent-encoded.
+  std::string_view identifier;
+  // The value of an Allow header.
+  std::string_view allowed_methods;
+};
+
+ApiTarget match_api_path(std::string_view path);
+
+}  // namespace wovenline

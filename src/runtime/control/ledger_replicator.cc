@@ -1,0 +1,195 @@
+#include "runtime/control/ledger_replicator.h"
+
+#include "runtime/support/logging.h"
+
+namespace wovenline {
+namespace {
+
+// How far a follower is behind, and how soon it notices a new leader.
+constexpr Duration kFollowInterval = 25ms;
+constexpr Duration kServicePollInterval = 100ms;
+// An idle leader appends an empty batch this often.
+constexpr Duration kHeartbeatInterval = 500ms;
+// Followers take over from a leader that has appended nothing for this long, plus an election timeout. It only matters
+// when a control process hangs or is still loading while its etcd member leads.
+constexpr Duration kTakeoverTimeout = 3 * kHeartbeatInterval;
+// Pages are sized for this many bytes, which a follower applies in a few milliseconds.
+constexpr size_t kTargetPageBytes = 2 << 20;
+constexpr size_t kMaxPageBatchCount = 128;
+
+std::optional<CallError> find_admission_error(const MemberStatus& member, const ControlConfig& config) {
+  if (member.is_storage_full) return CallError{"storage_full", "the leader's disk or its etcd quota is nearly full"};
+  if (member.voter_count / 2 + 1 < config.get_majority_count()) {
+    return CallError{"no_majority", "too few control nodes have joined to store a call on a majority"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LedgerReplicator::LedgerReplicator(const LiveConfig& config, const MemberSupervisor& supervisor)
+    : config_(config),
+      supervisor_(supervisor),
+      store_(config.get_config()->etcd),
+      service_(config.get_config()->admission, read_monotonic_clock(), entropy_),
+      thread_([this] { return run_step(); }) {}
+
+void LedgerReplicator::modify_service(const std::function<void(AdmissionService&, Instant)>& action) {
+  {
+    const std::scoped_lock lock(mutex_);
+    action(service_, read_monotonic_clock());
+  }
+  if (is_leader_) thread_.wake_thread();
+}
+
+std::string LedgerReplicator::get_leader_name() const {
+  const std::scoped_lock lock(leader_name_mutex_);
+  return leader_name_;
+}
+
+Duration LedgerReplicator::run_step() try {
+  const MemberStatus member = supervisor_.get_status();
+  if (member.start_count != etcd_start_count_) {
+    // After a bootstrap or a recovery, the stored log need not continue the one in memory.
+    step_down("etcd restarted");
+    etcd_start_count_ = member.start_count;
+    is_caught_up_ = false;
+    const std::scoped_lock lock(mutex_);
+    service_.clear_ledger();
+  }
+  poll_service(member);
+  if (!member.has_raft_leader) {
+    step_down("etcd has no leader");
+    return kFollowInterval;
+  }
+  const Duration delay = is_leader_ ? append_next_batch() : follow_log(member);
+  last_error_.clear();
+  return delay;
+} catch (const std::exception& error) {
+  if (is_leader_) ++counters_.failed_append_count;
+  if (std::exchange(last_error_, error.what()) != error.what())
+    log_warning("ledger store failed", {{"error", error.what()}});
+  step_down("the store failed");
+  return kFollowInterval;
+}
+
+Duration LedgerReplicator::append_next_batch() {
+  const Instant start_time = read_monotonic_clock();
+  std::unique_lock lock(mutex_);
+  if (start_time - append_time_ > kHeartbeatInterval) {
+    append_time_ = start_time;
+    service_.request_heartbeat();
+  }
+  const std::optional<LedgerBatch> batch = service_.take_batch();
+  lock.unlock();
+  if (!batch) return kServicePollInterval;
+  if (!store_.append_batch(claim_, head_, *batch)) {
+    step_down("the claim or the log has changed");
+    return Duration::zero();
+  }
+  if (!batch->bytes.empty()) {
+    append_time_ = read_monotonic_clock();
+    ++counters_.batch_count;
+    counters_.batch_bytes += batch->bytes.size();
+    counters_.append_microseconds += (append_time_ - start_time).count();
+  }
+  lock.lock();
+  service_.confirm_batch();
+  return Duration::zero();
+}
+
+Duration LedgerReplicator::follow_log(const MemberStatus& member) {
+  const auto get_applied_sequence = [](const AdmissionService& service, Instant) {
+    return service.get_applied_sequence();
+  };
+  uint64_t applied_sequence = read_service(get_applied_sequence);
+  const uint64_t first_sequence = applied_sequence == 0 ? head_.first_sequence : applied_sequence + 1;
+  const LogPage page = store_.read_page(first_sequence, page_batch_count_);
+  const bool is_claim_current = page.leader.revision != 0 && member.raft_term <= page.leader.raft_term;
+  // After a Raft election the claim is about to be replaced, and its holder may be dead, unless it still appends.
+  if (is_claim_current || (head_.revision != 0 && page.head.revision != head_.revision)) {
+    set_leader_name(page.leader.node_name);
+  } else if (page.leader.revision != claim_.revision) {
+    set_leader_name("");
+  }
+  const bool has_changed = page.head.revision != head_.revision || page.leader.revision != claim_.revision;
+  stalled_poll_count_ = has_changed ? 0 : stalled_poll_count_ + 1;
+  head_ = page.head;
+  claim_ = page.leader;
+
+  if (applied_sequence != 0 && first_sequence < head_.first_sequence) {
+    log_warning("reloading the ledger",
+                {{"applied_sequence", applied_sequence}, {"first_sequence", head_.first_sequence}});
+    const std::scoped_lock lock(mutex_);
+    service_.clear_ledger();
+  } else {
+    // A load starts at the oldest batch that is still stored, which is the first of this page even after a truncation.
+    apply_page(page);
+  }
+  applied_sequence = read_service(get_applied_sequence);
+  // A busy leader is always a few batches ahead. A claim stops it, and the rest is applied afterwards.
+  is_caught_up_ = applied_sequence >= head_.last_sequence ||
+                  (applied_sequence != 0 && head_.last_sequence - applied_sequence < page_batch_count_);
+  if (is_caught_up_ && should_claim(member)) {
+    store_.claim_leadership(claim_, {config_.get_config()->name, member.raft_term, incarnation_});
+    return Duration::zero();
+  }
+  if (applied_sequence < head_.last_sequence) return Duration::zero();
+  if (applied_sequence > head_.last_sequence || claim_.incarnation != incarnation_) return kFollowInterval;
+
+  const std::scoped_lock lock(mutex_);
+  service_.become_leader(read_monotonic_clock());
+  is_leader_ = true;
+  ++counters_.leadership_count;
+  log_info("became the leader", {{"sequence", applied_sequence}, {"calls", service_.get_call_count()}});
+  return Duration::zero();
+}
+
+void LedgerReplicator::apply_page(const LogPage& page) {
+  size_t byte_count = 1;
+  for (const std::string& batch : page.batches) {
+    byte_count += batch.size();
+    const std::scoped_lock lock(mutex_);
+    if (!service_.apply_batch(to_bytes(batch))) {
+      is_caught_up_ = false;
+      throw ClusterError(
+          fmt::format("the batch after {} is damaged or has a newer format", service_.get_applied_sequence()));
+    }
+  }
+  if (!page.batches.empty()) {
+    page_batch_count_ = std::clamp<size_t>(kTargetPageBytes * page.batches.size() / byte_count, 2, kMaxPageBatchCount);
+  }
+}
+
+// Polls are counted instead of time, so that a node that was itself paused does not blame the leader.
+bool LedgerReplicator::should_claim(const MemberStatus& member) const {
+  if (claim_.incarnation == incarnation_) return false;
+  if (member.is_raft_leader && member.raft_term > claim_.raft_term) return true;
+  return static_cast<int64_t>(stalled_poll_count_) * kFollowInterval >
+         kTakeoverTimeout + config_.get_config()->etcd.election_timeout;
+}
+
+void LedgerReplicator::poll_service(const MemberStatus& member) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  service_.set_admission_error(find_admission_error(member, *config_.get_config()));
+  if (now - poll_time_ < kServicePollInterval) return;
+  poll_time_ = now;
+  service_.poll(now);
+}
+
+void LedgerReplicator::step_down(std::string_view reason) {
+  set_leader_name("");
+  stalled_poll_count_ = 0;
+  if (!is_leader_.exchange(false)) return;
+  log_warning("stepped down", {{"reason", reason}});
+  const std::scoped_lock lock(mutex_);
+  service_.step_down();
+}
+
+void LedgerReplicator::set_leader_name(const std::string& name) {
+  const std::scoped_lock lock(leader_name_mutex_);
+  leader_name_ = name;
+}
+
+}  // namespace wovenline

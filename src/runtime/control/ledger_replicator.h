@@ -1,0 +1,83 @@
+// Drives the AdmissionService against etcd: follows the log, claims the leadership, and appends batches.
+//
+// The node whose etcd member leads Raft claims the ledger, so a failover costs one Raft election and no lease timeout.
+// Any node claims it when the log stops growing. See journal/control-leadership.md.
+#pragma once
+
+#include <atomic>
+
+#include "control/admission_service.h"
+#include "net/clocks.h"
+#include "runtime/control/ledger_store.h"
+#include "runtime/control/supervisor/member_supervisor.h"
+
+namespace wovenline {
+
+struct ReplicatorCounters {
+  std::atomic<uint64_t> batch_count = 0;
+  std::atomic<uint64_t> batch_bytes = 0;
+  std::atomic<uint64_t> append_microseconds = 0;
+  std::atomic<uint64_t> failed_append_count = 0;
+  std::atomic<uint64_t> leadership_count = 0;
+};
+
+// Thread-safe.
+class LedgerReplicator {
+ public:
+  // The references outlive the replicator.
+  LedgerReplicator(const LiveConfig& config, const MemberSupervisor& supervisor);
+
+  // Calls action with exclusive access to the service and returns its result.
+  template <typename Action>
+  auto read_service(Action action) const {
+    const std::scoped_lock lock(mutex_);
+    return action(service_, read_monotonic_clock());
+  }
+  // The same for an action that may leave something to append.
+  void modify_service(const std::function<void(AdmissionService&, Instant now)>& action);
+
+  bool is_leader() const { return is_leader_; }
+  // Empty if unknown. It may name this node before is_leader is true.
+  std::string get_leader_name() const;
+  // Whether this node could take over at once.
+  bool is_caught_up() const { return is_caught_up_; }
+  const ReplicatorCounters& get_counters() const { return counters_; }
+
+ private:
+  Duration run_step();
+  Duration append_next_batch();
+  Duration follow_log(const MemberStatus& member);
+  void apply_page(const LogPage& page);
+  bool should_claim(const MemberStatus& member) const;
+  void poll_service(const MemberStatus& member);
+  void step_down(std::string_view reason);
+  void set_leader_name(const std::string& name);
+
+  const LiveConfig& config_;
+  const MemberSupervisor& supervisor_;
+  LedgerStore store_;
+  SystemEntropy entropy_;
+  const uint64_t incarnation_ = entropy_.draw_integer();
+
+  mutable std::mutex mutex_;
+  AdmissionService service_;
+  mutable std::mutex leader_name_mutex_;
+  std::string leader_name_;
+  std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> is_caught_up_ = false;
+  ReplicatorCounters counters_;
+
+  // Used by the thread only.
+  uint64_t etcd_start_count_ = 0;
+  LeaderClaim claim_;
+  LogHead head_;
+  size_t page_batch_count_ = 1;
+  size_t stalled_poll_count_ = 0;
+  Instant poll_time_ = kDistantPast;
+  Instant append_time_ = kDistantPast;
+  std::string last_error_;
+
+  PeriodicThread thread_;
+};
+
+}  // namespace wovenline

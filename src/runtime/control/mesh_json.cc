@@ -1,0 +1,188 @@
+#include "runtime/control/mesh_json.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "control/trunk_totals.h"
+#include "runtime/control/call_json.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+bool is_current(const MeshSnapshot::Relay& relay) { return relay.report_age && *relay.report_age <= kSilenceTimeout; }
+
+std::string get_relay_name(const MeshSnapshot& snapshot, RelayId id) {
+  const auto found = snapshot.relays.find(id);
+  return found == snapshot.relays.end() ? fmt::format("#{}", id) : found->second.contact.name;
+}
+
+template <typename RelayIds>
+json list_relay_names(const MeshSnapshot& snapshot, const RelayIds& ids) {
+  json names = json::array();
+  for (RelayId id : ids) {
+    if (id != kNoRelay) names.push_back(get_relay_name(snapshot, id));
+  }
+  return names;
+}
+
+// The lowest layer that loses any flow; all layers above it are shed entirely.
+json describe_shed_layer(Priority limit) {
+  return limit >= kNoPriorityLimit ? json() : json(get_layer_name(get_priority_layer(limit)));
+}
+
+json describe_relay(const MeshSnapshot::Relay& relay) {
+  json addresses = json::array();
+  for (const SocketAddress& address : relay.contact.addresses) addresses.push_back(address.to_string());
+  const LoadReport& report = relay.report;
+  return {{"id", relay.contact.id},
+          {"name", relay.contact.name},
+          {"region", relay.contact.region},
+          {"addresses", std::move(addresses)},
+          {"state", relay.state},
+          {"report_age_ms", relay.report_age ? json(*relay.report_age / 1ms) : json()},
+          {"capacity_callers", report.capacity_callers},
+          {"reserved_callers", relay.reserved_caller_count},
+          {"primary_callers", report.primary_caller_count},
+          {"degraded_callers", report.degraded_caller_count},
+          {"cpu_load", report.cpu_load},
+          {"layers", describe_packet_counts(report.expected_packets, report.on_time_packets)}};
+}
+
+json describe_measurement(std::string_view from, std::string_view to, const LinkMeasurement& link) {
+  return {{"from", from},
+          {"to", to},
+          {"usable", link.usable},
+          {"delay_ms", to_milliseconds(link.delay)},
+          {"loss_percent", 100 * link.loss_fraction},
+          {"send_kbit_s", link.send_rate.to_kbit_s()},
+          {"audio_kbit_s", link.audio_rate.to_kbit_s()},
+          {"capacity_kbit_s", link.capacity ? json(link.capacity->to_kbit_s()) : json()},
+          {"shed_layer", describe_shed_layer(link.priority_limit)}};
+}
+
+json describe_trunk(const MeshSnapshot& snapshot, const MeshSnapshot::Relay& from, const LinkMeasurement& link) {
+  return describe_measurement(from.contact.name, get_relay_name(snapshot, link.neighbour), link);
+}
+
+json describe_route(const MeshSnapshot& snapshot, const RouteUsage& usage) {
+  return {{"relays", list_relay_names(snapshot, usage.route)}, {"flow_count", usage.flow_count}};
+}
+
+json describe_region_links(const MeshSnapshot& snapshot) {
+  std::map<std::pair<std::string_view, std::string_view>, TrunkTotals> links;
+  for (const auto& [id, relay] : snapshot.relays) {
+    if (!is_current(relay)) continue;
+    for (const LinkMeasurement& trunk : relay.report.links) {
+      const auto neighbour = snapshot.relays.find(trunk.neighbour);
+      if (neighbour == snapshot.relays.end() || neighbour->second.contact.region == relay.contact.region) continue;
+      links[{relay.contact.region, neighbour->second.contact.region}].add_trunk(trunk);
+    }
+  }
+  json result = json::array();
+  for (const auto& [regions, totals] : links)
+    result.push_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
+  return result;
+}
+
+json describe_region_routes(const MeshSnapshot& snapshot) {
+  std::map<std::vector<std::string_view>, uint64_t> flow_counts;
+  for (const auto& [id, relay] : snapshot.relays) {
+    if (!is_current(relay)) continue;
+    for (const RouteUsage& usage : relay.report.routes) {
+      std::vector<std::string_view> regions;
+      for (RelayId hop : usage.route) {
+        if (auto found = snapshot.relays.find(hop); found != snapshot.relays.end())
+          regions.emplace_back(found->second.contact.region);
+      }
+      regions.erase(std::unique(regions.begin(), regions.end()), regions.end());
+      flow_counts[regions] += usage.flow_count;
+    }
+  }
+  json result = json::array();
+  for (const auto& [regions, flow_count] : flow_counts)
+    result.push_back({{"regions", regions}, {"flow_count", flow_count}});
+  return result;
+}
+
+// The relays that last reported the call or, before any has, its primaries.
+std::set<RelayId> list_carrying_relays(const CallRecord& record, const CallActivity& activity) {
+  std::set<RelayId> relays(activity.last_relays.begin(), activity.last_relays.end());
+  relays.erase(kNoRelay);
+  if (relays.size() < 2) relays.insert({record.placement[0].front(), record.placement[1].front()});
+  return relays;
+}
+
+}  // namespace
+
+MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
+  MeshSnapshot snapshot{.call_count = service.get_call_count()};
+  const RelayRegistry& registry = service.get_relay_registry();
+  for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
+  for (const auto& [id, state] : registry.get_relays()) {
+    MeshSnapshot::Relay& relay = snapshot.relays[id];
+    relay = {.contact = state.report.contact, .report_age = now - state.report_time, .report = state.report};
+    if (registry.is_running(now, state))
+      relay.state = state.report.draining ? "draining" : state.report.ready ? "ready" : "starting";
+  }
+  for (auto& [id, relay] : snapshot.relays)
+    relay.reserved_caller_count = service.get_ledger().get_reservations().get_caller_count(id);
+  return snapshot;
+}
+
+json describe_mesh(const MeshSnapshot& snapshot, bool include_details) {
+  json relays = json::array();
+  json trunks = json::array();
+  json routes = json::array();
+  for (const auto& [id, relay] : snapshot.relays) {
+    relays.push_back(describe_relay(relay));
+    if (!include_details || !is_current(relay)) continue;
+    for (const LinkMeasurement& link : relay.report.links) trunks.push_back(describe_trunk(snapshot, relay, link));
+    for (const RouteUsage& usage : relay.report.routes) routes.push_back(describe_route(snapshot, usage));
+  }
+  json mesh{{"call_count", snapshot.call_count},
+            {"relays", std::move(relays)},
+            {"region_links", describe_region_links(snapshot)},
+            {"region_routes", describe_region_routes(snapshot)}};
+  if (include_details) {
+    mesh["links"] = std::move(trunks);
+    mesh["routes"] = std::move(routes);
+  }
+  return mesh;
+}
+
+json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record, const CallActivity& activity,
+                               Instant now) {
+  json call = describe_call(record);
+  for (size_t index = 0; index < record.placement.size(); ++index) {
+    call["participants"][index]["relays"] = list_relay_names(snapshot, record.placement[index]);
+  }
+  call["internal_id"] = fmt::format("{:016x}", record.call_id);
+  call["reporting_relays"] = list_relay_names(snapshot, activity.last_relays);
+  call["last_report_age_ms"] =
+      activity.last_relays[0] == kNoRelay ? json() : json((now - activity.last_active_time) / 1ms);
+  call["routes"] = json::array();
+  const std::set<RelayId> carrying_relays = list_carrying_relays(record, activity);
+  for (const auto& [id, ingress] : snapshot.relays) {
+    if (!carrying_relays.contains(id) || !is_current(ingress)) continue;
+    for (const RouteUsage& usage : ingress.report.routes) {
+      if (usage.route.size() < 2 || !carrying_relays.contains(usage.route.back())) continue;
+      json route = describe_route(snapshot, usage);
+      route["links"] = json::array();
+      for (size_t hop = 0; hop + 1 < usage.route.size(); ++hop) {
+        const auto from = snapshot.relays.find(usage.route[hop]);
+        if (from == snapshot.relays.end()) continue;
+        for (const LinkMeasurement& link : from->second.report.links) {
+          if (link.neighbour == usage.route[hop + 1])
+            route["links"].push_back(describe_trunk(snapshot, from->second, link));
+        }
+      }
+      call["routes"].push_back(std::move(route));
+    }
+  }
+  return call;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,35 @@
+// The operator's views of the mesh, from load reports. docs/control-api.md describes the fields.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/admission_service.h"
+
+namespace wovenline {
+
+// A copy of what a view needs, so that the JSON is built without holding the service.
+struct MeshSnapshot {
+  struct Relay {
+    RelayContact contact;
+    // One of "ready", "starting", "draining" and "down".
+    std::string_view state = "down";
+    uint32_t reserved_caller_count = 0;
+    // nullopt if this node has never heard from the relay.
+    std::optional<Duration> report_age;
+    LoadReport report;
+  };
+
+  std::map<RelayId, Relay> relays;
+  size_t call_count = 0;
+};
+
+MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now);
+
+// Individual trunks and routes are left out unless include_details is set: 320 relays have 15,000 trunks.
+nlohmann::json describe_mesh(const MeshSnapshot& snapshot, bool include_details);
+
+// The call's placement, and the routes and trunks between the relays that carry it.
+nlohmann::json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record,
+                                         const CallActivity& activity, Instant now);
+
+}  // namespace wovenline

@@ -1,0 +1,37 @@
+// The health, status and metrics of one control node.
+#pragma once
+
+#include "runtime/control/ledger_replicator.h"
+#include "runtime/http/http_message.h"
+
+namespace wovenline {
+
+// Thread-safe.
+class NodeStatusPages {
+ public:
+  // The references outlive this object.
+  NodeStatusPages(const LiveConfig& config, const MemberSupervisor& supervisor, const LedgerReplicator& replicator)
+      : config_(config), supervisor_(supervisor), replicator_(replicator) {}
+
+  // Answers the paths of liveness and readiness; returns nullopt for any other.
+  std::optional<HttpResponse> find_health_response(std::string_view path) const;
+  HttpResponse make_status_response() const;
+  HttpResponse make_metrics_response() const;
+
+  void count_api_response(int status, Duration latency);
+  void count_load_report(bool is_accepted) { ++(is_accepted ? accepted_report_count_ : rejected_report_count_); }
+
+ private:
+  // The label of every other status is "other".
+  static constexpr std::array<int, 9> kCountedStatuses{200, 201, 204, 400, 401, 404, 409, 429, 503};
+
+  const LiveConfig& config_;
+  const MemberSupervisor& supervisor_;
+  const LedgerReplicator& replicator_;
+  std::array<std::atomic<uint64_t>, kCountedStatuses.size() + 1> response_counts_{};
+  std::atomic<uint64_t> response_microseconds_ = 0;
+  std::atomic<uint64_t> accepted_report_count_ = 0;
+  std::atomic<uint64_t> rejected_report_count_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,181 @@
+#include "runtime/control/request_forwarder.h"
+
+#include <absl/strings/numbers.h>
+
+#include "common/input_error.h"
+
+namespace wovenline {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+// The reply of a node that is not the leader and has executed nothing.
+constexpr int kMisdirectedStatus = 421;
+// With a leader 200 ms away, a request waits at most 25 ms for a free group.
+constexpr size_t kMaxSentGroups = 16;
+// Well below the server's limit on a body.
+constexpr size_t kMaxGroupBytes = 256 << 10;
+constexpr size_t kMaxWaitingRequests = 65'536;
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kIdleInterval = 100ms;
+
+// Requests wait this long for an election. A node that has had no leader for longer refuses at once, so that clients
+// move to another node.
+Duration get_election_wait(const ControlConfig& config) { return 200ms + 2 * config.etcd.election_timeout; }
+// Two appends at their timeout.
+Duration get_forward_timeout(const ControlConfig& config) { return 2s + 4 * config.etcd.election_timeout; }
+
+HttpResponse make_unavailable_response(std::string_view message) {
+  return make_error_response(503, "no_leader", message);
+}
+
+// A message is the version followed by fields, each a 32-bit size and that many bytes.
+void append_field(std::string& message, std::string_view field) {
+  message += to_text(std::bit_cast<std::array<uint8_t, sizeof(uint32_t)>>(static_cast<uint32_t>(field.size())));
+  message += field;
+}
+
+std::string read_field(ByteReader& reader) { return std::string(to_text(reader.read_bytes(reader.read<uint32_t>()))); }
+
+std::string encode_responses(const std::vector<HttpResponse>& responses) {
+  std::string message(1, kFormatVersion);
+  for (const HttpResponse& response : responses) {
+    append_field(message, std::to_string(response.status));
+    append_field(message, get_header(response.headers, "Retry-After"));
+    append_field(message, response.body);
+  }
+  return message;
+}
+
+// Returns an empty list if message is malformed.
+std::vector<HttpResponse> decode_responses(std::string_view message) {
+  ByteReader reader(to_bytes(message));
+  if (reader.read<uint8_t>() != kFormatVersion) return {};
+  std::vector<HttpResponse> responses;
+  while (reader.get_remaining_size() > 0) {
+    HttpResponse& response = responses.emplace_back();
+    if (!absl::SimpleAtoi(read_field(reader), &response.status)) return {};
+    if (std::string retry_after = read_field(reader); !retry_after.empty())
+      response.headers.emplace_back("Retry-After", retry_after);
+    response.body = read_field(reader);
+  }
+  return reader.is_valid() ? responses : std::vector<HttpResponse>();
+}
+
+}  // namespace
+
+RequestForwarder::RequestForwarder(const LiveConfig& config, const LedgerReplicator& replicator,
+                                   HttpHandler execute_request)
+    : config_(config),
+      replicator_(replicator),
+      execute_request_(std::move(execute_request)),
+      client_(std::make_unique<HttpClient>(make_peer_client_config(*config.get_config()))),
+      thread_([this] { return dispatch_requests(); }) {}
+
+RequestForwarder::~RequestForwarder() {
+  std::unique_lock lock(mutex_);
+  const std::unique_ptr<HttpClient> client = std::move(client_);
+  lock.unlock();
+}
+
+void RequestForwarder::route_request(HttpRequest request, HttpResponder respond) {
+  if (replicator_.is_leader()) return execute_request_(std::move(request), std::move(respond));
+  request.headers.clear();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (waiting_.size() >= kMaxWaitingRequests)
+      return respond(make_error_response(503, "overloaded", "too many requests are waiting for the leader"));
+    waiting_.push_back({std::move(request), std::move(respond), read_monotonic_clock()});
+  }
+  thread_.wake_thread();
+}
+
+void RequestForwarder::receive_forwarded_requests(const std::string& body, const HttpResponder& respond) {
+  if (!replicator_.is_leader())
+    return respond(make_error_response(kMisdirectedStatus, "not_leader", "this node is not the leader"));
+  ByteReader reader(to_bytes(body));
+  if (reader.read<uint8_t>() != kFormatVersion) reader.invalidate();
+  std::vector<HttpRequest> requests;
+  while (reader.get_remaining_size() > 0) {
+    requests.push_back({.method = read_field(reader), .target = read_field(reader), .body = read_field(reader)});
+  }
+  if (!reader.is_valid() || requests.empty()) throw InputError("the forwarded requests are malformed");
+
+  struct Results {
+    std::vector<HttpResponse> responses;
+    std::atomic<size_t> missing_count;
+    HttpResponder respond;
+  };
+  const std::shared_ptr<Results> results(
+      new Results{std::vector<HttpResponse>(requests.size()), requests.size(), respond});
+  for (size_t index = 0; index < requests.size(); ++index) {
+    execute_request_(std::move(requests[index]), [results, index](HttpResponse response) {
+      results->responses[index] = std::move(response);
+      if (--results->missing_count > 0) return;
+      results->respond({.content_type = "application/octet-stream", .body = encode_responses(results->responses)});
+    });
+  }
+}
+
+Duration RequestForwarder::dispatch_requests() {
+  const auto config = config_.get_config();
+  const std::string leader_name = replicator_.get_leader_name();
+  const Instant now = read_monotonic_clock();
+  const std::scoped_lock lock(mutex_);
+  if (!leader_name.empty()) leader_time_ = now;
+  if (!leader_name.empty() && std::exchange(leader_name_, leader_name) != leader_name) {
+    // The old leader may be paused or cut off, and then would answer only after the timeout.
+    for (const auto& [id, group] : std::exchange(sent_groups_, {})) {
+      for (const WaitingRequest& sent : group)
+        sent.respond(make_unavailable_response("the leader changed during the request"));
+    }
+  }
+  for (; !waiting_.empty() && replicator_.is_leader(); waiting_.pop_front()) {
+    execute_request_(std::move(waiting_.front().request), std::move(waiting_.front().respond));
+  }
+  const ControlNodeAddress* leader = leader_name == config->name ? nullptr : config->find_node(leader_name);
+  while (client_ && leader != nullptr && now >= retry_time_ && !waiting_.empty() &&
+         sent_groups_.size() < kMaxSentGroups) {
+    send_group(leader->url);
+  }
+  for (; !waiting_.empty() && now - std::min(waiting_.front().arrival_time, leader_time_) > get_election_wait(*config);
+       waiting_.pop_front()) {
+    waiting_.front().respond(make_unavailable_response("this node cannot reach a leader"));
+  }
+  return waiting_.empty() && sent_groups_.empty() ? kIdleInterval : kRetryInterval;
+}
+
+void RequestForwarder::send_group(const std::string& url) {
+  const uint64_t group_id = next_group_id_++;
+  RequestGroup& group = sent_groups_[group_id];
+  std::string message(1, kFormatVersion);
+  for (; !waiting_.empty() && message.size() < kMaxGroupBytes; waiting_.pop_front()) {
+    const HttpRequest& request = group.emplace_back(std::move(waiting_.front())).request;
+    for (const std::string* field : {&request.method, &request.target, &request.body}) append_field(message, *field);
+  }
+  const auto config = config_.get_config();
+  client_->send_request(url, make_peer_request(*config, std::string(kForwardPath), std::move(message)),
+                        get_forward_timeout(*config),
+                        [this, group_id](const HttpResult& result) { finish_group(group_id, result); });
+}
+
+void RequestForwarder::finish_group(uint64_t group_id, const HttpResult& result) {
+  std::unique_lock lock(mutex_);
+  auto entry = sent_groups_.extract(group_id);
+  if (!entry) return;
+  RequestGroup& group = entry.mapped();
+  if (!result.may_have_been_sent || result.has_status(kMisdirectedStatus)) {
+    waiting_.insert(waiting_.begin(), std::make_move_iterator(group.begin()), std::make_move_iterator(group.end()));
+    retry_time_ = read_monotonic_clock() + kRetryInterval;
+    return;
+  }
+  if (!waiting_.empty()) thread_.wake_thread();
+  lock.unlock();
+  std::vector<HttpResponse> responses = decode_responses(result.has_status(200) ? result.response->body : "");
+  if (responses.size() != group.size()) {
+    const std::string cause = result.response ? "status " + std::to_string(result.response->status) : result.error;
+    responses.assign(group.size(), make_unavailable_response("the leader did not answer: " + cause));
+  }
+  for (size_t index = 0; index < group.size(); ++index) group[index].respond(std::move(responses[index]));
+}
+
+}  // namespace wovenline

@@ -1,0 +1,57 @@
+// Carries API requests to the leader, so that every node accepts every request.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "runtime/control/ledger_replicator.h"
+#include "runtime/http/http_server.h"
+
+namespace wovenline {
+
+inline constexpr std::string_view kForwardPath = "/internal/v1/forward";
+
+// Requests that wait together travel in one HTTP request. One is sent again only if the leader cannot have executed it,
+// because a second execution could undo what another client did in between. Thread-safe.
+class RequestForwarder {
+ public:
+  // execute_request handles a request on this node while it is the leader. The references outlive the forwarder.
+  RequestForwarder(const LiveConfig& config, const LedgerReplicator& replicator, HttpHandler execute_request);
+  ~RequestForwarder();
+
+  void route_request(HttpRequest request, HttpResponder respond);
+  // Handles a request for kForwardPath.
+  void receive_forwarded_requests(const std::string& body, const HttpResponder& respond);
+
+ private:
+  struct WaitingRequest {
+    HttpRequest request;
+    HttpResponder respond;
+    Instant arrival_time;
+  };
+  using RequestGroup = std::vector<WaitingRequest>;
+
+  Duration dispatch_requests();
+  void send_group(const std::string& url);
+  void finish_group(uint64_t group_id, const HttpResult& result);
+
+  const LiveConfig& config_;
+  const LedgerReplicator& replicator_;
+  HttpHandler execute_request_;
+
+  std::mutex mutex_;
+  std::deque<WaitingRequest> waiting_;
+  std::map<uint64_t, RequestGroup> sent_groups_;
+  uint64_t next_group_id_ = 0;
+  // Where sent_groups_ went.
+  std::string leader_name_;
+  // When a leader was last known.
+  Instant leader_time_ = kDistantPast;
+  Instant retry_time_ = kDistantPast;
+
+  // The client's callbacks wake the thread and the thread uses the client, so the destructor orders their ends.
+  std::unique_ptr<HttpClient> client_;
+  PeriodicThread thread_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,67 @@
+// Blocking calls to the local etcd member, through its JSON gateway.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/control/supervisor/control_config.h"
+#include "runtime/http/http_client.h"
+
+namespace wovenline {
+
+// A request to etcd or to another control node failed or timed out. A write may still take effect.
+class ClusterError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+using MemberId = uint64_t;
+
+struct EtcdStatus {
+  uint64_t cluster_id = 0;
+  MemberId member_id = 0;
+  // 0 while there is none.
+  MemberId leader_id = 0;
+  bool is_learner = false;
+  uint64_t raft_term = 0;
+  uint64_t raft_index = 0;
+  uint64_t applied_index = 0;
+  uint64_t revision = 0;
+  uint64_t database_bytes = 0;
+  uint64_t used_database_bytes = 0;
+  bool has_space_alarm = false;
+};
+
+struct EtcdMember {
+  MemberId id = 0;
+  // Empty until the member has started.
+  std::string name;
+  std::string peer_url;
+  bool is_learner = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, name, peer_url, is_learner)
+
+// The gateway writes 64-bit integers as strings and omits zeros.
+uint64_t get_etcd_integer(const nlohmann::json& object, const char* key);
+// Accepts the member lists of both the gateway and the peer port.
+std::vector<EtcdMember> parse_etcd_members(const nlohmann::json& members);
+
+// Thread-safe. Every method throws ClusterError.
+class EtcdClient {
+ public:
+  explicit EtcdClient(const EtcdConfig& config);
+
+  // path follows "/v3/". Without a timeout, that of a write applies.
+  nlohmann::json call_method(std::string_view path, std::string body, std::optional<Duration> timeout = {});
+
+  EtcdStatus fetch_status();
+  // A linearizable read: it succeeds only if a quorum has a leader that has committed an entry of its own term.
+  void confirm_quorum();
+  std::vector<EtcdMember> list_members();
+
+ private:
+  std::string url_;
+  Duration write_timeout_;
+  HttpClient client_;
+};
+
+}  // namespace wovenline

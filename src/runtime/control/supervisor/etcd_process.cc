@@ -1,0 +1,155 @@
+#include "runtime/control/supervisor/etcd_process.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <charconv>
+
+#include "common/input_error.h"
+#include "runtime/support/files.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// 3.4 introduced learners. etcd_disk.cc reads files whose format is declared the same up to 3.6.
+constexpr int kOldestMinorVersion = 4;
+constexpr int kNewestKnownMinorVersion = 6;
+
+fs::path get_previous_directory(const ControlConfig& config) { return config.data_directory / "etcd.previous"; }
+
+// The output goes to a file in memory, because the disk may be full.
+std::string read_version_output(const std::string& program) try {
+  const FileDescriptor output(check_system_call(memfd_create("etcd-version", MFD_CLOEXEC), "memfd_create"));
+  const fs::path output_path = fmt::format("/proc/self/fd/{}", output.get());
+  ChildProcess({.arguments = {program, "--version"}, .log_file = output_path}).wait_for_exit(30s);
+  return read_file(output_path);
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("{}; install etcd (Debian: etcd-server) or set etcd.program", error.what()));
+}
+
+void check_version(const std::string& program) {
+  constexpr std::string_view kPrefix = "etcd Version: 3.";
+  const std::string output = read_version_output(program);
+  const size_t offset = output.find(kPrefix);
+  int minor_version = 0;
+  if (offset != std::string::npos) {
+    std::from_chars(output.data() + offset + kPrefix.size(), output.data() + output.size(), minor_version);
+  }
+  if (minor_version < kOldestMinorVersion || minor_version > kNewestKnownMinorVersion) {
+    throw InputError(fmt::format("etcd.program '{}' must be etcd 3.{} to 3.{}, but it reports: {}", program,
+                                 kOldestMinorVersion, kNewestKnownMinorVersion, output.substr(0, output.find('\n'))));
+  }
+}
+
+std::string format_initial_cluster(const ControlConfig& config, const StartOrder& order) {
+  std::vector<std::string> entries;
+  if (order.mode == StartMode::kEmpty) {
+    // etcd finds itself by name and the others by URL.
+    for (const EtcdMember& member : order.members) {
+      const bool is_own = member.peer_url == config.get_own_node().etcd_peer_url;
+      entries.push_back(
+          fmt::format("{}={}", is_own ? config.name : fmt::format("member~{:x}", member.id), member.peer_url));
+    }
+  } else {
+    for (const ControlNodeAddress& node : config.nodes) entries.push_back(node.name + "=" + node.etcd_peer_url);
+  }
+  return absl::StrJoin(entries, ",");
+}
+
+std::vector<std::string> build_arguments(const ControlConfig& config, const StartOrder& order) {
+  const EtcdConfig& etcd = config.etcd;
+  const std::string client_url = "http://" + etcd.client_listen.to_string();
+  std::vector<std::string> arguments{
+      etcd.program, "--name=" + config.name, "--data-dir=" + get_etcd_directory(config).string(),
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      fmt::format("--listen-peer-urls={}://{}", config.tls ? "https" : "http", etcd.peer_listen.to_string()),
+      "--initial-advertise-peer-urls=" + config.get_own_node().etcd_peer_url,
+      "--initial-cluster=" + format_initial_cluster(config, order),
+      fmt::format("--initial-cluster-state={}", order.mode == StartMode::kBootstrap ? "new" : "existing"),
+      fmt::format("--election-timeout={}", etcd.election_timeout / 1ms),
+      fmt::format("--heartbeat-interval={}", etcd.election_timeout / 10ms),
+      // A member that returns from a partition then does not depose the leader.
+      "--pre-vote=true",
+      // That check refuses membership changes for 5 s after any member connects, and while one is down.
+      "--strict-reconfig-check=false",
+      // etcd keeps this many entries in memory, and each may be a large batch.
+      "--snapshot-count=5000",
+      // Truncating the ledger's log frees space only after a compaction.
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s",
+      fmt::format("--quota-backend-bytes={}", etcd.quota_bytes),
+      // Above the largest batch: 1 MiB each of changes, checkpoints and the relay directory.
+      "--max-request-bytes=8388608", "--logger=zap", "--log-outputs=stderr", "--log-level=error"};
+  if (order.mode == StartMode::kBootstrap) arguments.push_back("--initial-cluster-token=" + order.cluster_token);
+  if (order.mode == StartMode::kAlone) arguments.emplace_back("--force-new-cluster");
+  if (config.tls) {
+    arguments.insert(arguments.end(),
+                     {"--peer-cert-file=" + config.tls->certificate_file.string(),
+                      "--peer-key-file=" + config.tls->key_file.string(),
+                      "--peer-trusted-ca-file=" + config.tls->ca_file.string(), "--peer-client-cert-auth"});
+  }
+  return arguments;
+}
+
+}  // namespace
+
+fs::path get_etcd_directory(const ControlConfig& config) { return config.data_directory / "etcd"; }
+
+FileDescriptor prepare_data_directory(const ControlConfig& config) {
+  std::error_code error;
+  if (fs::create_directories(config.data_directory, error))
+    fs::permissions(config.data_directory, fs::perms::owner_all, error);
+  FileDescriptor directory(open(config.data_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || access(config.data_directory.c_str(), W_OK) != 0) {
+    throw InputError(fmt::format("cannot write to data_directory {}: {}", config.data_directory.string(),
+                                 error ? error.message() : std::generic_category().message(errno)));
+  }
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format("another control node is using data_directory {}", config.data_directory.string()));
+  }
+  check_version(config.etcd.program);
+  return directory;
+}
+
+std::unique_ptr<ChildProcess> start_etcd(const ControlConfig& config, const StartOrder& order) {
+  const fs::path directory = get_etcd_directory(config);
+  if (order.mode == StartMode::kEmpty && fs::exists(directory)) {
+    remove_previous_data(config);
+    fs::rename(directory, get_previous_directory(config));
+  }
+  // A restored copy may have lost its mode, and the directory holds the secrets of calls.
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  // etcd stays in this process group, so that a signal to the group pauses or kills both.
+  return std::make_unique<ChildProcess>(ChildProcessOptions{.arguments = build_arguments(config, order),
+                                                            .environment = {"NO_PROXY=*", "no_proxy=*"},
+                                                            .has_own_process_group = false});
+}
+
+void remove_previous_data(const ControlConfig& config) { fs::remove_all(get_previous_directory(config)); }
+
+bool has_etcd_data(const ControlConfig& config) {
+  std::error_code error;
+  return fs::exists(get_etcd_directory(config) / "member/wal", error);
+}
+
+uint64_t measure_etcd_data(const ControlConfig& config) {
+  uint64_t byte_count = 0;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_etcd_directory(config), error)) {
+    if (entry.is_regular_file()) byte_count += entry.file_size();
+  }
+  return byte_count;
+}
+
+bool is_disk_full(const ControlConfig& config) {
+  std::error_code error;
+  return fs::space(config.data_directory, error).available < config.min_free_disk_bytes;
+}
+
+}  // namespace wovenline

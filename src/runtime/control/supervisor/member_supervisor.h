@@ -1,0 +1,71 @@
+// Runs the local etcd member, and never trusts its disk after a restart, because that disk may be old or empty.
+//
+// While the others have a quorum, the member joins again under a new ID. Otherwise it waits for all nodes, and the one
+// whose name sorts first runs a RestartRound. docs/control.md describes the protocol.
+#pragma once
+
+#include "runtime/control/supervisor/etcd_process.h"
+#include "runtime/control/supervisor/membership_editor.h"
+#include "runtime/control/supervisor/periodic_thread.h"
+
+namespace wovenline {
+
+// Thread-safe.
+class MemberSupervisor {
+ public:
+  // config outlives the supervisor. Throws InputError if the data directory or the etcd program is unusable.
+  explicit MemberSupervisor(const LiveConfig& config);
+  // Stops etcd, which first hands over its leadership.
+  ~MemberSupervisor();
+
+  MemberStatus get_status() const;
+  // Executes a request of PeerClient::send_command. It may block for seconds. Throws ClusterError.
+  nlohmann::json execute_command(std::string_view command, const nlohmann::json& arguments);
+
+ private:
+  // The monitor's step follows the process and its view of the leader; it never waits for another node's supervisor.
+  Duration monitor_member();
+  void record_etcd_status(uint64_t start_count, const std::optional<EtcdStatus>& etcd_status, bool has_quorum);
+
+  // The repair thread's step brings a member that does not serve back.
+  Duration repair_member();
+  void join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status);
+  void promote_member(const ControlNodeAddress& leader);
+  void restart_cluster(const std::vector<NodeStatus>& statuses);
+  void delay_next_repair();
+  void maintain_storage();
+  void set_problem(const std::string& problem);
+
+  nlohmann::json stop_for_round();
+  void start_for_round(uint64_t token, const StartOrder& order);
+  // Both need transition_mutex_.
+  void start_member(const StartOrder& order, MemberState state, Duration timeout);
+  void stop_member();
+
+  const LiveConfig& config_;
+  FileDescriptor directory_lock_;
+  EtcdClient etcd_;
+  PeerClient peers_;
+  MembershipEditor editor_;
+
+  // Held while etcd is started or stopped, or its files are read. It is taken before status_mutex_.
+  std::mutex transition_mutex_;
+  std::unique_ptr<ChildProcess> process_;
+  std::optional<uint64_t> round_token_;
+
+  mutable std::mutex status_mutex_;
+  MemberStatus status_;
+  EtcdStatus etcd_status_;
+  // When a member that has no leader counts as stalled.
+  Instant stall_time_;
+
+  // Used by the repair thread only.
+  LearnerGrant grant_;
+  Instant next_repair_time_ = kDistantPast;
+  Duration repair_backoff_{};
+
+  std::optional<PeriodicThread> monitor_thread_;
+  std::optional<PeriodicThread> repair_thread_;
+};
+
+}  // namespace wovenline

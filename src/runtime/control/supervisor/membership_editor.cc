@@ -1,0 +1,113 @@
+#include "runtime/control/supervisor/membership_editor.h"
+
+#include <fmt/format.h>
+
+#include "net/clocks.h"
+#include "runtime/support/logging.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+// A node reports that it is joining within this time after its grant.
+constexpr Duration kGrantTimeout = 2s;
+
+size_t count_voters(const std::vector<EtcdMember>& members) {
+  return std::count_if(members.begin(), members.end(), [](const EtcdMember& member) { return !member.is_learner; });
+}
+
+bool belongs_to_node(const EtcdMember& member, const std::string& node_name, const ControlConfig& config) {
+  const ControlNodeAddress* node = config.find_node(node_name);
+  return member.name == node_name || (node != nullptr && member.peer_url == node->etcd_peer_url);
+}
+
+std::string format_member_id(MemberId member_id) { return json{{"ID", std::to_string(member_id)}}.dump(); }
+
+}  // namespace
+
+LearnerGrant MembershipEditor::add_learner(const std::string& node_name, uint64_t cluster_id) {
+  const auto config = config_.get_config();
+  const ControlNodeAddress* node = config->find_node(node_name);
+  if (node == nullptr) throw ClusterError(fmt::format("node '{}' is not in this node's [[nodes]]", node_name));
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) throw ClusterError("another membership change is in progress");
+  const EtcdStatus own_status = etcd_.fetch_status();
+  if (cluster_id != 0 && cluster_id != own_status.cluster_id) {
+    throw ClusterError(
+        fmt::format("the data of '{}' belongs to another cluster; move it away to join this one", node_name));
+  }
+  std::vector<EtcdMember> members = list_current_members();
+  const auto is_foreign_learner = [&](const EtcdMember& member) {
+    return member.is_learner && !belongs_to_node(member, node_name, *config);
+  };
+  if (std::any_of(members.begin(), members.end(), is_foreign_learner)) {
+    require_no_other_join(node_name);
+    members = list_current_members();
+  }
+  // etcd allows one learner, so one that was abandoned goes too.
+  for (const EtcdMember& member : members) {
+    if (!member.is_learner && !belongs_to_node(member, node_name, *config)) continue;
+    if (member.id == own_status.member_id) throw ClusterError("a node cannot replace its own running member");
+    remove_member(member, count_voters(members));
+  }
+  const json reply =
+      etcd_.call_method("cluster/member/add", json{{"peerURLs", {node->etcd_peer_url}}, {"isLearner", true}}.dump());
+  granted_node_name_ = node_name;
+  grant_time_ = read_monotonic_clock();
+  return {.member_id = get_etcd_integer(reply.at("member"), "ID"),
+          .members = parse_etcd_members(reply.at("members")),
+          .target_index = etcd_.fetch_status().raft_index};
+}
+
+void MembershipEditor::promote_learner(MemberId member_id) {
+  const std::scoped_lock lock(mutex_);
+  etcd_.call_method("cluster/member/promote", format_member_id(member_id));
+  voter_count_ = count_voters(etcd_.list_members());
+}
+
+bool MembershipEditor::remove_dead_member(const std::string& node_name) {
+  for (const NodeStatus& status : peers_.fetch_statuses()) {
+    if (status.node.name == node_name && status.member && status.member->state != MemberState::kWaiting) {
+      throw ClusterError(fmt::format("node '{}' is running", node_name));
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  const std::vector<EtcdMember> members = list_current_members();
+  for (const EtcdMember& member : members) {
+    if (!belongs_to_node(member, node_name, *config_.get_config())) continue;
+    remove_member(member, count_voters(members));
+    return true;
+  }
+  return false;
+}
+
+void MembershipEditor::refresh_voter_count() {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) voter_count_ = count_voters(etcd_.list_members());
+}
+
+// etcd 3.4 lists members from local state, which the linearizable read brings up to date.
+std::vector<EtcdMember> MembershipEditor::list_current_members() {
+  etcd_.confirm_quorum();
+  return etcd_.list_members();
+}
+
+void MembershipEditor::remove_member(const EtcdMember& member, size_t voter_count) {
+  if (!member.is_learner) voter_count_ = voter_count - 1;
+  log_info("removing etcd member", {{"name", member.name}, {"peer_url", member.peer_url}});
+  etcd_.call_method("cluster/member/remove", format_member_id(member.id));
+}
+
+// One node at a time loses its vote, so that a quorum of the voters stays a majority of the nodes.
+void MembershipEditor::require_no_other_join(const std::string& node_name) {
+  if (granted_node_name_ != node_name && read_monotonic_clock() - grant_time_ < kGrantTimeout) {
+    throw ClusterError(fmt::format("node '{}' is joining first", granted_node_name_));
+  }
+  for (const NodeStatus& status : peers_.fetch_statuses()) {
+    if (status.node.name != node_name && status.member && status.member->state == MemberState::kJoining) {
+      throw ClusterError(fmt::format("node '{}' is joining first", status.node.name));
+    }
+  }
+}
+
+}  // namespace wovenline

@@ -1,0 +1,86 @@
+#include "runtime/control/supervisor/restart_round.h"
+
+#include <future>
+#include <thread>
+
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+// For etcd to load a database of full size and replay its log.
+constexpr Duration kMemberListTimeout = 20s;
+constexpr Duration kMemberListInterval = 50ms;
+
+}  // namespace
+
+RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes)
+    : client_(client), nodes_(std::move(nodes)) {
+  std::vector<std::future<json>> replies;
+  replies.reserve(nodes_.size());
+  for (const ControlNodeAddress& node : nodes_) {
+    replies.push_back(
+        std::async(std::launch::async, [&] { return client_.send_command(node, "stop", json::object()); }));
+  }
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const json reply = replies[index].get();
+    tokens_.push_back(reply.at("token"));
+    disks_.push_back({nodes_[index].name});
+    if (reply.contains("disk")) disks_.back().state = reply["disk"].get<RaftDiskState>();
+  }
+}
+
+void RestartRound::start_member(const std::string& node_name, const StartOrder& order) {
+  const size_t index = get_node_index(node_name);
+  client_.send_command(nodes_[index], "start", {{"token", tokens_[index]}, {"order", order}});
+}
+
+void RestartRound::execute_plan(const RestartPlan& plan) {
+  for (const std::string& name : plan.starter_names) start_member(name, {.mode = StartMode::kFromDisk});
+  if (plan.empty_starter_count == 0) return;
+
+  const std::vector<EtcdMember> members = wait_for_members(plan);
+  std::vector<const NodeDisk*> candidates;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const bool is_voter = std::any_of(members.begin(), members.end(), [&](const EtcdMember& member) {
+      return !member.is_learner && member.peer_url == nodes_[index].etcd_peer_url;
+    });
+    if (is_voter && std::count(plan.starter_names.begin(), plan.starter_names.end(), nodes_[index].name) == 0) {
+      candidates.push_back(&disks_[index]);
+    }
+  }
+  if (candidates.size() < plan.empty_starter_count)
+    throw ClusterError("too few of the voting members' nodes are present");
+  std::stable_partition(candidates.begin(), candidates.end(), [](const NodeDisk* disk) { return !disk->state; });
+  candidates.resize(plan.empty_starter_count);
+  for (const NodeDisk* disk : candidates)
+    start_member(disk->node_name, {.mode = StartMode::kEmpty, .members = members});
+}
+
+size_t RestartRound::get_node_index(const std::string& node_name) const {
+  return std::find_if(nodes_.begin(), nodes_.end(), [&](const auto& node) { return node.name == node_name; }) -
+         nodes_.begin();
+}
+
+// While etcd replays its log, it lists earlier members.
+std::vector<EtcdMember> RestartRound::wait_for_members(const RestartPlan& plan) {
+  std::string problem = "its voters differ from those on its disk";
+  for (const Instant deadline = read_monotonic_clock() + kMemberListTimeout; read_monotonic_clock() < deadline;) {
+    try {
+      std::vector<EtcdMember> members = client_.fetch_etcd_members(nodes_[get_node_index(plan.starter_names.front())]);
+      std::set<MemberId> voters;
+      for (const EtcdMember& member : members) {
+        if (!member.is_learner) voters.insert(member.id);
+      }
+      if (voters == plan.newest_disk.voters) return members;
+    } catch (const ClusterError& error) {
+      problem = error.what();
+    }
+    std::this_thread::sleep_for(kMemberListInterval);
+  }
+  throw ClusterError("the member with the newest disk did not start: " + problem);
+}
+
+}  // namespace wovenline

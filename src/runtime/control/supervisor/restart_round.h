@@ -1,0 +1,31 @@
+// One attempt to start a cluster that has no quorum: stop every member, compare their disks, start a quorum.
+#pragma once
+
+#include "runtime/control/supervisor/etcd_process.h"
+#include "runtime/control/supervisor/peer_client.h"
+#include "runtime/control/supervisor/restart_plan.h"
+
+namespace wovenline {
+
+// Each node answers the stop with a fresh token and starts only for its latest one, so an order from an earlier or a
+// concurrent round has no effect. Every method throws ClusterError.
+class RestartRound {
+ public:
+  // Stops the members of nodes and reads their disks. client outlives the round.
+  RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes);
+
+  const std::vector<NodeDisk>& get_disks() const { return disks_; }
+  void start_member(const std::string& node_name, const StartOrder& order);
+  void execute_plan(const RestartPlan& plan);
+
+ private:
+  size_t get_node_index(const std::string& node_name) const;
+  std::vector<EtcdMember> wait_for_members(const RestartPlan& plan);
+
+  PeerClient& client_;
+  std::vector<ControlNodeAddress> nodes_;
+  std::vector<NodeDisk> disks_;
+  std::vector<uint64_t> tokens_;
+};
+
+}  // namespace wovenline
