@@ -1,0 +1,37 @@
+/* Usage: echo TICKET SECONDS [BIND_IP]
+ * Sends every packet back to the other participant, from the application's own event loop.
+ * Build: cc echo.c $(pkg-config --cflags --libs wovenline) */
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <wovenline/wovenline.h>
+
+static void echo_packet(void* user_data, const wovenline_packet* packet) {
+  wovenline_send_packet(*(wovenline_call**)user_data, packet->layer, packet->data, packet->size);
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count < 3) {
+    fputs("usage: echo TICKET SECONDS [BIND_IP]\n", stderr);
+    return 2;
+  }
+  wovenline_call* call = NULL;
+  const wovenline_options options = {.struct_size = sizeof options,
+                                     .ticket = arguments[1],
+                                     .bind_ip = arguments[3],
+                                     .use_application_loop = 1,
+                                     .user_data = &call,
+                                     .on_packet = echo_packet};
+  if (wovenline_open_call(&options, &call) != WOVENLINE_OK) {
+    fprintf(stderr, "error: %s\n", wovenline_get_last_error());
+    return 1;
+  }
+  for (const time_t end_time = time(NULL) + atoi(arguments[2]); time(NULL) <= end_time;) {
+    struct pollfd entry = {.fd = wovenline_get_fd(call), .events = POLLIN};
+    poll(&entry, 1, (int)((wovenline_get_timeout_us(call) + 999) / 1000));
+    wovenline_process_io(call);
+  }
+  wovenline_close_call(call, NULL);
+  return 0;
+}
