@@ -1,1 +1,0 @@
-wovenline_add_tests(congestion unit wovenline_test_support)
