@@ -1,6 +1,7 @@
 #include "link/congestion/backoff.h"
 
 #include <cmath>
+#include <utility>
 
 namespace wovenline {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr double kMaxPacingGain = 0.85;
 constexpr double kMinPacingGain = 0.5;
 constexpr Duration kDrainTime = 400ms;
+constexpr double kMaxReducedRatio = 0.93;  // Half of the smallest reduction.
 // Other links through the bottleneck get the same signal within about this time.
 constexpr Duration kSettlingTime = 20ms;
 // The shortest span over which a rate is measured.
@@ -24,13 +26,15 @@ constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
 constexpr double kChangeRatio = 1.35;
-constexpr int kMaxUnresponsiveRounds = 5;
+// A full queue or severe loss may be sustained by other links that yield later, so it is tested for longer.
+constexpr Duration kOverflowTestTime = 500ms;
+constexpr Duration kSevereLossTestTime = 1200ms;
 
 }  // namespace
 
 Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
                  DataRate usual_rate)
-    : random_loss_fraction_(random_loss_fraction), usual_rate_(usual_rate) {
+    : random_loss_fraction_(random_loss_fraction), usual_rate_(usual_rate), response_time_(now) {
   start_round(now, signal_span, delay);
 }
 
@@ -42,10 +46,7 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
     return Outcome::kPending;
   }
   test_span_ += span;
-  const Duration min_duration = delay.is_elevated() ? kTestDurationPerNoise * delay.get_noise_margin() : 0us;
-  if (test_span_.send_duration < std::min(min_duration, kMaxTestDuration) || !is_test_complete())
-    return Outcome::kPending;
-  return evaluate_test(now, delay);
+  return is_test_complete(delay) ? evaluate_test(now, delay) : Outcome::kPending;
 }
 
 DataRate Backoff::get_pacing_rate() const {
@@ -55,6 +56,7 @@ DataRate Backoff::get_pacing_rate() const {
 
 void Backoff::start_round(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay) {
   ++round_count_;
+  is_confirmed_ = has_queue_ = false;
   round_start_time_ = now;
   signal_span_ = signal_span;
   recent_span_ = test_span_ = {};
@@ -68,18 +70,16 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
   if (recent_span_.arrival_duration < kMinSpanDuration || recent_span_.get_datagram_count() < kMinSpanDatagramCount) {
     return Outcome::kPending;
   }
-  const DeliverySpan recent = recent_span_;
-  recent_span_ = {};
-  if (!delay.is_elevated() &&
-      recent.get_loss_fraction() < (random_loss_fraction_ + signal_span_.get_loss_fraction()) / 2 + 0.001) {
-    const bool has_ended = recent.get_loss_fraction() <= random_loss_fraction_;
-    if (has_ended && round_count_ == 1 && !is_confirmed_) return Outcome::kTransient;
-    if (has_ended) return Outcome::kPending;
+  const DeliverySpan recent = std::exchange(recent_span_, {});
+  // A sender that was stalled or idle did not load the bottleneck.
+  if (recent.get_send_rate() < throughput_ * kMaxPacingGain) return Outcome::kPending;
+  if (!delay.is_elevated() && recent.get_loss_fraction() <= random_loss_fraction_) {
+    return round_count_ == 1 && !is_confirmed_ ? Outcome::kTransient : Outcome::kPending;
   }
   const double ratio = recent.get_throughput(0) / signal_span_.get_throughput(0);
-  const bool has_changed =
-      recent.get_datagram_count() >= 4 * kMinSpanDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1);
-  if (has_changed) signal_span_ = {};
+  if (recent.get_datagram_count() >= 4 * kMinSpanDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1)) {
+    signal_span_ = {};
+  }
   signal_span_ += recent;
   update_throughput(delay);
   return Outcome::kPending;
@@ -88,13 +88,22 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
 void Backoff::update_throughput(const DelayMonitor& delay) {
   queue_delay_ = delay.get_queue_delay();
   has_queue_ = has_queue_ || delay.is_elevated();
-  const bool is_overflowing =
-      delay.is_elevated() && has_excess_loss(signal_span_) && signal_span_.get_loss_fraction() > kSevereLoss;
-  is_confirmed_ = is_confirmed_ || is_overflowing || (delay.is_elevated() && delay.has_grown());
+  has_seen_queue_ = has_seen_queue_ || has_queue_;
   throughput_ = signal_span_.get_throughput(random_loss_fraction_);
-  // Without growth or loss, the span may merely lie between two video frames.
-  if (round_count_ == 1 && !is_confirmed_ && !has_excess_loss(signal_span_))
+  const bool has_loss = has_excess_loss(signal_span_);
+  const bool is_overflowing = has_loss && signal_span_.get_loss_fraction() > kSevereLoss &&
+                              signal_span_.get_datagram_count() >= 4 * kMinSpanDatagramCount;
+  if (is_confirmed_ || (delay.is_elevated() && (is_overflowing || (round_count_ == 1 && delay.has_grown())))) {
+    confirm_round();
+  } else if (round_count_ == 1 && !has_loss) {
+    // Without growth or loss, the span may merely lie between two video frames.
     throughput_ = std::max(throughput_, usual_rate_);
+  }
+}
+
+void Backoff::confirm_round() {
+  is_confirmed_ = true;
+  confirmed_throughput_ = throughput_;
 }
 
 bool Backoff::has_excess_loss(const DeliverySpan& span) const {
@@ -104,11 +113,12 @@ bool Backoff::has_excess_loss(const DeliverySpan& span) const {
                                                                 kSignificantDeviations * std::sqrt(variance);
 }
 
-bool Backoff::is_test_complete() const {
+bool Backoff::is_test_complete(const DelayMonitor& delay) const {
   if (test_span_.send_duration >= kMaxTestDuration) return true;
   if (test_span_.send_duration < kMinTestDuration || test_span_.feedback_count < 2) return false;
+  if (delay.is_elevated() && test_span_.send_duration < kTestDurationPerNoise * delay.get_noise_margin()) return false;
   if (!has_excess_loss(signal_span_)) return true;
-  // Enough datagrams to place the result on one side of the midpoint between the two hypotheses.
+  // Enough datagrams to tell on which side of the midpoint between the two hypotheses the loss lies.
   const double loss = signal_span_.get_loss_fraction();
   const double half_distance = (loss - random_loss_fraction_) / 2;
   return test_span_.get_datagram_count() * half_distance * half_distance >= 4 * std::max(loss * (1 - loss), 0.1);
@@ -117,36 +127,37 @@ bool Backoff::is_test_complete() const {
 Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) {
   const double signal_loss = signal_span_.get_loss_fraction();
   const double test_loss = test_span_.get_loss_fraction();
-  const bool had_loss = has_excess_loss(signal_span_);
   const double rate_ratio = test_span_.get_send_rate() / signal_span_.get_send_rate();
+  // The pacing rate is not binding for protected audio.
+  const bool was_reduced = rate_ratio < kMaxReducedRatio;
   // What a bottleneck of unchanged throughput would drop at the new rate.
-  const double predicted_loss = std::max(1 - (1 - signal_loss) / rate_ratio, random_loss_fraction_);
-  const bool was_reduced = rate_ratio < 0.9;
-  const bool has_loss_fallen =
-      had_loss && test_loss < (was_reduced ? signal_loss + predicted_loss : signal_loss + random_loss_fraction_) / 2;
+  const double predicted_loss =
+      was_reduced ? std::max(1 - (1 - signal_loss) / rate_ratio, random_loss_fraction_) : random_loss_fraction_;
+  const bool had_loss = has_excess_loss(signal_span_);
+  const bool has_loss_fallen = had_loss && test_loss < (signal_loss + predicted_loss) / 2;
   const bool has_loss = has_excess_loss(test_span_) || (had_loss && !has_loss_fallen);
   const Duration delay_change = delay.get_queue_delay() - test_start_queue_delay_;
-  const bool has_delay_changed = std::chrono::abs(delay_change) > kMinDelayChange + delay.get_noise_margin();
-  const bool has_drained = has_queue_ && !delay.is_elevated();
+  const Duration min_delay_change = kMinDelayChange + delay.get_noise_margin();
+  const bool has_delay_fallen = has_queue_ && (!delay.is_elevated() || delay_change < -min_delay_change);
+  const bool has_delay_risen = delay.is_elevated() && delay_change > min_delay_change;
 
-  if (has_loss_fallen && signal_loss > kSevereLoss) is_confirmed_ = true;
-  if (has_queue_ && (has_drained || has_delay_changed) && was_reduced) is_confirmed_ = true;
+  if ((has_loss_fallen && signal_loss > kSevereLoss) || (has_delay_fallen && was_reduced)) confirm_round();
   if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
-
-  if (has_delay_changed && delay_change < 0us && !has_loss) {
-    // The queue is draining, so the bottleneck is still busy and its throughput measurable.
-    signal_span_ = test_span_;
-    test_span_ = {};
-    test_start_queue_delay_ = delay.get_queue_delay();
-    queue_delay_ = delay.get_queue_delay();
-    return Outcome::kPending;
-  }
-  if (!has_loss_fallen && !(has_queue_ && has_delay_changed)) {
-    // A full queue or heavy loss may be sustained by other links that yield later, so they get more rounds.
-    const int round_limit = 1 + (has_loss && delay.is_elevated() ? 2 : 0) + (test_loss > kSevereLoss ? 2 : 0);
-    if (++unresponsive_round_count_ >= std::min(round_limit, kMaxUnresponsiveRounds)) return Outcome::kIndependent;
+  if (has_loss_fallen || has_delay_fallen || has_delay_risen) {
+    response_time_ = now;
+    if (has_delay_fallen && !has_loss) {
+      // The rate is low enough; the round continues until the queue has drained.
+      signal_span_ = std::exchange(test_span_, {});
+      queue_delay_ = test_start_queue_delay_ = delay.get_queue_delay();
+      return Outcome::kPending;
+    }
+  } else {
+    const Duration overflow_test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
+    if (now - response_time_ >= (test_loss > kSevereLoss ? kSevereLossTestTime : overflow_test_time))
+      return Outcome::kIndependent;
   }
   start_round(now, DeliverySpan(test_span_), delay);
+  if (has_delay_risen) confirm_round();
   return Outcome::kPending;
 }
 

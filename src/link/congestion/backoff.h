@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "link/congestion/delay_monitor.h"
 
 namespace wovenline {
@@ -17,7 +19,7 @@ class Backoff {
     kRelieved,
     // The signal ended before the rate fell.
     kTransient,
-    // The signal does not depend on the rate.
+    // What remains of the signal does not depend on the rate.
     kIndependent,
   };
 
@@ -29,35 +31,41 @@ class Backoff {
 
   DataRate get_pacing_rate() const;
   DataRate get_throughput() const { return throughput_; }
-  // There is evidence of a bottleneck that neither random loss nor a longer path explains.
-  bool is_confirmed() const { return is_confirmed_; }
-  bool has_queue() const { return has_queue_; }
+  // The throughput of the last round with evidence that neither random loss nor a longer path explains.
+  std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
+  bool has_seen_queue() const { return has_seen_queue_; }
   int get_round_count() const { return round_count_; }
-  // The datagrams of the last round that ended.
+  // The datagrams sent in the current round.
   const DeliverySpan& get_test_span() const { return test_span_; }
 
  private:
   void start_round(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay);
   Outcome add_signal_sample(const DeliverySpan& span, const DelayMonitor& delay);
   void update_throughput(const DelayMonitor& delay);
-  bool is_test_complete() const;
+  void confirm_round();
+  bool is_test_complete(const DelayMonitor& delay) const;
   Outcome evaluate_test(Instant now, const DelayMonitor& delay);
   bool has_excess_loss(const DeliverySpan& span) const;
 
   double random_loss_fraction_;
   DataRate usual_rate_;
+  std::optional<DataRate> confirmed_throughput_;
+  bool has_seen_queue_ = false;
+  int round_count_ = 0;
+  // The start of the first round since the signal last responded.
+  Instant response_time_;
+
+  // Of the current round.
   bool is_confirmed_ = false;
   bool has_queue_ = false;
-  int round_count_ = 0;
-  int unresponsive_round_count_ = 0;
   Instant round_start_time_;
   DataRate throughput_;
   Duration queue_delay_{};
-  // Datagrams sent before this round, the newest of them not yet merged, and those sent during it.
+  Duration test_start_queue_delay_{};
+  // Datagrams sent before the round, the newest of them not yet merged, and those sent during it.
   DeliverySpan signal_span_;
   DeliverySpan recent_span_;
   DeliverySpan test_span_;
-  Duration test_start_queue_delay_{};
 };
 
 }  // namespace wovenline

@@ -92,6 +92,9 @@ class CongestionController::Implementation {
         start_backoff(now, *get_signal_span());
       else if (loss_.has_signal())
         loss_.restart_run();
+    } else if (feedback.send_time - span.send_duration <= probe_end_time_) {
+      loss_.restart_run();
+      delay_.restart_period();
     } else if (const DeliverySpan* signal_span = get_signal_span()) {
       handle_signal(now, *signal_span);
     } else if (probe_) {
@@ -105,8 +108,8 @@ class CongestionController::Implementation {
     queued_bytes_ = queued_bytes;
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
-    is_stalled_ =
-        shedder_.get_marginal_priority() >= kAllAudioLimit && stall_.is_stalled(now, delay_.get_noise_margin());
+    is_stalled_ = !backoff_ && shedder_.get_marginal_priority() >= kAllAudioLimit &&
+                  stall_.is_stalled(now, delay_.get_noise_margin());
   }
 
   std::optional<DataRate> get_pacing_rate() const {
@@ -117,7 +120,7 @@ class CongestionController::Implementation {
   }
 
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
-  bool is_policed() const { return backoff_ ? !backoff_->has_queue() : is_policed_; }
+  bool is_policed() const { return backoff_ ? !backoff_->has_seen_queue() : is_policed_; }
   double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
   std::optional<DataRate> get_capacity() const { return capacity_; }
   Priority get_priority_limit() const { return shedder_.get_limit(); }
@@ -169,13 +172,15 @@ class CongestionController::Implementation {
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
     const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_.has_value();
-    const bool is_confirmed = backoff_->is_confirmed() || (outcome == Backoff::Outcome::kRelieved && was_suspected);
+    const std::optional<DataRate> throughput = outcome == Backoff::Outcome::kRelieved && was_suspected
+                                                   ? backoff_->get_throughput()
+                                                   : backoff_->get_confirmed_throughput();
     const Priority previous_protection = protected_limit_;
     const std::optional<DataRate> previous_capacity = capacity_;
-    if (is_confirmed) {
-      capacity_ = std::max(backoff_->get_throughput(), kMinPacingRate);
+    if (throughput) {
+      capacity_ = std::max(*throughput, kMinPacingRate);
       former_rate_ = std::max(former_rate_, usual_rate_);
-      policer_time_ = backoff_->has_queue() ? kDistantPast : now;
+      policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     }
     if (is_trunk_) reduce_audio_protection();
 
@@ -187,12 +192,13 @@ class CongestionController::Implementation {
       }
       backoff_.reset();
       delay_.restart_period();
+      backoff_end_time_ = now;
+      update_limits(now);
       failed_probe_count_ = 0;
       schedule_probe(now);
-    } else if (capacity_ == previous_capacity && protected_limit_ == previous_protection) {
-      return;
+    } else if (capacity_ != previous_capacity || protected_limit_ != previous_protection) {
+      update_limits(now);
     }
-    update_limits(now);
   }
 
   void reduce_audio_protection() {
@@ -212,7 +218,8 @@ class CongestionController::Implementation {
   void end_probe(Instant now, const DeliverySpan* signal_span) {
     if (signal_span) {
       const DataRate throughput = signal_span->get_throughput(get_verified_loss());
-      capacity_ = std::min(*capacity_, std::max(throughput, shedder_.get_required_budget() * (1 / kHoldPacingGain)));
+      capacity_ = std::min(*capacity_, std::max({throughput, probe_->get_validated_rate(),
+                                                 shedder_.get_required_budget() * (1 / kHoldPacingGain)}));
       if (is_policed_) policer_time_ = delay_.has_signal() ? kDistantPast : now;
       loss_.restart_run();
       delay_.restart_period();
@@ -249,7 +256,8 @@ class CongestionController::Implementation {
   void update_limits(Instant now) {
     if (!backoff_ && shedder_.get_limit() >= kAllAudioLimit) protected_limit_ = kAllAudioLimit;
     shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
-                          backoff_ ? 0 : queued_bytes_, protected_limit_);
+                          backoff_ || now - backoff_end_time_ < kDeliveryDeadline ? 0 : queued_bytes_,
+                          protected_limit_);
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
@@ -295,6 +303,7 @@ class CongestionController::Implementation {
   int failed_probe_count_ = 0;
   Instant rate_update_time_;
   Instant next_probe_time_ = kNever;
+  Instant backoff_end_time_ = kDistantPast;
   Instant probe_end_time_ = kDistantPast;
   Instant suspicion_time_ = kDistantPast;
   Instant policer_time_ = kDistantPast;

@@ -12,6 +12,8 @@ constexpr double kSignalScore = 8;
 // A signal takes 80 ms of uninterrupted loss and at least four intervals.
 constexpr double kMaxScorePerMillisecond = 0.1;
 constexpr double kMaxScorePerInterval = 2.5;
+// An overloaded bottleneck drops in every interval, whereas outages alternate with intervals without loss.
+constexpr double kCleanIntervalWeight = 2;
 constexpr double kMinAssumedLoss = 0.005;  // Keeps the ratio of one loss finite.
 constexpr double kMaxLoss = 0.9;           // Keeps divisions by the delivered share finite.
 // The average spans both: several outages of a bursty link, and enough datagrams on an idle one.
@@ -37,7 +39,8 @@ void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase)
     const double max_score =
         std::min(kMaxScorePerInterval, kMaxScorePerMillisecond * to_milliseconds(interval.send_duration));
     (score_ > 0 ? suspect_span_ : first_suspect_interval_) += interval;
-    score_ = std::min(score_ + std::min(ratio, max_score), 2 * kSignalScore);
+    score_ = std::min(score_ + std::min(ratio, interval.lost_count > 0 ? max_score : -kCleanIntervalWeight * max_score),
+                      2 * kSignalScore);
     if (score_ > 0) return;
     learn_loss(suspect_span_ += first_suspect_interval_);
     restart_run();
