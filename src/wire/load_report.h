@@ -54,13 +54,6 @@ struct CallQuality {
   bool operator==(const CallQuality&) const = default;
 };
 
-// Made when a caller leaves its primary relay, or times out there.
-struct QualityRecord {
-  CallId call_id = 0;
-  ParticipantIndex participant = 0;
-  CallQuality quality;
-};
-
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
@@ -83,8 +76,6 @@ struct LoadReport {
   // Every call of the slice with a caller whose primary is this relay, and any such call that is new since the last
   // report.
   std::vector<ActiveCall> active_calls;
-  // Those made since the last report; at most 4,096.
-  std::vector<QualityRecord> quality_records;
   // ControlUpdate::membership_version as last applied.
   uint64_t membership_version = 0;
   // The callers that closed their call here since the last report.

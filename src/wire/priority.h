@@ -17,4 +17,11 @@ inline constexpr Priority kNoPriorityLimit = kLayerCount * kRanksPerLayer;
 constexpr Priority make_priority(Layer layer, uint8_t rank) { return to_index(layer) * kRanksPerLayer + rank; }
 constexpr Layer get_priority_layer(Priority priority) { return static_cast<Layer>(priority / kRanksPerLayer); }
 
+// How many layers of a flow, counted from audio, are below limit.
+constexpr uint8_t count_carried_layers(Priority limit, uint8_t audio_rank = 0, uint8_t video_rank = 0) {
+  if (limit <= audio_rank) return 0;
+  const int layer_count = (limit - video_rank + kRanksPerLayer - 1) / kRanksPerLayer;
+  return layer_count < 1 ? 1 : layer_count > int{kLayerCount} ? kLayerCount : layer_count;
+}
+
 }  // namespace wovenline

@@ -1,0 +1,1 @@
+wovenline_add_library(client wovenline_link)

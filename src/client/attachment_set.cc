@@ -1,0 +1,270 @@
+#include "client/attachment_set.h"
+
+namespace wovenline {
+namespace {
+
+constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
+constexpr size_t kHomeAttachmentCount = 2;
+// Room for replacements and for connections that are being left.
+constexpr size_t kMaxConnectionCount = 6;
+// A relay that has not been healthy for this long is given up for another.
+constexpr Duration kConnectionTimeout = 1500ms;
+constexpr Duration kMaxHomeRetryDelay = 4s;
+constexpr Duration kMaxOutsideRetryDelay = 30s;
+// Long enough for the peer to learn of the move, so that nothing under way is lost.
+constexpr Duration kLeaveDelay = 1s;
+// Detach is repeated for this long.
+constexpr Duration kDetachTime = 100ms;
+constexpr Duration kListRequestInterval = 10s;
+constexpr Duration kReturnHomeDelay = 3s;
+// A caller that left a relay which answered but did not carry its call stays away for this long.
+constexpr Duration kReturnHomeHoldTime = 60s;
+constexpr Duration kStandbyProbeInterval = 20ms;
+// An outage of the caller's own link silences every relay. So the primary is replaced only if it stays silent for this
+// long after a standby has answered.
+constexpr Duration kPromotionDelay = 45ms;
+// A primary that is still in its first handshake may have lost a few hellos.
+constexpr Duration kFirstPromotionDelay = 300ms;
+
+bool is_audio_priority(const MessageOptions& options) { return options.priority < kRanksPerLayer; }
+
+}  // namespace
+
+AttachmentSet::AttachmentSet(CallContext& context, RelayListener& listener)
+    : context_(context),
+      listener_(listener),
+      home_region_(context.ticket.relays.empty() ? context.ticket.region : context.ticket.relays.front().region),
+      primary_change_time_(context.now) {
+  candidates_.add_contacts(context.ticket.relays);
+  add_connections();
+}
+
+bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes datagram) {
+  ByteReader reader(datagram);
+  const std::optional<DatagramHeader> header = read_datagram_header(reader);
+  if (!header || datagram.size() > kMaxDatagramSize) return false;
+  for (const auto& connection : connections_) {
+    if (connection->has_connection_id(header->connection_id)) {
+      return connection->receive_datagram(*header, source, datagram);
+    }
+  }
+  return false;
+}
+
+void AttachmentSet::send_packet(Bytes header, Bytes body, const MessageOptions& options) {
+  Link& link = *connections_.front()->get_link();
+  link.send_message(context_.now, header, body, options);
+  if (!link.is_suspect() || !is_audio_priority(options)) return;
+  for (RelayConnection* standby : list_standbys())
+    standby->get_link()->send_message(context_.now, header, body, options);
+}
+
+void AttachmentSet::send_to_all(const UplinkMessage& message) {
+  for (const auto& connection : connections_) connection->send_message(message);
+}
+
+InlineVector<RelayConnection*, 3> AttachmentSet::list_standbys() const {
+  InlineVector<RelayConnection*, 3> standbys;
+  for (bool home : {true, false}) {
+    for (size_t index = 1; index < connections_.size(); ++index) {
+      RelayConnection& connection = *connections_[index];
+      if (connection.is_healthy() && connection.close_time == kNever && is_home(connection.get_contact()) == home) {
+        standbys.push_back(&connection);
+      }
+    }
+  }
+  return standbys;
+}
+
+AttachmentList AttachmentSet::list_relays() const {
+  AttachmentList relays;
+  if (connections_.empty()) return relays;
+  relays.push_back(connections_.front()->get_contact().id);
+  for (const RelayConnection* standby : list_standbys()) relays.push_back(standby->get_contact().id);
+  for (const auto& connection : connections_) {
+    const RelayId id = connection->get_contact().id;
+    if (connection->close_time == kNever && !relays.contains(id)) relays.push_back(id);
+  }
+  return relays;
+}
+
+bool AttachmentSet::has_healthy_relay() const {
+  return std::any_of(connections_.begin(), connections_.end(),
+                     [](const auto& connection) { return connection->is_healthy(); });
+}
+
+void AttachmentSet::run_maintenance() {
+  remove_failed_connections();
+  leave_unneeded_connections();
+  add_connections();
+  for (const auto& connection : connections_) connection->send_due_heartbeat();
+}
+
+void AttachmentSet::remove_failed_connections() {
+  const RelayConnection* old_primary = connections_.empty() ? nullptr : connections_.front().get();
+  std::erase_if(connections_, [&](const auto& connection) {
+    const RelayContact& contact = connection->get_contact();
+    const std::optional<RejectReason> rejection = connection->get_rejection();
+    if (rejection && rejection != RejectReason::kUnavailable) ticket_rejection_ = rejection;
+    if (connection->is_healthy() && connection->close_time == kNever) {
+      if (ticket_rejection_ != RejectReason::kCallEnded) ticket_rejection_.reset();
+      candidates_.record_success(contact.id);
+      return false;
+    }
+    const bool has_failed =
+        !connection->is_healthy() && context_.now - connection->get_health_change_time() >= kConnectionTimeout;
+    const bool has_left = context_.now >= connection->close_time + kDetachTime;
+    if (context_.now >= connection->close_time && !has_left) {
+      connection->send_message(Detach{context_.heartbeat.quality});
+    }
+    if (!has_failed && !has_left) return false;
+    candidates_.record_failure(context_.now, contact.id, is_home(contact) ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
+    return true;
+  });
+  if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
+}
+
+void AttachmentSet::leave_unneeded_connections() {
+  InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  for (RelayConnection* standby : standbys) {
+    if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
+  }
+  standbys = list_standbys();
+  if (standbys.empty()) return;
+  const RelayConnection& primary = *connections_.front();
+  RelayConnection& best = *standbys.front();
+  if (primary.get_state().service.draining ||
+      (!is_home(primary.get_contact()) && is_home(best.get_contact()) && context_.now >= return_home_time_ &&
+       context_.now - best.get_health_change_time() >= kReturnHomeDelay)) {
+    return promote_standby(best);
+  }
+  if (standbys.size() < kAttachmentCount) return;
+  // The last standby is kept if it is the only relay outside the home region.
+  const bool keeps_last = is_home(primary.get_contact()) && is_home(standbys[1]->get_contact());
+  standbys[keeps_last ? 1 : 2]->close_time = context_.now + kLeaveDelay;
+}
+
+void AttachmentSet::add_connections() {
+  size_t home_count = 0;
+  size_t outside_count = 0;
+  for (const auto& connection : connections_) {
+    if (connection->close_time != kNever || connection->get_state().service.draining) continue;
+    ++(is_home(connection->get_contact()) ? home_count : outside_count);
+  }
+  const bool is_attached = has_healthy_relay();
+  while (connections_.size() < kMaxConnectionCount) {
+    const bool lacks_any = home_count + outside_count < kAttachmentCount;
+    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return;
+    const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
+      return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
+        return (is_home(contact) ? accepts_home : accepts_outside) &&
+               std::none_of(connections_.begin(), connections_.end(),
+                            [&](const auto& connection) { return connection->get_contact().id == contact.id; });
+      });
+    };
+    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
+    if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
+    if (contact == nullptr) break;
+    ++(is_home(*contact) ? home_count : outside_count);
+    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
+    if (connections_.size() == 1) connections_.front()->set_primary(true);
+  }
+  if (context_.now >= next_list_request_time_ && !connections_.empty() && connections_.front()->is_healthy()) {
+    connections_.front()->send_message(RelayListRequest{home_region_});
+    next_list_request_time_ = context_.now + kListRequestInterval;
+  }
+}
+
+Instant AttachmentSet::poll(DatagramSink& sink) {
+  const bool allow_tls = std::none_of(connections_.begin(), connections_.end(), [](const auto& connection) {
+    return connection->is_healthy() && !connection->uses_tls();
+  });
+  Instant timeout = kNever;
+  for (const auto& connection : connections_) {
+    timeout = std::min(timeout, connection->poll(sink, allow_tls));
+    // Suspicion of the primary starts in its poll, and the standbys' polls then send what failover gives them.
+    if (connection == connections_.front()) check_primary();
+  }
+  if (context_.now >= promotion_time_) {
+    promote_answering_standby();
+    return context_.now;
+  }
+  return std::min({timeout, promotion_time_, next_standby_probe_time_});
+}
+
+void AttachmentSet::check_primary() {
+  if (connections_.front()->is_healthy()) return end_outage();
+  if (outage_start_time_ == kNever) outage_start_time_ = next_standby_probe_time_ = context_.now;
+  const InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  Link* link = connections_.front()->get_link();
+  const bool is_suspect = link != nullptr && link->is_suspect();
+  if (is_suspect && !has_collected_) collect_unacknowledged(true);
+  if (context_.now >= next_standby_probe_time_) {
+    for (RelayConnection* standby : standbys) {
+      if (is_suspect) standby->get_link()->request_probe(context_.now);
+    }
+    next_standby_probe_time_ = context_.now + kStandbyProbeInterval;
+  }
+  if (promotion_time_ == kNever && find_answering_standby() != nullptr) {
+    promotion_time_ = context_.now + (is_suspect ? kPromotionDelay : kFirstPromotionDelay);
+  }
+}
+
+RelayConnection* AttachmentSet::find_answering_standby() const {
+  for (RelayConnection* standby : list_standbys()) {
+    if (standby->get_link()->get_last_acknowledged_send_time() >= outage_start_time_) return standby;
+  }
+  return nullptr;
+}
+
+void AttachmentSet::promote_answering_standby() {
+  promotion_time_ = kNever;
+  if (RelayConnection* standby = find_answering_standby()) promote_standby(*standby);
+}
+
+void AttachmentSet::collect_unacknowledged(bool resends_audio) {
+  has_collected_ = true;
+  Link* link = connections_.front()->get_link();
+  if (link == nullptr || !link->is_suspect()) return;
+  const InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  link->visit_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+    if (!is_audio_priority(options)) {
+      held_video_.push_back({ByteVector(message.begin(), message.end()), options});
+    } else if (resends_audio) {
+      for (RelayConnection* standby : standbys) standby->get_link()->send_message(context_.now, message, {}, options);
+    }
+  });
+}
+
+void AttachmentSet::end_outage() {
+  outage_start_time_ = promotion_time_ = next_standby_probe_time_ = kNever;
+  has_collected_ = false;
+  held_video_.clear();
+}
+
+void AttachmentSet::promote_standby(RelayConnection& standby) {
+  // Audio since the suspicion has gone to the standbys already.
+  collect_unacknowledged(false);
+  for (const HeldMessage& message : held_video_) {
+    if (message.options.latest_departure > context_.now) {
+      standby.get_link()->send_message(context_.now, message.bytes, {}, message.options);
+    }
+  }
+  end_outage();
+  connections_.front()->set_primary(false);
+  standby.set_primary(true);
+  std::iter_swap(connections_.begin(), std::find_if(connections_.begin(), connections_.end(),
+                                                    [&](const auto& entry) { return entry.get() == &standby; }));
+  primary_change_time_ = context_.now;
+  ++failover_count_;
+}
+
+void AttachmentSet::replace_primary(RelayId standby_id) {
+  for (RelayConnection* standby : list_standbys()) {
+    if (standby->get_contact().id != standby_id) continue;
+    return_home_time_ = context_.now + kReturnHomeHoldTime;
+    return promote_standby(*standby);
+  }
+}
+
+}  // namespace wovenline

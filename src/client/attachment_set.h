@@ -1,0 +1,80 @@
+// A caller's primary relay and standbys: it replaces those that fail, and moves the call between them.
+#pragma once
+
+#include "client/relay_candidates.h"
+#include "client/relay_connection.h"
+
+namespace wovenline {
+
+class AttachmentSet {
+ public:
+  AttachmentSet(CallContext& context, RelayListener& listener);
+
+  // Returns false if datagram is not authentic.
+  bool receive_datagram(const NetworkPath& source, MutableBytes datagram);
+  // Replaces failed relays and sends heartbeats. Called every few tens of milliseconds.
+  void run_maintenance();
+  // Polls the links, fails over, and returns the next timeout.
+  Instant poll(DatagramSink& sink);
+
+  // Sends a packet to the primary and, if it is audio and the primary is suspect, to the standbys too.
+  void send_packet(Bytes header, Bytes body, const MessageOptions& options);
+  void send_to_all(const UplinkMessage& message);
+  void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
+  // Leaves a primary that answers but does not carry the call.
+  void replace_primary(RelayId standby);
+  void remove_all() { connections_.clear(); }
+
+  // Null while the primary has no link.
+  RelayConnection* get_primary() const {
+    return connections_.empty() || connections_.front()->get_link() == nullptr ? nullptr : connections_.front().get();
+  }
+  // The healthy standbys, those of the home region first.
+  InlineVector<RelayConnection*, 3> list_standbys() const;
+  AttachmentList list_relays() const;
+  bool has_healthy_relay() const;
+  Instant get_primary_change_time() const { return primary_change_time_; }
+  uint32_t get_failover_count() const { return failover_count_; }
+  // The last reason for which a relay refused the ticket itself, since any relay accepted it.
+  std::optional<RejectReason> get_ticket_rejection() const { return ticket_rejection_; }
+
+ private:
+  struct HeldMessage {
+    ByteVector bytes;
+    MessageOptions options;
+  };
+
+  bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
+  void remove_failed_connections();
+  void leave_unneeded_connections();
+  void add_connections();
+  void check_primary();
+  RelayConnection* find_answering_standby() const;
+  void promote_answering_standby();
+  void collect_unacknowledged(bool resends_audio);
+  void end_outage();
+  void promote_standby(RelayConnection& standby);
+
+  CallContext& context_;
+  RelayListener& listener_;
+  // The region of the ticket's first relay.
+  const std::string home_region_;
+  RelayCandidates candidates_;
+  // The first is the primary.
+  std::vector<std::unique_ptr<RelayConnection>> connections_;
+  std::optional<RejectReason> ticket_rejection_;
+  Instant primary_change_time_;
+  uint32_t failover_count_ = 0;
+  Instant return_home_time_ = kDistantPast;
+  Instant next_list_request_time_ = kDistantPast;
+
+  // Set while the primary is not healthy.
+  Instant outage_start_time_ = kNever;
+  Instant promotion_time_ = kNever;
+  Instant next_standby_probe_time_ = kNever;
+  bool has_collected_ = false;
+  // Video that the suspect primary has not acknowledged, for the standby that replaces it.
+  std::vector<HeldMessage> held_video_;
+};
+
+}  // namespace wovenline

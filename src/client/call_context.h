@@ -1,0 +1,25 @@
+#pragma once
+
+#include <utility>
+
+#include "client/client_types.h"
+#include "link/clock/caller_clock.h"
+#include "wire/access_messages.h"
+
+namespace wovenline {
+
+// What the parts of a Client share.
+struct CallContext {
+  const ClientConfig config;
+  // Its grant and rates follow the relays' updates.
+  Ticket ticket;
+  uint16_t grant_revision = 0;
+  EntropySource& entropy;
+  Random random;
+  Instant now;
+  CallerClock clock;
+  // The next heartbeat to any relay, apart from its sequence number and role.
+  CallerHeartbeat heartbeat;
+};
+
+}  // namespace wovenline

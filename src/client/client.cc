@@ -1,0 +1,317 @@
+#include "client/client.h"
+
+#include "client/flow_sender.h"
+
+namespace wovenline {
+namespace {
+
+// Maintenance follows the first packet sent after this interval, so that what it sends shares that datagram. Without
+// packets it runs after twice the interval.
+constexpr Duration kMaintenanceInterval = 25ms;
+constexpr Duration kReportInterval = 250ms;
+// Relays police reports to 35 a second.
+constexpr Duration kMinReportInterval = 30ms;
+// A report this long after the last audio packet tells the peer that the silence is intended.
+constexpr Duration kMuteTime = 70ms;
+// Over three report intervals, and under the second within which the application is told.
+constexpr Duration kUnreachableTime = 800ms;
+// A call that has not connected after this long has missed over 2% of the five seconds after its first.
+constexpr Duration kConnectTime = 1120ms;
+
+using StatusWithReason = std::pair<CallStatus, StatusReason>;
+
+}  // namespace
+
+class Client::Implementation final : private RelayListener {
+ public:
+  Implementation(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy)
+      : context{.config = config,
+                .ticket = ticket,
+                .entropy = entropy,
+                .random = Random(entropy.draw_integer()),
+                .now = now},
+        maintenance_time_(now) {
+    target = compute_target();
+  }
+
+  void advance_time(Instant now) { context.now = std::max(context.now, now); }
+
+  SendResult send_packet(Layer layer, Bytes payload) {
+    if (payload.empty() || payload.size() > kMaxPayloadSize) return SendResult::kInvalidSize;
+    ++statistics.offered_packets[to_index(layer)];
+    if (has_ended_ || !is_enabled(layer)) return SendResult::kDropped;
+    // Audio is sent even when it is shed, so that it resumes at once. The uplink sheds for itself.
+    if (layer != Layer::kAudio && to_index(layer) >= remote_layer_count_) {
+      sender.skip_packet(layer);
+      return SendResult::kDropped;
+    }
+    has_sent_since_poll_ = true;
+    if (layer == Layer::kAudio) last_audio_time_ = context.now;
+    if (!sender.send_payload(to_stream(layer), payload)) return SendResult::kDropped;
+    ++statistics.sent_packets[to_index(layer)];
+    return SendResult::kAccepted;
+  }
+
+  Instant poll(DatagramSink& sink) {
+    if (has_ended_) {
+      attachments.remove_all();
+      update_status();
+      return kNever;
+    }
+    sender.flush_pending();
+    const bool has_moved = attachments.get_failover_count() != context.heartbeat.quality.failover_count;
+    const Duration slack = std::exchange(has_sent_since_poll_, false) ? Duration{} : kMaintenanceInterval;
+    if (has_moved || context.now >= maintenance_time_ + slack) run_maintenance();
+    return std::min(attachments.poll(sink), maintenance_time_ + kMaintenanceInterval);
+  }
+
+  void close_call(DatagramSink& sink) {
+    if (has_ended_) return;
+    has_ended_ = true;
+    if (sender.can_send()) send_report();
+    attachments.poll(sink);
+    update_heartbeat();
+    attachments.send_to_all(Detach{context.heartbeat.quality});
+    attachments.poll(sink);
+  }
+
+  void request_maintenance() { maintenance_time_ = kDistantPast; }
+
+  std::optional<ClientEvent> pop_event() {
+    if (std::exchange(has_status_event_, false)) return ClientEvent{ClientEvent::Type::kStatusChanged};
+    if (std::exchange(has_target_event_, false)) return ClientEvent{ClientEvent::Type::kTargetChanged};
+    if (key_frame_event_mask_ == 0) return std::nullopt;
+    const auto layer = static_cast<Layer>(std::countr_zero(key_frame_event_mask_));
+    key_frame_event_mask_ &= key_frame_event_mask_ - 1;
+    return ClientEvent{ClientEvent::Type::kKeyFrameRequested, layer};
+  }
+
+  void update_target() {
+    const SendTarget new_target = compute_target();
+    if (new_target == target) return;
+    // A video layer that resumes cannot be decoded without a key frame.
+    key_frame_event_mask_ |= new_target.active_layer_mask & ~target.active_layer_mask & ~1U;
+    target = new_target;
+    has_target_event_ = true;
+  }
+
+  CallContext context;
+  AttachmentSet attachments{context, *this};
+  PeerTracker peer{context, attachments};
+  FlowSender sender{context, attachments, peer};
+  FlowReceiver receiver{context};
+  StatusWithReason status{CallStatus::kConnecting, StatusReason::kNone};
+  SendTarget target;
+  ClientStatistics statistics;
+  std::array<bool, kLayerCount> paused{};
+  std::array<uint8_t, kLayerCount> key_frame_counters{};
+
+ private:
+  void handle_packet(RelayConnection& connection, const Packet& packet) override {
+    const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
+    if (!arrival) return;
+    connection.last_delivery_time = context.now;
+    const PeerReport previous = peer.get_report();
+    if (!peer.record_arrival(packet.header, *arrival)) return;
+    const PeerReport& report = peer.get_report();
+    for (size_t index = 1; index < kLayerCount; ++index) {
+      if (report.key_frame_counters[index] != previous.key_frame_counters[index]) key_frame_event_mask_ |= 1U << index;
+    }
+    if (report.peer_silent && !previous.peer_silent) request_maintenance();
+  }
+
+  void handle_relay_message(const DownlinkMessage& message) override {
+    if (const auto* list = std::get_if<RelayList>(&message)) attachments.add_candidates(list->relays);
+    if (const auto* location = std::get_if<CallerLocation>(&message)) peer.record_location(*location);
+    if (std::holds_alternative<CallEnded>(message)) has_ended_ = true;
+    const auto* update = std::get_if<GrantUpdate>(&message);
+    if (update == nullptr || update->revision < context.grant_revision) return;
+    context.grant_revision = update->revision;
+    context.ticket.sealed_grant = update->sealed_grant;
+    context.ticket.rates_kbit_s = update->rates_kbit_s;
+    attachments.send_to_all(*update);
+  }
+
+  void run_maintenance() {
+    maintenance_time_ = context.now + kMaintenanceInterval;
+    sender.update_delays();
+    peer.run_maintenance();
+    update_status();
+    update_target();
+    update_heartbeat();
+    attachments.run_maintenance();
+    if (attachments.get_ticket_rejection() == RejectReason::kCallEnded) has_ended_ = true;
+    if (is_report_due() && sender.can_send()) send_report();
+  }
+
+  ServiceState get_service() const {
+    const RelayConnection* primary = attachments.get_primary();
+    return primary != nullptr ? primary->get_state().service : ServiceState{};
+  }
+
+  bool is_enabled(Layer layer) const {
+    return !paused[to_index(layer)] && context.ticket.rates_kbit_s[to_index(layer)] != 0;
+  }
+
+  SendTarget compute_target() {
+    remote_layer_count_ = std::min(get_service().route_layer_count, peer.get_report().downlink_layer_count);
+    const RelayConnection* primary = attachments.get_primary();
+    const Priority uplink_limit = primary != nullptr ? primary->get_link()->get_priority_limit() : kNoPriorityLimit;
+    const size_t layer_count = std::min(remote_layer_count_, count_carried_layers(uplink_limit));
+    SendTarget new_target;
+    for (Layer layer : kAllLayers) {
+      if (!is_enabled(layer) || (layer != Layer::kAudio && to_index(layer) >= layer_count)) continue;
+      new_target.active_layer_mask |= 1U << to_index(layer);
+      new_target.rate_kbit_s += context.ticket.rates_kbit_s[to_index(layer)];
+    }
+    return new_target;
+  }
+
+  void update_status() {
+    if (peer.get_silence_duration() >= (peer.has_heard_peer() ? kUnreachableTime : kConnectTime)) {
+      reception_ = Reception::kUnreachable;
+    } else {
+      reception_ = receiver.get_monitor().is_audio_degraded(context.now) ? Reception::kDegraded : Reception::kGood;
+    }
+    const StatusWithReason new_status = compute_status();
+    has_status_event_ = has_status_event_ || new_status != status;
+    status = new_status;
+  }
+
+  StatusWithReason compute_status() const {
+    if (has_ended_ || peer.get_report().closed) return {CallStatus::kUnreachable, StatusReason::kCallEnded};
+    if (attachments.get_ticket_rejection()) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
+    const Reception worst = std::max(reception_, peer.get_peer_reception());
+    if (worst == Reception::kGood) {
+      return {peer.has_heard_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
+    }
+    const CallStatus bad_status = worst == Reception::kDegraded ? CallStatus::kDegraded : CallStatus::kUnreachable;
+    if (!attachments.has_healthy_relay()) return {bad_status, StatusReason::kNoRelay};
+    if (get_service().route_layer_count == 0) return {bad_status, StatusReason::kCongestion};
+    if (!get_service().has_route) return {bad_status, StatusReason::kNoRoute};
+    if (reception_ != worst) return {bad_status, StatusReason::kSendLoss};
+    return {bad_status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};
+  }
+
+  void update_heartbeat() {
+    context.heartbeat = {.degraded = status.first >= CallStatus::kDegraded,
+                         .audio_shed = get_service().route_layer_count == 0,
+                         .quality = receiver.get_monitor().get_counts()};
+    context.heartbeat.quality.failover_count = attachments.get_failover_count();
+  }
+
+  PeerReport build_report() const {
+    return {.relays = attachments.list_relays(),
+            .heard_ingress_relays = peer.list_heard_ingress_relays(),
+            .reception = reception_,
+            .peer_silent = peer.is_peer_silent(),
+            .closed = has_ended_,
+            .downlink_layer_count = get_service().downlink_layer_count,
+            .access_round_trip_time = sender.get_access_round_trip_time(),
+            .last_sequences = sender.get_last_sequences(),
+            .key_frame_counters = key_frame_counters};
+  }
+
+  bool is_report_due() const {
+    const Duration elapsed = context.now - last_report_time_;
+    const bool has_muted =
+        context.now - last_audio_time_ >= kMuteTime && last_report_time_ < last_audio_time_ + kMuteTime;
+    if (elapsed < kMinReportInterval) return false;
+    if (elapsed >= kReportInterval - kMaintenanceInterval || has_muted) return true;
+    const auto tie_urgent_fields = [](const PeerReport& report) {
+      return std::tie(report.relays, report.reception, report.peer_silent, report.downlink_layer_count,
+                      report.key_frame_counters);
+    };
+    return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
+  }
+
+  void send_report() {
+    last_report_ = build_report();
+    last_report_time_ = context.now;
+    MessageBuffer buffer;
+    sender.send_payload(Stream::kReport, encode_message(last_report_, buffer));
+  }
+
+  Instant maintenance_time_;
+  bool has_sent_since_poll_ = false;
+  bool has_ended_ = false;
+  Reception reception_ = Reception::kGood;
+  // How many layers, counted from audio, the mesh and the peer's downlink carry.
+  uint8_t remote_layer_count_ = kLayerCount;
+  PeerReport last_report_;
+  Instant last_report_time_ = kDistantPast;
+  Instant last_audio_time_ = kDistantPast;
+  // Events of one kind are merged, so they need no queue.
+  bool has_status_event_ = false;
+  bool has_target_event_ = false;
+  unsigned key_frame_event_mask_ = 0;
+};
+
+Client::Client(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy)
+    : implementation_(std::make_unique<Implementation>(config, ticket, now, entropy)) {}
+
+Client::~Client() = default;
+
+SendResult Client::send_packet(Instant now, Layer layer, Bytes payload) {
+  implementation_->advance_time(now);
+  return implementation_->send_packet(layer, payload);
+}
+
+void Client::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram) {
+  implementation_->advance_time(now);
+  if (!implementation_->attachments.receive_datagram(source, datagram)) ++implementation_->statistics.invalid_datagrams;
+}
+
+Instant Client::poll(Instant now, DatagramSink& sink) {
+  implementation_->advance_time(now);
+  return implementation_->poll(sink);
+}
+
+std::optional<ReceivedPacket> Client::pop_packet(Instant now) {
+  implementation_->advance_time(now);
+  return implementation_->receiver.pop_packet();
+}
+
+std::optional<ClientEvent> Client::pop_event() { return implementation_->pop_event(); }
+
+void Client::request_key_frame(Instant now, Layer layer) {
+  implementation_->advance_time(now);
+  ++implementation_->key_frame_counters[to_index(layer)];
+  implementation_->request_maintenance();
+}
+
+void Client::set_layer_paused(Layer layer, bool paused) {
+  implementation_->paused[to_index(layer)] = paused;
+  implementation_->update_target();
+}
+
+void Client::close_call(Instant now, DatagramSink& sink) {
+  implementation_->advance_time(now);
+  implementation_->close_call(sink);
+}
+
+CallStatus Client::get_status() const { return implementation_->status.first; }
+
+StatusReason Client::get_status_reason() const { return implementation_->status.second; }
+
+SendTarget Client::get_send_target() const { return implementation_->target; }
+
+ClientStatistics Client::get_statistics() const {
+  const Implementation& client = *implementation_;
+  ClientStatistics statistics = client.statistics;
+  client.receiver.fill_statistics(statistics);
+  statistics.failover_count = client.attachments.get_failover_count();
+  if (const RelayConnection* primary = client.attachments.get_primary()) {
+    const LinkStatistics link = primary->get_link()->get_statistics();
+    statistics.primary_relay = primary->get_contact().id;
+    statistics.uses_tls = primary->uses_tls();
+    statistics.access_round_trip_time = link.round_trip_time;
+    statistics.access_loss_fraction = link.loss_fraction;
+  }
+  if (const std::optional<TimeBounds> bounds = client.context.clock.get_bounds(client.context.now)) {
+    statistics.clock_uncertainty = bounds->latest - bounds->earliest;
+  }
+  return statistics;
+}
+
+}  // namespace wovenline

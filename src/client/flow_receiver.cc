@@ -1,0 +1,109 @@
+#include "client/flow_receiver.h"
+
+namespace wovenline {
+namespace {
+
+// More restarts of the peer within one deadline only cost the packets under way.
+constexpr size_t kMaxEpochCount = 3;
+// A deadline's worth at 10,000 packets a second. When the queue is full, its older half is dropped.
+constexpr size_t kMaxQueuedPackets = 4096;
+// Covers the time between the clock reading and the application's use of the packet.
+constexpr Duration kHandoffMargin = 1ms;
+// A late packet still shows that the peer is there; an older one may be a replay.
+constexpr Duration kMaxArrivalAge = 1s;
+
+}  // namespace
+
+FlowReceiver::FlowReceiver(CallContext& context)
+    : context_(context),
+      cipher_(context.ticket.end_to_end_key, context.ticket.call_id, context.ticket.participant ^ 1),
+      history_start_time_(context.now) {}
+
+std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  const std::optional<TimeBounds> arrival_time = context_.clock.get_bounds(context_.now);
+  const std::optional<TimeBounds> history_start = context_.clock.get_bounds(history_start_time_);
+  if (!arrival_time || !history_start || header.stream > Stream::kReport || packet.body.size() <= kSealTagSize) {
+    return std::nullopt;
+  }
+  PacketArrival arrival{expand_send_time(header.send_time_ms, arrival_time->latest)};
+  // A send time after the latest arrival means that the two callers disagree on mesh time, so nothing is proven.
+  if (arrival.send_time > arrival_time->latest || arrival.send_time <= history_start->latest ||
+      arrival.send_time < arrival_time->earliest - kMaxArrivalAge) {
+    return std::nullopt;
+  }
+  opened_payload_.resize(packet.body.size() - kSealTagSize);
+  if (!cipher_.open_payload(header, arrival.send_time, packet.body, opened_payload_)) return std::nullopt;
+
+  Epoch& epoch = find_or_add_epoch(header.epoch);
+  epoch.last_receive_time = context_.now;
+  if (!epoch.filters[static_cast<size_t>(header.stream)].accept_packet(header.sequence, arrival.send_time)) {
+    ++duplicate_packets_;
+    return arrival;
+  }
+  const bool is_current_epoch = &epoch == &epochs_.back();
+  if (header.stream != Stream::kReport) {
+    if (is_current_epoch) monitor_.record_sent(context_.now, get_stream_layer(header.stream), header.sequence);
+    queue_opened_packet(header, arrival.send_time);
+  } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
+    for (Layer layer : kAllLayers) {
+      monitor_.record_sent(context_.now, layer, arrival.report->last_sequences[to_index(layer)]);
+    }
+  }
+  return arrival;
+}
+
+FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
+  for (Epoch& epoch : epochs_) {
+    if (epoch.id == id) return epoch;
+  }
+  if (epochs_.size() == kMaxEpochCount) {
+    history_start_time_ = std::max(history_start_time_, epochs_.front().last_receive_time);
+    epochs_.erase(epochs_.begin());
+  }
+  monitor_.start_epoch();
+  return epochs_.emplace_back(Epoch{.id = id});
+}
+
+void FlowReceiver::queue_opened_packet(const PacketHeader& header, MeshTime send_time) {
+  if (queue_start_ == queue_end_) queue_start_ = queue_end_ = 0;
+  if (queue_end_ == kMaxQueuedPackets) {
+    queue_start_ = std::max(queue_start_, kMaxQueuedPackets / 2);
+    std::rotate(queue_.begin(), queue_.begin() + queue_start_, queue_.end());
+    queue_end_ -= std::exchange(queue_start_, 0);
+  }
+  if (queue_end_ == queue_.size()) queue_.emplace_back();
+  QueuedPacket& queued = queue_[queue_end_++];
+  queued.layer = get_stream_layer(header.stream);
+  queued.sequence = header.sequence;
+  queued.send_time = send_time;
+  queued.route = header.route;
+  std::swap(queued.payload, opened_payload_);
+}
+
+std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
+  while (queue_start_ < queue_end_) {
+    const QueuedPacket& queued = queue_[queue_start_++];
+    const std::optional<TimeBounds> handoff_time = context_.clock.get_bounds(context_.now);
+    if (handoff_time && queued.send_time <= handoff_time->latest &&
+        handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
+      monitor_.record_delivered(context_.now, queued.layer, queued.sequence);
+      return ReceivedPacket{queued.layer, queued.payload, queued.route};
+    }
+    ++late_packets_;
+    if (context_.config.observe_discarded_packet)
+      context_.config.observe_discarded_packet(queued.layer, queued.payload);
+  }
+  return std::nullopt;
+}
+
+void FlowReceiver::fill_statistics(ClientStatistics& statistics) const {
+  const ReceptionCounts counts = monitor_.get_counts();
+  std::copy(counts.expected_packets.begin(), counts.expected_packets.end(), statistics.expected_packets.begin());
+  std::copy(counts.on_time_packets.begin(), counts.on_time_packets.end(), statistics.delivered_packets.begin());
+  statistics.longest_audio_gap = counts.longest_audio_gap_ms * 1ms;
+  statistics.late_packets = late_packets_;
+  statistics.duplicate_packets = duplicate_packets_;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,63 @@
+// Keeps promise 1: it authenticates the peer's packets, removes duplicates, and checks the deadline at the handoff.
+#pragma once
+
+#include "client/call_context.h"
+#include "client/duplicate_filter.h"
+#include "client/reception_monitor.h"
+#include "wire/flow_cipher.h"
+#include "wire/peer_report.h"
+
+namespace wovenline {
+
+// An authentic and recent packet, whether or not it is a duplicate.
+struct PacketArrival {
+  MeshTime send_time;
+  // Set for the first copy of a report.
+  std::optional<PeerReport> report;
+};
+
+class FlowReceiver {
+ public:
+  explicit FlowReceiver(CallContext& context);
+
+  std::optional<PacketArrival> receive_packet(const Packet& packet);
+  std::optional<ReceivedPacket> pop_packet();
+
+  ReceptionMonitor& get_monitor() { return monitor_; }
+  void fill_statistics(ClientStatistics& statistics) const;
+
+ private:
+  struct Epoch {
+    uint32_t id = 0;
+    Instant last_receive_time;
+    std::array<DuplicateFilter, kSealedStreamCount> filters;
+  };
+  struct QueuedPacket {
+    Layer layer = Layer::kAudio;
+    uint16_t sequence = 0;
+    MeshTime send_time;
+    Route route;
+    ByteVector payload;
+  };
+
+  Epoch& find_or_add_epoch(uint32_t id);
+  void queue_opened_packet(const PacketHeader& header, MeshTime send_time);
+
+  CallContext& context_;
+  FlowCipher cipher_;
+  // Packets that may have been sent before this time are refused, because an earlier instance of the SDK, or an epoch
+  // that is no longer kept, may have delivered them.
+  Instant history_start_time_;
+  // The last is the peer's current one.
+  std::vector<Epoch> epochs_;
+  ReceptionMonitor monitor_;
+  // The queue is queue_[queue_start_, queue_end_). The other entries keep their buffers for reuse.
+  std::vector<QueuedPacket> queue_;
+  size_t queue_start_ = 0;
+  size_t queue_end_ = 0;
+  ByteVector opened_payload_;
+  uint64_t late_packets_ = 0;
+  uint64_t duplicate_packets_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,50 @@
+// Numbers, seals and sends this caller's packets.
+#pragma once
+
+#include "client/attachment_set.h"
+#include "client/peer_tracker.h"
+#include "wire/flow_cipher.h"
+
+namespace wovenline {
+
+class FlowSender {
+ public:
+  FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer);
+
+  // Returns false if the packet can be neither sent nor kept.
+  bool send_payload(Stream stream, Bytes payload);
+  // Uses a sequence number for a packet that is not sent, so that the receiver counts it as missed.
+  void skip_packet(Layer layer) { ++last_sequences_[to_index(layer)]; }
+  // Sends the packets that waited for a relay and for mesh time.
+  void flush_pending();
+  // Called every few tens of milliseconds.
+  void update_delays();
+
+  bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.get_bounds(context_.now); }
+  std::array<uint16_t, kLayerCount> get_last_sequences() const;
+  Duration get_access_round_trip_time() const { return access_round_trip_time_; }
+
+ private:
+  struct PendingPacket {
+    Instant offer_time;
+    Stream stream;
+    uint16_t sequence;
+    ByteVector payload;
+  };
+
+  // Returns false if there is no relay or no mesh time yet.
+  bool seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload);
+  void send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt);
+
+  CallContext& context_;
+  AttachmentSet& attachments_;
+  const PeerTracker& peer_;
+  FlowCipher cipher_;
+  uint32_t epoch_;
+  MeshTime newest_send_time_;
+  std::array<uint16_t, kSealedStreamCount> last_sequences_{};
+  std::vector<PendingPacket> pending_;
+  Duration access_round_trip_time_{};
+};
+
+}  // namespace wovenline

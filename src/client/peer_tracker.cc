@@ -1,0 +1,155 @@
+#include "client/peer_tracker.h"
+
+namespace wovenline {
+namespace {
+
+// Silence is suspicious sooner while the peer sends audio than while it sends only its four reports a second.
+constexpr Duration kAudioSilenceTime = 200ms;
+constexpr Duration kReportSilenceTime = 450ms;
+// A peer that mutes sends a report later than this after its last audio.
+constexpr Duration kMuteReportDelay = 45ms;
+// One round trip between the callers, which shows whether an attempt works.
+constexpr Duration kAttemptTime = 350ms;
+// Copies continue after the peer is heard again, until a working standby has been promoted.
+constexpr Duration kCopyHoldTime = 1s;
+// After this much silence the peer has probably left, and only one report in kSlowSearchDivisor is copied.
+constexpr Duration kFastSearchTime = 2s;
+constexpr uint16_t kSlowSearchDivisor = 3;
+constexpr Duration kMaxLocationRequestInterval = 4s;
+// A relay counts as carrying the call if it did so within this time, which exceeds the report interval.
+constexpr Duration kEvidenceWindow = 400ms;
+// The mesh's own detours use standbys for less than this long.
+constexpr Duration kEvidenceTime = 350ms;
+// After a move, or the first contact, the peer's reports describe the earlier state for up to a round trip.
+constexpr Duration kSettlingTime = 1200ms;
+
+}  // namespace
+
+PeerTracker::PeerTracker(CallContext& context, AttachmentSet& attachments)
+    : context_(context),
+      attachments_(attachments),
+      location_{.relays = context.ticket.peer_relays},
+      last_arrival_time_(context.now) {
+  ingress_arrivals_.fill({kDistantPast, kNoRelay});
+}
+
+bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival& arrival) {
+  const Instant now = context_.now;
+  if (!has_heard_peer() || get_silence_duration() > kFastSearchTime) first_arrival_time_ = now;
+  last_arrival_time_ = now;
+  if (is_video(header.stream)) return false;
+  if (header.stream == Stream::kAudio) last_audio_time_ = now;
+  if (!header.route.empty()) {
+    auto* entry = std::find_if(ingress_arrivals_.begin(), ingress_arrivals_.end(),
+                               [&](const auto& known) { return known.second == header.route.front(); });
+    if (entry == ingress_arrivals_.end()) entry = std::min_element(ingress_arrivals_.begin(), ingress_arrivals_.end());
+    *entry = {now, header.route.front()};
+  }
+  if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
+  report_ = *arrival.report;
+  report_epoch_ = header.epoch;
+  report_send_time_ = arrival.send_time;
+  report_arrival_time_ = now;
+  if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};
+  return true;
+}
+
+void PeerTracker::record_location(const CallerLocation& location) {
+  if (location.time > location_.time && !location.relays.empty()) location_ = location;
+}
+
+bool PeerTracker::is_peer_silent() const {
+  const bool was_sending_audio = last_arrival_time_ - last_audio_time_ < kMuteReportDelay;
+  return get_silence_duration() > (was_sending_audio ? kAudioSilenceTime : kReportSilenceTime);
+}
+
+bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival_time_ <= kReportSilenceTime; }
+
+Reception PeerTracker::get_peer_reception() const {
+  const bool is_settled = report_arrival_time_ - first_arrival_time_ >= kSettlingTime;
+  return is_settled ? std::min(report_.reception, Reception::kUnreachable) : Reception::kGood;
+}
+
+AttachmentList PeerTracker::list_heard_ingress_relays() const {
+  AttachmentList relays;
+  for (const auto& [time, relay] : ingress_arrivals_) {
+    if (context_.now - time <= kEvidenceWindow) relays.push_back(relay);
+  }
+  return relays;
+}
+
+std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t sequence) const {
+  const bool is_fast = context_.now < audio_copy_end_time_;
+  const bool is_slow = context_.now < report_copy_end_time_ && sequence % kSlowSearchDivisor == 0;
+  if (stream == Stream::kReport ? is_fast || is_slow : stream == Stream::kAudio && is_fast) return attempt_;
+  return std::nullopt;
+}
+
+void PeerTracker::run_maintenance() {
+  search_alternates();
+  request_location();
+  const RelayId better_primary = find_better_primary();
+  if (better_primary != better_primary_) {
+    better_primary_ = better_primary;
+    better_primary_time_ = context_.now;
+  } else if (better_primary != kNoRelay && context_.now - better_primary_time_ >= kEvidenceTime) {
+    attachments_.replace_primary(better_primary);
+  }
+}
+
+void PeerTracker::search_alternates() {
+  const Instant now = context_.now;
+  const bool is_unheard = report_.peer_silent && is_report_fresh();
+  if (!is_peer_silent() && !is_unheard) {
+    attempt_start_time_ = kNever;
+    if (now >= report_copy_end_time_) attempt_ = 0;
+    return;
+  }
+  report_copy_end_time_ = now + kCopyHoldTime;
+  if (is_unheard || get_silence_duration() < kFastSearchTime) audio_copy_end_time_ = report_copy_end_time_;
+  attempt_start_time_ = std::min(attempt_start_time_, now);
+  if (now - attempt_start_time_ >= kAttemptTime) {
+    ++attempt_;
+    attempt_start_time_ = now;
+  }
+}
+
+void PeerTracker::request_location() {
+  if (!is_peer_silent() && has_heard_peer()) {
+    next_location_request_time_ = kDistantPast;
+    return;
+  }
+  const AttachmentList relays = attachments_.list_relays();
+  const std::optional<TimeBounds> time = context_.clock.get_bounds(context_.now);
+  RelayConnection* primary = attachments_.get_primary();
+  if (!is_peer_silent() || !time || primary == nullptr || !primary->is_healthy()) return;
+  if (context_.now < next_location_request_time_ && relays == published_relays_) return;
+  const CallerLocation location{time->earliest, relays};
+  primary->send_message(location);
+  // The primary may be the relay that has failed.
+  if (const auto standbys = attachments_.list_standbys(); !standbys.empty()) {
+    standbys[attempt_ % standbys.size()]->send_message(location);
+  }
+  published_relays_ = relays;
+  next_location_request_time_ = context_.now + std::min(get_silence_duration(), kMaxLocationRequestInterval);
+}
+
+// A standby through which the peer's packets arrive, or through which the peer hears this caller, when that is not so
+// of the primary.
+RelayId PeerTracker::find_better_primary() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr || context_.now - attachments_.get_primary_change_time() < kSettlingTime) return kNoRelay;
+  const AttachmentList& heard = report_.heard_ingress_relays;
+  const bool is_primary_unheard = is_report_fresh() && !heard.contains(primary->get_contact().id);
+  if (!is_primary_unheard && context_.now - primary->last_delivery_time <= kEvidenceWindow) return kNoRelay;
+  for (const RelayConnection* standby : attachments_.list_standbys()) {
+    const bool delivers_alone = context_.now - standby->last_delivery_time <= kEvidenceWindow &&
+                                standby->last_delivery_time - primary->last_delivery_time > kEvidenceWindow;
+    if (delivers_alone || (is_primary_unheard && heard.contains(standby->get_contact().id))) {
+      return standby->get_contact().id;
+    }
+  }
+  return kNoRelay;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,60 @@
+// What a caller knows of its peer: where it is attached, what it reports, and whether the two still hear each other.
+// When they do not, although their relays answer, it searches for a pair of relays that works.
+#pragma once
+
+#include "client/attachment_set.h"
+#include "client/flow_receiver.h"
+
+namespace wovenline {
+
+class PeerTracker {
+ public:
+  PeerTracker(CallContext& context, AttachmentSet& attachments);
+
+  // Returns true if arrival holds a report that is now the newest.
+  bool record_arrival(const PacketHeader& header, const PacketArrival& arrival);
+  void record_location(const CallerLocation& location);
+  // Called every few tens of milliseconds.
+  void run_maintenance();
+
+  const AttachmentList& get_relays() const { return location_.relays; }
+  const PeerReport& get_report() const { return report_; }
+  // The peer's view of this caller, once it has had time to hear it.
+  Reception get_peer_reception() const;
+  bool has_heard_peer() const { return first_arrival_time_ != kNever; }
+  // Since the last packet, or since the client started.
+  Duration get_silence_duration() const { return context_.now - last_arrival_time_; }
+  bool is_peer_silent() const;
+  AttachmentList list_heard_ingress_relays() const;
+  // Set if this packet should also go through standbys; the value selects which.
+  std::optional<size_t> get_alternate_attempt(Stream stream, uint16_t sequence) const;
+
+ private:
+  bool is_report_fresh() const;
+  void search_alternates();
+  void request_location();
+  RelayId find_better_primary() const;
+
+  CallContext& context_;
+  AttachmentSet& attachments_;
+  CallerLocation location_;
+  PeerReport report_;
+  uint32_t report_epoch_ = 0;
+  MeshTime report_send_time_;
+  Instant report_arrival_time_ = kDistantPast;
+  Instant first_arrival_time_ = kNever;
+  Instant last_arrival_time_;
+  Instant last_audio_time_ = kDistantPast;
+  std::array<std::pair<Instant, RelayId>, AttachmentList::kCapacity> ingress_arrivals_;
+
+  size_t attempt_ = 0;
+  Instant attempt_start_time_ = kNever;
+  Instant report_copy_end_time_ = kDistantPast;
+  Instant audio_copy_end_time_ = kDistantPast;
+  Instant next_location_request_time_ = kDistantPast;
+  AttachmentList published_relays_;
+  RelayId better_primary_ = kNoRelay;
+  Instant better_primary_time_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,56 @@
+#include "client/reception_monitor.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// Six of the 250 packets in 5 s are the least that leave under 98%. The window is longer by the time that a loss takes
+// to be noticed and confirmed.
+constexpr int kDegradedLossCount = 6;
+constexpr Duration kLossWindow = 5s + 2 * kDeliveryDeadline;
+// Above a deadline's worth of packets that may still arrive, plus those that decide the status.
+constexpr int kMaxMissingCount = 128;
+
+}  // namespace
+
+void ReceptionMonitor::record_sent(Instant now, Layer layer, uint16_t sequence) {
+  std::optional<uint16_t>& highest = highest_sequences_[to_index(layer)];
+  const int advance = static_cast<int16_t>(sequence - highest.value_or(sequence));
+  if (advance < 0) return;
+  highest = sequence;
+  counts_.expected_packets[to_index(layer)] += advance;
+  if (layer != Layer::kAudio) return;
+  for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
+    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), now});
+  }
+  if (missing_audio_.size() > kMaxMissingCount) {
+    missing_audio_.erase(missing_audio_.begin(), missing_audio_.end() - kMaxMissingCount);
+  }
+}
+
+void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t sequence) {
+  ++counts_.on_time_packets[to_index(layer)];
+  if (layer != Layer::kAudio) return;
+  std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return packet.sequence == sequence; });
+  const auto gap_ms = static_cast<uint32_t>((now - last_audio_time_.value_or(now)) / 1ms);
+  counts_.longest_audio_gap_ms = std::max(counts_.longest_audio_gap_ms, gap_ms);
+  last_audio_time_ = now;
+}
+
+bool ReceptionMonitor::is_audio_degraded(Instant now) {
+  std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return now - packet.notice_time > kLossWindow; });
+  return missing_audio_.size() >= kDegradedLossCount &&
+         now - missing_audio_[kDegradedLossCount - 1].notice_time >= kDeliveryDeadline;
+}
+
+ReceptionCounts ReceptionMonitor::get_counts() const {
+  ReceptionCounts counts = counts_;
+  // Counting starts at the first sequence number seen, and earlier packets can still arrive.
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    counts.expected_packets[index] = std::max(counts.expected_packets[index], counts.on_time_packets[index]);
+  }
+  return counts;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,36 @@
+// Counts what the peer sent against what was delivered, and tells when too much audio is missing.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/units.h"
+#include "wire/reception_counts.h"
+
+namespace wovenline {
+
+class ReceptionMonitor {
+ public:
+  // The peer has restarted, so its sequence numbers start anew.
+  void start_epoch() { highest_sequences_ = {}; }
+  // The peer has used every sequence number of layer up to this one.
+  void record_sent(Instant now, Layer layer, uint16_t sequence);
+  void record_delivered(Instant now, Layer layer, uint16_t sequence);
+
+  bool is_audio_degraded(Instant now);
+  ReceptionCounts get_counts() const;
+
+ private:
+  struct MissingPacket {
+    uint16_t sequence;
+    Instant notice_time;
+  };
+
+  std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
+  // Oldest first.
+  std::vector<MissingPacket> missing_audio_;
+  ReceptionCounts counts_;
+  std::optional<Instant> last_audio_time_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,155 @@
+#include "client/relay_connection.h"
+
+namespace wovenline {
+namespace {
+
+// The nth hello is followed by n times this interval, up to the cap.
+constexpr Duration kHelloInterval = 80ms;
+constexpr Duration kMaxHelloInterval = 250ms;
+// A first dial tries TLS too after this many hellos over UDP, about 500 ms.
+constexpr int kUdpOnlyHelloCount = 3;
+// After this long without an answer the relay has probably lost the session, or UDP is blocked.
+constexpr Duration kRedialDelay = 300ms;
+// How often a link over TLS checks whether UDP works again.
+constexpr Duration kUdpRetryInterval = 2s;
+// The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
+constexpr uint32_t kFastHeartbeatCount = 5;
+constexpr Duration kFastHeartbeatInterval = 100ms;
+constexpr Duration kPrimaryHeartbeatInterval = 500ms;
+constexpr Duration kStandbyHeartbeatInterval = 1s;
+// Longer than the heartbeat intervals, so the link sends no probes of its own.
+constexpr Duration kAccessProbeInterval = 3s;
+
+}  // namespace
+
+RelayConnection::RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener)
+    : context_(context), contact_(std::move(contact)), listener_(listener), health_change_time_(context.now) {}
+
+bool RelayConnection::receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram) {
+  if (header.type == DatagramType::kData) {
+    if (!link_) return false;
+    // A relay's address never changes, so a copy from elsewhere must not move the link.
+    const ReceiveResult result = link_->receive_datagram(context_.now, NetworkPath(link_->get_path()), datagram, *this);
+    update_health();
+    return result == ReceiveResult::kAccepted || result == ReceiveResult::kDuplicate;
+  }
+  if (!dial_) return true;
+  if (!contact_.addresses.contains(source.remote)) return false;
+  const auto reply = dial_->read_reply(context_.now, datagram);
+  if (const auto* acceptance = std::get_if<Acceptance>(&reply)) start_link(*acceptance, source);
+  if (const auto* reason = std::get_if<RejectReason>(&reply)) rejection_ = *reason;
+  return !std::holds_alternative<std::monostate>(reply);
+}
+
+void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath& path) {
+  const SessionKeys& keys = acceptance.keys;
+  // The local address is left to the kernel, so that the link follows a change of network.
+  const LinkSession session{
+      keys.remote_id, keys.send_key, keys.receive_key, {path.remote, {}, path.transport}, acceptance.round_trip_time};
+  auto link = std::make_unique<Link>(LinkConfig{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning},
+                                     session, context_.now, context_.random());
+  if (link_) {
+    link_->visit_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+      link->send_message(context_.now, message, {}, options);
+    });
+  }
+  link_ = std::move(link);
+  link_id_ = keys.local_id;
+  link_start_time_ = next_heartbeat_time_ = context_.now;
+  dial_.reset();
+  rejection_.reset();
+  state_ = {};
+  heartbeat_sequence_ = 0;
+  update_health();
+  send_due_heartbeat();
+}
+
+void RelayConnection::handle_message(Bytes message) {
+  if (is_packet(message)) {
+    if (const std::optional<Packet> packet = parse_packet(message)) listener_.handle_packet(*this, *packet);
+  } else if (const std::optional<DownlinkMessage> decoded = decode_message<DownlinkMessage>(message)) {
+    if (const auto* state = std::get_if<RelayNotice>(&*decoded)) return handle_state(*state);
+    listener_.handle_relay_message(*decoded);
+  }
+}
+
+void RelayConnection::handle_state(const RelayNotice& state) {
+  if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
+    context_.clock.add_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
+                              {state.earliest_time, state.latest_time}, context_.now);
+  }
+  if (state.sequence > state_.sequence) state_ = state;
+}
+
+void RelayConnection::send_due_heartbeat() {
+  if (!link_ || context_.now < next_heartbeat_time_) return;
+  CallerHeartbeat heartbeat = context_.heartbeat;
+  heartbeat.sequence = ++heartbeat_sequence_;
+  heartbeat.primary = primary_;
+  heartbeat_times_[heartbeat.sequence % heartbeat_times_.size()] = context_.now;
+  send_message(heartbeat);
+  const Duration primary_interval =
+      heartbeat.sequence < kFastHeartbeatCount ? kFastHeartbeatInterval : kPrimaryHeartbeatInterval;
+  next_heartbeat_time_ = context_.now + (primary_ ? primary_interval : kStandbyHeartbeatInterval);
+}
+
+void RelayConnection::send_message(const UplinkMessage& message) {
+  if (!link_) return;
+  MessageBuffer buffer;
+  link_->send_message(context_.now, encode_message(message, buffer), {},
+                      {.latest_departure = context_.now + kControlMessageLifetime});
+}
+
+void RelayConnection::set_primary(bool primary) {
+  primary_ = primary;
+  next_heartbeat_time_ = context_.now;
+  send_due_heartbeat();
+}
+
+Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {
+  if (link_ && link_->get_next_timeout() <= context_.now) {
+    link_->poll(context_.now, sink);
+    update_health();
+  }
+  update_dial();
+  if (dial_ && next_hello_time_ <= context_.now) send_hellos(sink, allow_tls);
+  return std::min(link_ ? link_->get_next_timeout() : kNever, dial_ ? next_hello_time_ : kNever);
+}
+
+void RelayConnection::update_health() {
+  if (is_healthy() == was_healthy_) return;
+  was_healthy_ = !was_healthy_;
+  health_change_time_ = context_.now;
+  if (!was_healthy_) next_hello_time_ = context_.now;
+}
+
+void RelayConnection::update_dial() {
+  const Duration unchanged_time = context_.now - std::max(health_change_time_, link_start_time_);
+  const bool needs_dial = !link_ || (link_->is_suspect() && unchanged_time >= kRedialDelay) ||
+                          (uses_tls() && (dial_ || unchanged_time >= kUdpRetryInterval));
+  if (!needs_dial || close_time != kNever) return dial_.reset();
+  if (dial_) return;
+  const Ticket& ticket = context_.ticket;
+  dial_.emplace(HandshakeInitiator::Parameters{DatagramType::kCallerHello, get_steering_byte(ticket.call_id),
+                                               contact_.id, static_cast<ConnectionId>(context_.random()),
+                                               ticket.proof_key, ticket.sealed_grant},
+                context_.entropy);
+  next_hello_time_ = context_.now;
+  hello_count_ = 0;
+}
+
+void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
+  const ClientConfig& config = context_.config;
+  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && (link_ || hello_count_ >= kUdpOnlyHelloCount);
+  const ByteVector hello = dial_->build_hello(context_.now);
+  for (const SocketAddress& address : contact_.addresses) {
+    if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;
+    sink.send_datagram({address}, hello);
+    if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
+  }
+  hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
+  next_hello_time_ =
+      context_.now + (is_healthy() ? kUdpRetryInterval : std::min(hello_count_ * kHelloInterval, kMaxHelloInterval));
+}
+
+}  // namespace wovenline

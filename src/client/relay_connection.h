@@ -1,0 +1,83 @@
+#pragma once
+
+#include "client/call_context.h"
+#include "link/link.h"
+#include "wire/handshake.h"
+#include "wire/packet.h"
+
+namespace wovenline {
+
+class RelayConnection;
+
+class RelayListener {
+ public:
+  virtual ~RelayListener() = default;
+  virtual void handle_packet(RelayConnection& connection, const Packet& packet) = 0;
+  // Gets every message but RelayNotice, which the connection keeps.
+  virtual void handle_relay_message(const DownlinkMessage& message) = 0;
+};
+
+// A caller's attachment to one relay. It dials until it has a link, and dials again, keeping the link meanwhile, when
+// the link stops answering or runs over TLS.
+class RelayConnection final : private MessageHandler {
+ public:
+  RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener);
+
+  bool has_connection_id(ConnectionId id) const {
+    return (link_ && id == link_id_) || (dial_ && id == dial_->get_local_id());
+  }
+  // Returns false if datagram is not authentic.
+  bool receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram);
+  // Sends a heartbeat if one is due. The caller times this so that it shares a datagram with media.
+  void send_due_heartbeat();
+  // Returns the next timeout. allow_tls is set while no relay answers over UDP.
+  Instant poll(DatagramSink& sink, bool allow_tls);
+
+  void send_message(const UplinkMessage& message);
+  void set_primary(bool primary);
+
+  const RelayContact& get_contact() const { return contact_; }
+  // Null until the first handshake completes.
+  Link* get_link() const { return link_.get(); }
+  // Whether the relay has answered a heartbeat on the current link, and the link is not suspect.
+  bool is_healthy() const { return state_.sequence != 0 && !link_->is_suspect(); }
+  // When is_healthy last changed, or the first dial began.
+  Instant get_health_change_time() const { return health_change_time_; }
+  bool uses_tls() const { return link_ && link_->get_path().transport == Transport::kTls; }
+  const RelayNotice& get_state() const { return state_; }
+  std::optional<RejectReason> get_rejection() const { return rejection_; }
+
+  // When a packet of the peer last arrived through this relay.
+  Instant last_delivery_time = kDistantPast;
+  // Set when the connection is being left; it carries what is under way until then.
+  Instant close_time = kNever;
+
+ private:
+  void handle_message(Bytes message) override;
+  void handle_state(const RelayNotice& state);
+  void start_link(const Acceptance& acceptance, const NetworkPath& path);
+  void update_health();
+  void update_dial();
+  void send_hellos(DatagramSink& sink, bool allow_tls);
+
+  CallContext& context_;
+  const RelayContact contact_;
+  RelayListener& listener_;
+  std::unique_ptr<Link> link_;
+  ConnectionId link_id_ = 0;
+  std::optional<HandshakeInitiator> dial_;
+  Instant next_hello_time_;
+  int hello_count_ = 0;
+  std::optional<RejectReason> rejection_;
+  bool primary_ = false;
+  bool was_healthy_ = false;
+  Instant health_change_time_;
+  Instant link_start_time_;
+  RelayNotice state_;
+  uint32_t heartbeat_sequence_ = 0;
+  Instant next_heartbeat_time_ = kNever;
+  // The send times of the last heartbeats, by sequence number.
+  std::array<Instant, 8> heartbeat_times_{};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,2 @@
+find_package(absl REQUIRED)
+wovenline_add_library(relay wovenline_routing wovenline_link absl::flat_hash_map absl::flat_hash_set)

@@ -1,0 +1,226 @@
+#include "relay/caller_session.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+// A caller that has been silent for this long has left; it dials again if it has not.
+constexpr Duration kSessionTimeout = 10s;
+// Past this silence on a suspect link, packets go to the caller's other relays.
+constexpr Duration kDeliveryTimeout = 1s;
+// The caller's heartbeats keep the link alive, so the relay's own probes are a last resort.
+constexpr Duration kIdleProbeInterval = 4s;
+// A grant is extended to twice this time when less remains, so a live call outlasts any outage of the control nodes.
+constexpr Duration kRenewalMargin = 30min;
+// A caller sends about 10 control messages in its first second and 1 or 2 a second afterwards.
+constexpr double kMaxControlMessagesPerSecond = 30;
+
+}  // namespace
+
+CallerSession::CallerSession(Worker& worker, const Grant& grant, KeyId grant_key_id, const SessionKeys& keys,
+                             const NetworkPath& path, Duration round_trip_time)
+    : Connection(worker, {LinkKind::kAccess, kIdleProbeInterval, worker.shared.config.link_tuning}, keys, path,
+                 round_trip_time),
+      grant_(grant),
+      grant_key_id_(grant_key_id),
+      rank_(grant.call_id, worker.now),
+      round_trip_time_(round_trip_time) {
+  service_.draining = worker.is_draining();
+}
+
+void CallerSession::handle_open() { worker_.callers.add_session(*this); }
+
+void CallerSession::handle_close() {
+  worker_.callers.remove_session(*this);
+  if (is_primary()) worker_.shared.board.add_quality_record(get_quality());
+}
+
+void CallerSession::handle_packet(Packet& packet) {
+  PacketHeader& header = packet.header;
+  if (is_closed()) return;
+  if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
+    return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  }
+  if (!policer_.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
+    ++policed_packets_;
+    return worker_.increment_counter(RelayCounter::kPolicedPackets);
+  }
+  const bool is_video_packet = is_video(header.stream);
+  header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
+  const IngressResult result = worker_.forwarder.route_from_caller(packet);
+  // Audio and reports keep flowing while video is shed, so the state follows them.
+  if (is_video_packet) return;
+  route_ = result.route;
+  route_delay_ = result.delay;
+  ServiceState service = service_;
+  service.has_route = !result.route.empty();
+  service.route_layer_count =
+      count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
+  rank_.record_audio_outcome(worker_.now, service.route_layer_count == 0);
+  update_service(service);
+}
+
+bool CallerSession::deliver_packet(Packet& packet) {
+  if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
+  PacketHeader& header = packet.header;
+  // The downlink's delay and the width of the caller's clock bound add up to one round trip.
+  header.delay_ahead = round_trip_time_ + worker_.shared.config.max_wall_clock_error;
+  header.rank = 0;
+  header.alternates = {};
+  if (std::optional<MessageOptions> options = worker_.forwarder.get_message_options(header)) {
+    options->hops_ahead = 0;
+    options->deferrable = header.stream == Stream::kReport;
+    worker_.increment_counter(send_packet(packet, *options) ? RelayCounter::kEgressPackets
+                                                            : RelayCounter::kShedPackets);
+  }
+  if (!is_video(header.stream)) {
+    ServiceState service = service_;
+    service.downlink_layer_count = count_carried_layers(link_.get_priority_limit());
+    update_service(service);
+  }
+  return true;
+}
+
+bool CallerSession::handle_control_message(Bytes message) {
+  const std::optional<UplinkMessage> request = decode_message<UplinkMessage>(message);
+  if (!request) return false;
+  if (!is_closed() && control_message_bucket_.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
+    std::visit([this](const auto& alternative) { handle_request(alternative); }, *request);
+  }
+  return true;
+}
+
+void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
+  if (heartbeat.sequence <= heartbeat_.sequence) return;
+  if (heartbeat.primary && !is_primary()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
+  record_quality(heartbeat.quality);
+  heartbeat_ = heartbeat;
+  // A standby does not see the shedding itself, and must not promote the flow meanwhile.
+  if (!is_primary()) rank_.record_audio_outcome(worker_.now, heartbeat.audio_shed);
+  send_state(heartbeat.sequence);
+}
+
+void CallerSession::handle_request(const GrantUpdate& update) {
+  const std::optional<Grant> grant = open_grant(update.sealed_grant, worker_.keys);
+  if (grant && grant->call_id == grant_.call_id && grant->participant == grant_.participant &&
+      grant->revision >= grant_.revision) {
+    grant_ = *grant;
+  }
+}
+
+void CallerSession::handle_request(const RelayListRequest& request) {
+  send_message(RelayList{worker_.topology->list_attachment_candidates(
+      request.region, combine_hashes(grant_.call_id, grant_.participant), kMaxListedRelays)});
+}
+
+void CallerSession::handle_request(const CallerLocation& location) {
+  worker_.relay_messages.publish_location(grant_.call_id, grant_.participant, location);
+}
+
+void CallerSession::handle_request(const Detach& detach) {
+  record_quality(detach.quality);
+  heartbeat_.quality = detach.quality;
+  close_connection(0s);
+}
+
+// Only the primary counts a caller's packets, so that each is counted once in the mesh.
+void CallerSession::record_quality(const ReceptionCounts& quality) {
+  if (is_primary()) worker_.callers.add_received_packets(heartbeat_.quality, quality);
+}
+
+Instant CallerSession::run_maintenance() {
+  if (worker_.now - link_.get_last_receive_time() > kSessionTimeout) {
+    close_connection(0s);
+    return kNever;
+  }
+  rank_.update_rank(worker_.now);
+  round_trip_time_ = link_.get_statistics().min_round_trip_time;
+  if (is_primary() && worker_.clock) {
+    const MeshTime mesh_time = worker_.clock->get_estimate(worker_.now);
+    if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_key_id_ != worker_.keys.get_active_key().id) {
+      grant_.expiry_time = std::max(grant_.expiry_time, mesh_time + 2 * kRenewalMargin);
+      send_grant();
+    }
+  }
+  return worker_.align_timeout(worker_.now + kMaintenanceInterval);
+}
+
+void CallerSession::apply_rate_update(const RateUpdate& update) {
+  if (update.revision <= grant_.revision) return;
+  grant_.revision = update.revision;
+  grant_.rates_kbit_s = update.rates_kbit_s[grant_.participant];
+  send_grant();
+}
+
+void CallerSession::announce_drain() {
+  ServiceState service = service_;
+  service.draining = true;
+  update_service(service);
+}
+
+void CallerSession::end_call() {
+  send_message(CallEnded{});
+  close_connection(kControlMessageLifetime);
+}
+
+void CallerSession::send_grant() {
+  const MeshKey& key = worker_.keys.get_active_key();
+  grant_key_id_ = key.id;
+  send_message(GrantUpdate{grant_.revision, grant_.rates_kbit_s, seal_grant(grant_, key)});
+}
+
+void CallerSession::update_service(const ServiceState& service) {
+  if (service == service_) return;
+  service_ = service;
+  send_state(0);
+}
+
+void CallerSession::send_state(uint32_t heartbeat_sequence) {
+  RelayNotice state{.sequence = ++state_sequence_,
+                   .service = service_,
+                   .route_delay = route_delay_,
+                   .route_length = static_cast<uint8_t>(route_.size())};
+  if (worker_.clock) {
+    const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
+    state.heartbeat_sequence = heartbeat_sequence;
+    state.earliest_time = bounds.earliest;
+    state.latest_time = bounds.latest;
+  }
+  send_message(state);
+}
+
+void CallerSession::send_message(const DownlinkMessage& message) {
+  MessageBuffer buffer;
+  send_control_message(encode_message(message, buffer));
+}
+
+CallerDetails CallerSession::get_details() const {
+  const LinkStatistics statistics = link_.get_statistics();
+  return {.participant = grant_.participant,
+          .primary = is_primary(),
+          .degraded = is_degraded(),
+          .route = route_,
+          .route_delay = route_delay_,
+          .rates_kbit_s = grant_.rates_kbit_s,
+          .route_layer_count = service_.route_layer_count,
+          .downlink_layer_count = service_.downlink_layer_count,
+          .policed_packets = policed_packets_,
+          .access_round_trip_time = statistics.round_trip_time,
+          .downlink_loss_fraction = statistics.loss_fraction,
+          .quality = get_quality()};
+}
+
+CallQuality CallerSession::get_quality() const {
+  const ReceptionCounts& counts = heartbeat_.quality;
+  CallQuality quality{.call_id = grant_.call_id,
+                      .participant = grant_.participant,
+                      .longest_audio_gap = counts.longest_audio_gap_ms * 1ms,
+                      .failover_count = counts.failover_count};
+  std::copy(counts.expected_packets.begin(), counts.expected_packets.end(), quality.expected_packets.begin());
+  std::copy(counts.on_time_packets.begin(), counts.on_time_packets.end(), quality.on_time_packets.begin());
+  return quality;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "relay/connection.h"
+#include "relay/flow_rank.h"
+#include "relay/policer.h"
+#include "relay/relay_status.h"
+#include "wire/access_messages.h"
+
+namespace wovenline {
+
+// One caller's attachment to this relay, as its primary or as a standby. Both roles carry media both ways.
+class CallerSession final : public Connection {
+ public:
+  CallerSession(Worker& worker, const Grant& grant, KeyId grant_key_id, const SessionKeys& keys,
+                const NetworkPath& path, Duration round_trip_time);
+
+  // Sends a packet that has reached its egress. Returns false if the caller has stopped answering.
+  bool deliver_packet(Packet& packet);
+  void send_message(const DownlinkMessage& message);
+  void apply_rate_update(const RateUpdate& update);
+  // Tells the caller that the relay is draining.
+  void announce_drain();
+  void end_call();
+
+  const Grant& get_grant() const { return grant_; }
+  bool is_primary() const { return heartbeat_.primary; }
+  bool is_degraded() const { return heartbeat_.degraded; }
+  const Route& get_route() const { return route_; }
+  CallerDetails get_details() const;
+
+ private:
+  void handle_open() override;
+  void handle_close() override;
+  void handle_packet(Packet& packet) override;
+  bool handle_control_message(Bytes message) override;
+  Instant run_maintenance() override;
+
+  void handle_request(const CallerHeartbeat& heartbeat);
+  void handle_request(const GrantUpdate& update);
+  void handle_request(const RelayListRequest& request);
+  void handle_request(const CallerLocation& location);
+  void handle_request(const Detach& detach);
+
+  CallQuality get_quality() const;
+  void record_quality(const ReceptionCounts& quality);
+  void update_service(const ServiceState& service);
+  void send_state(uint32_t heartbeat_sequence);
+  void send_grant();
+
+  Grant grant_;
+  KeyId grant_key_id_;
+  Policer policer_;
+  TokenBucket control_message_bucket_;
+  FlowRank rank_;
+  CallerHeartbeat heartbeat_;
+  ServiceState service_;
+  uint32_t state_sequence_ = 0;
+  Route route_;
+  Duration route_delay_{};
+  Duration round_trip_time_;
+  uint64_t policed_packets_ = 0;
+};
+
+}  // namespace wovenline

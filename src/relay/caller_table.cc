@@ -1,0 +1,109 @@
+#include "relay/caller_table.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+// A revoked call that was evicted can attach, and is revoked again by the reply to the next load report.
+constexpr size_t kMaxRevokedCount = 8192;
+constexpr Duration kRevocationLifetime = 24h;
+// Each primary caller elsewhere keeps two standbys, and a failed relay's callers come on top. The constant covers
+// small relays that are the standby of a large region.
+constexpr size_t kSessionsPerCapacityCaller = 4;
+constexpr size_t kExtraSessions = 16'384;
+// No caller receives this many packets between two heartbeats; a larger step is a false report.
+constexpr uint32_t kMaxPacketCountStep = 100'000;
+
+}  // namespace
+
+CallerTable::CallerTable(Worker& worker) : worker_(worker), revoked_calls_(kMaxRevokedCount, kRevocationLifetime) {}
+
+void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
+  const std::optional<Grant> grant = open_grant(hello.credential, worker_.keys);
+  if (!grant || !verify_hello(hello, grant->proof_key, worker_.shared.config.self.id) ||
+      worker_.shared.get_steered_worker(get_steering_byte(grant->call_id)) != worker_.index) {
+    return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
+  }
+  if (const std::optional<RejectReason> reason = check_grant(*grant)) {
+    worker_.increment_counter(RelayCounter::kRejectedHandshakes);
+    return worker_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));
+  }
+  const KeyId key_id = hello.credential[1];
+  worker_.connections.accept_connection(
+      hello, source, grant->proof_key,
+      [this, grant = *grant, key_id](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
+        return std::make_unique<CallerSession>(worker_, grant, key_id, keys, path, round_trip_time);
+      });
+}
+
+std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
+  revoked_calls_.remove_expired(worker_.now);
+  if (revoked_calls_.find_entry(grant.call_id) != nullptr) return RejectReason::kCallEnded;
+  const RelayConfig& config = worker_.shared.config;
+  const size_t session_limit = config.capacity_callers * kSessionsPerCapacityCaller / config.worker_count;
+  if (!worker_.clock || worker_.is_draining() || sessions_.size() >= session_limit + kExtraSessions) {
+    return RejectReason::kUnavailable;
+  }
+  if (grant.expiry_time < worker_.clock->get_bounds(worker_.now).earliest) return RejectReason::kTicketExpired;
+  return std::nullopt;
+}
+
+void CallerTable::add_session(CallerSession& session) {
+  const Grant& grant = session.get_grant();
+  if (revoked_calls_.find_entry(grant.call_id) != nullptr) return session.end_call();
+  if (CallerSession* previous = find_session(grant.call_id, grant.participant)) previous->close_connection(0s);
+  sessions_[{grant.call_id, grant.participant}] = &session;
+}
+
+void CallerTable::remove_session(const CallerSession& session) {
+  const Grant& grant = session.get_grant();
+  if (find_session(grant.call_id, grant.participant) == &session) sessions_.erase({grant.call_id, grant.participant});
+}
+
+InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) const {
+  InlineVector<CallerSession*, 2> sessions;
+  for (ParticipantIndex participant : {0, 1}) {
+    if (CallerSession* session = find_session(call_id, participant)) sessions.push_back(session);
+  }
+  return sessions;
+}
+
+void CallerTable::revoke_call(CallId call_id) {
+  revoked_calls_.insert_entry(worker_.now, call_id, true);
+  for (CallerSession* session : list_call_sessions(call_id)) session->end_call();
+}
+
+void CallerTable::announce_drain() {
+  // The order of a hash table differs between processes, and a simulation must not.
+  std::vector<std::pair<std::pair<CallId, ParticipantIndex>, CallerSession*>> sorted(sessions_.begin(),
+                                                                                     sessions_.end());
+  std::sort(sorted.begin(), sorted.end());
+  for (const auto& [key, session] : sorted) session->announce_drain();
+}
+
+void CallerTable::add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current) {
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    const uint32_t expected = current.expected_packets[index] - previous.expected_packets[index];
+    const uint32_t on_time = current.on_time_packets[index] - previous.on_time_packets[index];
+    if (std::max(expected, on_time) > kMaxPacketCountStep) continue;
+    expected_packets_[index] += expected;
+    on_time_packets_[index] += on_time;
+  }
+}
+
+void CallerTable::fill_status(WorkerStatus& worker_status) const {
+  RelayStatus& status = worker_status.status;
+  status.expected_packets = expected_packets_;
+  status.on_time_packets = on_time_packets_;
+  for (const auto& [key, session] : sessions_) {
+    if (!session->is_primary()) continue;
+    ++status.primary_caller_count;
+    status.degraded_caller_count += session->is_degraded() ? 1 : 0;
+    if (!session->get_route().empty()) status.routes.push_back({session->get_route(), 1});
+    worker_status.active_calls.push_back({key.first, session->get_grant().revision});
+  }
+  status.standby_caller_count = sessions_.size() - status.primary_caller_count;
+}
+
+}  // namespace wovenline

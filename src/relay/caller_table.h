@@ -1,0 +1,42 @@
+// The callers that are attached to one worker, and the check of their tickets.
+#pragma once
+
+#include "relay/caller_session.h"
+#include "relay/expiring_table.h"
+#include "relay/status_board.h"
+
+namespace wovenline {
+
+class CallerTable {
+ public:
+  explicit CallerTable(Worker& worker);
+
+  void receive_hello(const NetworkPath& source, const Hello& hello);
+  // Replaces an earlier session of the same caller.
+  void add_session(CallerSession& session);
+  void remove_session(const CallerSession& session);
+
+  CallerSession* find_session(CallId call_id, ParticipantIndex participant) const {
+    const auto entry = sessions_.find({call_id, participant});
+    return entry == sessions_.end() ? nullptr : entry->second;
+  }
+  // The call's sessions on this worker.
+  InlineVector<CallerSession*, 2> list_call_sessions(CallId call_id) const;
+  bool is_empty() const { return sessions_.empty(); }
+
+  void revoke_call(CallId call_id);
+  void announce_drain();
+  void add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current);
+  void fill_status(WorkerStatus& worker_status) const;
+
+ private:
+  std::optional<RejectReason> check_grant(const Grant& grant);
+
+  Worker& worker_;
+  absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
+  ExpiringTable<CallId, bool> revoked_calls_;
+  std::array<uint64_t, kLayerCount> expected_packets_{};
+  std::array<uint64_t, kLayerCount> on_time_packets_{};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,60 @@
+#include "relay/connection.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+
+Connection::Connection(Worker& worker, const LinkConfig& config, const SessionKeys& keys, const NetworkPath& path,
+                       Duration round_trip_time)
+    : worker_(worker),
+      link_(config, {keys.remote_id, keys.send_key, keys.receive_key, path, round_trip_time}, worker.now,
+            worker.random()),
+      id_(keys.local_id),
+      maintenance_time_(worker.now) {}
+
+bool Connection::send_packet(const Packet& packet, const MessageOptions& options) {
+  PacketHeaderBuffer buffer;
+  worker_.connections.mark_connection(*this);
+  return link_.send_message(worker_.now, encode_packet_header(packet.header, buffer), packet.body, options);
+}
+
+bool Connection::send_control_message(Bytes header, Bytes body) {
+  worker_.connections.mark_connection(*this);
+  return link_.send_message(worker_.now, header, body, {.latest_departure = worker_.now + kControlMessageLifetime});
+}
+
+void Connection::close_connection(Duration linger_time) {
+  if (closed_) return;
+  closed_ = true;
+  maintenance_time_ = worker_.now + linger_time;
+  worker_.connections.mark_connection(*this);
+  handle_close();
+}
+
+void Connection::request_probe() {
+  link_.request_probe(worker_.now);
+  worker_.connections.mark_connection(*this);
+}
+
+void Connection::request_maintenance(Instant time) {
+  if (closed_ || time >= maintenance_time_) return;
+  maintenance_time_ = time;
+  worker_.connections.mark_connection(*this);
+}
+
+void Connection::open_connection() {
+  if (!std::exchange(opened_, true)) handle_open();
+}
+
+void Connection::handle_message(Bytes message) {
+  open_connection();
+  if (!is_packet(message)) {
+    if (!handle_control_message(message)) worker_.increment_counter(RelayCounter::kMalformedMessages);
+  } else if (std::optional<Packet> packet = parse_packet(message); !packet) {
+    worker_.increment_counter(RelayCounter::kMalformedMessages);
+  } else if (!worker_.shared.black_hole.load(std::memory_order_relaxed)) {
+    handle_packet(*packet);
+  }
+}
+
+}  // namespace wovenline

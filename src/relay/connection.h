@@ -1,0 +1,64 @@
+#pragma once
+
+#include "link/link.h"
+#include "wire/handshake.h"
+#include "wire/packet.h"
+
+namespace wovenline {
+
+struct Worker;
+
+// A link that a worker owns: to a caller, or one lane of a trunk. ConnectionTable runs it.
+class Connection : private MessageHandler {
+ public:
+  Connection(Worker& worker, const LinkConfig& config, const SessionKeys& keys, const NetworkPath& path,
+             Duration round_trip_time);
+
+  // Both return false if the link shed the message.
+  bool send_packet(const Packet& packet, const MessageOptions& options);
+  bool send_control_message(Bytes header, Bytes body = {});
+
+  // Detaches the connection from its table at once, and destroys it after linger_time. Until then it repairs and
+  // receives what was under way.
+  void close_connection(Duration linger_time);
+
+  void request_probe();
+  const Link& get_link() const { return link_; }
+
+ protected:
+  // Called once, when the peer has proven that it holds the session's keys.
+  virtual void handle_open() = 0;
+  virtual void handle_close() = 0;
+  virtual void handle_packet(Packet& packet) = 0;
+  // Returns false if message is malformed.
+  virtual bool handle_control_message(Bytes message) = 0;
+  virtual void handle_suspicion_change() {}
+  // Returns when it is due again.
+  virtual Instant run_maintenance() = 0;
+
+  bool is_closed() const { return closed_; }
+  void request_maintenance(Instant time);
+
+  Worker& worker_;
+  Link link_;
+
+ private:
+  friend class ConnectionTable;
+
+  void handle_message(Bytes message) final;
+  void open_connection();
+  Instant get_next_timeout() const { return std::min(maintenance_time_, link_.get_next_timeout()); }
+
+  const ConnectionId id_;
+  bool opened_ = false;
+  bool closed_ = false;
+  bool was_suspect_ = false;
+  // Whether ConnectionTable has it in its list to poll.
+  bool marked_ = false;
+  // For a closed connection, when it is destroyed.
+  Instant maintenance_time_;
+  // The time of its one valid entry in the timer heap.
+  Instant scheduled_time_ = kNever;
+};
+
+}  // namespace wovenline

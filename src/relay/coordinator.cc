@@ -1,0 +1,239 @@
+#include "relay/coordinator.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 1s;
+// A trunk that neither end needs for this long is closed; that allows for a few lost heartbeats.
+constexpr Duration kUnneededTimeout = 5s;
+// A MeshClockReading stays correct for a second.
+constexpr Duration kClockInterval = 250ms;
+// A smaller change of a hop's delay is not worth a message to every worker.
+constexpr Duration kDelayResolution = 2ms;
+constexpr size_t kMaxHeartbeatSize = 128;
+
+}  // namespace
+
+Coordinator::Coordinator(Worker& worker, MeshTime wall_time)
+    : worker_(worker),
+      router_({worker.shared.config.self, worker.shared.config.seeds}, worker.now, worker.random()),
+      clock_({worker.shared.config.max_wall_clock_error,
+              std::any_of(worker.shared.config.seeds.begin(), worker.shared.config.seeds.end(),
+                          [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; })},
+             worker.now, wall_time) {}
+
+Router& Coordinator::access_router() {
+  router_timeout_ = kDistantPast;
+  return router_;
+}
+
+void Coordinator::open_lane(const LaneSession& session) {
+  const RelayId id = session.key.neighbour;
+  Neighbour& neighbour = neighbours_[id];
+  neighbour.last_needed_time = worker_.now;
+  if (session.key.lane_index != 0) return;
+  neighbour.lane_count = session.lane_count;
+  // A neighbour that has restarted has a new monotonic clock.
+  clock_.remove_neighbour(id);
+  access_router().notify_trunk_established(worker_.now, id);
+  send_heartbeat(id, neighbour);
+  // The first interval is random, so that the heartbeats of many trunks are spread over the second.
+  neighbour.next_heartbeat_time =
+      worker_.align_timeout(worker_.now + worker_.random.draw_duration(0s, kHeartbeatInterval));
+  heartbeat_timeout_ = std::min(heartbeat_timeout_, neighbour.next_heartbeat_time);
+  if (session.initiator != worker_.shared.config.self.id) return;
+  for (uint8_t lane_index = 1; lane_index < session.lane_count; ++lane_index) redial_lane({id, lane_index});
+}
+
+void Coordinator::close_lane(LaneKey key) {
+  const auto entry = neighbours_.find(key.neighbour);
+  if (entry == neighbours_.end()) return;
+  entry->second.lanes.erase(key.lane_index);
+  publish_neighbour(key.neighbour, entry->second);
+  redial_lane(key);
+}
+
+void Coordinator::update_lane(LaneKey key, const LinkMeasurement& measurement) {
+  const auto entry = neighbours_.find(key.neighbour);
+  if (entry == neighbours_.end()) return;
+  Neighbour& neighbour = entry->second;
+  const bool was_usable = neighbour.view.usable;
+  neighbour.lanes[key.lane_index] = measurement;
+  if (measurement.audio_rate.to_kbit_s() >= 1) neighbour.last_needed_time = worker_.now;
+  publish_neighbour(key.neighbour, neighbour);
+  if (was_usable && !neighbour.view.usable) probe_region_of(key.neighbour);
+}
+
+void Coordinator::redial_lane(LaneKey key) {
+  const auto entry = neighbours_.find(key.neighbour);
+  if (entry == neighbours_.end() || key.lane_index >= entry->second.lane_count) return;
+  if (const std::optional<RelayContact>& contact = entry->second.requested_contact) {
+    post_to_lane(key, [contact = *contact](Worker& owner, LaneKey lane) { owner.trunks.dial_lane(lane, contact); });
+  }
+}
+
+LinkMeasurement Coordinator::merge_lanes(RelayId id, const Neighbour& neighbour) const {
+  const auto first_lane = neighbour.lanes.find(0);
+  if (first_lane == neighbour.lanes.end()) return {.neighbour = id};
+  LinkMeasurement total = first_lane->second;
+  DataRate capacity = total.capacity.value_or(total.send_rate);
+  bool has_capacity = total.capacity.has_value();
+  for (const auto& [lane_index, lane] : neighbour.lanes) {
+    if (lane_index == 0 || lane_index >= neighbour.lane_count) continue;
+    total.usable = total.usable && lane.usable;
+    total.send_rate += lane.send_rate;
+    total.audio_rate += lane.audio_rate;
+    // The loss is the mean of the lanes, weighted by their rates.
+    if (lane.send_rate > DataRate{}) {
+      total.loss_fraction += (lane.loss_fraction - total.loss_fraction) * (lane.send_rate / total.send_rate);
+    }
+    total.priority_limit = std::min(total.priority_limit, lane.priority_limit);
+    capacity += lane.capacity.value_or(lane.send_rate);
+    has_capacity = has_capacity || lane.capacity.has_value();
+  }
+  if (has_capacity) total.capacity = capacity;
+  total.delay = from_seconds(to_seconds(total.round_trip_time) * clock_.get_forward_delay_share(id));
+  return total;
+}
+
+void Coordinator::publish_neighbour(RelayId id, Neighbour& neighbour) {
+  neighbour.measurement = merge_lanes(id, neighbour);
+  access_router().update_link(worker_.now, neighbour.measurement);
+  NeighbourView view{.usable = neighbour.measurement.usable, .delay = neighbour.view.delay};
+  while (view.lane_count < neighbour.lane_count && neighbour.lanes.contains(view.lane_count)) ++view.lane_count;
+  if (std::chrono::abs(neighbour.measurement.delay - view.delay) >= kDelayResolution) {
+    view.delay = neighbour.measurement.delay;
+  }
+  if (view == neighbour.view) return;
+  neighbour.view = view;
+  worker_.post_to_all([id, view](Worker& worker) { worker.trunks.set_neighbour(id, view); });
+}
+
+// Trunks to one region tend to fail together, and an idle one would take a second to notice while detours rely on it.
+void Coordinator::probe_region_of(RelayId id) {
+  const RelayContact* failed = worker_.topology->find_contact(id);
+  if (failed == nullptr) return;
+  for (const auto& [other_id, other] : neighbours_) {
+    const RelayContact* contact = worker_.topology->find_contact(other_id);
+    if (!other.view.usable || contact == nullptr || contact->region != failed->region) continue;
+    post_to_lane({other_id, 0}, [](Worker& owner, LaneKey key) {
+      if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->request_probe();
+    });
+  }
+}
+
+void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
+  ByteReader reader(message);
+  const auto type = static_cast<TrunkMessageType>(reader.read<uint8_t>());
+  if (type == TrunkMessageType::kRouting && access_router().receive_message(worker_.now, id, reader.read_remaining())) {
+    return;
+  }
+  if (type != TrunkMessageType::kHeartbeat) return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  const auto entry = neighbours_.find(id);
+  if (entry == neighbours_.end()) return;
+  if (reader.read<uint8_t>() != 0) entry->second.last_needed_time = worker_.now;
+  if (clock_.receive_probe(worker_.now, id, reader.read_remaining())) send_heartbeat(id, entry->second);
+  if (!has_clock_) publish_clock();
+}
+
+void Coordinator::observe_wall_clock(Instant time, MeshTime wall_time) { clock_.observe_wall_clock(time, wall_time); }
+
+Instant Coordinator::poll() {
+  if (router_timeout_ <= worker_.now) {
+    router_timeout_ = router_.poll(worker_.now, *this);
+    if (std::shared_ptr<const Topology> topology = router_.get_topology(); topology != topology_) {
+      topology_ = topology;
+      worker_.post_to_all([topology](Worker& worker) { worker.set_topology(topology); });
+    }
+  }
+  if (heartbeat_timeout_ <= worker_.now) run_heartbeats();
+  if (clock_timeout_ <= worker_.now) publish_clock();
+  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_});
+}
+
+void Coordinator::publish_clock() {
+  const std::optional<MeshClockReading> reading = clock_.get_reading(worker_.now);
+  has_clock_ = reading.has_value();
+  clock_timeout_ = worker_.align_timeout(worker_.now + kClockInterval);
+  worker_.post_to_all([reading, time = worker_.now](Worker& worker) { worker.set_clock(reading, time); });
+}
+
+void Coordinator::run_heartbeats() {
+  heartbeat_timeout_ = worker_.align_timeout(worker_.now + kHeartbeatInterval);
+  for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
+    const RelayId id = entry->first;
+    Neighbour& neighbour = entry->second;
+    if (neighbour.requested_contact) neighbour.last_needed_time = worker_.now;
+    if (worker_.now - neighbour.last_needed_time > kUnneededTimeout) {
+      for (const auto& [lane_index, measurement] : neighbour.lanes) {
+        post_to_lane({id, lane_index}, [](Worker& owner, LaneKey key) {
+          if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->close_connection(0s);
+        });
+      }
+      neighbour.lanes.clear();
+      publish_neighbour(id, neighbour);
+      clock_.remove_neighbour(id);
+      entry = neighbours_.erase(entry);
+      continue;
+    }
+    if (neighbour.next_heartbeat_time <= worker_.now) {
+      if (neighbour.view.usable) send_heartbeat(id, neighbour);
+      neighbour.next_heartbeat_time = worker_.align_timeout(worker_.now + kHeartbeatInterval);
+    }
+    heartbeat_timeout_ = std::min(heartbeat_timeout_, neighbour.next_heartbeat_time);
+    ++entry;
+  }
+}
+
+void Coordinator::send_heartbeat(RelayId id, const Neighbour& neighbour) {
+  ByteVector message(kMaxHeartbeatSize);
+  ByteWriter writer(message);
+  writer.write<uint8_t>(static_cast<uint8_t>(TrunkMessageType::kHeartbeat));
+  writer.write<uint8_t>(neighbour.requested_contact ? 1 : 0);
+  clock_.write_probe(worker_.now, id, writer);
+  message.resize(writer.get_size());
+  send_trunk_message(id, std::move(message));
+}
+
+void Coordinator::send_routing_message(RelayId neighbour, Bytes message) {
+  ByteVector framed(message.size() + 1, static_cast<uint8_t>(TrunkMessageType::kRouting));
+  std::copy(message.begin(), message.end(), framed.begin() + 1);
+  send_trunk_message(neighbour, std::move(framed));
+}
+
+void Coordinator::send_trunk_message(RelayId neighbour, ByteVector message) {
+  post_to_lane({neighbour, 0}, [message = std::move(message)](Worker& owner, LaneKey key) {
+    if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->send_control_message(message);
+  });
+}
+
+void Coordinator::request_neighbour(const RelayContact& contact) {
+  Neighbour& neighbour = neighbours_[contact.id];
+  neighbour.requested_contact = contact;
+  neighbour.last_needed_time = worker_.now;
+  if (!neighbour.lanes.contains(0)) redial_lane({contact.id, 0});
+}
+
+void Coordinator::release_neighbour(RelayId neighbour) {
+  const auto entry = neighbours_.find(neighbour);
+  if (entry == neighbours_.end()) return;
+  entry->second.requested_contact.reset();
+  for (uint8_t lane_index = 0; lane_index < worker_.shared.lane_count; ++lane_index) {
+    post_to_lane({neighbour, lane_index}, [](Worker& owner, LaneKey key) { owner.trunks.cancel_dial(key); });
+  }
+}
+
+void Coordinator::post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task) {
+  worker_.post_task(worker_.shared.get_lane_worker(key.neighbour, key.lane_index),
+                    [key, task = std::move(task)](Worker& owner) { task(owner, key); });
+}
+
+void Coordinator::fill_status(RelayStatus& status) const {
+  for (const auto& [id, neighbour] : neighbours_) {
+    if (!neighbour.lanes.empty()) status.links.push_back(neighbour.measurement);
+  }
+}
+
+}  // namespace wovenline

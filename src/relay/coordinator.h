@@ -1,0 +1,71 @@
+// The part of a relay that exists once, on worker 0: it runs the router and the mesh clock, decides which trunks exist,
+// and tells every worker the results.
+#pragma once
+
+#include <map>
+
+#include "link/clock/mesh_clock.h"
+#include "relay/relay_status.h"
+#include "relay/trunk_table.h"
+#include "routing/router.h"
+
+namespace wovenline {
+
+class Coordinator final : private RouterOutput {
+ public:
+  Coordinator(Worker& worker, MeshTime wall_time);
+
+  // Events from the workers that own the lanes. A lane's round_trip_time is its minimum; its delay is not set.
+  void open_lane(const LaneSession& session);
+  void close_lane(LaneKey key);
+  void update_lane(LaneKey key, const LinkMeasurement& measurement);
+  void redial_lane(LaneKey key);
+  void receive_trunk_message(RelayId neighbour, Bytes message);
+
+  void observe_wall_clock(Instant time, MeshTime wall_time);
+  // For calls into the router; the next poll runs it.
+  Router& access_router();
+
+  // Returns the next timeout.
+  Instant poll();
+  void fill_status(RelayStatus& status) const;
+
+ private:
+  struct Neighbour {
+    // Set while the router requests the trunk.
+    std::optional<RelayContact> requested_contact;
+    // The last time at which either end requested the trunk or it carried media.
+    Instant last_needed_time;
+    uint8_t lane_count = 1;
+    // The open lanes, by index.
+    std::map<uint8_t, LinkMeasurement> lanes;
+    LinkMeasurement measurement;
+    NeighbourView view;
+    Instant next_heartbeat_time = kNever;
+  };
+
+  void send_routing_message(RelayId neighbour, Bytes message) override;
+  void request_neighbour(const RelayContact& contact) override;
+  void release_neighbour(RelayId neighbour) override;
+
+  LinkMeasurement merge_lanes(RelayId id, const Neighbour& neighbour) const;
+  void publish_neighbour(RelayId id, Neighbour& neighbour);
+  void probe_region_of(RelayId id);
+  void run_heartbeats();
+  void send_heartbeat(RelayId id, const Neighbour& neighbour);
+  void send_trunk_message(RelayId neighbour, ByteVector message);
+  void publish_clock();
+  void post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task);
+
+  Worker& worker_;
+  Router router_;
+  MeshClock clock_;
+  std::map<RelayId, Neighbour> neighbours_;
+  std::shared_ptr<const Topology> topology_;
+  Instant router_timeout_ = kDistantPast;
+  Instant heartbeat_timeout_ = kDistantPast;
+  Instant clock_timeout_ = kDistantPast;
+  bool has_clock_ = false;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/random.h"
+#include "wire/priority.h"
+
+namespace wovenline {
+
+// A flow's ranks within its layers; see Priority. Both directions of a call get the same hash, so they are shed
+// together.
+class FlowRank {
+ public:
+  FlowRank(CallId call_id, Instant now) : hash_(mix_bits(call_id)), served_since_(now) { update_rank(now); }
+
+  uint8_t get_audio_rank() const { return audio_rank_; }
+  uint8_t get_video_rank() const { return static_cast<uint8_t>(hash_); }
+
+  // Called about once a second.
+  void update_rank(Instant now) {
+    const double served_ratio = to_seconds(now - served_since_) / to_seconds(kNewcomerTime);
+    if (served_ratio < 1) {
+      audio_rank_ = kFirstNewcomerRank + (hash_ >> 8) % kFirstNewcomerRank;
+      return;
+    }
+    const int seniority = static_cast<int>(kRanksPerDoubling * std::log2(served_ratio));
+    audio_rank_ = std::max(0, kFirstNewcomerRank - kTieBreakRanks - seniority) + (hash_ >> 16) % kTieBreakRanks;
+  }
+
+  void record_audio_outcome(Instant now, bool shed) {
+    if (!shed) {
+      shed_since_ = kNever;
+      return;
+    }
+    shed_since_ = std::min(shed_since_, now);
+    if (audio_rank_ >= kFirstNewcomerRank || now - shed_since_ >= kSeniorityGraceTime) {
+      served_since_ = now;
+      update_rank(now);
+    }
+  }
+
+ private:
+  static constexpr int kFirstNewcomerRank = 128;
+  // Long enough for a link to settle after a burst of new calls.
+  static constexpr Duration kNewcomerTime = 3s;
+  // Rank 0 is reached after about an hour.
+  static constexpr double kRanksPerDoubling = 12;
+  // Calls of one age are spread over this many ranks, so that a link can shed a part of them.
+  static constexpr int kTieBreakRanks = 8;
+  // An old call keeps its rank through a short dip of the limit.
+  static constexpr Duration kSeniorityGraceTime = 1s;
+
+  uint64_t hash_;
+  Instant served_since_;
+  Instant shed_since_ = kNever;
+  uint8_t audio_rank_ = 0;
+};
+
+}  // namespace wovenline

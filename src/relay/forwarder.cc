@@ -1,0 +1,200 @@
+#include "relay/forwarder.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+// The delay ahead is an estimate, so a packet is dropped only when it is later than this.
+constexpr Duration kExpiryTolerance = 25ms;
+// A packet within that tolerance may still wait this long for its one transmission.
+constexpr Duration kMinQueueTime = 5ms;
+// Until a relay has mesh time, it gives each transit packet this long for repair.
+constexpr Duration kDefaultRepairTime = 100ms;
+// Audio also stays on a suspect hop for this long, so that a false alarm costs nothing.
+constexpr Duration kSuspectCopyTime = 400ms;
+// A detour's first hop can be suspect too, before the path selector knows. This bounds the recursion.
+constexpr int kMaxDetourDepth = 3;
+// Assumed for the receiver's access link when a detour replaces the estimate in the header.
+constexpr Duration kAssumedAccessDelay = 20ms;
+
+AttachmentList remove_relay(const AttachmentList& relays, RelayId removed) {
+  AttachmentList remaining;
+  std::remove_copy(relays.begin(), relays.end(), std::back_inserter(remaining), removed);
+  return remaining;
+}
+
+}  // namespace
+
+IngressResult Forwarder::route_from_caller(Packet& packet) {
+  PacketHeader& header = packet.header;
+  const RelayId self = worker_.shared.config.self.id;
+  const AttachmentList targets = header.alternates;
+  const bool is_video_packet = is_video(header.stream);
+  last_media_time_ = worker_.now;
+  worker_.increment_counter(RelayCounter::kIngressPackets);
+  for (RelayId egress : targets) {
+    header.alternates = remove_relay(header.alternates, egress);
+    PathChoice path{.route = {self}};
+    if (egress != self) {
+      const PathChoice* choice = worker_.paths.select_path(worker_.now, egress, header.call_id + header.sender,
+                                                           get_stream_layer(header.stream), packet.body.size());
+      if (choice == nullptr) continue;
+      path = *choice;
+    }
+    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit())};
+    if (header.get_priority() >= result.priority_limit) {
+      worker_.increment_counter(RelayCounter::kShedPackets);
+      return result;
+    }
+    if (is_video_packet) header.alternates.truncate(1);
+    header.hop_index = 0;
+    if (!is_video_packet && !path.audio_copy_route.empty()) {
+      Packet copy = packet;
+      copy.header.route = path.audio_copy_route;
+      copy.header.delay_ahead += path.audio_copy_delay;
+      forward_packet(copy);
+    }
+    if (!is_video_packet && path.is_egress_suspect && !header.alternates.empty()) {
+      header.route = {self};
+      send_to_relay(packet, header.alternates.front(), egress);
+    }
+    header.route = path.route;
+    header.delay_ahead += path.delay;
+    forward_packet(packet);
+    return result;
+  }
+  if (!targets.empty() && !is_video_packet) worker_.request_path(targets.front());
+  worker_.increment_counter(RelayCounter::kUnroutablePackets);
+  return {};
+}
+
+void Forwarder::route_from_trunk(Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.stream != Stream::kRelay) {
+    last_media_time_ = worker_.now;
+    if (header.get_priority() >= worker_.cpu_limit.get_limit()) {
+      return worker_.increment_counter(RelayCounter::kShedPackets);
+    }
+    if (header.hop_index + 1U < header.route.size()) worker_.increment_counter(RelayCounter::kTransitPackets);
+  }
+  forward_packet(packet);
+}
+
+void Forwarder::forward_packet(Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.hop_index + 1U == header.route.size()) return deliver_packet(packet);
+  const RelayId next_hop = header.route[header.hop_index + 1];
+  const NeighbourView neighbour = worker_.trunks.get_neighbour(next_hop);
+  TrunkConnection* lane = nullptr;
+  if (neighbour.lane_count != 0) {
+    const uint8_t lane_index = get_steering_byte(header.call_id) % neighbour.lane_count;
+    const size_t owner_index = worker_.shared.get_lane_worker(next_hop, lane_index);
+    if (owner_index != worker_.index) return worker_.hand_off_packet(owner_index, packet);
+    lane = worker_.trunks.find_lane({next_hop, lane_index});
+  }
+  const bool is_lane_usable = lane != nullptr && !lane->get_link().is_suspect();
+  MessageBuffer probe_buffer;
+  if (header.stream == Stream::kRelay &&
+      !worker_.relay_messages.pass_probe(packet, is_lane_usable ? &lane->get_link() : nullptr, probe_buffer)) {
+    return;
+  }
+  if (is_lane_usable) return send_on_lane(*lane, packet, neighbour.delay);
+  const bool is_detoured = send_around_hop(packet);
+  if (lane != nullptr &&
+      (!is_detoured || (!is_video(header.stream) && lane->get_suspect_duration() < kSuspectCopyTime))) {
+    send_on_lane(*lane, packet, neighbour.delay);
+  } else if (!is_detoured) {
+    worker_.increment_counter(RelayCounter::kUnroutablePackets);
+  }
+}
+
+void Forwarder::send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay) {
+  const std::optional<MessageOptions> options = get_message_options(packet.header);
+  if (!options) return;
+  ++packet.header.hop_index;
+  packet.header.delay_ahead -= hop_delay;
+  lane.send_routed_packet(packet, *options);
+}
+
+void Forwarder::deliver_packet(Packet& packet) {
+  PacketHeader& header = packet.header;
+  const size_t owner_index = worker_.shared.get_steered_worker(get_steering_byte(header.call_id));
+  if (owner_index != worker_.index) return worker_.hand_off_packet(owner_index, packet);
+  if (header.stream == Stream::kRelay) return worker_.relay_messages.receive_packet(packet);
+  CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1);
+  if (session != nullptr && session->deliver_packet(packet)) return;
+  // The receiver has left this relay, or this relay has restarted.
+  for (RelayId alternate : AttachmentList(header.alternates)) {
+    header.alternates = remove_relay(header.alternates, alternate);
+    if (!header.route.contains(alternate) && send_to_relay(packet, alternate, kNoRelay)) return;
+  }
+  worker_.increment_counter(RelayCounter::kUndeliverablePackets);
+}
+
+void Forwarder::reroute_sent_packet(Packet& packet) {
+  if (packet.header.hop_index == 0) return;
+  --packet.header.hop_index;
+  send_around_hop(packet);
+}
+
+// When the failed hop ends at the egress, the egress itself may be dead. Video then goes to the receiver's next relay,
+// and audio to all of them.
+bool Forwarder::send_around_hop(const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  const RelayId next_hop = header.route[header.hop_index + 1];
+  const RelayId egress = header.route.back();
+  if (next_hop != egress && send_to_relay(packet, egress, next_hop)) return true;
+  Packet copy = packet;
+  copy.header.alternates = {};
+  bool is_sent = false;
+  for (RelayId alternate : header.alternates) {
+    is_sent |= send_to_relay(copy, alternate, next_hop);
+    if (is_sent && is_video(header.stream)) return true;
+  }
+  return (next_hop == egress && send_to_relay(copy, egress, next_hop)) || is_sent;
+}
+
+// Replaces the part of the route after this relay.
+bool Forwarder::send_to_relay(Packet packet, RelayId destination, RelayId avoided_next_hop) {
+  if (detour_depth_ >= kMaxDetourDepth) return false;
+  PacketHeader& header = packet.header;
+  header.route.truncate(header.hop_index + 1);
+  header.delay_ahead = kAssumedAccessDelay;
+  if (destination != header.route.back()) {
+    if (header.route.contains(destination)) return false;
+    const std::optional<Detour> detour =
+        worker_.paths.find_detour(worker_.now, header.route, destination, avoided_next_hop);
+    if (!detour) return false;
+    header.route = detour->route;
+    header.delay_ahead += detour->delay;
+  }
+  worker_.increment_counter(RelayCounter::kDetouredPackets);
+  ++detour_depth_;
+  forward_packet(packet);
+  --detour_depth_;
+  return true;
+}
+
+std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader& header) {
+  const Instant now = worker_.now;
+  MessageOptions options{.latest_departure = now + kDeliveryDeadline};
+  if (header.stream == Stream::kRelay) return options;
+  options.priority = header.get_priority();
+  options.hops_ahead = header.route.size() - header.hop_index - 1;
+  Duration time_left = kDefaultRepairTime;
+  if (worker_.clock) {
+    const MeshTime mesh_time = worker_.clock->get_estimate(now);
+    // A send time in the future must not buy a packet more repair.
+    const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
+    time_left = kDeliveryDeadline - age - header.delay_ahead;
+  }
+  if (time_left < -kExpiryTolerance) {
+    worker_.increment_counter(RelayCounter::kExpiredPackets);
+    return std::nullopt;
+  }
+  options.latest_departure = now + std::max(time_left, kMinQueueTime);
+  return options;
+}
+
+}  // namespace wovenline

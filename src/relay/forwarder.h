@@ -1,0 +1,49 @@
+// Moves packets: into the mesh, along their routes, around failed hops, and out to callers.
+#pragma once
+
+#include "link/link.h"
+#include "wire/packet.h"
+
+namespace wovenline {
+
+struct Worker;
+class TrunkConnection;
+
+struct IngressResult {
+  // Empty if none of the receiver's relays is reachable.
+  Route route;
+  Duration delay{};
+  Priority priority_limit = kNoPriorityLimit;
+};
+
+// Every packet passed in has header.route[header.hop_index] equal to this relay, unless stated otherwise.
+class Forwarder {
+ public:
+  explicit Forwarder(Worker& worker) : worker_(worker) {}
+
+  // The packet has no route yet; its alternates are the receiver's relays.
+  IngressResult route_from_caller(Packet& packet);
+  void route_from_trunk(Packet& packet);
+  // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
+  // worker that owns that connection, which calls this method again.
+  void forward_packet(Packet& packet);
+  // The packet is as it was sent to a next hop that has since become suspect.
+  void reroute_sent_packet(Packet& packet);
+
+  // Returns nullopt, and counts the packet, if it can no longer arrive in time.
+  std::optional<MessageOptions> get_message_options(const PacketHeader& header);
+  Instant get_last_media_time() const { return last_media_time_; }
+
+ private:
+  void deliver_packet(Packet& packet);
+  void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
+  bool send_around_hop(const Packet& packet);
+  bool send_to_relay(Packet packet, RelayId destination, RelayId avoided_next_hop);
+
+  Worker& worker_;
+  Instant last_media_time_ = kDistantPast;
+  // How many detours the packet in hand has taken on this relay.
+  int detour_depth_ = 0;
+};
+
+}  // namespace wovenline

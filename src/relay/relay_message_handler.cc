@@ -1,0 +1,99 @@
+#include "relay/relay_message_handler.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+// Two callers find each other while any one of these is reachable from both.
+constexpr size_t kRendezvousRelayCount = 3;
+// A waiting caller publishes at least every 4 s, so this covers two losses.
+constexpr Duration kLocationLifetime = 13s;
+constexpr size_t kMaxLocationCount = 65'536;
+
+}  // namespace
+
+RelayMessageHandler::RelayMessageHandler(Worker& worker)
+    : worker_(worker), locations_(kMaxLocationCount, kLocationLifetime) {}
+
+void RelayMessageHandler::poll() {
+  if (worker_.paths.get_next_timeout() > worker_.now) return;
+  due_probes_.clear();
+  worker_.paths.poll(worker_.now, due_probes_);
+  // With the worker's index as the call ID, a probe takes this worker's lanes and its reply returns here.
+  for (const PathProbe& probe : due_probes_) send_message(probe.route, worker_.index, 0, ProbeRequest{probe.probe_id});
+}
+
+void RelayMessageHandler::publish_location(CallId call_id, ParticipantIndex participant,
+                                           const CallerLocation& location) {
+  const Route start{worker_.shared.config.self.id};
+  for (RelayId relay : worker_.topology->list_rendezvous_relays(call_id, kRendezvousRelayCount)) {
+    const std::optional<Detour> path =
+        relay == start.front() ? Detour{start} : worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
+    if (path) send_message(path->route, call_id, participant, LocationRequest{location});
+  }
+}
+
+void RelayMessageHandler::receive_packet(const Packet& packet) {
+  const std::optional<RelayMessage> message = decode_message<RelayMessage>(packet.body);
+  if (!message) return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  std::visit([&](const auto& alternative) { handle_message(packet.header, alternative); }, *message);
+}
+
+bool RelayMessageHandler::pass_probe(Packet& packet, const Link* next_link, MessageBuffer& buffer) {
+  std::optional<RelayMessage> message = decode_message<RelayMessage>(packet.body);
+  auto* request = message ? std::get_if<ProbeRequest>(&*message) : nullptr;
+  if (request == nullptr) return true;
+  if (next_link == nullptr) {
+    send_reply(packet.header, ProbeReply{request->probe_id, false});
+    return false;
+  }
+  request->priority_limit =
+      std::min({request->priority_limit, next_link->get_priority_limit(), worker_.cpu_limit.get_limit()});
+  packet.body = encode_message(*message, buffer);
+  return true;
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& header, const ProbeRequest& request) {
+  send_reply(header,
+             ProbeReply{request.probe_id, true, std::min(request.priority_limit, worker_.cpu_limit.get_limit())});
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const ProbeReply& reply) {
+  worker_.paths.record_probe_result(worker_.now, {reply.probe_id, reply.delivered, reply.priority_limit});
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationRequest& request) {
+  locations_.remove_expired(worker_.now);
+  const CallerLocation* stored = locations_.find_entry({header.call_id, header.sender});
+  if (stored == nullptr || stored->time <= request.location.time) {
+    locations_.insert_entry(worker_.now, {header.call_id, header.sender}, request.location);
+  }
+  if (const CallerLocation* peer = locations_.find_entry({header.call_id, header.sender ^ 1})) {
+    send_reply(header, LocationReply{*peer});
+  }
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationReply& reply) {
+  if (CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1)) {
+    session->send_message(reply.location);
+  }
+}
+
+void RelayMessageHandler::send_message(const Route& route, CallId call_id, ParticipantIndex sender,
+                                       const RelayMessage& message) {
+  MessageBuffer buffer;
+  Packet packet{{.stream = Stream::kRelay, .sender = sender, .call_id = call_id, .route = route},
+                encode_message(message, buffer)};
+  worker_.forwarder.forward_packet(packet);
+}
+
+// A reply retraces its request, so a probe depends on no other relay than those it checks.
+void RelayMessageHandler::send_reply(const PacketHeader& request_header, const RelayMessage& message) {
+  Route route = request_header.route;
+  route.truncate(request_header.hop_index + 1);
+  std::reverse(route.begin(), route.end());
+  send_message(route, request_header.call_id, request_header.sender ^ 1, message);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,107 @@
+#include "relay/status_board.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// Per report. A new call past the limit is still listed with its slice.
+constexpr size_t kMaxPendingEntries = 4096;
+
+template <typename Array>
+void add_elements(Array& total, const Array& part) {
+  std::transform(total.begin(), total.end(), part.begin(), total.begin(), std::plus{});
+}
+
+std::vector<RouteUsage> merge_equal_routes(std::vector<RouteUsage> routes) {
+  std::sort(routes.begin(), routes.end(), [](const RouteUsage& first, const RouteUsage& second) {
+    return std::lexicographical_compare(first.route.begin(), first.route.end(), second.route.begin(),
+                                        second.route.end());
+  });
+  std::vector<RouteUsage> merged;
+  for (const RouteUsage& usage : routes) {
+    if (merged.empty() || merged.back().route != usage.route) merged.push_back({usage.route, 0});
+    merged.back().flow_count += usage.flow_count;
+  }
+  return merged;
+}
+
+}  // namespace
+
+void StatusBoard::publish_status(size_t worker_index, WorkerStatus status) {
+  const std::lock_guard lock(mutex_);
+  std::swap(workers_[worker_index], status);
+}
+
+void StatusBoard::add_new_call(const ActiveCall& call) {
+  const std::lock_guard lock(mutex_);
+  if (next_report_.active_calls.size() < kMaxPendingEntries) next_report_.active_calls.push_back(call);
+}
+
+void StatusBoard::add_quality_record(const CallQuality& record) {
+  const std::lock_guard lock(mutex_);
+  if (next_report_.ended_calls.size() < kMaxPendingEntries) next_report_.ended_calls.push_back(record);
+}
+
+void StatusBoard::set_membership_version(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  next_report_.membership_version = version;
+}
+
+RelayStatus StatusBoard::merge_statuses() const {
+  RelayStatus total = workers_.front().status;
+  for (size_t index = 1; index < workers_.size(); ++index) {
+    const RelayStatus& part = workers_[index].status;
+    total.primary_caller_count += part.primary_caller_count;
+    total.standby_caller_count += part.standby_caller_count;
+    total.degraded_caller_count += part.degraded_caller_count;
+    add_elements(total.counters, part.counters);
+    add_elements(total.expected_packets, part.expected_packets);
+    add_elements(total.on_time_packets, part.on_time_packets);
+    total.routes.insert(total.routes.end(), part.routes.begin(), part.routes.end());
+  }
+  total.routes = merge_equal_routes(std::move(total.routes));
+  return total;
+}
+
+RelayStatus StatusBoard::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return merge_statuses();
+}
+
+bool StatusBoard::is_drained() const {
+  const std::lock_guard lock(mutex_);
+  return std::all_of(workers_.begin(), workers_.end(), [](const WorkerStatus& worker) { return worker.drained; });
+}
+
+LoadReport StatusBoard::take_load_report() {
+  const std::lock_guard lock(mutex_);
+  LoadReport report = std::move(next_report_);
+  next_report_ = {.slice_index = static_cast<uint8_t>((report.slice_index + 1) % kCallSliceCount),
+                  .membership_version = report.membership_version};
+  RelayStatus status = merge_statuses();
+  report.ready = status.ready;
+  report.draining = status.draining;
+  report.primary_caller_count = status.primary_caller_count;
+  report.degraded_caller_count = status.degraded_caller_count;
+  report.expected_packets = status.expected_packets;
+  report.on_time_packets = status.on_time_packets;
+  report.links = std::move(status.links);
+  report.routes = std::move(status.routes);
+  for (const WorkerStatus& worker : workers_) {
+    report.cpu_load = std::max(report.cpu_load, worker.cpu_load);
+    std::copy_if(worker.active_calls.begin(), worker.active_calls.end(), std::back_inserter(report.active_calls),
+                 [&](const ActiveCall& call) { return call.call_id % kCallSliceCount == report.slice_index; });
+  }
+  // Of two callers of one call, the older revision is reported, so that it is updated too.
+  auto& calls = report.active_calls;
+  std::sort(calls.begin(), calls.end(), [](const ActiveCall& first, const ActiveCall& second) {
+    return std::tie(first.call_id, first.revision) < std::tie(second.call_id, second.revision);
+  });
+  calls.erase(std::unique(calls.begin(), calls.end(),
+                          [](const auto& first, const auto& second) { return first.call_id == second.call_id; }),
+              calls.end());
+  return report;
+}
+
+}  // namespace wovenline

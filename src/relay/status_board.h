@@ -1,0 +1,42 @@
+// Where the workers publish their state for other threads.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "relay/relay_status.h"
+
+namespace wovenline {
+
+struct WorkerStatus {
+  // Worker 0 also fills in ready, clock_uncertainty and links.
+  RelayStatus status;
+  double cpu_load = 0;
+  bool drained = false;
+  // The calls with a primary caller on this worker.
+  std::vector<ActiveCall> active_calls;
+};
+
+class StatusBoard {
+ public:
+  explicit StatusBoard(size_t worker_count) : workers_(worker_count) {}
+
+  void publish_status(size_t worker_index, WorkerStatus status);
+  void add_new_call(const ActiveCall& call);
+  void add_quality_record(const CallQuality& record);
+  void set_membership_version(uint64_t version);
+
+  RelayStatus get_status() const;
+  bool is_drained() const;
+  // Fills in all but the fields that come from the configuration, and advances to the next slice.
+  LoadReport take_load_report();
+
+ private:
+  RelayStatus merge_statuses() const;
+
+  mutable std::mutex mutex_;
+  std::vector<WorkerStatus> workers_;
+  LoadReport next_report_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,100 @@
+#include "relay/trunk_connection.h"
+
+#include "relay/worker.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kBusyReportInterval = 100ms;
+constexpr Duration kIdleReportInterval = 1s;
+// Longer than the heartbeat interval, so only lanes without heartbeats need probes.
+constexpr Duration kIdleProbeInterval = 2s;
+// After this long without an acknowledgement the neighbour has probably lost the session.
+constexpr Duration kRedialDelay = 500ms;
+constexpr Duration kLaneTimeout = 8s;
+
+}  // namespace
+
+TrunkConnection::TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys,
+                                 const NetworkPath& path, Duration round_trip_time)
+    : Connection(worker, {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning}, keys, path,
+                 round_trip_time),
+      session_(session),
+      open_time_(worker.now) {}
+
+void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOptions& options) {
+  if (options.priority) {
+    last_media_time_ = worker_.now;
+    request_maintenance(worker_.now + 2 * kBusyReportInterval);
+  }
+  if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
+}
+
+Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
+
+void TrunkConnection::handle_open() {
+  if (!worker_.trunks.add_lane(*this)) return;
+  worker_.post_to_coordinator([session = session_](Coordinator& coordinator) { coordinator.open_lane(session); });
+  report_measurement();
+}
+
+void TrunkConnection::handle_close() {
+  if (!worker_.trunks.remove_lane(*this)) return;
+  worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.close_lane(key); });
+}
+
+void TrunkConnection::handle_packet(Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.route.empty() || header.route[header.hop_index] != worker_.shared.config.self.id) {
+    return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  }
+  worker_.forwarder.route_from_trunk(packet);
+}
+
+bool TrunkConnection::handle_control_message(Bytes message) {
+  worker_.post_to_coordinator([neighbour = session_.key.neighbour, copy = ByteVector(message.begin(), message.end())](
+                                  Coordinator& coordinator) { coordinator.receive_trunk_message(neighbour, copy); });
+  return true;
+}
+
+void TrunkConnection::handle_suspicion_change() {
+  suspect_since_ = link_.is_suspect() ? worker_.now : kNever;
+  report_measurement();
+  if (!link_.is_suspect()) return worker_.trunks.cancel_dial(session_.key);
+  request_maintenance(worker_.now + kRedialDelay);
+  // The detours below must already avoid this hop; the coordinator's update comes later.
+  worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
+  link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
+    if (std::optional<Packet> packet = parse_packet(message)) worker_.forwarder.reroute_sent_packet(*packet);
+  });
+}
+
+Instant TrunkConnection::run_maintenance() {
+  const bool has_retired_key = worker_.keys.find_key(session_.key_id) == nullptr;
+  if (get_suspect_duration() >= kLaneTimeout || (has_retired_key && worker_.now - worker_.keys_time > kLaneTimeout)) {
+    close_connection(0s);
+    return kNever;
+  }
+  if (get_suspect_duration() >= kRedialDelay || has_retired_key) {
+    worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.redial_lane(key); });
+  }
+  report_measurement();
+  const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
+  return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
+}
+
+void TrunkConnection::report_measurement() {
+  const LinkStatistics statistics = link_.get_statistics();
+  const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
+                                    .usable = !link_.is_suspect(),
+                                    .round_trip_time = statistics.min_round_trip_time,
+                                    .loss_fraction = statistics.loss_fraction,
+                                    .send_rate = statistics.send_rate,
+                                    .audio_rate = statistics.audio_rate,
+                                    .capacity = statistics.capacity,
+                                    .priority_limit = link_.get_priority_limit()};
+  worker_.post_to_coordinator(
+      [key = session_.key, measurement](Coordinator& coordinator) { coordinator.update_lane(key, measurement); });
+}
+
+}  // namespace wovenline

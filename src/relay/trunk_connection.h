@@ -1,0 +1,53 @@
+#pragma once
+
+#include "relay/connection.h"
+
+namespace wovenline {
+
+struct LaneKey {
+  RelayId neighbour = kNoRelay;
+  uint8_t lane_index = 0;
+
+  bool operator==(const LaneKey&) const = default;
+  auto operator<=>(const LaneKey&) const = default;
+  uint32_t to_integer() const { return uint32_t{neighbour} << 8 | lane_index; }
+};
+
+// What the handshake of a lane settled.
+struct LaneSession {
+  LaneKey key;
+  // The lower lane count of the two ends.
+  uint8_t lane_count = 1;
+  KeyId key_id = 0;
+  RelayId initiator = kNoRelay;
+};
+
+// One session of one lane of a trunk. It reports its state to the coordinator.
+class TrunkConnection final : public Connection {
+ public:
+  TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys, const NetworkPath& path,
+                  Duration round_trip_time);
+
+  void send_routed_packet(const Packet& packet, const MessageOptions& options);
+
+  const LaneSession& get_session() const { return session_; }
+  Instant get_open_time() const { return open_time_; }
+  Duration get_suspect_duration() const;
+
+ private:
+  void handle_open() override;
+  void handle_close() override;
+  void handle_packet(Packet& packet) override;
+  bool handle_control_message(Bytes message) override;
+  void handle_suspicion_change() override;
+  Instant run_maintenance() override;
+
+  void report_measurement();
+
+  const LaneSession session_;
+  const Instant open_time_;
+  Instant suspect_since_ = kNever;
+  Instant last_media_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

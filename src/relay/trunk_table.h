@@ -1,0 +1,68 @@
+// The trunk lanes that one worker owns, their handshakes, and the worker's view of all neighbours.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "relay/trunk_connection.h"
+#include "wire/relay_contact.h"
+
+namespace wovenline {
+
+// A neighbour as the coordinator last described it.
+struct NeighbourView {
+  // The lanes that traffic is spread over; 0 while there is no trunk.
+  uint8_t lane_count = 0;
+  bool usable = false;
+  Duration delay{};
+
+  bool operator==(const NeighbourView&) const = default;
+};
+
+class TrunkTable {
+ public:
+  explicit TrunkTable(Worker& worker) : worker_(worker) {}
+
+  // Sends hellos until the lane has a new session or cancel_dial is called. It does nothing if already dialling.
+  void dial_lane(LaneKey key, const RelayContact& contact);
+  void cancel_dial(LaneKey key);
+  void receive_hello(const NetworkPath& source, const Hello& hello);
+  void receive_reply(ConnectionId id, const NetworkPath& source, Bytes datagram);
+  // Sends the hellos that are due and returns the next timeout.
+  Instant poll();
+
+  // Each returns whether connection is, or was, the lane's current session.
+  bool add_lane(TrunkConnection& connection);
+  bool remove_lane(const TrunkConnection& connection);
+  TrunkConnection* find_lane(LaneKey key) const {
+    const auto entry = lanes_.find(key.to_integer());
+    return entry == lanes_.end() ? nullptr : entry->second;
+  }
+
+  void set_neighbour(RelayId neighbour, const NeighbourView& view);
+  NeighbourView get_neighbour(RelayId neighbour) const {
+    const auto entry = neighbours_.find(neighbour);
+    return entry == neighbours_.end() ? NeighbourView{} : entry->second;
+  }
+
+ private:
+  struct Dial {
+    RelayContact contact;
+    ConnectionId local_id = 0;
+    KeyId key_id = 0;
+    std::optional<HandshakeInitiator> initiator;
+    Instant next_hello_time;
+    Duration interval{};
+  };
+
+  void send_hello(LaneKey key, Dial& dial);
+
+  Worker& worker_;
+  absl::flat_hash_map<uint32_t, TrunkConnection*> lanes_;
+  absl::flat_hash_map<RelayId, NeighbourView> neighbours_;
+  std::map<LaneKey, Dial> dials_;
+  Instant next_hello_time_ = kNever;
+};
+
+}  // namespace wovenline

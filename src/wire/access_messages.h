@@ -1,0 +1,98 @@
+// Control messages between a caller and a relay. The order of fields and of variant alternatives is the wire format.
+#pragma once
+
+#include "wire/message_codec.h"
+#include "wire/reception_counts.h"
+#include "wire/ticket.h"
+
+namespace wovenline {
+
+inline constexpr size_t kMaxListedRelays = 8;
+
+// Control messages are repaired for this long; each is also superseded by a later one.
+inline constexpr Duration kControlMessageLifetime = 1s;
+
+// Sent about once a second and when the role changes. The relay answers with a RelayNotice.
+struct CallerHeartbeat {
+  // Starts at 1 on each connection.
+  uint32_t sequence = 0;
+  bool primary = false;
+  bool degraded = false;
+  bool audio_shed = false;
+  ReceptionCounts quality;
+
+  auto tie_fields() { return std::tie(sequence, primary, degraded, audio_shed, quality); }
+};
+
+// What the relay can do for the caller.
+struct ServiceState {
+  bool draining = false;
+  bool has_route = true;
+  // How many layers, counted from audio, the mesh carries from this caller and the access link carries to it.
+  uint8_t route_layer_count = kLayerCount;
+  uint8_t downlink_layer_count = kLayerCount;
+
+  bool operator==(const ServiceState&) const = default;
+  auto tie_fields() { return std::tie(draining, has_route, route_layer_count, downlink_layer_count); }
+};
+
+struct RelayNotice {
+  // Starts at 1 on each connection.
+  uint32_t sequence = 0;
+  // The heartbeat that this answers, or 0 if the state changed or the relay has no mesh time.
+  uint32_t heartbeat_sequence = 0;
+  MeshTime earliest_time;
+  MeshTime latest_time;
+  ServiceState service;
+  Duration route_delay{};
+  uint8_t route_length = 0;
+
+  auto tie_fields() {
+    return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, service, route_delay, route_length);
+  }
+};
+
+// A renewed or changed grant. A relay sends it to the caller, which passes it on to its other relays.
+struct GrantUpdate {
+  uint16_t revision = 0;
+  LayerRates rates_kbit_s{};
+  ByteVector sealed_grant;
+
+  auto tie_fields() { return std::tie(revision, rates_kbit_s, sealed_grant); }
+};
+
+struct RelayListRequest {
+  std::string region;
+
+  auto tie_fields() { return std::tie(region); }
+};
+
+struct RelayList {
+  std::vector<RelayContact> relays;
+
+  auto tie_fields() { return std::tie(relays); }
+};
+
+// Where a caller was attached at a time. From a caller, it publishes its own location and asks for its peer's; from a
+// relay, it is the peer's.
+struct CallerLocation {
+  MeshTime time;
+  AttachmentList relays;
+
+  auto tie_fields() { return std::tie(time, relays); }
+};
+
+struct Detach {
+  ReceptionCounts quality;
+
+  auto tie_fields() { return std::tie(quality); }
+};
+
+struct CallEnded {
+  static auto tie_fields() { return std::tie(); }
+};
+
+using UplinkMessage = std::variant<CallerHeartbeat, GrantUpdate, RelayListRequest, CallerLocation, Detach>;
+using DownlinkMessage = std::variant<RelayNotice, GrantUpdate, RelayList, CallerLocation, CallEnded>;
+
+}  // namespace wovenline

@@ -1,0 +1,93 @@
+// The two-datagram handshake that gives a link fresh keys. Both ends hold a shared key beforehand: a caller's proof
+// key, or a mesh key between relays. The responder trusts the session only once a data datagram under its keys arrives,
+// so a replayed hello gains nothing.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "wire/crypto.h"
+#include "wire/datagram_header.h"
+#include "wire/mesh_keys.h"
+
+namespace wovenline {
+
+using HandshakeNonce = std::array<uint8_t, 16>;
+
+enum class RejectReason : uint8_t { kUnavailable, kTicketExpired, kCallEnded };
+
+// The result of a handshake for one of its ends.
+struct SessionKeys {
+  ConnectionId local_id = 0;
+  ConnectionId remote_id = 0;
+  SecretKey send_key{};
+  SecretKey receive_key{};
+};
+
+// The credential of a trunk hello. That of a caller hello is its sealed grant.
+struct TrunkCredential {
+  KeyId key_id = 0;
+  RelayId initiator = kNoRelay;
+  uint8_t lane_index = 0;
+  uint8_t lane_count = 1;
+};
+
+ByteVector encode_trunk_credential(const TrunkCredential& credential);
+std::optional<TrunkCredential> decode_trunk_credential(Bytes bytes);
+
+struct Hello {
+  ConnectionId initiator_id = 0;
+  HandshakeNonce nonce{};
+  // The low bits of the initiator's clock, echoed to measure the round trip.
+  uint32_t timestamp = 0;
+  Bytes credential;
+  Bytes datagram;
+};
+
+// The result refers to datagram and is not yet authenticated.
+std::optional<Hello> parse_hello(Bytes datagram);
+bool verify_hello(const Hello& hello, const SecretKey& shared_key, RelayId responder);
+
+struct AcceptedHello {
+  SessionKeys keys;
+  ByteVector reply;
+};
+
+// Both replies are shorter than any hello that is answered, so a forged source address amplifies nothing.
+AcceptedHello accept_hello(const Hello& hello, const SecretKey& shared_key, ConnectionId local_id, uint8_t lane_count,
+                           EntropySource& entropy);
+ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason);
+
+struct Acceptance {
+  SessionKeys keys;
+  Duration round_trip_time{};
+  uint8_t lane_count = 1;
+};
+
+class HandshakeInitiator {
+ public:
+  struct Parameters {
+    DatagramType type = DatagramType::kCallerHello;
+    // Selects the responder's worker.
+    uint8_t steering_byte = 0;
+    RelayId responder = kNoRelay;
+    ConnectionId local_id = 0;
+    SecretKey shared_key{};
+    ByteVector credential;
+  };
+
+  HandshakeInitiator(Parameters parameters, EntropySource& entropy);
+
+  ConnectionId get_local_id() const { return parameters_.local_id; }
+  ByteVector build_hello(Instant now) const;
+  // Returns monostate unless datagram is an authentic reply to one of this object's hellos.
+  std::variant<std::monostate, Acceptance, RejectReason> read_reply(Instant now, Bytes datagram) const;
+
+ private:
+  Parameters parameters_;
+  HandshakeNonce nonce_{};
+};
+
+}  // namespace wovenline

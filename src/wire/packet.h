@@ -1,0 +1,87 @@
+// The routed packet: a link message that crosses the mesh along a source route.
+#pragma once
+
+#include <optional>
+
+#include "common/bytes.h"
+#include "common/units.h"
+#include "wire/priority.h"
+#include "wire/route.h"
+
+namespace wovenline {
+
+// The first four values are those of Layer.
+enum class Stream : uint8_t {
+  kAudio,
+  kVideo0,
+  kVideo1,
+  kVideo2,
+  // A PeerReport, sealed end to end like media and carried like audio.
+  kReport,
+  // A RelayMessage. call_id only selects the lane and the worker.
+  kRelay,
+};
+
+inline constexpr size_t kSealedStreamCount = 5;
+
+constexpr Stream to_stream(Layer layer) { return static_cast<Stream>(layer); }
+constexpr bool is_video(Stream stream) { return stream >= Stream::kVideo0 && stream <= Stream::kVideo2; }
+// The layer whose priority a stream has.
+constexpr Layer get_stream_layer(Stream stream) {
+  return is_video(stream) ? static_cast<Layer>(stream) : Layer::kAudio;
+}
+
+// Selects a call's worker on each relay and its lane on each trunk.
+constexpr uint8_t get_steering_byte(CallId call_id) { return static_cast<uint8_t>(call_id); }
+
+struct PacketHeader {
+  // The sender sets these fields, and the end-to-end seal covers them.
+  Stream stream = Stream::kAudio;
+  ParticipantIndex sender = 0;
+  CallId call_id = 0;
+  // Random per sending SDK instance.
+  uint32_t epoch = 0;
+  uint16_t sequence = 0;
+  // The low bits of the earliest possible send time, in milliseconds of mesh time.
+  uint16_t send_time_ms = 0;
+
+  // Relays rewrite these fields.
+  uint8_t rank = 0;
+  // The delay between the relay that receives the packet and the deadline check, without repair. At most 510 ms.
+  Duration delay_ahead{};
+  // Empty on the way to the ingress.
+  Route route;
+  // The index in route of the relay that receives the packet.
+  uint8_t hop_index = 0;
+  // Other relays that the receiving caller is attached to, in order of preference.
+  AttachmentList alternates;
+
+  Priority get_priority() const { return make_priority(get_stream_layer(stream), rank); }
+};
+
+struct Packet {
+  PacketHeader header;
+  Bytes body;
+};
+
+inline constexpr size_t kMaxPacketHeaderSize = 38;
+using PacketHeaderBuffer = std::array<uint8_t, kMaxPacketHeaderSize>;
+
+// Other link messages start with a byte below 0x80.
+constexpr bool is_packet(Bytes message) { return !message.empty() && message[0] >= 0x80; }
+
+Bytes encode_packet_header(const PacketHeader& header, PacketHeaderBuffer& buffer);
+// Refuses a route that repeats a relay. The body refers to message.
+std::optional<Packet> parse_packet(Bytes message);
+
+constexpr int64_t to_whole_milliseconds(MeshTime time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
+// The time nearest to reference whose milliseconds have the given low bits.
+constexpr MeshTime expand_send_time(uint16_t send_time_ms, MeshTime reference) {
+  const int64_t reference_ms = to_whole_milliseconds(reference);
+  return MeshTime{std::chrono::milliseconds{reference_ms + static_cast<int16_t>(send_time_ms - reference_ms)}};
+}
+
+}  // namespace wovenline
