@@ -33,6 +33,7 @@ Advertiser::Advertiser(const RelayContact& self, Instant now, uint64_t seed)
       next_full_advert_time_(now) {}
 
 void Advertiser::record_change(Instant now, Urgency urgency) {
+  if (urgency == Urgency::kStructural) last_structural_time_ = now;
   if (urgency <= urgency_) return;
   urgency_ = urgency;
   change_time_ = now;
@@ -85,7 +86,8 @@ Instant Advertiser::get_next_timeout() const {
                       bucket_full_time_ - (kBurstTokenCount - 1) * kTokenInterval);
     case Urgency::kStructural:
       // The wait joins the links that one fault or one start changes into one update.
-      return std::max({change_time_ + interval / 12, last_publication_time_ + interval / 4, bucket_full_time_});
+      return std::max({std::min(last_structural_time_ + interval / 16, change_time_ + interval / 3),
+                       last_publication_time_ + interval / 4, bucket_full_time_});
     case Urgency::kRoutine:
       return std::max({change_time_ + interval / 4, last_publication_time_ + interval, bucket_full_time_});
     case Urgency::kNone:

@@ -55,6 +55,7 @@ class Advertiser {
   Urgency urgency_ = Urgency::kNone;
   // When urgency_ was last raised.
   Instant change_time_;
+  Instant last_structural_time_;
   Instant last_publication_time_ = kDistantPast;
   Instant next_full_advert_time_;
   // The state of the token bucket: it is full again at this time.

@@ -46,6 +46,8 @@ struct CandidatePath {
   Instant next_relief_time = kDistantPast;
   // No flow moves here for latency until this time, because flows have left this path for lack of capacity.
   Instant hold_down_end = kDistantPast;
+  // What the path carried of this ingress's flows at that overload.
+  DataRate carried_rate;
   uint8_t overload_count = 0;
 
   bool is_free() const { return choice.route.empty(); }

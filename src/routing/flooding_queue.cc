@@ -101,6 +101,15 @@ Instant FloodingQueue::get_next_timeout() const {
                   std::max(routine_time_, bucket_full_time_ - kRoutineBurst / 2));
 }
 
+// A backlog arises while the mesh starts, from trees that were computed on partial knowledge and overlap.
+bool FloodingQueue::is_redundant(Instant now, RelayId neighbour, RelayId origin, const PendingUpdate& update) {
+  if (update.base != kNoVersion || update.kind != UpdateKind::kRoutine || now - routine_time_ < get_batch_delay()) {
+    return false;
+  }
+  return database_.list_children(origin, 1, children_) &&
+         std::find(children_.begin(), children_.end(), neighbour) == children_.end();
+}
+
 void FloodingQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue& queue, RouterOutput& output) {
   RoutingMessageWriter writer;
   const auto write_update = [&](const auto& entry) {
@@ -116,7 +125,13 @@ void FloodingQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue&
     drain_entries(queue.advert_requests, writer, [&](const auto& entry) {
       writer.write_record(AdvertRequest{entry.first, entry.second});
     });
-    drain_entries(queue.updates, writer, write_update);
+    drain_entries(queue.updates, writer, [&](const auto& entry) {
+      if (is_redundant(now, neighbour, entry.first, entry.second)) {
+        queue.notices.insert(entry.first);
+      } else {
+        write_update(entry);
+      }
+    });
     drain_entries(queue.notices, writer, [&](RelayId origin) {
       if (const Advert* advert = database_.find_advert(origin)) {
         writer.write_record(VersionNotice{origin, advert->header.version});

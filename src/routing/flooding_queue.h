@@ -58,10 +58,13 @@ class FloodingQueue {
 
   // Returns null if neighbour is not usable. Otherwise it schedules the transmission.
   NeighbourQueue* open_queue(Instant now, RelayId neighbour, bool is_urgent);
+  // True if update is a full advert that has waited so long that another relay has become neighbour's parent.
+  bool is_redundant(Instant now, RelayId neighbour, RelayId origin, const PendingUpdate& update);
   void send_message(Instant now, RelayId neighbour, NeighbourQueue& queue, RouterOutput& output);
 
   const LinkStateDatabase& database_;
   std::map<RelayId, NeighbourQueue> queues_;
+  std::vector<RelayId> children_;
   Instant urgent_time_ = kNever;
   Instant routine_time_ = kNever;
   // The state of the token bucket: it is full again at this time.

@@ -36,6 +36,8 @@ constexpr Duration kMaxReliefDelay = 3s;
 constexpr Duration kReliefInterval = 1s;
 // Flows move between two shedding paths only if their shed fractions differ by this much.
 constexpr float kMinShedDifference = 0.3;
+// Several paths may choose the same target at once, so each moves only this part of the difference.
+constexpr float kEqualizationGain = 0.25;
 // Moving slightly more than the excess leaves room for key frames and repair.
 constexpr float kReliefMargin = 0.05;
 // A path that sheds more is not worth keeping for the remainder.
@@ -114,6 +116,15 @@ float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) c
          kSuspectCost * static_cast<float>(path.health);
 }
 
+std::optional<DataRate> FlowSplitter::estimate_room(Instant now, const CandidatePath& path) const {
+  if (now >= path.hold_down_end) return path.metrics.headroom;
+  DataRate room = path.carried_rate;
+  for (const Slot& slot : slots_) {
+    if (slot.path == &path - paths_.data()) room = room - DataRate::from_bytes_per_second(slot.bytes_per_second);
+  }
+  return std::max(room, DataRate());
+}
+
 float FlowSplitter::get_spread_tolerance() const {
   return kSpreadTolerance * static_cast<float>(std::min(1.0, ingress_rate_ / kHerdRate));
 }
@@ -143,7 +154,7 @@ std::optional<FlowSplitter::Weights> FlowSplitter::choose_targets(Instant now, f
       if (other != index && share_region_pair(paths_[index], paths_[other])) shared_weight += unshared[other];
     }
     weights[index] *= unshared[index] / shared_weight;
-    const std::optional<DataRate> headroom = paths_[index].metrics.headroom;
+    const std::optional<DataRate> headroom = estimate_room(now, paths_[index]);
     if (headroom && *headroom < moved_rate)
       weights[index] *= static_cast<float>(std::max(0.05, *headroom / moved_rate));
   }
@@ -240,45 +251,54 @@ void FlowSplitter::evacuate_paths(Instant now) {
   }
 }
 
+bool FlowSplitter::can_relieve(Instant now, const CandidatePath& path, const CandidatePath& target) const {
+  if (&target == &path || !target.is_healthy() || target.metrics.crosses_draining_relay ||
+      target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
+    return false;
+  }
+  // Trunks on one bottleneck find their limits at different times, so one of them is no relief for another until the
+  // difference has lasted.
+  if (share_region_pair(path, target) && now - path.shedding_start < kMaxReliefDelay) return false;
+  if (path.is_shedding_audio()) return !target.is_shedding_audio();
+  if (get_shed_fraction(target) == 0) return now >= target.next_relief_time;
+  return get_shed_fraction(target) + kMinShedDifference <= get_shed_fraction(path);
+}
+
 void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const float shed_fraction = get_shed_fraction(path);
-  const auto is_eligible = [&](const CandidatePath& target) {
-    if (&target == &path || !target.is_healthy() || target.metrics.crosses_draining_relay ||
-        target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
-      return false;
-    }
-    // Trunks on one bottleneck find their limits at different times, so one of them is no relief for another until
-    // the difference has lasted.
-    if (share_region_pair(path, target) && now - path.shedding_start < kMaxReliefDelay) return false;
-    if (path.is_shedding_audio()) return !target.is_shedding_audio();
-    const bool has_room = get_shed_fraction(target) == 0 && now >= target.next_relief_time;
-    return has_room || get_shed_fraction(target) + kMinShedDifference <= shed_fraction;
-  };
   std::vector<Slot*> slots = list_slots(path);
   const DataRate rate = sum_rates(slots);
-  const auto weights = choose_targets(now, kSpreadTolerance, rate * shed_fraction, is_eligible);
+  const auto weights = choose_targets(now, kSpreadTolerance, rate * shed_fraction,
+                                      [&](const CandidatePath& target) { return can_relieve(now, path, target); });
   if (!weights) return;
 
   float extra_cost = kInfiniteCost;
   float target_shed_fraction = 0;
+  DataRate room;
   for (size_t index = 0; index < paths_.size(); ++index) {
+    const CandidatePath& target = paths_[index];
     if ((*weights)[index] == 0) continue;
-    extra_cost = std::min(extra_cost, std::max(0.0F, paths_[index].metrics.cost - path.metrics.cost));
-    target_shed_fraction += (*weights)[index] * get_shed_fraction(paths_[index]);
+    extra_cost = std::min(extra_cost, std::max(0.0F, target.metrics.cost - path.metrics.cost));
+    target_shed_fraction += (*weights)[index] * get_shed_fraction(target);
+    if (get_shed_fraction(target) == 0) room += estimate_room(now, target).value_or(rate);
   }
   const Duration delay = std::min(kReliefDelay + kReliefDelayPerCost * static_cast<int>(extra_cost), kMaxReliefDelay);
   if (!path.is_shedding_audio() && now - path.shedding_start < delay) return;
 
-  float fraction =
-      target_shed_fraction > 0 ? (shed_fraction - target_shed_fraction) / 2 : shed_fraction + kReliefMargin;
-  if (fraction > kAbandonShedFraction || (path.is_shedding_audio() && target_shed_fraction == 0)) fraction = 1;
+  // The excess moves as far as there is room. Beyond that, a part of the difference in shedding moves.
+  const bool is_abandoned = path.is_shedding_audio() || shed_fraction > kAbandonShedFraction;
+  const double excess = is_abandoned ? 1 : shed_fraction + kReliefMargin;
+  const double fitting = std::min(excess, room.to_bytes_per_second() / (rate.to_bytes_per_second() + 1));
+  const double fraction = std::max<double>(fitting, (shed_fraction - target_shed_fraction) * kEqualizationGain);
   const auto move_count = static_cast<size_t>(fraction * static_cast<double>(slots.size()) + random_.draw_fraction());
   slots.resize(std::min(slots.size(), move_count));
   move_slots(now, slots, *weights);
   last_forced_move_time_ = now;
+  path.carried_rate = rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin);
   path.next_relief_time = now + random_.draw_duration(kReliefInterval, kReliefInterval * 3 / 2);
-  if (now >= path.hold_down_end)
+  if (now >= path.hold_down_end) {
     path.overload_count = std::min<uint8_t>(path.overload_count, kMaxHoldDownDoublings) + 1;
+  }
   path.hold_down_end = now + kHoldDown * (1 << (path.overload_count - 1));
 }
 
@@ -289,7 +309,9 @@ void FlowSplitter::relieve_paths(Instant now) {
       continue;
     }
     path.shedding_start = std::min(path.shedding_start, now);
-    if (now >= path.next_relief_time || path.is_shedding_audio()) relieve_path(now, path);
+    // Shed audio cannot wait for a whole interval.
+    if (now >= path.next_relief_time - (path.is_shedding_audio() ? kReliefInterval * 3 / 4 : 0ms))
+      relieve_path(now, path);
   }
 }
 

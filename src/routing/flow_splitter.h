@@ -60,6 +60,8 @@ class FlowSplitter {
   // The share of this egress's bytes that path would shed.
   float get_shed_fraction(const CandidatePath& path) const;
   float get_placement_cost(Instant now, const CandidatePath& path) const;
+  // The rate that path can take on, or nullopt if no bottleneck is known.
+  std::optional<DataRate> estimate_room(Instant now, const CandidatePath& path) const;
   float get_spread_tolerance() const;
   // Spreads moved_rate over the eligible paths within tolerance of the cheapest. Returns nullopt if none is eligible.
   std::optional<Weights> choose_targets(Instant now, float tolerance, DataRate moved_rate,
@@ -70,6 +72,7 @@ class FlowSplitter {
   void assign_slot(Slot& slot, PathIndex path);
   void move_slots(Instant now, const std::vector<Slot*>& slots, const Weights& weights);
   void undo_false_alarms(Instant now);
+  bool can_relieve(Instant now, const CandidatePath& path, const CandidatePath& target) const;
   void relieve_path(Instant now, CandidatePath& path);
   void improve_path(Instant now, CandidatePath& path);
 

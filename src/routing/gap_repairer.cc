@@ -6,14 +6,14 @@ namespace wovenline {
 namespace {
 
 // The intervals are multiples of the batch delay, which grows with the mesh as the cost of a digest does.
-// At 320 relays a digest of 2.2 kB is compared every 2.3 s, or every 0.35 s while new trunks wait.
-constexpr int kDigestIntervalBatches = 20;
+// At 320 relays a digest of 2.2 kB is compared every 1.9 s, or every 0.35 s while new trunks wait.
+constexpr int kDigestIntervalBatches = 16;
 constexpr int kPriorityDigestIntervalBatches = 3;
 // An update crosses the tree in about this many batch delays, plus propagation.
 constexpr int kTreeDelayBatches = 3;
 constexpr Duration kMaxPropagationDelay = 150ms;
-// A control message is repaired for this long.
-constexpr Duration kRequestTimeout = 1s;
+// In addition to kTreeDelayBatches; above the longest round trip.
+constexpr Duration kRequestTimeout = 400ms;
 constexpr int kMaxRequestCount = 3;
 
 uint64_t compute_digest(const std::vector<VersionNotice>& versions) {
@@ -95,7 +95,9 @@ void GapRepairer::request_adverts(Instant now, const Topology& topology) {
       }
       flooding_queue_.push_request(now, source, AdvertRequest{origin, base});
       ++gap.request_count;
-      gap.request_time = now + kRequestTimeout;
+      gap.request_time = now + kRequestTimeout + kTreeDelayBatches * flooding_queue_.get_batch_delay();
+      // What lost one update has probably lost others.
+      prioritize_neighbour(now, gap.holder);
     }
     next_request_time_ = std::min(next_request_time_, gap.request_time);
   }

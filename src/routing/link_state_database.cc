@@ -1,6 +1,7 @@
 #include "routing/link_state_database.h"
 
 #include <algorithm>
+#include <bitset>
 #include <map>
 
 #include "common/random.h"
@@ -127,7 +128,7 @@ bool LinkStateDatabase::is_bridge(RelayId neighbour) const {
   return node != kNoNode && !find_reachable(NodeSet(members_[kSelf].successors).reset(node))[node];
 }
 
-bool LinkStateDatabase::list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children) {
+bool LinkStateDatabase::list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children) const {
   children.clear();
   const NodeIndex root = directory_.find_node(origin);
   if (root == kNoNode) return false;
@@ -136,8 +137,14 @@ bool LinkStateDatabase::list_children(RelayId origin, size_t parent_count, std::
     advance_level(level_, visited_, scratch_);
     if (level_.none()) return false;
   }
+  // While a mesh starts, a relay whose advert is still on its way is taken to reach its own region.
+  std::bitset<kRegionIndexCount> covered_regions;
+  visit_nodes(visited_, [&](size_t node) {
+    if (adverts_[node]->header.version == kNoVersion) covered_regions.set(directory_.nodes[node].region);
+  });
+  covered_regions.reset(directory_.nodes[kSelf].region).reset(0);
   visit_nodes(members_[kSelf].successors, [&](size_t child) {
-    if (visited_[child]) return;
+    if (visited_[child] || (parent_count == 1 && covered_regions[directory_.nodes[child].region])) return;
     // A parent in the child's region batches the updates of a whole plane into a few datagrams, and its link to the
     // child is the least likely to fail.
     const auto get_score = [&](size_t parent) {

@@ -35,7 +35,7 @@ class LinkStateDatabase {
 
   // The owner's children in the shortest-hop tree from origin, where each relay has up to parent_count parents.
   // Returns false if no stored links lead from origin to the owner.
-  bool list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children);
+  bool list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children) const;
   // True if the owner would not reach neighbour without its link to it.
   bool is_bridge(RelayId neighbour) const;
 
@@ -72,9 +72,9 @@ class LinkStateDatabase {
   size_t node_capacity_ = 0;
   NodeSet reachable_;
   // Kept between calls of list_children to avoid allocation.
-  NodeSet level_;
-  NodeSet visited_;
-  NodeSet scratch_;
+  mutable NodeSet level_;
+  mutable NodeSet visited_;
+  mutable NodeSet scratch_;
 };
 
 }  // namespace wovenline

@@ -61,9 +61,9 @@ TEST(PathFinderTest, MatchesExhaustiveSearchOnRandomGraphs) {
 
 TEST(PathFinderTest, TwoShortLossyHopsBeatOneLongLossyHop) {
   TopologyBuilder builder(make_contacts({1, 1, 1}));
-  builder.add_link(1, 3, 130ms);
-  builder.add_link(1, 2, 70ms);
-  builder.add_link(2, 3, 70ms);
+  builder.add_link(1, 3, 100ms);
+  builder.add_link(1, 2, 52ms);
+  builder.add_link(2, 3, 52ms);
   EXPECT_EQ(find_route(builder, 3), (Route{1, 3}));
   builder.get_link(1, 3).loss_percent = builder.get_link(1, 2).loss_percent = builder.get_link(2, 3).loss_percent = 15;
   EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 3}));
