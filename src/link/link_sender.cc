@@ -21,6 +21,8 @@ constexpr double kMaxCheapAudioShare = 0.35;
 constexpr Duration kAudioPacingLead = 15ms;
 // The pacer wakes the link at most this often.
 constexpr Duration kPacingQuantum = 1ms;
+// On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
+constexpr Duration kMaxPaddingDuration = 10ms;
 // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
 constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 // Long enough to average several video frames.
@@ -214,7 +216,7 @@ Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
-  if (pacer_.get_ready_time() <= now) return kAllQueues;
+  if (pacer_.get_ready_time() <= now && !controller_.is_stalled()) return kAllQueues;
   return get_pacer_ready_time(kControlAndAudioQueues) <= now ? kControlAndAudioQueues : 0;
 }
 
@@ -329,7 +331,8 @@ void LinkSender::send_padding(Instant now, DatagramSink& sink) {
     }
     OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
     datagram.flags |= kAckEliciting;
-    datagram.padding_size = datagram.writer.get_remaining_size();
+    datagram.padding_size = std::min(datagram.writer.get_remaining_size(),
+                                     static_cast<size_t>(probe_pacer_.get_rate().get_bytes_in(kMaxPaddingDuration)));
     append_zeros(datagram, datagram.padding_size);
     commit_datagram(now, datagram, sink);
   }

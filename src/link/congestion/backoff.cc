@@ -152,9 +152,12 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
       return Outcome::kPending;
     }
   } else {
-    const Duration overflow_test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
-    if (now - response_time_ >= (test_loss > kSevereLoss ? kSevereLossTestTime : overflow_test_time))
-      return Outcome::kIndependent;
+    Duration test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
+    // A queue that the test rate may still fill is not taken for a longer path.
+    if (test_loss > kSevereLoss || (delay.is_elevated() && confirmed_throughput_ &&
+                                    test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio))
+      test_time = kSevereLossTestTime;
+    if (now - response_time_ >= test_time) return Outcome::kIndependent;
   }
   start_round(now, DeliverySpan(test_span_), delay);
   if (has_delay_risen) confirm_round();

@@ -13,8 +13,8 @@ constexpr double kGrowthPerDistance = 4;
 // The rate overshoots by the growth during one round trip and the detection time.
 constexpr double kMaxOvershoot = 0.25;
 constexpr Duration kDetectionTime = 80ms;
-// Slower links grow as if they had this rate, so that they reach the lowest video layer within a second.
-constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(400);
+// Slower links grow as if they had this rate, so that a very low estimate does not delay recovery.
+constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(150);
 // Without feedback the rate stops at this multiple of what is validated.
 constexpr double kMaxLead = 1.6;
 constexpr Duration kMinSpanDuration = 80ms;

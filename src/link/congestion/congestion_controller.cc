@@ -20,9 +20,8 @@ constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
 constexpr double kHoldPacingGain = 0.96;
 // Audio is paced at no less than this multiple of its cost, which leaves room to repair what congestion dropped.
 constexpr double kAudioRepairHeadroom = 1.3;
-constexpr double kStalledAudioHeadroom = 3;
-// Control messages and one audio flow with its copies.
-constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(160);
+// One audio flow and control messages.
+constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
 // Other links' video gets this many rounds of a backoff to yield before new, and then established, audio is shed.
 constexpr int kNewAudioRoundCount = 2;
 constexpr int kEstablishedAudioRoundCount = 3;
@@ -35,6 +34,8 @@ constexpr Duration kSuspicionPeriod = 2s;
 constexpr double kMinTestedDatagramRate = 2000;
 constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
+// A policer above the mean rate drops up to half of each video frame, however little repair adds.
+constexpr double kMaxUntestedLoss = 0.25;
 constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
 constexpr double kProbeGoalHeadroom = 1.4;
@@ -108,18 +109,18 @@ class CongestionController::Implementation {
     queued_bytes_ = queued_bytes;
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
-    is_stalled_ = !backoff_ && shedder_.get_marginal_priority() >= kAllAudioLimit &&
-                  stall_.is_stalled(now, delay_.get_noise_margin());
+    is_stalled_ = !backoff_ && stall_.is_stalled(now, delay_.get_noise_margin());
   }
 
   std::optional<DataRate> get_pacing_rate() const {
-    if (is_stalled_)
-      return std::min(std::max(audio_cost_ * kStalledAudioHeadroom, kMinPacingRate),
-                      get_unstalled_pacing_rate().value_or(DataRate::from_mbit_s(1e6)));
-    return get_unstalled_pacing_rate();
+    if (backoff_) return std::max(backoff_->get_pacing_rate(), min_pacing_rate_);
+    if (!capacity_ && !is_policed_) return std::nullopt;
+    if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+    return std::max({*capacity_ * kHoldPacingGain, min_pacing_rate_, probe_ ? probe_->get_rate() : DataRate()});
   }
 
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
+  bool is_stalled() const { return is_stalled_; }
   bool is_policed() const { return backoff_ ? !backoff_->has_seen_queue() : is_policed_; }
   double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
   std::optional<DataRate> get_capacity() const { return capacity_; }
@@ -127,13 +128,6 @@ class CongestionController::Implementation {
 
  private:
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
-
-  std::optional<DataRate> get_unstalled_pacing_rate() const {
-    if (backoff_) return std::max(backoff_->get_pacing_rate(), min_pacing_rate_);
-    if (!capacity_ && !is_policed_) return std::nullopt;
-    if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-    return std::max({*capacity_ * kHoldPacingGain, min_pacing_rate_, probe_ ? probe_->get_rate() : DataRate()});
-  }
 
   // The datagrams that show congestion, or null.
   const DeliverySpan* get_signal_span() const {
@@ -155,7 +149,7 @@ class CongestionController::Implementation {
     if (signal_span.get_loss_fraction() > kSevereLoss + margin) return start_backoff(now, signal_span);
     if (signal_span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime)
       return;
-    if (signal_span.get_loss_fraction() > kSevereLoss) return start_backoff(now, signal_span);
+    if (signal_span.get_loss_fraction() > kMaxUntestedLoss) return start_backoff(now, signal_span);
     loss_.accept_as_random(signal_span, /*is_tested=*/false);
   }
 
@@ -270,8 +264,9 @@ class CongestionController::Implementation {
     } else {
       tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
     }
-    // On its own bottleneck, a datagram's transmission time is part of its delay.
-    if (capacity_ && !is_trunk_) tolerance_.delay.threshold += capacity_->get_time_for(kMaxPayloadSize);
+    // On its own bottleneck, a video datagram's transmission time is part of its delay.
+    if (capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit)
+      tolerance_.delay.threshold += capacity_->get_time_for(kMaxPayloadSize);
   }
 
   const bool is_trunk_;
@@ -326,6 +321,7 @@ void CongestionController::update_state(Instant now, size_t queued_bytes) {
   implementation_->update_state(now, queued_bytes);
 }
 std::optional<DataRate> CongestionController::get_pacing_rate() const { return implementation_->get_pacing_rate(); }
+bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }
 bool CongestionController::is_policed() const { return implementation_->is_policed(); }
 DataRate CongestionController::get_probe_rate() const { return implementation_->get_probe_rate(); }
 double CongestionController::get_random_loss_fraction() const { return implementation_->get_random_loss_fraction(); }

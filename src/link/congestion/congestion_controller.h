@@ -27,6 +27,8 @@ class CongestionController {
   std::optional<DataRate> get_pacing_rate() const;
   // The bottleneck drops without queueing, so audio must not be sent ahead of the pacer.
   bool is_policed() const;
+  // Acknowledgements are overdue, so video must wait. Set by update_state.
+  bool is_stalled() const;
   // While probing for capacity, the total rate that the link fills with parity or padding; otherwise zero.
   DataRate get_probe_rate() const;
   // The loss that sending less would not remove. Proactive repair is sized for this, never for congestion loss.

@@ -1,0 +1,1 @@
+wovenline_add_tests(congestion unit wovenline_test_support)
