@@ -1,2 +1,1 @@
-find_package(tomlplusplus REQUIRED)
-wovenline_add_library(cluster wovenline_emulator wovenline_load wovenline_report tomlplusplus::tomlplusplus)
+wovenline_add_library(cluster wovenline_emulator wovenline_load wovenline_report wovenline_operator)

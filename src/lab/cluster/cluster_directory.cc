@@ -1,15 +1,12 @@
 #include "lab/cluster/cluster_directory.h"
 
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <toml++/toml.h>
-
-#include <sstream>
 
 #include "common/input_error.h"
 #include "lab/network/network_state.h"
 #include "runtime/http/http_message.h"
+#include "runtime/operator/config_output.h"
 #include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
 
@@ -19,12 +16,6 @@ namespace {
 // The lowest value that docs/control.md allows, and the round trips that it asks for.
 constexpr Duration kMinElectionTimeout = 300ms;
 constexpr int kElectionTimeoutRoundTrips = 5;
-
-void write_toml_file(const std::filesystem::path& path, const toml::table& table) {
-  std::ostringstream text;
-  text << table << '\n';
-  write_file_atomically(path, text.str());
-}
 
 std::string format_address(const IpAddress& ip, uint16_t port) { return SocketAddress{ip, port}.to_string(); }
 
@@ -41,20 +32,11 @@ Duration choose_election_timeout(const Scenario& scenario) {
   return timeout;
 }
 
-toml::table describe_relay(const Scenario& scenario, RelayIndex relay) {
-  return toml::table{{"id", to_relay_id(relay)},
-                     {"name", scenario.relays[relay].name},
-                     {"region", scenario.regions[scenario.relays[relay].region].name}};
-}
-
-toml::table make_members(const Scenario& scenario, const AddressPlan& addresses) {
-  toml::array relays;
-  for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
-    toml::table member = describe_relay(scenario, relay);
-    member.insert("addresses", toml::array{format_address(addresses.get_advertised_ip(relay), kLabRelayPort)});
-    relays.push_back(std::move(member));
-  }
-  return toml::table{{"relays", std::move(relays)}};
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay) {
+  return {to_relay_id(relay),
+          scenario.relays[relay].name,
+          scenario.regions[scenario.relays[relay].region].name,
+          {{addresses.get_advertised_ip(relay), kLabRelayPort}}};
 }
 
 toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay) {
@@ -64,7 +46,7 @@ toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addre
     control_urls.push_back(
         format_http_url(addresses.get_advertised_ip(get_control_node_index(scenario, control)), kLabControlApiPort));
   }
-  toml::table config = describe_relay(scenario, relay);
+  toml::table config = make_identity_table(make_contact(scenario, addresses, relay));
   config.insert("listen", toml::array{format_address(listen_ip, kLabRelayPort)});
   config.insert("advertise", toml::array{format_address(addresses.get_advertised_ip(relay), kLabRelayPort)});
   config.insert("admin_listen", format_address(listen_ip, kLabMetricsPort));
@@ -95,6 +77,7 @@ toml::table make_control_config(const Scenario& scenario, const AddressPlan& add
                      {"api_token_file", "../api.token"},
                      {"listen", format_address(listen_ip, kLabControlApiPort)},
                      {"admin_listen", format_address(listen_ip, kLabMetricsPort)},
+                     {"bind_ip", listen_ip.to_string()},
                      {"etcd", toml::table{{"client_listen", format_address(listen_ip, kLabEtcdClientPort)},
                                           {"peer_listen", format_address(listen_ip, kLabEtcdPeerPort)},
                                           {"election_timeout_ms", choose_election_timeout(scenario) / 1ms}}},
@@ -105,9 +88,7 @@ toml::table make_control_config(const Scenario& scenario, const AddressPlan& add
 
 ClusterSecrets generate_cluster_secrets() {
   SystemEntropy entropy;
-  std::array<uint8_t, 24> token{};
-  entropy.fill_bytes(token);
-  return {generate_mesh_key(1, entropy), absl::BytesToHexString(std::string(to_text(token)))};
+  return {generate_mesh_key(1, entropy), generate_api_token()};
 }
 
 ClusterDirectory::ClusterDirectory(const std::filesystem::path& root, const Scenario& scenario)
@@ -143,7 +124,10 @@ std::filesystem::path ClusterDirectory::get_node_directory(LabNodeIndex node) co
 void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets) const {
   save_key_file(root_ / "nodes" / "mesh.keys", {{secrets.mesh_key}});
   write_file_atomically(get_token_file(), secrets.api_token + "\n", {.is_private = true});
-  write_toml_file(root_ / "nodes" / "members.toml", make_members(scenario_, addresses));
+  std::vector<RelayContact> members;
+  for (RelayIndex relay = 0; relay < scenario_.relays.size(); ++relay)
+    members.push_back(make_contact(scenario_, addresses, relay));
+  write_members_file(root_ / "nodes" / "members.toml", members);
   for (LabNodeIndex node = 0; node < get_node_count(scenario_); ++node) {
     std::filesystem::create_directory(get_node_directory(node));
     write_toml_file(get_config_file(node), node < scenario_.relays.size()

@@ -1,3 +1,3 @@
 find_package(Boost 1.74 REQUIRED)
 add_subdirectory(supervisor)
-wovenline_add_library(control_node wovenline_supervisor Boost::headers)
+wovenline_add_library(control_node wovenline_supervisor wovenline_dashboard Boost::headers)

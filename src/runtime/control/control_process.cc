@@ -9,6 +9,7 @@
 #include "runtime/control/mesh_json.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
+#include "runtime/dashboard/dashboard_files.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
@@ -105,6 +106,7 @@ class ControlNode {
     if (path == kLoadReportPath) return respond(receive_load_report(request));
     if (path.starts_with("/internal/")) return handle_peer_request(std::move(request), respond);
     if (path.starts_with("/v1/")) return handle_api_request(std::move(request), std::move(respond));
+    if (auto file = find_dashboard_file(path)) return respond(std::move(*file));
     respond(status_pages_.find_health_response(path).value_or(make_unknown_path_response()));
   }
 

@@ -1,0 +1,73 @@
+// `status`, `links`, `routes` and `call`.
+#include <iostream>
+#include <memory>
+
+#include "cli/command.h"
+#include "runtime/operator/mesh_views.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+struct ViewArguments {
+  std::string config_file = "/etc/wovenline/operator.toml";
+  std::string state_directory;
+  bool prints_json = false;
+  ViewFilter filter;
+  std::string call_id;
+};
+
+using ViewFetcher = std::function<json(ControlClient&, const ViewArguments&)>;
+
+// The command exits with status 1 if its view lists problems.
+std::shared_ptr<ViewArguments> register_view(Command& command, const ViewFetcher& fetch_view,
+                                             void (*print_view)(std::ostream&, const json&)) {
+  auto arguments = std::make_shared<ViewArguments>();
+  command.add_option("--config", arguments->config_file,
+                     "The operator.toml that `init` wrote (default " + arguments->config_file + ")");
+  command.add_option("--state-dir", arguments->state_directory,
+                     "Instead of --config: the directory of a cluster from `up`");
+  command.add_flag("--json", arguments->prints_json, "Print JSON instead of tables");
+  command.set_action([arguments, fetch_view, print_view] {
+    ControlClient client(arguments->state_directory.empty() ? load_operator_config(arguments->config_file)
+                                                            : load_lab_operator_config(arguments->state_directory));
+    const json view = fetch_view(client, *arguments);
+    if (arguments->prints_json) {
+      std::cout << view.dump(2) << '\n';
+    } else {
+      print_view(std::cout, view);
+    }
+    return view.value("problems", json()).empty() ? 0 : 1;
+  });
+  return arguments;
+}
+
+void register_filtered_view(Command command, json (*fetch_view)(ControlClient&, const ViewFilter&),
+                            void (*print_view)(std::ostream&, const json&)) {
+  const auto arguments = register_view(
+      command,
+      [fetch_view](ControlClient& client, const ViewArguments& given) { return fetch_view(client, given.filter); },
+      print_view);
+  command.add_option("name", arguments->filter.name, "Show only what involves this region or relay");
+  command.add_flag("--relays", arguments->filter.by_relay, "Show relays instead of regions");
+}
+
+}  // namespace
+
+void register_inspection_command(Command root) {
+  Command status = root.add_subcommand("status", "Show the control nodes, the regions and what needs attention");
+  register_view(
+      status, [](ControlClient& client, const ViewArguments&) { return fetch_status_view(client); }, print_status_view);
+  register_filtered_view(root.add_subcommand("links", "Show delay, loss, load and shedding of each link"),
+                         fetch_links_view, print_links_view);
+  register_filtered_view(root.add_subcommand("routes", "Show the paths that carry flows"), fetch_routes_view,
+                         print_routes_view);
+  Command call = root.add_subcommand("call", "Show a call's paths and their loss, and why a layer is shed");
+  const auto arguments = register_view(
+      call, [](ControlClient& client, const ViewArguments& given) { return fetch_call_view(client, given.call_id); },
+      print_call_view);
+  call.add_required_option("id", arguments->call_id, "The call_id of the control API");
+}
+
+}  // namespace wovenline

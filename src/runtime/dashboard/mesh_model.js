@@ -1,0 +1,47 @@
+// Derives what the dashboard shows from the reply of GET /v1/mesh.
+
+export const LAYER_NAMES = ["audio", "video0", "video1", "video2"];
+// From the worst.
+export const LINK_STATES = ["bad", "shedding", "lossy", "down", "good"];
+
+const LOSSY_PERCENT = 2;
+const BAD_PERCENT = 10;
+
+export function sumValues(items, getValue) {
+  return items.reduce((total, item) => total + getValue(item), 0);
+}
+
+function getLinkState(link) {
+  if (!link.usable) return "down";
+  if (link.loss_percent >= BAD_PERCENT) return "bad";
+  if (link.shed_layer) return "shedding";
+  return link.loss_percent >= LOSSY_PERCENT ? "lossy" : "good";
+}
+
+// The share of each layer that was on time since the previous reply, or null without traffic.
+export function computeOnTimePercents(relays, previousRelaysById) {
+  return LAYER_NAMES.map((layer) => {
+    let expected = 0;
+    let onTime = 0;
+    for (const relay of relays) {
+      const [current, previous] = [relay.layers[layer], previousRelaysById.get(relay.id)?.layers[layer]];
+      // A restart resets the counters.
+      if (!previous || current.expected_packets < previous.expected_packets) continue;
+      expected += current.expected_packets - previous.expected_packets;
+      onTime += current.on_time_packets - previous.on_time_packets;
+    }
+    return expected > 0 ? Math.min(100 * onTime / expected, 100) : null;
+  });
+}
+
+export function buildModel(mesh) {
+  const regions = new Map(mesh.relays.map((relay) => [relay.region, {name: relay.region, relays: []}]));
+  for (const relay of mesh.relays) regions.get(relay.region).relays.push(relay);
+  return {
+    callCount: mesh.call_count,
+    relaysById: new Map(mesh.relays.map((relay) => [relay.id, relay])),
+    regions: [...regions.values()].sort((first, second) => first.name.localeCompare(second.name)),
+    links: mesh.region_links.map((link) => ({...link, state: getLinkState(link)})),
+    paths: [...mesh.region_routes].sort((first, second) => second.flow_count - first.flow_count),
+  };
+}

@@ -1,0 +1,105 @@
+#include "runtime/operator/control_client.h"
+
+#include <future>
+
+#include "common/input_error.h"
+#include "runtime/support/files.h"
+#include "runtime/support/toml_table.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+// A TLS handshake and a few megabytes from another continent.
+constexpr Duration kRequestTimeout = 5s;
+
+// A discarded value unless the reply is JSON.
+json parse_body(const HttpResult& result) {
+  return json::parse(result.response ? result.response->body : "", nullptr, false);
+}
+
+std::string describe_failure(const HttpResult& result) {
+  if (!result.response) return result.error;
+  const json body = parse_body(result);
+  const json::json_pointer message("/error/message");
+  return body.contains(message) && body[message].is_string()
+             ? body[message].get<std::string>()
+             : "unexpected reply with status " + std::to_string(result.response->status);
+}
+
+}  // namespace
+
+OperatorConfig load_operator_config(const std::filesystem::path& path) {
+  const TomlTable root = TomlTable::load_file(path);
+  OperatorConfig config{.control_urls = root.get_strings("control_urls"), .ca_file = root.get_optional_path("ca_file")};
+  if (config.control_urls.empty()) root.reject_value("control_urls", "must list at least one URL");
+  for (const std::string& url : config.control_urls) {
+    if (!HttpUrl::parse_text(url)) root.reject_value("control_urls", "must have the form https://HOST:PORT");
+  }
+  const std::filesystem::path token_file = root.get_path("api_token_file");
+  root.reject_unknown_keys();
+  const std::string tokens = read_trimmed_file(token_file);
+  config.api_token = tokens.substr(0, tokens.find_first_of(" \t\r\n"));
+  return config;
+}
+
+OperatorConfig load_lab_operator_config(const std::filesystem::path& state_directory) {
+  const std::filesystem::path path = state_directory / "cluster.json";
+  try {
+    const json cluster = json::parse(read_file(path));
+    OperatorConfig config{.control_urls = cluster.at("control_urls"), .api_token = cluster.at("api_token")};
+    for (const auto& node : cluster.at("nodes").items())
+      config.relay_admin_urls[node.key()] = node.value().at("admin_url");
+    return config;
+  } catch (const json::exception&) {
+    throw InputError(path.string() + " was not written by `wovenline up`");
+  }
+}
+
+ControlClient::ControlClient(OperatorConfig config)
+    : config_(std::move(config)), client_({.tls = {.ca_file = config_.ca_file}}) {}
+
+HttpResult ControlClient::fetch_response(const std::string& url, const std::string& target) {
+  return client_.fetch_response(url, {.target = target, .headers = {{"Authorization", "Bearer " + config_.api_token}}},
+                                kRequestTimeout);
+}
+
+json ControlClient::fetch_json(const std::string& target) {
+  std::string failures;
+  for (const std::string& url : config_.control_urls) {
+    const HttpResult result = fetch_response(url, target);
+    if (json body = parse_body(result); result.has_status(200) && body.is_object()) return body;
+    if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
+    failures += "\n  " + url + ": " + describe_failure(result);
+  }
+  throw std::runtime_error("no control node answered:" + failures);
+}
+
+json ControlClient::fetch_node_statuses() {
+  std::vector<std::future<HttpResult>> results;
+  results.reserve(config_.control_urls.size());
+  for (const std::string& url : config_.control_urls) {
+    results.push_back(std::async(std::launch::async, [this, &url] { return fetch_response(url, "/v1/status"); }));
+  }
+  json statuses = json::array();
+  for (size_t index = 0; index < results.size(); ++index) {
+    const HttpResult result = results[index].get();
+    json status = parse_body(result);
+    if (!result.has_status(200) || !status.is_object())
+      status = {{"state", "unreachable"}, {"problem", describe_failure(result)}};
+    status["url"] = config_.control_urls[index];
+    statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
+json ControlClient::fetch_from_relay(const std::string& relay_name, const std::string& target) {
+  const auto entry = config_.relay_admin_urls.find(relay_name);
+  if (entry == config_.relay_admin_urls.end()) return {};
+  const HttpResult result = client_.fetch_response(entry->second, {.target = target}, kRequestTimeout);
+  const json body = parse_body(result);
+  return result.has_status(200) && body.is_object() ? body : json();
+}
+
+}  // namespace wovenline

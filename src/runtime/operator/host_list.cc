@@ -1,0 +1,87 @@
+#include "runtime/operator/host_list.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+
+#include "relay/relay_config.h"
+#include "runtime/support/toml_table.h"
+
+namespace wovenline {
+namespace {
+
+constexpr uint16_t kDefaultRelayPort = 7000;
+
+std::vector<IpAddress> read_ips(const TomlTable& table, std::string_view key) {
+  std::vector<IpAddress> ips;
+  for (const std::string& text : table.get_strings(key)) {
+    const std::optional<IpAddress> ip = IpAddress::parse_text(text);
+    if (!ip) table.reject_value(key, "must be an IP address without a port");
+    ips.push_back(*ip);
+  }
+  return ips;
+}
+
+HostEntry read_host(const TomlTable& table, size_t max_ip_count) {
+  HostEntry host{
+      .name = table.get_string("name"), .ips = read_ips(table, "ip"), .listen_ips = read_ips(table, "listen_ip")};
+  const auto is_allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '-' || letter == '.' || letter == '_';
+  };
+  if (host.name.empty() || host.name.size() > kMaxNameSize || !absl::ascii_isalnum(host.name[0]) ||
+      !std::all_of(host.name.begin(), host.name.end(), is_allowed)) {
+    table.reject_value("name",
+                       "must have 1 to 64 letters, digits or characters of \"-._\", and start with a letter or digit");
+  }
+  if (host.ips.empty() || host.ips.size() > max_ip_count ||
+      (host.ips.size() == 2 && host.ips[0].is_ipv4() == host.ips[1].is_ipv4())) {
+    table.reject_value("ip",
+                       max_ip_count == 1 ? "must be one address" : "must be one address, or one of each IP family");
+  }
+  if (host.listen_ips.empty()) host.listen_ips = host.ips;
+  for (size_t index = 0; index < host.ips.size(); ++index) {
+    if (host.ips[index].is_unspecified())
+      table.reject_value("ip", "must be an address that others can dial, not a wildcard");
+    if (host.listen_ips.size() != host.ips.size() || host.listen_ips[index].is_ipv4() != host.ips[index].is_ipv4()) {
+      table.reject_value("listen_ip", "must have one address of the same family for each address of ip");
+    }
+  }
+  return host;
+}
+
+HostEntry read_relay_host(const TomlTable& table) {
+  HostEntry host = read_host(table, 2);
+  host.region = table.get_string("region");
+  if (host.region.empty() || host.region.size() > kMaxNameSize) table.reject_value("region", "must have 1 to 64 bytes");
+  host.port = table.get_integer("port", 1, UINT16_MAX, kDefaultRelayPort);
+  host.worker_count = table.get_integer("workers", 1, kMaxWorkerCount, 1);
+  return host;
+}
+
+}  // namespace
+
+HostList load_host_list(const std::filesystem::path& path) {
+  const TomlTable root = TomlTable::load_file(path);
+  HostList hosts;
+  std::set<std::string> names;
+  const auto add_host = [&](const TomlTable& table, const HostEntry& host, std::vector<HostEntry>& list) {
+    if (!names.insert(host.name).second) table.reject_value("name", "is the name of another node");
+    for (const HostEntry& other : list) {
+      if (std::find_first_of(host.ips.begin(), host.ips.end(), other.ips.begin(), other.ips.end()) != host.ips.end()) {
+        table.reject_value("ip", "is also the address of " + other.name + "; a host runs one node of each kind");
+      }
+    }
+    list.push_back(host);
+  };
+  for (const TomlTable& table : root.get_tables("relays")) add_host(table, read_relay_host(table), hosts.relays);
+  for (const TomlTable& table : root.get_tables("controls")) add_host(table, read_host(table, 1), hosts.controls);
+  root.reject_unknown_keys();
+  if (hosts.relays.empty()) root.reject_value("relays", "must list at least one relay");
+  if (const size_t count = hosts.controls.size(); count != 1 && count != 3 && count != 5) {
+    root.reject_value("controls", "must list 3 or 5 control nodes, or 1 for a trial");
+  }
+  return hosts;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,33 @@
+// The input of `wovenline init` (docs/deployment.md).
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+
+namespace wovenline {
+
+struct HostEntry {
+  // It is also a directory name.
+  std::string name;
+  // The addresses that others dial: one for a control node, and at most one per IP family for a relay.
+  std::vector<IpAddress> ips;
+  // The local address for each of ips; they differ behind NAT.
+  std::vector<IpAddress> listen_ips;
+  // The rest is for relays only.
+  std::string region;
+  uint16_t port = 0;
+  uint32_t worker_count = 1;
+};
+
+struct HostList {
+  std::vector<HostEntry> relays;
+  std::vector<HostEntry> controls;
+};
+
+// Throws InputError, naming the file, line and key.
+HostList load_host_list(const std::filesystem::path& path);
+
+}  // namespace wovenline

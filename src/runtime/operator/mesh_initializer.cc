@@ -1,0 +1,188 @@
+#include "runtime/operator/mesh_initializer.h"
+
+#include <map>
+
+#include "common/input_error.h"
+#include "runtime/operator/certificates.h"
+#include "runtime/operator/config_output.h"
+#include "runtime/support/files.h"
+#include "runtime/support/key_file.h"
+#include "runtime/support/toml_table.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The ports of docs/deployment.md.
+constexpr uint16_t kControlApiPort = 7401;
+constexpr uint16_t kControlAdminPort = 7402;
+constexpr uint16_t kEtcdClientPort = 7403;
+constexpr uint16_t kEtcdPeerPort = 7404;
+constexpr uint16_t kRelayAdminPort = 7501;
+constexpr WriteOptions kSecretFile{.is_private = true, .is_durable = true};
+constexpr WriteOptions kPublicFile{.is_durable = true};
+
+std::string format_https_url(const HostEntry& host, uint16_t port) {
+  return "https://" + SocketAddress{host.ips[0], port}.to_string();
+}
+
+// Nodes with loopback addresses share one machine, so each keeps its private ports on its own address.
+std::string format_private_address(const HostEntry& host, uint16_t port) {
+  return SocketAddress{host.ips[0].is_loopback() ? host.ips[0] : IpAddress::from_ipv4(0x7f000001), port}.to_string();
+}
+
+InlineVector<SocketAddress, 2> add_port(const std::vector<IpAddress>& ips, uint16_t port) {
+  InlineVector<SocketAddress, 2> addresses;
+  for (const IpAddress& ip : ips) addresses.push_back({ip, port});
+  return addresses;
+}
+
+class MeshInitializer {
+ public:
+  MeshInitializer(const HostList& hosts, fs::path root, std::ostream& output)
+      : hosts_(hosts), root_(std::move(root)), output_(output) {}
+
+  void write_files() {
+    std::error_code error;
+    fs::create_directories(root_ / "nodes", error);
+    if (error) throw InputError("cannot create the directory " + root_.string() + ": " + error.message());
+    write_secrets();
+    const std::vector<RelayContact> members = assign_relay_ids();
+    write_members_file(root_ / "members.toml", members);
+    write_toml_file(
+        root_ / "operator.toml",
+        toml::table{{"control_urls", list_control_urls()}, {"api_token_file", "api.token"}, {"ca_file", "ca.pem"}});
+    for (const HostEntry& host : hosts_.controls) write_control_files(host);
+    for (size_t index = 0; index < members.size(); ++index) write_relay_files(hosts_.relays[index], members[index]);
+  }
+
+ private:
+  // A new secret would lock the new nodes out of the running mesh.
+  bool should_create(const std::string& name) const {
+    if (fs::exists(root_ / name)) return false;
+    if (fs::is_empty(root_ / "nodes")) return true;
+    throw InputError((root_ / name).string() + " is missing, although nodes have been configured with it; restore it");
+  }
+
+  void write_secrets() const {
+    SystemEntropy entropy;
+    if (should_create("mesh.keys")) save_key_file(root_ / "mesh.keys", {{generate_mesh_key(1, entropy)}});
+    if (should_create("api.token"))
+      write_file_atomically(root_ / "api.token", generate_api_token() + "\n", kSecretFile);
+    if (!should_create("ca.pem")) return;
+    const CertifiedKey authority = create_authority();
+    write_file_atomically(root_ / "ca.key", authority.private_key, kSecretFile);
+    write_file_atomically(root_ / "ca.pem", authority.certificate, kPublicFile);
+  }
+
+  // The directories of removed relays count too, so that an ID is never given to another relay.
+  std::vector<RelayContact> assign_relay_ids() const {
+    std::map<std::string, RelayId> existing_ids;
+    int64_t last_id = 0;
+    for (const fs::path& directory : fs::directory_iterator(root_ / "nodes")) {
+      if (!fs::exists(directory / "relay.toml")) continue;
+      const int64_t id = TomlTable::load_file(directory / "relay.toml").get_integer("id", 1, UINT16_MAX);
+      existing_ids[directory.filename()] = id;
+      last_id = std::max(last_id, id);
+    }
+    std::vector<RelayContact> members;
+    for (const HostEntry& host : hosts_.relays) {
+      const int64_t id = existing_ids.contains(host.name) ? existing_ids[host.name] : ++last_id;
+      if (id > UINT16_MAX) throw InputError("no relay ID up to 65535 is left for " + host.name);
+      members.push_back({static_cast<RelayId>(id), host.name, host.region, add_port(host.ips, host.port)});
+    }
+    return members;
+  }
+
+  toml::array list_control_urls() const {
+    toml::array urls;
+    for (const HostEntry& host : hosts_.controls) urls.push_back(format_https_url(host, kControlApiPort));
+    return urls;
+  }
+
+  fs::path make_node_directory(const HostEntry& host) const {
+    fs::path directory = root_ / "nodes" / host.name;
+    fs::create_directory(directory);
+    copy_shared_file("mesh.keys", directory, kSecretFile);
+    copy_shared_file("ca.pem", directory, kPublicFile);
+    return directory;
+  }
+
+  void copy_shared_file(const std::string& name, const fs::path& directory, WriteOptions options) const {
+    write_file_atomically(directory / name, read_file(root_ / name), options);
+  }
+
+  // An operator may have edited the file.
+  void write_config_unless_present(const fs::path& path, const toml::table& config) {
+    const bool exists = fs::exists(path);
+    if (!exists) write_toml_file(path, config);
+    output_ << (exists ? "kept  " : "wrote ") << path.string() << '\n';
+  }
+
+  void write_relay_files(const HostEntry& host, const RelayContact& contact) {
+    const fs::path directory = make_node_directory(host);
+    copy_shared_file("members.toml", directory, kPublicFile);
+    toml::table config = make_identity_table(contact);
+    config.insert("listen", make_address_array(add_port(host.listen_ips, host.port)));
+    config.insert("advertise", make_address_array(contact.addresses));
+    config.insert("admin_listen", format_private_address(host, kRelayAdminPort));
+    config.insert("key_file", "mesh.keys");
+    config.insert("members_file", "members.toml");
+    config.insert("control_urls", list_control_urls());
+    config.insert("control_ca_file", "ca.pem");
+    config.insert("workers", host.worker_count);
+    write_config_unless_present(directory / "relay.toml", config);
+  }
+
+  void write_control_certificate(const HostEntry& host, const fs::path& directory) const {
+    if (fs::exists(directory / "control.pem")) return;
+    // etcd compares a peer's source address with its certificate, and loopback connections come from 127.0.0.1.
+    std::vector<IpAddress> ips{host.ips[0]};
+    if (host.ips[0].is_loopback()) ips.push_back(IpAddress::from_ipv4(0x7f000001));
+    if (host.listen_ips != host.ips && !host.listen_ips[0].is_unspecified()) ips.push_back(host.listen_ips[0]);
+    const CertifiedKey issued =
+        issue_certificate({read_file(root_ / "ca.pem"), read_file(root_ / "ca.key")}, host.name, ips);
+    write_file_atomically(directory / "control.key", issued.private_key, kSecretFile);
+    write_file_atomically(directory / "control.pem", issued.certificate, kPublicFile);
+  }
+
+  void write_control_files(const HostEntry& host) {
+    const fs::path directory = make_node_directory(host);
+    copy_shared_file("api.token", directory, kSecretFile);
+    copy_shared_file("operator.toml", directory, kPublicFile);
+    write_control_certificate(host, directory);
+    toml::array nodes;
+    for (const HostEntry& peer : hosts_.controls) {
+      nodes.push_back(toml::table{{"name", peer.name},
+                                  {"url", format_https_url(peer, kControlApiPort)},
+                                  {"etcd_peer_url", format_https_url(peer, kEtcdPeerPort)}});
+    }
+    write_config_unless_present(
+        directory / "control.toml",
+        toml::table{
+            {"name", host.name},
+            {"data_directory", host.ips[0].is_loopback() ? "data" : "/var/lib/wovenline/control"},
+            {"mesh_key_file", "mesh.keys"},
+            {"api_token_file", "api.token"},
+            {"listen", SocketAddress{host.listen_ips[0], kControlApiPort}.to_string()},
+            {"admin_listen", format_private_address(host, kControlAdminPort)},
+            {"tls",
+             toml::table{{"certificate_file", "control.pem"}, {"key_file", "control.key"}, {"ca_file", "ca.pem"}}},
+            {"etcd", toml::table{{"client_listen", format_private_address(host, kEtcdClientPort)},
+                                 {"peer_listen", SocketAddress{host.listen_ips[0], kEtcdPeerPort}.to_string()}}},
+            {"nodes", std::move(nodes)}});
+  }
+
+  const HostList& hosts_;
+  fs::path root_;
+  std::ostream& output_;
+};
+
+}  // namespace
+
+void initialize_mesh(const HostList& hosts, const fs::path& output_directory, std::ostream& output) {
+  MeshInitializer(hosts, output_directory, output).write_files();
+}
+
+}  // namespace wovenline
