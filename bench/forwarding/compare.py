@@ -1,0 +1,158 @@
+#!/usr/bin/env python3
+"""Compares calls per relay core: Wovenline, coturn and a bare loop, each at its highest load that keeps quality."""
+
+import argparse
+import json
+import os
+import shlex
+import statistics
+import subprocess
+import tomllib
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+CAPACITY_SCENARIO = tomllib.loads((Path(__file__).parents[2] / "scenarios/capacity.toml").read_text())
+CONTENDERS = ["wovenline", "coturn", "bare"]
+TOPOLOGIES = {"two_relay": 2, "one_relay": 1}
+LAYERS = ["audio", "video0", "video1", "video2"]
+# Each layer must deliver this share of what is possible: all packets for Wovenline, which repairs, and for the
+# others those that the links do not lose. So shedding cannot pass for efficiency.
+MIN_DELIVERED_FRACTION = 0.995
+# Queueing that a call would notice.
+MAX_ADDED_MEDIAN_LATENCY_MS = 20
+FIRST_CALL_COUNT = 50
+# The search aims at this share of the worker's core, and ends when its next step would be under MIN_STEP_FACTOR.
+TARGET_CPU_LOAD = 0.95
+MIN_STEP_FACTOR = 1.06
+MAX_SEARCH_RUN_COUNT = 8
+
+
+@dataclass
+class Run:
+    topology: str
+    contender: str
+    phase: str
+    seed: int
+    calls: int
+    calls_per_core: float
+    packets_per_cpu_second: float
+    cpu_load: float
+    on_time_percent: dict[str, float]
+    added_latency_p50_ms: float
+    valid: bool
+    keeps_quality: bool
+
+
+def format_scenario(relay_count: int, call_count: int, seconds: int, seed: int) -> str:
+    """Returns capacity.toml's links and media, with one worker per relay so that a relay saturates at one core."""
+    link, calls = CAPACITY_SCENARIO["links"][0], CAPACITY_SCENARIO["calls"][0]
+    regions = "ab"[:relay_count]
+    lines = [f"duration_s = {seconds}", "warmup_s = 4", f"seed = {seed}", "[mesh]", "relay_workers = 1"]
+    for region in regions:
+        lines += ["[[regions]]", f"name = '{region}'", "relays = 1"]
+    if relay_count == 2:
+        lines += ["[[links]]"] + [f"{key} = {value}" for key, value in link.items()]
+    lines += ["[[calls]]", "name = 'main'", f"count = {call_count}", "ramp_s = 1", "from = 'a'"]
+    lines += [f"to = '{regions[-1]}'", f"video_kbit_s = {calls['video_kbit_s']}"]
+    lines += [f"access.{key} = {value}" for key, value in calls["access"].items()]
+    return "\n".join(lines) + "\n"
+
+
+class Comparison:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.runs: list[Run] = []
+
+    def measure_run(self, topology: str, contender: str, phase: str, call_count: int, seed: int) -> Run:
+        build_directory: Path = self.arguments.build_directory
+        relay_count = TOPOLOGIES[topology]
+        seconds = self.arguments.seconds if phase == "final" else self.arguments.seconds // 2
+        directory = build_directory / "bench/forwarding_runs" / f"{topology}-{contender}"
+        directory.mkdir(parents=True, exist_ok=True)
+        scenario_file, report_file = directory / "scenario.toml", directory / "report.json"
+        scenario_file.write_text(format_scenario(relay_count, call_count, seconds, seed))
+        report_file.unlink(missing_ok=True)
+        command: list[str | Path]
+        if contender == "wovenline":
+            command = [build_directory / "wovenline", "run", scenario_file, "--out", directory]
+        else:
+            command = [build_directory / "bench/forwarding/forwarding_peers", contender, scenario_file, directory]
+        result = subprocess.run([*shlex.split(self.arguments.prefix), *command], capture_output=True, text=True)
+        if not report_file.exists():
+            raise SystemExit(f"{contender} wrote no report:\n{result.stderr}")
+        report = json.loads(report_file.read_text())
+
+        links = [CAPACITY_SCENARIO["calls"][0]["access"]] * 2 + CAPACITY_SCENARIO["links"][:relay_count - 1]
+        possible_percent = 100.0
+        for link in links if contender != "wovenline" else []:
+            possible_percent *= 1 - link["loss_percent"] / 100
+        on_time_percent = {layer: report[layer]["on_time_percent"] or 0.0 for layer in LAYERS}
+        added_latency_ms = (report["audio"]["latency_p50_ms"] or 400) - sum(link["delay_ms"] for link in links)
+        calls_per_core = report["cpu"]["calls_per_core"]
+        packets_per_call_second = 2 * 50 * sum(report[layer]["offered"] for layer in LAYERS) / max(
+            report["audio"]["offered"], 1)
+        run = Run(topology, contender, phase, seed, call_count, calls_per_core,
+                  calls_per_core * packets_per_call_second * relay_count, call_count / calls_per_core / relay_count,
+                  on_time_percent, added_latency_ms, report["valid"],
+                  result.returncode in (0, 3) and added_latency_ms <= MAX_ADDED_MEDIAN_LATENCY_MS
+                  and not any(report.get("violations", {}).values())
+                  and report.get("calls", {}).get("admitted", call_count) == call_count
+                  and min(on_time_percent.values()) >= MIN_DELIVERED_FRACTION * possible_percent)
+        print(f"{topology} {contender:9} {phase:6} {call_count:5} calls: {calls_per_core:6.1f} per core, "
+              f"load {run.cpu_load:.2f}, worst layer {min(on_time_percent.values()):6.2f}%, "
+              f"+{added_latency_ms:.1f} ms{'' if run.keeps_quality else ', QUALITY LOST'}"
+              f"{'' if run.valid else ', INVALID'}", flush=True)
+        self.runs.append(run)
+        return run
+
+    def find_highest_call_count(self, topology: str, contender: str) -> int:
+        """Returns the highest count that kept quality in a valid run, or FIRST_CALL_COUNT if none did."""
+        highest_passed, lowest_failed, call_count = 0, 1_000_000, FIRST_CALL_COUNT
+        for _ in range(MAX_SEARCH_RUN_COUNT):
+            run = self.measure_run(topology, contender, "search", call_count, seed=1)
+            if run.keeps_quality and run.valid:
+                highest_passed = call_count
+                call_count = int(call_count * TARGET_CPU_LOAD / run.cpu_load)
+            else:
+                lowest_failed = call_count
+            call_count = min(call_count, (highest_passed + lowest_failed) // 2)
+            if call_count < max(highest_passed * MIN_STEP_FACTOR, 1):
+                break
+        return highest_passed or FIRST_CALL_COUNT
+
+    def compare_contenders(self, topology: str) -> dict[str, float | None]:
+        """Returns each contender's median calls per core, over its final runs that kept quality."""
+        call_counts = {contender: self.find_highest_call_count(topology, contender) for contender in CONTENDERS}
+        results: dict[str, list[float]] = {contender: [] for contender in CONTENDERS}
+        for repeat_index in range(self.arguments.repeats):
+            for contender in CONTENDERS:
+                run = self.measure_run(topology, contender, "final", call_counts[contender], seed=2 + repeat_index)
+                if run.keeps_quality and run.valid:
+                    results[contender].append(run.calls_per_core)
+                else:
+                    call_counts[contender] = max(int(0.85 * call_counts[contender]), 1)
+        return {contender: statistics.median(values) if values else None for contender, values in results.items()}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("build_directory", type=Path)
+    parser.add_argument("--seconds", type=int, default=12, help="measured time of a final run; a search run has half")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--prefix", default="", help="a command to put before each run, such as 'taskset -c 0-15'")
+    arguments = parser.parse_args()
+    comparison = Comparison(arguments)
+    result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count()}
+    for topology in TOPOLOGIES:
+        medians = comparison.compare_contenders(topology)
+        ours, coturn = medians["wovenline"], medians["coturn"]
+        result[f"{topology}_calls_per_core"] = medians
+        result[f"{topology}_ratio"] = ours / coturn if ours and coturn else None
+    print(json.dumps(result, indent=2))
+    result["runs"] = [asdict(run) for run in comparison.runs]
+    (arguments.build_directory / "bench/forwarding.json").write_text(json.dumps(result, indent=2) + "\n")
+    return 0 if all(result[f"{topology}_ratio"] for topology in TOPOLOGIES) else 1
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,17 @@
+// Debian's coturn as a contender, with the little of TURN (RFC 8656) that sets up a channel.
+#pragma once
+
+#include <filesystem>
+
+#include "plain_caller.h"
+
+namespace wovenline {
+
+std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_address, size_t worker_count,
+                                               const std::filesystem::path& directory);
+
+// Two callers with different relays each get an allocation. Two with the same relay share one, so that each packet
+// passes through coturn once.
+void connect_through_coturn(PlainCallers& callers);
+
+}  // namespace wovenline
