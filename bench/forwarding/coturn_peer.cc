@@ -52,7 +52,7 @@ std::optional<SocketAddress> find_address_attribute(Bytes reply, uint16_t attrib
 }  // namespace
 
 std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_address, size_t worker_count,
-                                               const std::filesystem::path& directory) {
+                                               size_t port_count, const std::filesystem::path& directory) {
   const std::string ip = listen_address.ip.to_string();
   // With 0 relay threads, the listener thread forwards; that is coturn's fastest single-core mode
   // (journal/forwarding.md).
@@ -71,8 +71,8 @@ std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_addre
           "--listening-ip=" + ip,
           "--relay-ip=" + ip,
           "--listening-port=" + std::to_string(listen_address.port),
-          "--min-port=20000",
-          "--max-port=30000",
+          "--min-port=" + std::to_string(kFirstAllocationPort),
+          "--max-port=" + std::to_string(kFirstAllocationPort + port_count - 1),
           "--relay-threads=" + std::to_string(relay_thread_count),
           "--pidfile=" + (directory / (ip + ".pid")).string(),
           "--userdb=" + (directory / (ip + ".sqlite")).string()};

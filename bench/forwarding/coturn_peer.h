@@ -7,8 +7,11 @@
 
 namespace wovenline {
 
+// Allocations take ports from here up, below the kernel's ephemeral range.
+inline constexpr uint16_t kFirstAllocationPort = 20000;
+
 std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_address, size_t worker_count,
-                                               const std::filesystem::path& directory);
+                                               size_t port_count, const std::filesystem::path& directory);
 
 // Two callers with different relays each get an allocation. Two with the same relay share one, so that each packet
 // passes through coturn once.

@@ -50,6 +50,8 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
     callers.emplace_back(get_planned_caller_ip(index),
                          SocketAddress{addresses.get_advertised_ip(relay), kLabRelayPort});
   }
+  const size_t port_count = uses_coturn ? callers.size() : 0;
+  for (size_t index = 0; index < port_count; ++index) config.relay_udp_ports.push_back(kFirstAllocationPort + index);
   Emulator emulator(scenario, config);
   emulator.start_workers();
 
@@ -57,7 +59,7 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
     const SocketAddress address{addresses.get_listen_ip(relay), kLabRelayPort};
     relays.emplace_back(ChildProcessOptions{
-        uses_coturn ? make_coturn_arguments(address, scenario.relay_worker_count, directory)
+        uses_coturn ? make_coturn_arguments(address, scenario.relay_worker_count, port_count, directory)
                     : std::vector<std::string>{get_executable_path(), "bare-relay", address.to_string()},
         directory / (scenario.relays[relay].name + ".log")});
   }
