@@ -110,17 +110,21 @@ void LinkSender::apply_feedback(Instant now) {
 
 void LinkSender::update_repair_conditions() {
   const LossEstimator& loss = detector_.get_loss();
-  double loss_fraction = is_repairable() ? loss.get_recent_loss_fraction() : 0;
-  // Behind a known bottleneck, part of the loss may be this link's own doing.
-  if (pacer_.is_active()) loss_fraction = std::min(loss_fraction, controller_.get_random_loss_fraction());
   const RoundTripEstimator& round_trip = detector_.get_round_trip();
   const Duration detection_delay = detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) +
                                    loss.get_burst_duration() + 2 * batch_delay_;
-  const bool is_audio_cheap =
-      is_repairable() && !pacer_.is_active() && statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
-  policy_.set_conditions({loss_fraction, loss.get_burst_duration(),
-                          round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us,
-                          is_audio_cheap});
+  RepairConditions conditions{
+      .burst_duration = loss.get_burst_duration(),
+      .round_duration = round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us};
+  if (is_repairable()) {
+    const double observed_loss = loss.get_recent_loss_fraction();
+    // Behind a bottleneck, part of the loss may be this link's own doing. Copies of cheap audio only displace video.
+    conditions.loss_fraction =
+        pacer_.is_active() ? std::min(observed_loss, controller_.get_random_loss_fraction()) : observed_loss;
+    conditions.is_audio_cheap = statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
+    conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
+  }
+  policy_.set_conditions(conditions);
 }
 
 void LinkSender::set_path(Instant now, const NetworkPath& path) {

@@ -35,8 +35,9 @@ RepairPolicy::RepairPolicy(const LinkConfig& config)
 
 void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   conditions_ = conditions;
-  profile_ = LossProfile::from_measurements(
-      conditions.loss_fraction, to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration));
+  const double burst_rounds = to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration);
+  profile_ = LossProfile::from_measurements(conditions.loss_fraction, burst_rounds);
+  audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
 }
 
 void RepairPolicy::finish_rate_interval(Duration elapsed) {
@@ -56,12 +57,10 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   plan.needs_tail_probe =
       slack >= round && slack_rounds < kAmpleRoundCount && conditions_.loss_fraction >= kMinTailProbeLoss;
 
-  LossProfile profile = profile_;
-  if (is_retransmission && conditions_.loss_fraction < kMinRetransmissionLoss) {
-    profile.loss_level = LossProfile::from_measurements(kMinRetransmissionLoss, 0).loss_level;
-  }
-  // The first round trip of a jump in loss would otherwise go unrepaired.
-  profile.loss_level = std::max<uint8_t>(profile.loss_level, 1);
+  LossProfile profile = traffic_class == TrafficClass::kAudio ? audio_profile_ : profile_;
+  // Without the floor, the first round trip of a jump in loss would go unrepaired.
+  static const uint8_t kRetransmissionLevel = LossProfile::from_measurements(kMinRetransmissionLoss, 0).loss_level;
+  profile.loss_level = std::max<uint8_t>(profile.loss_level, is_retransmission ? kRetransmissionLevel : 1);
   const RedundancyChoice choice = choose_redundancy(profile, traffic_class, slack_rounds, hops_ahead);
   const bool is_parity_class = is_video(traffic_class) || (traffic_class == TrafficClass::kAudio && !uses_copies_);
   if (allows_parity && is_parity_class && (choice.copy_count > 0 || slack < round)) {

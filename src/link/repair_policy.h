@@ -9,10 +9,12 @@ namespace wovenline {
 struct RepairConditions {
   // The loss that sending less would not remove.
   double loss_fraction = 0;
+  // The same, or the whole loss if audio is cheap.
+  double audio_loss_fraction = 0;
   Duration burst_duration{};
   // From a transmission to its retransmission. Positive.
   Duration round_duration{};
-  // Audio is a small share of an uncongested link's bytes, so a copy of it costs little even without loss.
+  // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
   bool is_audio_cheap = false;
 };
 
@@ -45,9 +47,10 @@ class RepairPolicy {
   // slack is the time until the message's latest departure.
   RepairPlan plan_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
                                bool is_retransmission, bool allows_parity) {
-    const bool is_last_chance_audio =
-        traffic_class == TrafficClass::kAudio && conditions_.is_audio_cheap && slack < conditions_.round_duration;
-    if (!has_loss() && !is_retransmission && !is_last_chance_audio) return {};
+    const bool needs_audio_copies =
+        traffic_class == TrafficClass::kAudio &&
+        (audio_profile_.loss_level > 0 || (conditions_.is_audio_cheap && slack < conditions_.round_duration));
+    if (!has_loss() && !is_retransmission && !needs_audio_copies) return {};
     return plan_lossy_transmission(traffic_class, size, slack, hops_ahead, is_retransmission, allows_parity);
   }
 
@@ -60,6 +63,7 @@ class RepairPolicy {
   DataRate candidate_rate_;
   size_t candidate_bytes_ = 0;
   LossProfile profile_;
+  LossProfile audio_profile_;
   bool uses_copies_;
   bool uses_retransmission_;
 };

@@ -171,8 +171,10 @@ TEST(LinkProperty, RandomConditionsNeverDuplicateAndRecoverAfterwards) {
       chain.run_for(random.draw_duration(50ms, 800ms));
     }
     chain.set_conditions("mtu = 1500\ndelay_ms = 20\njitter_ms = 0\nloss_percent = 0");
-    const Duration recovery_time = chain.get_time() + 2s;
-    run_and_drain(chain, 3s);
+    // The congestion controller may have shed layers, and has 10 s to restore them.
+    const Duration recovery_time = chain.get_time() + 10s;
+    run_and_drain(chain, 11s);
+    EXPECT_EQ(get_on_time_percent(chain, Layer::kVideo2, recovery_time), 100) << "seed " << seed;
     EXPECT_EQ(get_on_time_percent(chain, Layer::kAudio, recovery_time), 100) << "seed " << seed;
   }
 }

@@ -118,6 +118,14 @@ TEST(LinkRepair, BudgetBoundsRepairUnderExtremeLoss) {
   EXPECT_LT(DataRate::from_bytes(chain.get_link().get_statistics().sent_bytes, 5s).to_mbit_s(), 17);
 }
 
+TEST(LinkRepair, SevenMegabitsIntoFiveProvokeNoRepairStorm) {
+  LinkChain chain(make_single_hop("delay_ms = 30\ncapacity_mbit_s = 5"));
+  chain.add_flows(4, kThreeLayers, kForward);
+  run_and_drain(chain, 10s);
+  EXPECT_LT(DataRate::from_bytes(chain.get_link().get_statistics().sent_bytes, 10s).to_mbit_s(), 6);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio), 98);
+}
+
 TEST(LinkRepair, TlsPathRepairsOnlyControlMessages) {
   LinkChainConfig config = make_single_hop("delay_ms = 10\nloss_percent = 10", LinkKind::kAccess);
   config.transport = Transport::kTls;
