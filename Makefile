@@ -15,7 +15,7 @@ build:
 	$(COMPILE) --target wovenline wovenline_shared
 
 build-all:
-	scripts/install_packages.sh test bench
+	scripts/install_packages.sh test
 	$(CONFIGURE) -DWOVENLINE_TESTS=ON
 	$(COMPILE)
 
@@ -29,6 +29,7 @@ demo: build
 
 # Each bench/*/run.sh takes the build directory, and writes its results into bench/ there.
 bench: build-all
+	scripts/install_packages.sh bench
 	mkdir -p $(BUILD_DIRECTORY)/bench
 	status=0; for script in bench/*/run.sh; do "$$script" $(BUILD_DIRECTORY) || status=1; done; exit $$status
 
