@@ -22,6 +22,8 @@ constexpr Duration kMaxTestDuration = 600ms;
 constexpr int kTestDurationPerNoise = 10;
 constexpr Duration kMinDelayChange = 5ms;
 
+// If this much delay is a queue, sending at the usual rate for another round trip makes audio late.
+constexpr Duration kLongQueueDelay = 70ms;
 constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
@@ -72,7 +74,8 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
   }
   const DeliverySpan recent = std::exchange(recent_span_, {});
   // A sender that was stalled or idle did not load the bottleneck.
-  if (recent.get_send_rate() < throughput_ * kMaxPacingGain) return Outcome::kPending;
+  if (recent.get_send_rate() < signal_span_.get_throughput(random_loss_fraction_) * kMaxPacingGain)
+    return Outcome::kPending;
   if (!delay.is_elevated() && recent.get_loss_fraction() <= random_loss_fraction_) {
     return round_count_ == 1 && !is_confirmed_ ? Outcome::kTransient : Outcome::kPending;
   }
@@ -95,7 +98,7 @@ void Backoff::update_throughput(const DelayMonitor& delay) {
                               signal_span_.get_datagram_count() >= 4 * kMinSpanDatagramCount;
   if (is_confirmed_ || (delay.is_elevated() && (is_overflowing || (round_count_ == 1 && delay.has_grown())))) {
     confirm_round();
-  } else if (round_count_ == 1 && !has_loss) {
+  } else if (round_count_ == 1 && !has_loss && queue_delay_ < kLongQueueDelay) {
     // Without growth or loss, the span may merely lie between two video frames.
     throughput_ = std::max(throughput_, usual_rate_);
   }
