@@ -15,6 +15,6 @@ a=rtpmap:96 VP8/90000
 END
 # Repaired packets arrive out of order, at most 400 ms after they were sent.
 exec ffmpeg -nostdin -loglevel warning -y -protocol_whitelist file,rtp,udp -max_delay 400000 -listen_timeout 5 \
-  -localaddr "$ip" -i "$output_directory/call.sdp" \
+  -threads 1 -localaddr "$ip" -i "$output_directory/call.sdp" \
   -map 0:a -ac 1 -f s16le "$output_directory/audio.raw" \
   -map 0:v -fps_mode passthrough -f rawvideo "$output_directory/video0.yuv"

@@ -2,15 +2,6 @@ find_package(CLI11 REQUIRED)
 
 # Each <name>_command.cc defines void wovenline::register_<name>_command(Command root).
 file(GLOB command_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_command.cc)
-if(NOT TARGET wovenline_relay_process)
-  list(REMOVE_ITEM command_files relay_command.cc)
-endif()
-if(NOT TARGET wovenline_gateway)
-  list(REMOVE_ITEM command_files gateway_command.cc)
-endif()
-if(NOT TARGET wovenline_simulator)
-  list(FILTER command_files EXCLUDE REGEX "simulate|search_faults")
-endif()
 foreach(command_file IN LISTS command_files)
   get_filename_component(command ${command_file} NAME_WE)
   string(APPEND declarations "void register_${command}(Command root);\n")
@@ -24,11 +15,7 @@ namespace wovenline {
 ]=] @ONLY)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "_command.cc$")
-if(NOT TARGET wovenline_simulator)
-  list(FILTER sources EXCLUDE REGEX "(simulate|search_faults)_command")
-endif()
-add_executable(wovenline ${sources} ${command_files} ${CMAKE_CURRENT_BINARY_DIR}/registration.cc)
+add_executable(wovenline ${sources} ${CMAKE_CURRENT_BINARY_DIR}/registration.cc)
 set_target_properties(wovenline PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set_source_files_properties(command.cc PROPERTIES COMPILE_OPTIONS -O0
                                                   COMPILE_DEFINITIONS WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")

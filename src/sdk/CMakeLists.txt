@@ -1,5 +1,3 @@
-wovenline_add_library(sdk wovenline_net wovenline_wire $<TARGET_NAME_IF_EXISTS:wovenline_client>)
+wovenline_add_library(sdk wovenline_client wovenline_net)
 target_compile_definitions(wovenline_sdk PRIVATE WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")
-if(TARGET wovenline_client)
-  add_subdirectory(package)
-endif()
+add_subdirectory(package)

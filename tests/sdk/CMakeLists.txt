@@ -1,5 +1,2 @@
-if(NOT TARGET wovenline_relay_process OR NOT TARGET wovenline_client)
-  return()
-endif()
 wovenline_add_tests(sdk process wovenline_sdk wovenline_relay_process)
 add_dependencies(sdk_test wovenline)
