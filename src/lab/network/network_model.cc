@@ -60,7 +60,7 @@ std::optional<Duration> RateLimiter::admit_packet(Duration now, size_t ip_size, 
   const bool is_policer = queue_duration == 0us;
   const int64_t now_ns = to_nanoseconds(now);
   const int64_t limit_ns = to_nanoseconds(is_policer ? kPolicerBucket : queue_duration);
-  const auto transmission_ns = static_cast<int64_t>(ip_size * 1e9 / capacity.to_bytes_per_second() + 0.5);
+  const int64_t transmission_ns = std::llround(ip_size * 1e9 / capacity.to_bytes_per_second());
   int64_t busy_until_ns = busy_until_ns_.load(std::memory_order_relaxed);
   int64_t finish_ns = 0;
   do {
