@@ -1,4 +1,4 @@
-wovenline_add_library(fuzz_targets wovenline_control wovenline_routing wovenline_link wovenline_scenario
+wovenline_add_library(fuzz_targets wovenline_control wovenline_relay wovenline_client wovenline_scenario
                       wovenline_support wovenline_workload)
 target_include_directories(wovenline_fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 

@@ -13,6 +13,7 @@ std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets = list_format_targets();
   targets.push_back(get_routing_target());
   targets.push_back(get_link_target());
+  for (const FuzzTarget& target : list_mesh_targets()) targets.push_back(target);
   return targets;
 }
 

@@ -36,6 +36,7 @@ MeshKeys make_fuzz_keys();
 std::vector<FuzzTarget> list_format_targets();
 FuzzTarget get_routing_target();
 FuzzTarget get_link_target();
+std::vector<FuzzTarget> list_mesh_targets();
 std::vector<FuzzTarget> list_fuzz_targets();
 
 }  // namespace wovenline
