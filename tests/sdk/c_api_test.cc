@@ -128,11 +128,12 @@ TEST_F(CApiTest, ApplicationLoopChecksTheDeadlineAtEachHandoff) {
   EXPECT_LE(std::count(sizes.begin(), sizes.end(), 500), 1);
 }
 
-TEST_F(CApiTest, ReportsUnreachableWhenTheOnlyRelayDies) {
+TEST_F(CApiTest, ReportsUnreachableWhenEveryRelayDies) {
   RecordingCaller first(tickets[0]);
   RecordingCaller second(tickets[1]);
   ASSERT_TRUE(first.exchange_audio(second));
   mesh.get_relay(0).process.reset();
+  mesh.get_relay(1).process.reset();
   EXPECT_TRUE(wait_until([&] {
     return first.has_event([](const auto& event) {
       return event.state.status == WOVENLINE_STATUS_UNREACHABLE && event.state.reason == WOVENLINE_REASON_NO_RELAY;

@@ -39,14 +39,21 @@ TEST(WildcardListener, AnswersFromTheAddressDialled) {
   expect_working_call(mesh, "127.0.0.1", "");
 }
 
+// The mesh has one relay, which advertises the middlebox's address, so the caller has no way around it.
 class MiddleboxTest : public testing::Test {
  protected:
-  MiddleboxTest() { tickets[0].relays[0].addresses = {middlebox.get_address()}; }
+  Ticket make_direct_ticket() {
+    Ticket ticket = tickets[1];
+    ticket.relays[0].addresses = {listen_address};
+    return ticket;
+  }
 
-  TestMesh mesh{{{.extra_config = "workers = 2"}, {}}};
-  Middlebox middlebox{mesh.get_relay(0).contact.addresses[0]};
-  std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {1}}});
-  RecordingCaller peer{tickets[1]};
+  TestMesh mesh{{TestRelayOptions{{"127.0.0.1"}, {"127.0.0.2"}, "workers = 2"}}};
+  SocketAddress advertised_address = mesh.get_relay(0).contact.addresses[0];
+  SocketAddress listen_address = make_address("127.0.0.1", advertised_address.port);
+  Middlebox middlebox{advertised_address, listen_address};
+  std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
+  RecordingCaller peer{make_direct_ticket()};
 };
 
 TEST_F(MiddleboxTest, CallSurvivesANewSourcePort) {

@@ -7,10 +7,10 @@
 
 namespace wovenline {
 
-Middlebox::Middlebox(const SocketAddress& relay_address)
+Middlebox::Middlebox(const SocketAddress& address, const SocketAddress& relay_address)
     : relay_address_(relay_address),
-      caller_socket_({.address = make_address("127.0.0.1", find_free_port()), .use_gro = false}),
-      listener_(open_tcp_listener(get_address())) {
+      caller_socket_({.address = address, .use_gro = false}),
+      listener_(open_tcp_listener(address)) {
   poller_.add_fd(caller_socket_.get_fd(), caller_socket_.get_fd());
   poller_.add_fd(listener_.get(), listener_.get());
   open_relay_socket();

@@ -12,9 +12,7 @@ namespace wovenline {
 // A NAT and firewall between one caller and one relay. It forwards UDP and TCP from its own address to the relay's.
 class Middlebox {
  public:
-  explicit Middlebox(const SocketAddress& relay_address);
-
-  const SocketAddress& get_address() const { return caller_socket_.get_local_address(); }
+  Middlebox(const SocketAddress& address, const SocketAddress& relay_address);
 
   // Larger datagrams vanish silently, so 0 blocks UDP.
   std::atomic<size_t> max_datagram_size = SIZE_MAX;

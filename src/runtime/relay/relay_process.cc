@@ -152,8 +152,16 @@ class RelayProcess {
     if (!address.ip.is_loopback()) log_warning("the admin port has no authentication and is not on loopback");
     admin_server_.emplace(HttpServerConfig{.address = address, .max_connection_count = kMaxAdminConnectionCount},
                           [this](const HttpRequest& request, const HttpResponder& respond) {
+                            if (inject_fault(request)) return respond({.status = 204});
                             answer_admin_request(request, take_snapshot(), *relay_, respond);
                           });
+  }
+
+  // Only a relay in a test, which has a wall clock offset file, accepts faults.
+  bool inject_fault(const HttpRequest& request) {
+    if (config_.wall_clock_offset_file.empty() || request.method != "POST" || request.get_path() != "/black_hole") return false;
+    relay_->set_black_hole(request.find_query_parameter("enabled") == "1");
+    return true;
   }
 
   RelaySnapshot take_snapshot() const {
