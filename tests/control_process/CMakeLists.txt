@@ -1,0 +1,2 @@
+wovenline_add_tests(control_process process wovenline_control_test_support)
+add_dependencies(control_process_test wovenline)

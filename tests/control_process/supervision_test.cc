@@ -1,0 +1,337 @@
+// Restarts with kept, old and empty disks, and the operator's commands, on real etcd members.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "control_support/control_cluster.h"
+#include "runtime/control/supervisor/etcd_disk.h"
+#include "runtime/support/files.h"
+
+namespace wovenline {
+namespace {
+
+using testing::HasSubstr;
+
+class SupervisionTest : public testing::Test {
+ protected:
+  void create_cluster(ControlClusterOptions options = {}) {
+    cluster_.emplace(std::move(options));
+    cluster_->bootstrap_nodes();
+  }
+
+  void admit_call(const std::string& name) {
+    const HttpResponse response = cluster_->send_until_decided("PUT", "/v1/calls/" + name, make_call_body());
+    ASSERT_THAT(response.status, testing::AnyOf(200, 201)) << response.body;
+    admitted_calls_[name] = response.body;
+  }
+
+  void expect_all_calls_present() {
+    for (const auto& [name, body] : admitted_calls_)
+      EXPECT_EQ(cluster_->send_until_decided("GET", "/v1/calls/" + name).body, body) << name;
+  }
+
+  // Long enough for several elections, if the running nodes were to hold one.
+  void expect_no_answer(const std::string& name) {
+    for (int attempt = 0; attempt < 30; ++attempt) {
+      const HttpResult result =
+          cluster_->send_request(attempt % cluster_->get_node_count(), "GET", "/v1/calls/" + name);
+      ASSERT_TRUE(!result.response || result.has_status(503)) << result.response->body;
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+
+  void kill_nodes(std::initializer_list<size_t> nodes) {
+    for (size_t node : nodes) cluster_->kill_node(node);
+  }
+  void start_nodes(std::initializer_list<size_t> nodes) {
+    for (size_t node : nodes) cluster_->start_node(node);
+  }
+
+  void wait_for_voter_count(size_t count) {
+    cluster_->wait_until_ready();
+    cluster_->wait_until("the voters are complete", [&] {
+      return cluster_->fetch_status(cluster_->wait_for_leader()).value("voter_count", size_t{0}) == count;
+    });
+  }
+
+  void wait_for_problem(size_t node, const std::string& text) {
+    cluster_->wait_until("the node reports: " + text, [&] {
+      return cluster_->fetch_status(node)["problem"].dump().find(text) != std::string::npos;
+    });
+  }
+
+  void TearDown() override {
+    if (HasFailure() && cluster_) std::cerr << cluster_->read_logs();
+  }
+
+  std::optional<ControlCluster> cluster_;
+  std::map<std::string, std::string> admitted_calls_;
+};
+
+TEST_F(SupervisionTest, EmptyNodesAreLiveButWaitForBootstrapWhichWorksOnlyOnce) {
+  cluster_.emplace();
+  wait_for_problem(1, "bootstrap");
+  EXPECT_TRUE(cluster_->send_request(1, "GET", "/healthz").has_status(200));
+  EXPECT_TRUE(cluster_->send_request(1, "GET", "/readyz").has_status(503));
+  EXPECT_TRUE(cluster_->send_request(1, "PUT", "/v1/calls/early", make_call_body()).has_status(503));
+  cluster_->bootstrap_nodes();
+  admit_call("first");
+  const CommandResult second = cluster_->run_command({"bootstrap"}, 2);
+  EXPECT_EQ(second.exit_status, 2);
+  EXPECT_THAT(second.output, HasSubstr("already has data"));
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, EachNodeInTurnRejoinsWithKeptEmptyOrOldDisk) {
+  create_cluster();
+  cluster_->save_disk(2);
+  for (size_t node = 0; node < 3; ++node) {
+    admit_call("before-" + std::to_string(node));
+    cluster_->kill_node(node);
+    if (node == 1) cluster_->erase_disk(node);
+    if (node == 2) cluster_->restore_saved_disk(node);
+    admit_call("without-" + std::to_string(node));
+    cluster_->start_node(node);
+    wait_for_voter_count(3);
+  }
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, OldDiskDoesNotAnswerWhileTheOnlyOtherHolderIsDown) {
+  create_cluster();
+  cluster_->save_disk(0);
+  cluster_->kill_node(1);
+  admit_call("on-0-and-2");
+  kill_nodes({0, 2});
+  cluster_->restore_saved_disk(0);
+  start_nodes({0, 1});
+  expect_no_answer("on-0-and-2");
+  cluster_->start_node(2);
+  expect_all_calls_present();
+  wait_for_voter_count(3);
+}
+
+TEST_F(SupervisionTest, EmptyDiskDoesNotAnswerWhileTheOnlyOtherHolderIsDown) {
+  create_cluster();
+  cluster_->kill_node(2);
+  admit_call("on-0-and-1");
+  kill_nodes({0, 1});
+  cluster_->erase_disk(0);
+  start_nodes({0, 2});
+  expect_no_answer("on-0-and-1");
+  cluster_->start_node(1);
+  expect_all_calls_present();
+  wait_for_voter_count(3);
+}
+
+TEST_F(SupervisionTest, FiveNodesRestartTogetherWithOneOldAndOneEmptyDisk) {
+  create_cluster({.node_count = 5});
+  cluster_->save_disk(0);
+  kill_nodes({3, 4});
+  admit_call("on-0-1-and-2");
+  kill_nodes({0, 1, 2});
+  cluster_->restore_saved_disk(0);
+  cluster_->erase_disk(1);
+  start_nodes({0, 1, 2, 3, 4});
+  expect_all_calls_present();
+  wait_for_voter_count(5);
+}
+
+TEST_F(SupervisionTest, LastOfTwoVotersRestartsTheClusterAfterTheOtherLosesItsDisk) {
+  create_cluster();
+  cluster_->kill_node(0);
+  EXPECT_THAT(cluster_->run_command({"replace-member", "--dead", "control-0", "--timeout", "3"}, 1).output,
+              HasSubstr("Removed"));
+  admit_call("on-1-and-2");
+  kill_nodes({1, 2});
+  cluster_->erase_disk(0);
+  cluster_->erase_disk(1);
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+  wait_for_voter_count(3);
+}
+
+TEST_F(SupervisionTest, TwoEmptyDisksOfThreeNeedTheOperatorsConsent) {
+  create_cluster();
+  admit_call("first");
+  cluster_->wait_until("node 2 has the call", [&] { return cluster_->fetch_status(2)["call_count"] == 1; });
+  kill_nodes({0, 1, 2});
+  cluster_->erase_disk(0);
+  cluster_->erase_disk(1);
+  start_nodes({0, 1, 2});
+  wait_for_problem(2, "only 1 of 3 voting members");
+  const CommandResult declined = cluster_->run_command({"recover"});
+  EXPECT_EQ(declined.exit_status, 1);
+  EXPECT_THAT(declined.output, HasSubstr("An admission or deletion is lost if"));
+  expect_no_answer("first");
+  const CommandResult accepted = cluster_->run_command({"recover", "--yes"});
+  EXPECT_EQ(accepted.exit_status, 0) << accepted.output;
+  expect_all_calls_present();
+  wait_for_voter_count(3);
+}
+
+TEST_F(SupervisionTest, RecoverRestartsWithoutTheCoordinatorWhichIsGoneForGood) {
+  create_cluster();
+  admit_call("first");
+  EXPECT_THAT(cluster_->run_command({"recover", "--yes"}).output, HasSubstr("nothing to recover"));
+  kill_nodes({0, 1, 2});
+  start_nodes({1, 2});
+  wait_for_problem(1, "a restart needs every node");
+  wait_for_problem(2, "a restart needs every node");
+  const CommandResult result = cluster_->run_command({"recover", "--yes"}, 1);
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+  admit_call("second");
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, SoleSurvivorAnswersAfterRecoverButAdmitsOnlyWithAMajority) {
+  create_cluster();
+  // The log then has the entries of a learner, which some etcd versions could not force into a new cluster.
+  cluster_->kill_node(2);
+  cluster_->start_node(2);
+  wait_for_voter_count(3);
+  admit_call("first");
+  // The survivor keeps only what it has recorded as committed, which it does with the next entry.
+  admit_call("second");
+  cluster_->wait_until("node 2 has both calls", [&] { return cluster_->fetch_status(2)["call_count"] == 2; });
+  admitted_calls_.erase("second");
+  kill_nodes({0, 1});
+  const CommandResult result = cluster_->run_command({"recover", "--yes"}, 2);
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+  expect_all_calls_present();
+  cluster_->wait_until_ready();
+  EXPECT_THAT(cluster_->send_request(2, "PUT", "/v1/calls/third", make_call_body()).response->body,
+              HasSubstr("no_majority"));
+  cluster_->erase_disk(0);
+  cluster_->start_node(0);
+  admit_call("third");
+}
+
+TEST_F(SupervisionTest, ReplaceMemberSwapsADeadNodeForOneAtAnotherAddress) {
+  create_cluster();
+  admit_call("first");
+  EXPECT_THAT(cluster_->run_command({"replace-member", "--dead", "control-1"}).output, HasSubstr("is running"));
+  cluster_->kill_node(1);
+  cluster_->rename_node(1);
+  for (size_t node : {0, 2}) cluster_->get_process(node).send_signal(SIGHUP);
+  cluster_->start_node(1);
+  const CommandResult result = cluster_->run_command({"replace-member", "--dead", "control-1"});
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+  wait_for_voter_count(3);
+  cluster_->kill_node(0);
+  admit_call("second");
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, CrashedEtcdIsRestartedAndAHungLeaderProcessIsReplaced) {
+  create_cluster();
+  admit_call("first");
+  const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  const pid_t etcd_pid = cluster_->fetch_status(follower)["etcd_pid"];
+  ASSERT_GT(etcd_pid, 0);
+  kill(etcd_pid, SIGKILL);
+  cluster_->wait_until("etcd runs again", [&] {
+    const nlohmann::json status = cluster_->fetch_status(follower);
+    return status.value("etcd_pid", etcd_pid) != etcd_pid && status["state"] == "serving";
+  });
+  // Its etcd member goes on leading Raft.
+  const size_t leader = cluster_->wait_for_leader();
+  cluster_->get_process(leader).send_signal(SIGSTOP);
+  admit_call("second");
+  cluster_->get_process(leader).send_signal(SIGCONT);
+  cluster_->wait_until("the old leader answers", [&] {
+    const HttpResult result = cluster_->send_request(leader, "GET", "/v1/calls/second");
+    EXPECT_FALSE(result.has_status(404));
+    return result.has_status(200);
+  });
+}
+
+TEST_F(SupervisionTest, DiskReaderAgreesWithEtcdAfterSnapshotsAndMembershipChanges) {
+  create_cluster();
+  cluster_->kill_node(0);
+  cluster_->start_node(0);
+  wait_for_voter_count(3);
+  const auto create_etcd_client = [&](size_t node) {
+    const SocketAddress address{*IpAddress::parse_text(HttpUrl::parse_text(cluster_->get_url(node))->host),
+                                kLabEtcdClientPort};
+    return std::make_unique<EtcdClient>(EtcdConfig{.client_listen = address, .election_timeout = 10s});
+  };
+  // More entries than --snapshot-count.
+  std::vector<std::jthread> writers;
+  writers.reserve(16);
+  for (int writer = 0; writer < 16; ++writer) {
+    writers.emplace_back([&, client = create_etcd_client(1)] {
+      for (int count = 0; count < 330; ++count) {
+        try {
+          client->call_method("kv/put", R"({"key": "dGVzdA==", "value": "AA=="})");
+        } catch (const ClusterError&) {
+          --count;
+        }
+      }
+    });
+  }
+  writers.clear();
+  cluster_->kill_node(2);
+  cluster_->start_node(2);
+  wait_for_voter_count(3);
+  admit_call("first");
+
+  for (size_t node = 0; node < 3; ++node) {
+    const auto client = create_etcd_client(node);
+    std::set<MemberId> voters;
+    client->confirm_quorum();
+    for (const EtcdMember& member : client->list_members()) voters.insert(member.id);
+    const EtcdStatus status = client->fetch_status();
+    cluster_->save_disk(node);
+    const std::filesystem::path directory = cluster_->get_data_directory(node).string() + ".saved/etcd";
+    const std::optional<RaftDiskState> disk = read_disk_state(directory);
+    ASSERT_TRUE(disk);
+    EXPECT_EQ(disk->cluster_id, status.cluster_id);
+    EXPECT_EQ(read_cluster_id(directory), status.cluster_id);
+    EXPECT_EQ(disk->member_id, status.member_id);
+    EXPECT_EQ(disk->voters, voters);
+    EXPECT_GT(disk->last_index, 5000);
+    EXPECT_GE(disk->last_index + 1, status.raft_index);
+    EXPECT_LE(disk->last_index, client->fetch_status().raft_index + 1);
+    EXPECT_LE(disk->last_term, client->fetch_status().raft_term);
+  }
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, NodesWorkOverTlsAndExitCleanly) {
+  create_cluster({.use_tls = true});
+  admit_call("first");
+  const size_t leader = cluster_->wait_for_leader();
+  const std::string plain_url = "http" + cluster_->get_url(leader).substr(5);
+  EXPECT_FALSE(cluster_->get_client().fetch_response(plain_url, {.target = "/healthz"}, 5s).has_status(200));
+  EXPECT_EQ(cluster_->get_process(leader).stop_process(60s), 0);
+  cluster_->start_node(leader);
+  wait_for_voter_count(3);
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, LowDiskSpaceRefusesAdmissionsAndLosesNone) {
+  create_cluster();
+  admit_call("kept");
+  admit_call("deleted");
+  admitted_calls_.erase("deleted");
+  kill_nodes({0, 1, 2});
+  for (size_t node = 0; node < 3; ++node) {
+    const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(node) + ".toml");
+    write_file_atomically(path, "min_free_disk_mib = 1000000000\n" + read_file(path));
+    cluster_->start_node(node);
+  }
+  wait_for_voter_count(3);
+  cluster_->wait_until("admissions are refused", [&] {
+    const HttpResult result = cluster_->send_request(0, "PUT", "/v1/calls/new", make_call_body());
+    EXPECT_FALSE(result.has_status(201));
+    return result.has_status(503) && result.response->body.find("storage_full") != std::string::npos;
+  });
+  expect_all_calls_present();
+  EXPECT_EQ(cluster_->send_until_decided("DELETE", "/v1/calls/deleted").status, 204);
+}
+
+}  // namespace
+}  // namespace wovenline

@@ -1,0 +1,3 @@
+wovenline_add_library(control_test_support wovenline_control_node wovenline_emulator)
+target_include_directories(wovenline_control_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_compile_definitions(wovenline_control_test_support PRIVATE WOVENLINE_BINARY="${PROJECT_BINARY_DIR}/wovenline")
