@@ -19,8 +19,8 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
                                    disk.node_name)};
   }
   std::stable_sort(disks.begin(), disks.end(), [](const NodeDisk& first, const NodeDisk& second) {
-    return std::tie(first.state->last_term, first.state->last_index) >
-           std::tie(second.state->last_term, second.state->last_index);
+    return std::pair(first.state->last_term, first.state->last_index) >
+           std::pair(second.state->last_term, second.state->last_index);
   });
   // A learner cannot be elected, and holds no committed entry that the voters do not also hold.
   const auto newest =
