@@ -8,6 +8,10 @@ namespace {
 size_t get_quorum_size(const RaftDiskState& disk) { return disk.voters.size() / 2 + 1; }
 bool is_voter(const RaftDiskState& disk) { return disk.voters.contains(disk.member_id); }
 
+std::pair<uint64_t, uint64_t> get_log_position(const NodeDisk& disk) {
+  return disk.state ? std::pair(disk.state->last_term, disk.state->last_index) : std::pair<uint64_t, uint64_t>();
+}
+
 }  // namespace
 
 RestartPlan plan_restart(std::vector<NodeDisk> disks) {
@@ -19,8 +23,7 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
                                    disk.node_name)};
   }
   std::stable_sort(disks.begin(), disks.end(), [](const NodeDisk& first, const NodeDisk& second) {
-    return std::pair(first.state->last_term, first.state->last_index) >
-           std::pair(second.state->last_term, second.state->last_index);
+    return get_log_position(first) > get_log_position(second);
   });
   // A learner cannot be elected, and holds no committed entry that the voters do not also hold.
   const auto newest =

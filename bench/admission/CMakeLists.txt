@@ -1,0 +1,5 @@
+find_package(absl REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(admission_bench ${sources})
+target_link_libraries(admission_bench PRIVATE wovenline_control_test_support absl::flags absl::flags_parse)
+add_dependencies(admission_bench wovenline)

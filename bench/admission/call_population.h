@@ -1,0 +1,44 @@
+// The benchmark's own record of the calls that were acknowledged, from which it makes the relays' lists of calls.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "wire/load_report.h"
+
+namespace wovenline {
+
+// Calls are numbered in the order of their requests. Thread-safe.
+class CallPopulation {
+ public:
+  explicit CallPopulation(size_t relay_count) : relays_(relay_count + 1) {}
+
+  // No relay ever reports such a call and the backend never deletes it, so the control nodes must release it.
+  static bool is_abandoned(uint64_t number) { return number % 1000 == 999; }
+
+  void record_admission(uint64_t number, const Ticket& ticket);
+  // Marks the oldest acknowledged call as deleted and returns it; nullopt if there is none.
+  std::optional<uint64_t> take_oldest_call();
+  void complete_report(LoadReport& report);
+
+  size_t get_held_count() const;
+  // Indexed by number: whether the call is acknowledged and neither deleted nor abandoned.
+  std::vector<bool> get_held_calls() const;
+
+ private:
+  struct AttachedCall {
+    uint64_t number = 0;
+    CallId call_id = 0;
+  };
+  struct RelayCalls {
+    std::array<std::deque<AttachedCall>, kCallSliceCount> slices;
+    std::vector<ActiveCall> new_calls;
+  };
+
+  mutable std::mutex mutex_;
+  std::vector<bool> is_held_;
+  std::deque<uint64_t> held_numbers_;
+  std::vector<RelayCalls> relays_;
+};
+
+}  // namespace wovenline

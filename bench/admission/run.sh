@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Usage: run.sh BUILD_DIRECTORY [FLAGS of admission_bench]
+set -euo pipefail
+build_directory=$1
+shift
+mkdir -p "$build_directory/bench"
+exec "$build_directory/bench/admission/admission_bench" --output "$build_directory/bench/admission.json" "$@"

@@ -1,0 +1,181 @@
+#include "admission_fixture.h"
+
+namespace wovenline {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::Le;
+using testing::Pair;
+using testing::SizeIs;
+
+// How often each relay is at that index of the first participant's list.
+std::map<RelayId, int> count_relays(const std::vector<CallRecord>& records, size_t index) {
+  std::map<RelayId, int> counts;
+  for (const CallRecord& record : records) ++counts[record.placement[0][index]];
+  return counts;
+}
+
+using PlacementTest = AdmissionFixture;
+
+TEST_F(PlacementTest, CallersShareAPlaneAndLoadEveryRelayEqually) {
+  add_two_regions(4);
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(400);
+  EXPECT_THAT(count_relays(records, 0), AllOf(SizeIs(4), Each(Pair(Le(4), 100))));
+  for (const CallRecord& record : records) EXPECT_EQ(record.placement[1].front(), record.placement[0].front() + 4);
+  const Placement local = offer_calls(1, "b", "b")[0].placement;
+  EXPECT_EQ(local[0].front(), local[1].front());
+}
+
+TEST_F(PlacementTest, PrimariesHaveATrunkWhereOneExists) {
+  add_two_regions();
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) { link.usable = link.neighbour == 4; });
+  start_leader();
+  for (const CallRecord& record : offer_calls(50)) EXPECT_EQ(record.placement[1].front(), 4);
+}
+
+TEST_F(PlacementTest, StandbysAreSpreadInTheRegionAndInTheNearestReachableOne) {
+  add_two_regions(4);
+  mesh_.add_region("near", 2);
+  mesh_.add_region("nearest but cut", 1);
+  mesh_.link_regions("a", "near", 15ms);
+  mesh_.link_regions("a", "nearest but cut", 5ms);
+  mesh_.modify_trunks("a", "nearest but cut", [](LinkMeasurement& link) { link.usable = false; });
+  start_leader();
+  std::vector<CallRecord> records = offer_calls(3600);
+  std::erase_if(records, [](const CallRecord& record) { return record.placement[0].front() != 1; });
+  EXPECT_THAT(count_relays(records, 1), AllOf(SizeIs(3), Each(Pair(AllOf(Ge(2), Le(4)), AllOf(Ge(250), Le(350))))));
+  EXPECT_THAT(count_relays(records, 2), AllOf(SizeIs(2), Each(Pair(AllOf(Ge(9), Le(10)), Ge(400)))));
+  const RelayList relays = records[0].placement[0];
+  EXPECT_THAT(std::set(relays.begin(), relays.end()), SizeIs(kMaxTicketRelayCount));
+}
+
+TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
+  add_two_regions(5);
+  start_leader();
+  mesh_.set_running(1, false);
+  mesh_.get_report(2).draining = true;
+  mesh_.get_report(3).ready = false;
+  mesh_.get_report(4).cpu_load = 0.95;
+  run_for(1s);
+  const std::vector<CallRecord> records = offer_calls(20);
+  EXPECT_THAT(count_relays(records, 0), testing::ElementsAre(Pair(5, 20)));
+  for (const CallRecord& record : records) EXPECT_THAT(record.placement[0], Each(Ge(4)));
+}
+
+TEST_F(PlacementTest, BurstOnFrozenReportsFillsTheRegionThenItsNeighbourAndNoMore) {
+  add_two_regions(2, 50);
+  mesh_.add_region("too far", 1);
+  mesh_.link_regions("a", "too far", 150ms);
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(500, "a", "a");
+  ASSERT_THAT(records, SizeIs(100));
+  for (size_t index = 0; index < records.size(); ++index)
+    EXPECT_EQ(mesh_.get_region(records[index].placement[0].front()), index < 50 ? "a" : "b");
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    EXPECT_EQ(service_->get_ledger().get_reservations().get_caller_count(relay), 50);
+  execute_request({CallMethod::kDelete, records[0].call_name});
+  EXPECT_THAT(offer_calls(5, "a", "a"), SizeIs(1));
+}
+
+TEST_F(PlacementTest, CallersThatFailedOverCountAgainstTheirNewRelay) {
+  mesh_.add_region("a", 1, 100);
+  mesh_.get_report(1).primary_caller_count = 80;
+  start_leader();
+  EXPECT_THAT(offer_calls(50, "a", "a"), SizeIs(10));
+}
+
+TEST_F(PlacementTest, RegionWithoutALiveRelayIsServedByItsNearestNeighbour) {
+  add_two_regions();
+  mesh_.add_region("near", 1);
+  mesh_.link_regions("a", "near", 15ms);
+  config_.links = {{.regions = {"no relays", "b"}, .delay = 20ms}};
+  start_leader();
+  for (RelayId relay : {1, 2}) mesh_.set_running(relay, false);
+  run_for(1s);
+  EXPECT_EQ(mesh_.get_region(offer_calls(1).at(0).placement[0].front()), "near");
+  EXPECT_EQ(mesh_.get_region(offer_calls(1, "no relays", "near").at(0).placement[0].front()), "b");
+  EXPECT_EQ(execute_request(make_put("typo", "a", "B")).error.code, "unknown_region");
+}
+
+// A default call reserves 82 kbit/s, and audio may take 80% of a link: 117 calls on 12 Mbit/s.
+class LinkCapacityTest : public AdmissionFixture {
+ protected:
+  void SetUp() override { add_two_regions(); }
+
+  void report_bottleneck(const std::string& from, const std::string& to, std::optional<double> mbit_s,
+                         int trunk_count) {
+    mesh_.modify_trunks(from, to, [&](LinkMeasurement& link) {
+      link.capacity = mbit_s ? std::optional(DataRate::from_mbit_s(*mbit_s / trunk_count)) : std::nullopt;
+      if (link.capacity) link.send_rate = *link.capacity;
+    });
+  }
+};
+
+TEST_F(LinkCapacityTest, CallsThatDoNotSendYetCountInEitherDirection) {
+  report_bottleneck("b", "a", 12, 4);
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(400);
+  EXPECT_THAT(records, SizeIs(117));
+  run_for(1s);
+  EXPECT_EQ(execute_request(make_put("reverse", "b", "a")).error.code, "link_capacity");
+  EXPECT_THAT(offer_calls(10, "a", "a"), SizeIs(10));
+  for (size_t index = 0; index < 7; ++index) execute_request({CallMethod::kDelete, records[index].call_name});
+  run_for(kLoadReportInterval);
+  EXPECT_THAT(offer_calls(400), SizeIs(7));
+}
+
+TEST_F(LinkCapacityTest, ConfiguredCapacityAppliesBeforeAnyMeasurement) {
+  config_.links = {{.regions = {"b", "a"}, .capacity = DataRate::from_mbit_s(12)}};
+  start_leader();
+  EXPECT_THAT(offer_calls(400), SizeIs(117));
+}
+
+TEST_F(LinkCapacityTest, LossAndShedVideoAloneRefuseNothing) {
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) {
+    link.loss_fraction = 0.3;
+    link.send_rate = DataRate::from_mbit_s(1);
+    link.priority_limit = make_priority(Layer::kVideo0, 0);
+  });
+  start_leader();
+  EXPECT_THAT(offer_calls(1000), SizeIs(1000));
+}
+
+TEST_F(LinkCapacityTest, DetoursAddTheirRoomAndTransitTakesIt) {
+  mesh_.add_region("x", 1);
+  mesh_.link_regions("a", "x", 20ms);
+  mesh_.link_regions("x", "b", 20ms);
+  report_bottleneck("a", "b", 12, 4);
+  report_bottleneck("x", "b", 12, 2);
+  start_leader();
+  EXPECT_THAT(offer_calls(400), SizeIs(2 * 117));
+  run_for(1s);
+  EXPECT_THAT(offer_calls(10, "x", "b"), SizeIs(0));
+  EXPECT_THAT(offer_calls(10, "a", "x"), SizeIs(10));
+}
+
+TEST_F(LinkCapacityTest, BottleneckIsRememberedBrieflyAfterTrunksForgetIt) {
+  report_bottleneck("a", "b", 12, 4);
+  start_leader();
+  offer_calls(200);
+  report_bottleneck("a", "b", std::nullopt, 4);
+  run_for(5s);
+  EXPECT_THAT(offer_calls(10), SizeIs(0));
+  run_for(6s);
+  EXPECT_THAT(offer_calls(10), SizeIs(10));
+}
+
+TEST_F(LinkCapacityTest, CutLinkRefusesNothing) {
+  report_bottleneck("a", "b", 0.1, 4);
+  start_leader();
+  for (const auto& [from, to] : {std::pair("a", "b"), std::pair("b", "a")}) {
+    mesh_.modify_trunks(from, to, [](LinkMeasurement& link) { link.usable = false; });
+  }
+  run_for(1s);
+  EXPECT_THAT(offer_calls(10), SizeIs(10));
+}
+
+}  // namespace
+}  // namespace wovenline

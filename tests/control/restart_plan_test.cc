@@ -1,0 +1,59 @@
+#include "runtime/control/supervisor/restart_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace wovenline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+NodeDisk make_disk(const std::string& name, MemberId id, uint64_t term, uint64_t index,
+                   std::set<MemberId> voters = {1, 2, 3}) {
+  return {name, RaftDiskState{7, id, term, index, std::move(voters)}};
+}
+
+TEST(RestartPlanTest, StartsExactlyAQuorumByTermBeforeIndex) {
+  const RestartPlan plan =
+      plan_restart({make_disk("a", 1, 2, 900), make_disk("b", 2, 3, 50), make_disk("c", 3, 3, 60)});
+  EXPECT_THAT(plan.starter_names, ElementsAre("c", "b"));
+  EXPECT_EQ(plan.empty_starter_count, 0);
+  EXPECT_EQ(plan.problem, "");
+}
+
+TEST(RestartPlanTest, SkipsARetiredMemberIdAndNeverLeadsWithALearner) {
+  const std::set<MemberId> voters{2, 3, 4};
+  EXPECT_THAT(
+      plan_restart({make_disk("a", 1, 3, 55), make_disk("b", 2, 3, 60, voters), make_disk("c", 3, 2, 9)}).starter_names,
+      ElementsAre("b", "c"));
+  EXPECT_THAT(plan_restart(
+                  {make_disk("a", 9, 3, 99, {2, 3}), make_disk("b", 2, 3, 60, {2, 3}), make_disk("c", 3, 3, 9, {2, 3})})
+                  .starter_names,
+              ElementsAre("b", "c"));
+}
+
+TEST(RestartPlanTest, HalfOfTheVotersSufficeWithOneEmptyStarterButFewerDoNot) {
+  const RestartPlan half = plan_restart({{"a"}, {"b"}, make_disk("c", 3, 3, 60, {2, 3})});
+  EXPECT_EQ(half.problem, "");
+  EXPECT_EQ(half.empty_starter_count, 1);
+  EXPECT_THAT(plan_restart({{"a"}, {"b"}, make_disk("c", 3, 3, 60)}).problem, HasSubstr("only 1 of 3"));
+}
+
+TEST(RestartPlanTest, DisksThatCouldElectWithoutTheNewestStartEmpty) {
+  const RestartPlan plan = plan_restart(
+      {make_disk("a", 1, 2, 20), make_disk("b", 2, 2, 21), {"c"}, make_disk("d", 4, 5, 90, {1, 2, 3, 4, 5}), {"e"}});
+  EXPECT_THAT(plan.starter_names, ElementsAre("d"));
+  EXPECT_EQ(plan.empty_starter_count, 2);
+}
+
+TEST(RestartPlanTest, RefusesWithoutDataOrWithDisksOfTwoClusters) {
+  EXPECT_THAT(plan_restart({{"a"}, {"b"}, {"c"}}).problem, HasSubstr("bootstrap"));
+  NodeDisk foreign = make_disk("b", 2, 9, 9);
+  foreign.state->cluster_id = 8;
+  const RestartPlan plan = plan_restart({make_disk("a", 1, 2, 20), foreign, make_disk("c", 3, 2, 20)});
+  EXPECT_THAT(plan.problem, HasSubstr("different clusters"));
+  EXPECT_THAT(plan.starter_names, ElementsAre());
+}
+
+}  // namespace
+}  // namespace wovenline
