@@ -1,7 +1,4 @@
 add_subdirectory(engine)
-if(NOT TARGET wovenline_relay OR NOT TARGET wovenline_client)
-  return()
-endif()
 wovenline_add_library(simulator wovenline_simulator_engine wovenline_relay wovenline_client wovenline_control
                       wovenline_report)
 add_subdirectory(search)

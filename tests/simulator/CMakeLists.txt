@@ -1,0 +1,1 @@
+wovenline_add_tests(simulator unit wovenline_fault_search)

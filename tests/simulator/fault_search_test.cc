@@ -1,0 +1,95 @@
+#include "lab/simulator/search/fault_search.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/search/path_oracle.h"
+#include "lab/simulator/search/scenario_generator.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Pair;
+
+Scenario make_triangle(const std::string& events) {
+  return parse_scenario(R"(duration_s = 20
+regions = [{ name = "a" }, { name = "b" }, { name = "c" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }, { between = ["a", "c"], delay_ms = 40 }, { between = ["c", "b"], delay_ms = 40 }]
+calls = [{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [100, 100] }]
+events = [)" + events + "]",
+                        "test.toml");
+}
+
+std::vector<std::pair<Duration, Duration>> list_spans(const std::string& events) {
+  const Scenario scenario = make_triangle(events);
+  const CallPlan plan = make_call_plan(scenario, 1);
+  std::vector<std::pair<Duration, Duration>> spans;
+  for (const TimeSpan& span : PathOracle(scenario, plan).list_spans_with_path(0, {0.15, 350ms})) {
+    spans.emplace_back(span.start, span.end);
+  }
+  return spans;
+}
+
+const std::string kCutDirectLink = R"({ at_s = 2, action = "cut_link", between = ["b", "a"], one_way = true }, )";
+
+TEST(PathOracle, FindsADetourAndARelayOfAnotherRegion) {
+  EXPECT_THAT(list_spans(kCutDirectLink), ElementsAre(Pair(0s, 2s), Pair(2s, 20s)));
+  EXPECT_THAT(list_spans(R"({ at_s = 2, action = "kill", target = "a" })"), ElementsAre(Pair(0s, 2s), Pair(2s, 20s)));
+}
+
+TEST(PathOracle, CountsAReturningPathOnlyAfterTheSettlingTime) {
+  EXPECT_THAT(list_spans(kCutDirectLink + R"({ at_s = 1, until_s = 4, action = "black_hole", target = "c-0" })"),
+              ElementsAre(Pair(0s, 1s), Pair(1s, 2s), Pair(9s, 20s)));
+}
+
+TEST(PathOracle, RejectsPathsThatAreTooSlowLossyOrNarrow) {
+  for (const std::string condition : {"delay_ms = 170", "loss_percent = 16", "capacity_mbit_s = 0.1"}) {
+    EXPECT_THAT(list_spans(kCutDirectLink + R"({ at_s = 2, action = "brownout", region = "c", )" + condition + " }"),
+                ElementsAre(Pair(0s, 2s)));
+  }
+}
+
+TEST(ScenarioGenerator, WritesValidScenariosWithEveryAction) {
+  std::set<EventAction> actions;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    for (const Event& event : parse_scenario(generate_scenario(seed), "seed.toml").events) actions.insert(event.action);
+  }
+  EXPECT_EQ(actions.size(), kEventActionNames.size());
+}
+
+TEST(PromiseChecks, FindEachBreachThatIsWrittenIntoAHealthyRecord) {
+  Simulation simulation(make_triangle(""), 1);
+  Json report = simulation.finish_run();
+  const auto check_without = [&](Layer layer, size_t packet_count) {
+    RunRecord record = simulation.get_record();
+    std::fill_n(record.callers[0].arrivals[to_index(layer)].begin() + 400, packet_count, Arrival{});
+    return find_broken_promises(simulation.get_scenario(), simulation.get_plan(), record, report);
+  };
+  const auto has_kind = [](const std::string& kind) { return Field(&BrokenPromise::kind, kind); };
+  EXPECT_THAT(check_without(Layer::kAudio, 0), IsEmpty());
+  EXPECT_THAT(check_without(Layer::kAudio, 12), ElementsAre(has_kind("audio_share")));
+  EXPECT_THAT(check_without(Layer::kAudio, 51), testing::Contains(has_kind("audio_gap")));
+  EXPECT_THAT(check_without(Layer::kVideo0, 150), ElementsAre(has_kind("layer_order")));
+  report["violations"]["late"] = 1;
+  EXPECT_THAT(check_without(Layer::kAudio, 0), ElementsAre(has_kind("late")));
+}
+
+// Under the sanitizers, these seeds also take the protocol code through crashes, restarts and damaged datagrams.
+class RandomFaults : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaults, BreakNoPromise) {
+  for (const BrokenPromise& breach : check_scenario(parse_scenario(generate_scenario(GetParam()), "seed.toml"))) {
+    ADD_FAILURE() << breach.kind << ": " << breach.details;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaults, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace wovenline

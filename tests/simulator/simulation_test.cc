@@ -1,0 +1,66 @@
+#include "lab/simulator/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/debug_output.h"
+
+namespace wovenline {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kMesh = R"(warmup_s = 1
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30, jitter_ms = 3, loss_percent = 5, capacity_mbit_s = 6 }]
+)";
+
+Json simulate_text(const std::string& text, size_t thread_count = 1, uint64_t seed = 1) {
+  return Simulation(parse_scenario(kMesh + text, "test.toml", seed), thread_count).finish_run();
+}
+
+TEST(Simulation, OneSeedGivesOneReportOnAnyNumberOfThreads) {
+  const std::string text = R"(duration_s = 4
+calls = [{ name = "main", count = 40, from = "a", to = "b", video_kbit_s = [100], mean_duration_s = 9 }]
+events = [{ at_s = 1, until_s = 2, action = "kill", target = "a-0" }])";
+  const Json report = simulate_text(text);
+  EXPECT_GT(report["audio"]["delivered"], 1000);
+  EXPECT_EQ(simulate_text(text, 4), report);
+  EXPECT_NE(simulate_text(text, 4, 2)["audio"], report["audio"]);
+}
+
+TEST(Simulation, AdmissionsWaitForAControlMajority) {
+  const Json report = simulate_text(R"(duration_s = 9
+calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 1 }]
+events = [{ at_s = 0, until_s = 3, action = "kill", target = "control-leader" },
+          { at_s = 0, until_s = 4, action = "pause", target = "control-follower" }])");
+  EXPECT_EQ(report["calls"]["admitted"], 1);
+  EXPECT_GT(report["calls"]["admission_p99_ms"], 2900);
+  EXPECT_EQ(report["violations"]["lost_admission"], 0);
+}
+
+TEST(Simulation, ReportsTheGapWhileNoRelayRuns) {
+  const Json report = simulate_text(R"(duration_s = 8
+calls = [{ name = "main", count = 1, from = "a", to = "b" }]
+events = [{ at_s = 1, until_s = 3, action = "kill", target = "a" }, { at_s = 1, until_s = 3, action = "pause", target = "b" }]
+expect = { "audio.max_gap_ms" = { max = 1000 } })");
+  EXPECT_GT(report["audio"]["max_gap_ms"], 1900);
+  EXPECT_EQ(report["exit_status"], 1);
+  std::ostringstream output;
+  print_worst_flows(report, output);
+  EXPECT_THAT(output.str(), HasSubstr("losses: 0.9"));
+}
+
+TEST(Simulation, PrintsTheLinksOfTheChosenRelays) {
+  Simulation simulation(parse_scenario(kMesh + "duration_s = 1", "test.toml"), 1);
+  simulation.run_until(1s);
+  std::ostringstream output;
+  print_relay_states(simulation, "a-1", output);
+  EXPECT_THAT(output.str(), testing::StartsWith("1.00 s a-1: ready"));
+  EXPECT_THAT(output.str(), HasSubstr("link b-1: "));
+}
+
+}  // namespace
+}  // namespace wovenline
