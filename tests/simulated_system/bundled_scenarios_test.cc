@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/search/fault_search.h"
+#include "lab/simulator/simulation.h"
+#include "support/temporary_directory.h"
+
+namespace wovenline {
+namespace {
+
+constexpr size_t kThreadCount = 4;
+
+class BundledScenario : public testing::TestWithParam<std::string> {};
+
+TEST_P(BundledScenario, MeetsItsExpectations) {
+  const Scenario scenario = load_scenario(std::string(WOVENLINE_SOURCE_DIR) + "/scenarios/" + GetParam() + ".toml");
+  const TemporaryDirectory directory;
+  std::ostringstream summary;
+  EXPECT_EQ(write_report(Simulation(scenario, kThreadCount).finish_run(), directory.get_path(), summary), 0)
+      << summary.str();
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
+                         testing::Values("capacity_fall", "clean", "control_faults", "control_regions", "deadline",
+                                         "failover", "first_call", "four_hop_bursts", "four_hop_loss",
+                                         "four_hop_single_call", "herding_small", "hop_limit", "mobile_access",
+                                         "overload", "overload_burst", "region_loss"),
+                         [](const auto& info) { return info.param; });
+
+TEST(FaultSearch, FirstSeedsBreakNoPromise) {
+  const TemporaryDirectory directory;
+  std::ostringstream output;
+  EXPECT_EQ(run_fault_search({1, 100, kThreadCount, directory.get_path()}, output), 0) << output.str();
+}
+
+}  // namespace
+}  // namespace wovenline
