@@ -86,6 +86,13 @@ std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t
 }
 
 void PeerTracker::run_maintenance() {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary != nullptr && primary->is_healthy() && primary->get_state().service.route_overloaded) {
+    // Copies, or a move to a relay in another region, would bypass the shedding and starve the admitted calls.
+    audio_copy_end_time_ = report_copy_end_time_ = kDistantPast;
+    better_primary_ = kNoRelay;
+    return request_location();
+  }
   search_alternates();
   request_location();
   const RelayId better_primary = find_better_primary();

@@ -49,6 +49,7 @@ void CallerSession::handle_packet(Packet& packet) {
   }
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
+  if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   const IngressResult result = worker_.forwarder.route_from_caller(packet);
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
@@ -58,6 +59,7 @@ void CallerSession::handle_packet(Packet& packet) {
   service.has_route = !result.route.empty();
   service.route_layer_count =
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
+  service.route_overloaded = result.priority_limit < kFirstCopyRank;
   rank_.record_audio_outcome(worker_.now, service.route_layer_count == 0);
   update_service(service);
 }
@@ -179,9 +181,9 @@ void CallerSession::update_service(const ServiceState& service) {
 
 void CallerSession::send_state(uint32_t heartbeat_sequence) {
   RelayNotice state{.sequence = ++state_sequence_,
-                   .service = service_,
-                   .route_delay = route_delay_,
-                   .route_length = static_cast<uint8_t>(route_.size())};
+                    .service = service_,
+                    .route_delay = route_delay_,
+                    .route_length = static_cast<uint8_t>(route_.size())};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

@@ -21,7 +21,7 @@ class FlowRank {
   void update_rank(Instant now) {
     const double served_ratio = to_seconds(now - served_since_) / to_seconds(kNewcomerTime);
     if (served_ratio < 1) {
-      audio_rank_ = kFirstNewcomerRank + (hash_ >> 8) % kFirstNewcomerRank;
+      audio_rank_ = kFirstNewcomerRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewcomerRank);
       return;
     }
     const int seniority = static_cast<int>(kRanksPerDoubling * std::log2(served_ratio));
@@ -41,7 +41,6 @@ class FlowRank {
   }
 
  private:
-  static constexpr int kFirstNewcomerRank = 128;
   // Long enough for a link to settle after a burst of new calls.
   static constexpr Duration kNewcomerTime = 3s;
   // Rank 0 is reached after about an hour.

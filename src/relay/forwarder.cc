@@ -51,6 +51,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet) {
     header.hop_index = 0;
     if (!is_video_packet && !path.audio_copy_route.empty()) {
       Packet copy = packet;
+      copy.header.rank = get_copy_rank(header.rank);
       copy.header.route = path.audio_copy_route;
       copy.header.delay_ahead += path.audio_copy_delay;
       forward_packet(copy);
@@ -161,6 +162,7 @@ bool Forwarder::send_to_relay(Packet packet, RelayId destination, RelayId avoide
   PacketHeader& header = packet.header;
   header.route.truncate(header.hop_index + 1);
   header.delay_ahead = kAssumedAccessDelay;
+  if (!is_video(header.stream)) header.rank = get_copy_rank(header.rank);
   if (destination != header.route.back()) {
     if (header.route.contains(destination)) return false;
     const std::optional<Detour> detour =

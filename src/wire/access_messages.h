@@ -28,12 +28,14 @@ struct CallerHeartbeat {
 struct ServiceState {
   bool draining = false;
   bool has_route = true;
+  // The route sheds some flows' audio, so silence is no reason to try other relays.
+  bool route_overloaded = false;
   // How many layers, counted from audio, the mesh carries from this caller and the access link carries to it.
   uint8_t route_layer_count = kLayerCount;
   uint8_t downlink_layer_count = kLayerCount;
 
   bool operator==(const ServiceState&) const = default;
-  auto tie_fields() { return std::tie(draining, has_route, route_layer_count, downlink_layer_count); }
+  auto tie_fields() { return std::tie(draining, has_route, route_overloaded, route_layer_count, downlink_layer_count); }
 };
 
 struct RelayNotice {

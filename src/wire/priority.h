@@ -6,13 +6,22 @@
 namespace wovenline {
 
 // layer * 256 + rank; higher values are shed first. A video flow's rank is a hash that is the same in all its layers.
-// An audio flow's rank is 128 to 255 (a hash) while it is new or shed, and falls from 127 the longer it is served.
+// An audio flow's rank is 128 to 223 (a hash) while it is new or shed, and falls from 127 the longer it is served.
+// Audio that failover duplicates has a rank from 224, so that it never displaces another flow's only packet.
 // Access links carry one flow and use rank 0. Because a priority is in every packet, a relay sheds whole layers of
 // whole flows without flow state: it carries the packets whose priority is below a limit.
 using Priority = uint16_t;
 
 inline constexpr Priority kRanksPerLayer = 256;
 inline constexpr Priority kNoPriorityLimit = kLayerCount * kRanksPerLayer;
+
+inline constexpr uint8_t kFirstNewcomerRank = 128;
+inline constexpr uint8_t kFirstCopyRank = 224;
+
+// Keeps the order of ranks.
+constexpr uint8_t get_copy_rank(uint8_t audio_rank) {
+  return audio_rank >= kFirstCopyRank ? audio_rank : kFirstCopyRank + audio_rank / 8;
+}
 
 constexpr Priority make_priority(Layer layer, uint8_t rank) { return to_index(layer) * kRanksPerLayer + rank; }
 constexpr Layer get_priority_layer(Priority priority) { return static_cast<Layer>(priority / kRanksPerLayer); }

@@ -24,6 +24,8 @@ constexpr Duration kMinDelayChange = 5ms;
 
 // If this much delay is a queue, sending at the usual rate for another round trip makes audio late.
 constexpr Duration kLongQueueDelay = 70ms;
+// A link that others crowd out of a full queue measures almost no throughput, which is not its share.
+constexpr double kMinRoundRatio = 0.6;
 constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
@@ -36,7 +38,7 @@ constexpr Duration kSevereLossTestTime = 1200ms;
 
 Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
                  DataRate usual_rate)
-    : random_loss_fraction_(random_loss_fraction), usual_rate_(usual_rate), response_time_(now) {
+    : random_loss_fraction_(random_loss_fraction), usual_rate_(usual_rate), start_time_(now), response_time_(now) {
   start_round(now, signal_span, delay);
 }
 
@@ -59,6 +61,7 @@ DataRate Backoff::get_pacing_rate() const {
 void Backoff::start_round(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay) {
   ++round_count_;
   is_confirmed_ = has_queue_ = false;
+  min_throughput_ = throughput_ * kMinRoundRatio;
   round_start_time_ = now;
   signal_span_ = signal_span;
   recent_span_ = test_span_ = {};
@@ -92,7 +95,7 @@ void Backoff::update_throughput(const DelayMonitor& delay) {
   queue_delay_ = delay.get_queue_delay();
   has_queue_ = has_queue_ || delay.is_elevated();
   has_seen_queue_ = has_seen_queue_ || has_queue_;
-  throughput_ = signal_span_.get_throughput(random_loss_fraction_);
+  throughput_ = std::max(signal_span_.get_throughput(random_loss_fraction_), min_throughput_);
   const bool has_loss = has_excess_loss(signal_span_);
   const bool is_overflowing = has_loss && signal_span_.get_loss_fraction() > kSevereLoss &&
                               signal_span_.get_datagram_count() >= 4 * kMinSpanDatagramCount;

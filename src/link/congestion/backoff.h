@@ -35,6 +35,7 @@ class Backoff {
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
   bool has_seen_queue() const { return has_seen_queue_; }
   int get_round_count() const { return round_count_; }
+  Instant get_start_time() const { return start_time_; }
   // The datagrams sent in the current round.
   const DeliverySpan& get_test_span() const { return test_span_; }
 
@@ -52,6 +53,7 @@ class Backoff {
   std::optional<DataRate> confirmed_throughput_;
   bool has_seen_queue_ = false;
   int round_count_ = 0;
+  Instant start_time_;
   // The start of the first round since the signal last responded.
   Instant response_time_;
 
@@ -60,6 +62,7 @@ class Backoff {
   bool has_queue_ = false;
   Instant round_start_time_;
   DataRate throughput_;
+  DataRate min_throughput_;
   Duration queue_delay_{};
   Duration test_start_queue_delay_{};
   // Datagrams sent before the round, the newest of them not yet merged, and those sent during it.

@@ -20,11 +20,16 @@ constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
 constexpr double kHoldPacingGain = 0.96;
 // Audio is paced at no less than this multiple of its cost, which leaves room to repair what congestion dropped.
 constexpr double kAudioRepairHeadroom = 1.3;
+// Without acknowledgements a trunk sends its usual audio with copies, but not what failover adds, and then ever less.
+constexpr double kStalledAudioHeadroom = 2.5;
+constexpr Duration kStallHalfLife = 250ms;
+constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);
+constexpr Duration kUsualAudioAveragingTime = 2s;
 // One audio flow and control messages.
 constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
-// Other links' video gets this many rounds of a backoff to yield before new, and then established, audio is shed.
-constexpr int kNewAudioRoundCount = 2;
-constexpr int kEstablishedAudioRoundCount = 3;
+// Other links get this long to shed less important traffic before new, and then established, audio is shed.
+constexpr Duration kNewAudioProtectionTime = 400ms;
+constexpr Duration kEstablishedAudioProtectionTime = 1s;
 // Below this share of the audio's cost, the throughput is too low to wait for other links.
 constexpr double kAudioOverloadRatio = 0.6;
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -109,10 +114,20 @@ class CongestionController::Implementation {
     queued_bytes_ = queued_bytes;
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
-    is_stalled_ = !backoff_ && stall_.is_stalled(now, delay_.get_noise_margin());
+    stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
+    // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
+    is_stalled_ = stall_duration_ > (backoff_ ? kStallHalfLife : 0us);
   }
 
   std::optional<DataRate> get_pacing_rate() const {
+    const std::optional<DataRate> rate = get_state_pacing_rate();
+    if (!is_stalled_ || !is_trunk_) return rate;
+    const double decay = std::exp2(-std::max(to_seconds(stall_duration_) / to_seconds(kStallHalfLife) - 1, 0.0));
+    const DataRate stalled_rate = std::max(usual_audio_cost_ * (kStalledAudioHeadroom * decay), kMinStalledRate);
+    return std::min(rate.value_or(stalled_rate), stalled_rate);
+  }
+
+  std::optional<DataRate> get_state_pacing_rate() const {
     if (backoff_) return std::max(backoff_->get_pacing_rate(), min_pacing_rate_);
     if (!capacity_ && !is_policed_) return std::nullopt;
     if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
@@ -122,11 +137,12 @@ class CongestionController::Implementation {
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
   bool is_stalled() const { return is_stalled_; }
   bool is_policed() const { return backoff_ ? !backoff_->has_seen_queue() : is_policed_; }
-  double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
+  double get_random_loss_fraction() const { return std::min(loss_.get_random_loss_fraction(), kMaxRandomLoss); }
   std::optional<DataRate> get_capacity() const { return capacity_; }
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
  private:
+  Priority get_default_protected_limit() const { return is_trunk_ ? kOriginalAudioLimit : kAllAudioLimit; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
 
   // The datagrams that show congestion, or null.
@@ -176,7 +192,7 @@ class CongestionController::Implementation {
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     }
-    if (is_trunk_) reduce_audio_protection();
+    if (is_trunk_ && outcome == Backoff::Outcome::kPending) reduce_audio_protection(now);
 
     if (outcome != Backoff::Outcome::kPending) {
       if (outcome == Backoff::Outcome::kRelieved) suspicion_time_ = now;
@@ -195,12 +211,12 @@ class CongestionController::Implementation {
     }
   }
 
-  void reduce_audio_protection() {
-    const int round_count = backoff_->get_round_count();
+  void reduce_audio_protection(Instant now) {
+    const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
     const bool is_overloaded = backoff_->get_throughput() < audio_cost_ * kAudioOverloadRatio;
-    if (is_overloaded || round_count > kNewAudioRoundCount)
+    if (is_overloaded || duration > kNewAudioProtectionTime)
       protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
-    if (round_count > kEstablishedAudioRoundCount) protected_limit_ = 0;
+    if (duration > kEstablishedAudioProtectionTime) protected_limit_ = 0;
   }
 
   void schedule_probe(Instant now) {
@@ -228,6 +244,11 @@ class CongestionController::Implementation {
   void update_rates(Instant now) {
     former_rate_ =
         former_rate_ * std::max(1 - to_seconds(now - rate_update_time_) / to_seconds(kFormerRateMemory), 0.0);
+    if (!is_stalled_ && !backoff_) {
+      const DataRate cost = shedder_.get_cost(std::min(shedder_.get_limit(), kAllAudioLimit));
+      usual_audio_cost_ += (cost - usual_audio_cost_) *
+                           std::min(to_seconds(now - rate_update_time_) / to_seconds(kUsualAudioAveragingTime), 1.0);
+    }
     rate_update_time_ = now;
     shedder_.update_rates(now, loss_.get_random_loss_fraction(), backoff_ || loss_.is_suspect() || is_stalled_);
     if (capacity_ && !backoff_) update_probing(now);
@@ -248,14 +269,17 @@ class CongestionController::Implementation {
   }
 
   void update_limits(Instant now) {
-    if (!backoff_ && shedder_.get_limit() >= kAllAudioLimit) protected_limit_ = kAllAudioLimit;
+    if (!backoff_ && shedder_.get_limit() >= kEstablishedAudioLimit) {
+      protected_limit_ = std::max(protected_limit_, kEstablishedAudioLimit);
+      if (shedder_.get_limit() >= kAllAudioLimit) protected_limit_ = get_default_protected_limit();
+    }
     shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
                           backoff_ || now - backoff_end_time_ < kDeliveryDeadline ? 0 : queued_bytes_,
                           protected_limit_);
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
-    audio_cost_ = shedder_.get_cost(kAllAudioLimit);
+    audio_cost_ = shedder_.get_cost(get_default_protected_limit());
     min_pacing_rate_ = std::max(shedder_.get_cost(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
     if (probe_) {
       tolerance_ = get_probe_tolerance(shedder_.get_limit());
@@ -288,9 +312,11 @@ class CongestionController::Implementation {
   std::optional<CapacityProbe> probe_;
 
   // Priorities below this are neither shed nor paced below their cost.
-  Priority protected_limit_ = kAllAudioLimit;
+  Priority protected_limit_ = get_default_protected_limit();
   DataRate min_pacing_rate_ = kMinPacingRate;
   DataRate audio_cost_;
+  DataRate usual_audio_cost_;
+  Duration stall_duration_{};
   DataRate smoothing_rate_;
   DataRate usual_rate_;
   DataRate former_rate_;

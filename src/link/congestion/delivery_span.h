@@ -6,6 +6,9 @@
 
 namespace wovenline {
 
+// More loss than this is not assumed to be harmless when estimating capacity or sizing repair.
+inline constexpr double kMaxRandomLoss = 0.35;
+
 // The fate of the datagrams that were sent between two acknowledged ones.
 struct DeliverySpan {
   uint32_t feedback_count = 0;
@@ -45,7 +48,8 @@ struct DeliverySpan {
 
   // The rate that left the bottleneck. Random loss applies after it, so the datagrams lost that way count.
   DataRate get_throughput(double random_loss_fraction) const {
-    const double byte_count = std::min(delivered_bytes / (1 - random_loss_fraction), delivered_bytes + lost_bytes);
+    const double byte_count =
+        std::min(delivered_bytes / (1 - std::min(random_loss_fraction, kMaxRandomLoss)), delivered_bytes + lost_bytes);
     return DataRate::from_bytes(byte_count, std::max({send_duration, arrival_duration, kMinDuration}));
   }
 

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "link/congestion/delivery_span.h"
+
 namespace wovenline {
 namespace {
 
 constexpr double kHeaderFactor = 1.02;  // Offered sizes include the headers of a full datagram, but few are full.
 // Repair sends this many bytes per lost byte; parity needs a margin above the expected loss.
 constexpr double kRepairFactor = 1.5;
-constexpr double kMaxRepairedLoss = 0.35;
+
 constexpr Duration kOverheadAveragingTime = 1s;
 // Overhead is mostly audio's: small datagrams and copies. The bound keeps a stale average from shedding video.
 constexpr double kMaxOverheadPerAudioByte = 2;
@@ -42,7 +44,7 @@ void LoadShedder::update_rates(Instant now, double random_loss_fraction, bool is
   offered_load_.update_rates(now, std::min(recent_limits_[0], recent_limits_[1]));
   marginal_priority_ = offered_load_.find_marginal_priority(limit_);
 
-  const double loss = std::min(random_loss_fraction, kMaxRepairedLoss);
+  const double loss = std::min(random_loss_fraction, kMaxRandomLoss);
   cost_factor_ = kHeaderFactor * (1 + kRepairFactor * loss / (1 - loss));
   const Duration elapsed = now - update_time_;
   if (!is_congested && elapsed > 0us) {

@@ -7,7 +7,8 @@
 namespace wovenline {
 
 inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
-inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, 128);
+inline constexpr Priority kOriginalAudioLimit = make_priority(Layer::kAudio, kFirstCopyRank);
+inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewcomerRank);
 
 // Turns a rate budget into a priority limit, with hysteresis. The cost of a limit is the rate on the wire, with headers
 // and repair, of the media below it.

@@ -31,8 +31,10 @@ class StallDetector {
     is_idle_ = feedback.send_time >= send_time_;
   }
 
-  bool is_stalled(Instant now, Duration noise_margin) const {
-    return has_feedback() && !is_idle_ && now - progress_time_ > get_round_trip_time() + timeout_ + 2 * noise_margin;
+  // Zero while acknowledgements are not overdue.
+  Duration get_stall_duration(Instant now, Duration noise_margin) const {
+    if (!has_feedback() || is_idle_) return 0us;
+    return std::max(now - progress_time_ - get_round_trip_time() - timeout_ - 2 * noise_margin, 0us);
   }
 
   Duration get_round_trip_time() const { return std::min(min_round_trip_times_[0], min_round_trip_times_[1]); }

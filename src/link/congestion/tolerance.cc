@@ -34,8 +34,8 @@ double get_loss_increase(Priority priority) {
 }
 
 double get_carried_loss_increase(Priority marginal_priority) {
-  return get_priority_layer(marginal_priority) == Layer::kAudio ? kAudioLossIncrease
-                                                                : get_loss_increase(marginal_priority);
+  return marginal_priority < make_priority(Layer::kAudio, kFirstCopyRank) ? kAudioLossIncrease
+                                                                          : get_loss_increase(marginal_priority);
 }
 
 }  // namespace
