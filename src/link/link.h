@@ -88,8 +88,9 @@ class Link {
   // When poll must run next. Cheap; send_message, receive_datagram and poll change it.
   Instant get_next_timeout() const;
 
-  // True from about 80 ms after an acknowledgement was due and none made progress, until one does. It changes only in
-  // poll and receive_datagram. A suspect link probes often and keeps carrying messages.
+  // True from about 80 ms (up to 180 ms on a link with frequent outages) after an acknowledgement was due and none made
+  // progress, until one does. It changes only in poll and receive_datagram. A suspect link probes often and keeps
+  // carrying messages.
   bool is_suspect() const;
   // The send time of the newest acknowledged datagram, or kDistantPast.
   Instant get_last_acknowledged_send_time() const;

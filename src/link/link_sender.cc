@@ -89,8 +89,7 @@ void LinkSender::process_ack(Instant now, const AckFrame& frame) {
   if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
   if (!is_progress) return;
 
-  liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound(),
-                            detector_.get_loss().get_loss_fraction());
+  liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound(), detector_.get_loss());
   for (uint64_t number = detector_.get_first_unreported_number();
        number < detector_.get_next_number() && !liveness_.has_enough_outstanding(); ++number) {
     if (const SentDatagram& datagram = detector_.get_datagram(number); datagram.is_ack_eliciting()) {

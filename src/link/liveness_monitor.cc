@@ -1,12 +1,17 @@
 #include "link/liveness_monitor.h"
 
+#include <cmath>
+
 #include "link/frames.h"
 
 namespace wovenline {
 namespace {
 
 // Counted from when the first missing acknowledgement could have arrived. It leaves time to send audio on a backup.
-constexpr Duration kSuspicionDelay = 80ms;
+constexpr Duration kMinSuspicionDelay = 80ms;
+// On a link with outages the delay grows, up to this, until they cause about one false alarm per interval.
+constexpr Duration kMaxSuspicionDelay = 180ms;
+constexpr Duration kFalseAlarmInterval = 300s;
 // Allows for a late wake-up at either end.
 constexpr Duration kTimeoutMargin = 10ms;
 // Suspicion also needs this many datagrams overdue, so that the loss of one idle probe raises none. At 15% loss in
@@ -25,11 +30,20 @@ Duration draw_idle_interval(Random& random, Duration interval) {
   return random.draw_duration(interval * 3 / 4, interval);
 }
 
+// Outages have exponential lengths, and those of both directions interrupt acknowledgements.
+Duration choose_suspicion_delay(double loss_fraction, Duration burst_duration) {
+  if (burst_duration < 1ms) return kMinSuspicionDelay;
+  const double outage_count = 2 * loss_fraction * to_seconds(kFalseAlarmInterval) / to_seconds(burst_duration);
+  const Duration longest_outage = from_seconds(to_seconds(burst_duration) * std::log1p(outage_count));
+  return std::clamp(longest_outage + kMaxAckDelay, kMinSuspicionDelay, kMaxSuspicionDelay);
+}
+
 }  // namespace
 
 LivenessMonitor::LivenessMonitor(Instant now, Duration round_trip_bound, Duration idle_probe_interval, uint64_t seed)
     : last_eliciting_time_(now),
       round_trip_bound_(round_trip_bound),
+      suspicion_delay_(kMinSuspicionDelay),
       idle_probe_interval_(idle_probe_interval),
       random_(seed),
       required_count_(kMinOverdueCount) {
@@ -43,10 +57,12 @@ void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_ack
   const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + kTimeoutMargin;
   if (++outstanding_count_ == 1) first_due_time_ = due_time;
   if (timeout_count_ == 0) timeout_time_ = std::min(timeout_time_, overdue_time);
-  if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + kSuspicionDelay, overdue_time);
+  if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + suspicion_delay_, overdue_time);
 }
 
-void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound, double loss_fraction) {
+void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound, const LossEstimator& loss) {
+  const double loss_fraction = loss.get_loss_fraction();
+  suspicion_delay_ = choose_suspicion_delay(loss_fraction, loss.get_burst_duration());
   last_progress_time_ = now;
   round_trip_bound_ = round_trip_bound;
   required_count_ = static_cast<uint8_t>(kMinOverdueCount + kOverdueCountPerLoss * std::min(loss_fraction, 0.3));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/random.h"
-#include "link/round_trip_estimator.h"
+#include "link/loss_estimator.h"
 
 namespace wovenline {
 
@@ -15,7 +15,7 @@ class LivenessMonitor {
   // True once further outstanding datagrams would change nothing.
   bool has_enough_outstanding() const { return outstanding_count_ >= required_count_; }
   // An acknowledgement reported a newer datagram than any before. The estimates apply until the next one.
-  void record_progress(Instant now, Duration round_trip_bound, double loss_fraction);
+  void record_progress(Instant now, Duration round_trip_bound, const LossEstimator& loss);
   void record_eliciting_send(Instant now) { last_eliciting_time_ = now; }
 
   // Returns true if the next datagram must ask for an immediate acknowledgement, and be sent now.
@@ -41,6 +41,7 @@ class LivenessMonitor {
   Instant suspicion_time_ = kNever;
   Instant requested_probe_time_ = kNever;
   Duration round_trip_bound_;
+  Duration suspicion_delay_;
   Duration idle_probe_interval_;
   Duration next_idle_interval_;
   Random random_;

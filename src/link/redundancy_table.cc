@@ -12,6 +12,8 @@ namespace {
 // All costs are in transmissions of the message. These are the costs of missing the deadline, by traffic class: one
 // more copy is sent while it lowers the chance of a miss by more than their inverse.
 constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 20'000, 200, 120, 80};
+// An independent loss ruins the two or three other packets of its frame too, whereas an outage takes them anyway.
+constexpr double kBurstMissCostFactor = 0.5;
 // The cost of delaying audio by one round. It makes audio travel twice from about 6% loss on.
 constexpr double kAudioRoundCost = 16;
 constexpr int kMaxCopyCount = 4;
@@ -45,7 +47,8 @@ class TableSolver {
   TableSolver(LossProfile profile, TrafficClass traffic_class)
       : loss_(kLossLevels[profile.loss_level]),
         burst_(kBurstLevels[profile.burst_level]),
-        miss_cost_(kMissCosts[static_cast<size_t>(traffic_class)]),
+        miss_cost_(kMissCosts[static_cast<size_t>(traffic_class)] *
+                   (is_video(traffic_class) && burst_ > 0 ? kBurstMissCostFactor : 1)),
         round_cost_(traffic_class == TrafficClass::kAudio ? kAudioRoundCost : 0) {}
 
   std::unique_ptr<Grid<RedundancyChoice>> solve_table() {

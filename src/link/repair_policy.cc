@@ -31,7 +31,9 @@ constexpr double kMinTailProbeLoss = 0.025;
 }  // namespace
 
 RepairPolicy::RepairPolicy(const LinkConfig& config)
-    : uses_copies_(config.tuning.uses_copies), uses_retransmission_(config.tuning.uses_retransmission) {}
+    : kind_(config.kind),
+      uses_copies_(config.tuning.uses_copies),
+      uses_retransmission_(config.tuning.uses_retransmission) {}
 
 void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   conditions_ = conditions;
@@ -43,6 +45,12 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
 void RepairPolicy::finish_rate_interval(Duration elapsed) {
   const DataRate rate = DataRate::from_bytes(static_cast<double>(std::exchange(candidate_bytes_, 0)), elapsed);
   candidate_rate_ = (candidate_rate_ + rate) * 0.5;
+}
+
+// The hops ahead that are likely to be as lossy as this one: a trunk's loss says nothing about the last access link,
+// and an access link's nothing about trunks.
+uint8_t RepairPolicy::count_similar_hops(uint8_t hops_ahead) const {
+  return kind_ == LinkKind::kAccess ? std::min<uint8_t>(hops_ahead, 1) : std::max<uint8_t>(hops_ahead, 1) - 1;
 }
 
 RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack,
@@ -61,7 +69,8 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   // Without the floor, the first round trip of a jump in loss would go unrepaired.
   static const uint8_t kRetransmissionLevel = LossProfile::from_measurements(kMinRetransmissionLoss, 0).loss_level;
   profile.loss_level = std::max<uint8_t>(profile.loss_level, is_retransmission ? kRetransmissionLevel : 1);
-  const RedundancyChoice choice = choose_redundancy(profile, traffic_class, slack_rounds, hops_ahead);
+  const RedundancyChoice choice =
+      choose_redundancy(profile, traffic_class, slack_rounds, count_similar_hops(hops_ahead));
   const bool is_parity_class = is_video(traffic_class) || (traffic_class == TrafficClass::kAudio && !uses_copies_);
   if (allows_parity && is_parity_class && (choice.copy_count > 0 || slack < round)) {
     candidate_bytes_ += size;

@@ -55,6 +55,7 @@ class RepairPolicy {
   }
 
  private:
+  uint8_t count_similar_hops(uint8_t hops_ahead) const;
   RepairPlan plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
                                      bool is_retransmission, bool allows_parity);
 
@@ -64,6 +65,7 @@ class RepairPolicy {
   size_t candidate_bytes_ = 0;
   LossProfile profile_;
   LossProfile audio_profile_;
+  LinkKind kind_;
   bool uses_copies_;
   bool uses_retransmission_;
 };

@@ -172,11 +172,13 @@ bool LinkChain::forward_message(size_t hop, LinkDirection direction, uint64_t id
   for (size_t offset = 0; offset <= hops_ahead; ++offset) {
     delay_ahead += get_end(is_forward ? hop + offset : hop - offset, direction).get_delay() + 1ms;
   }
+  // As in a mesh, an access link follows the last trunk.
+  const uint8_t announced_hops = hops_ahead + (config_.hops[hop].kind == LinkKind::kTrunk ? 1 : 0);
   LinkEnd& sender = get_end(hop, direction);
   const MessageRecord& record = messages_[id];
   const Instant latest_departure(record.send_time + config_.deadline - delay_ahead + sender.clock_offset);
   return sender.link->send_message(sender.get_time(), {reinterpret_cast<const uint8_t*>(&id), sizeof id}, filler,
-                                   {record.priority, latest_departure, static_cast<uint8_t>(hops_ahead), deferrable});
+                                   {record.priority, latest_departure, announced_hops, deferrable});
 }
 
 void LinkChain::receive_message(const LinkEnd& receiver, Bytes message) {
