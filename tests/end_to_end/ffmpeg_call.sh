@@ -5,7 +5,7 @@
 set -euo pipefail
 
 wovenline=$(realpath "$1")
-scenario=$(realpath "$(dirname "$0")/../../scenarios/extra/lossy_pair.toml")
+scenario=$(realpath "$(dirname "$0")/../../examples/lossy_mesh.toml")
 work_directory=$(mktemp -d)
 cd "$work_directory"
 
@@ -39,9 +39,9 @@ list_frame_hashes() {
 }
 
 ffmpeg=(ffmpeg -nostdin -loglevel warning)
-"${ffmpeg[@]}" -f lavfi -i sine=frequency=440:sample_rate=48000 -f lavfi -i testsrc2=size=320x240:rate=30 -t 10 \
+"${ffmpeg[@]}" -f lavfi -i sine=frequency=440:sample_rate=48000 -f lavfi -i testsrc2=size=320x240:rate=30 -t 22 \
   -map 0 -map 1 -c:a libopus -b:a 32k -c:v libvpx -deadline realtime -b:v 500k -g 15 source.webm
-"${ffmpeg[@]}" -i source.webm -map 0:a -map 0:v -fps_mode passthrough -f framemd5 sent.md5
+"${ffmpeg[@]}" -i source.webm -t 20 -map 0:a -map 0:v -fps_mode passthrough -f framemd5 sent.md5
 
 "$wovenline" up "$scenario" --state-dir state >up.log 2>&1 &
 wait_until test -f state/cluster.json
@@ -74,10 +74,10 @@ a=rtpmap:111 opus/48000/2
 m=video 6006 RTP/AVP 96
 a=rtpmap:96 VP8/90000
 EOF
-# The receiver ends by itself, listen_timeout seconds after the last packet.
-"${ffmpeg[@]}" -protocol_whitelist file,udp,rtp -localaddr "$receiver_ip" -listen_timeout 5 \
+# The sender goes on for 2 s after the part that is compared, so the receiver ends by itself.
+"${ffmpeg[@]}" -protocol_whitelist file,udp,rtp -localaddr "$receiver_ip" \
   -max_delay 500000 -reorder_queue_size 500 -i call.sdp \
-  -map 0:a -map 0:v -fps_mode passthrough -f framemd5 received.md5 >receiver.log 2>&1 &
+  -t 20 -map 0:a -map 0:v -fps_mode passthrough -f framemd5 received.md5 >receiver.log 2>&1 &
 receiver_pid=$!
 wait_until is_udp_address_bound "$receiver_ip:6006"
 
@@ -94,5 +94,5 @@ exact_video_count=$(comm -12 <(list_frame_hashes 1 sent.md5 | sort) <(list_frame
 echo "decoded $received_audio_count of $sent_audio_count audio frames"
 echo "decoded $exact_video_count of $sent_video_count video frames bit for bit"
 # Without repair, 85% of the audio would arrive, and few video frames would have all their packets and references.
-((sent_audio_count >= 500 && received_audio_count * 100 >= sent_audio_count * 98))
-((sent_video_count >= 300 && exact_video_count * 100 >= sent_video_count * 90))
+((sent_audio_count >= 1000 && received_audio_count * 100 >= sent_audio_count * 98))
+((sent_video_count >= 600 && exact_video_count * 100 >= sent_video_count * 90))

@@ -123,15 +123,6 @@ class ExamplesTest(unittest.TestCase):
         caller = self.start_process("python/caller.py", "p1.ticket", "5", self.caller_ips[0], stdout=subprocess.PIPE)
         self.assertGreaterEqual(read_figures(caller)["audio_packets"], 50 * 4)
 
-    def test_ffmpeg_decodes_opus_and_vp8_through_gateways(self):
-        self.start_cluster_and_admit_call()
-        self.start_gateways(layer_count=2)
-        receiver = self.start_process("ffmpeg/receive_rtp.sh", TOOL_IP, ".")
-        wait_until(lambda: is_udp_port_bound(6006), "ffmpeg's ports")
-        self.run_command("ffmpeg/send_rtp.sh", TOOL_IP, str(MEDIA_SECONDS))
-        receiver.wait(timeout=60)
-        self.assert_decoded_media([(320, 180)])
-
     def test_gstreamer_decodes_three_layers_through_gateways(self):
         self.start_cluster_and_admit_call()
         self.start_gateways(layer_count=4)
