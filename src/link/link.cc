@@ -124,6 +124,10 @@ Instant Link::get_last_acknowledged_send_time() const {
 
 Instant Link::get_last_receive_time() const { return implementation_->get_last_receive_time(); }
 
+double Link::get_instant_loss_fraction() const {
+  return implementation_->get_sender().get_detector().get_loss().get_instant_loss_fraction();
+}
+
 void Link::request_probe(Instant now) { implementation_->get_sender().get_liveness().request_probe(now); }
 
 void Link::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor) {

@@ -104,6 +104,8 @@ class Link {
 
   // Media is carried if its priority is below this limit.
   Priority get_priority_limit() const;
+  // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
+  double get_instant_loss_fraction() const;
   LinkStatistics get_statistics() const;
   const NetworkPath& get_path() const;
 

@@ -6,6 +6,7 @@ namespace wovenline {
 namespace {
 
 // An average forgets over whichever is longer, its time or its count, so that a thin link has enough samples.
+constexpr double kInstantSeconds = 0.03;
 constexpr double kFastSeconds = 0.1;
 constexpr double kFastCount = 32;
 constexpr double kSlowSeconds = 1;
@@ -42,6 +43,7 @@ void LossEstimator::record_outcomes(Instant now, uint32_t delivered_count, uint3
     if (average.lost < 0.01) average.lost = 0;
   };
   const double scale = std::clamp(to_seconds(burst_duration_) / kBurstSecondsPerMemory, 1.0, kMaxMemoryScale);
+  update_average(instant_, kInstantSeconds, kFastCount);
   update_average(fast_, scale * kFastSeconds, scale * kFastCount);
   update_average(slow_, scale * kSlowSeconds, scale * kSlowCount);
 }

@@ -18,6 +18,8 @@ class LossEstimator {
   double get_loss_fraction() const { return slow_.get_fraction(); }
   // As above, but it rises within about 100 ms of a jump.
   double get_recent_loss_fraction() const;
+  // The mean over about 30 ms, whatever the bursts.
+  double get_instant_loss_fraction() const { return instant_.get_fraction(); }
   // The time over which losses are correlated: near the mean outage, and near zero for independent loss.
   Duration get_burst_duration() const { return burst_duration_; }
 
@@ -31,6 +33,7 @@ class LossEstimator {
 
   void record_run(Instant send_time, bool is_missing);
 
+  Average instant_;
   Average fast_;
   Average slow_;
   Instant last_update_time_ = kDistantPast;

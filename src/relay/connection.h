@@ -33,6 +33,8 @@ class Connection : private MessageHandler {
   // Returns false if message is malformed.
   virtual bool handle_control_message(Bytes message) = 0;
   virtual void handle_suspicion_change() {}
+  // Called before the link is polled, which discards the messages that it sheds.
+  virtual void check_overload() {}
   // Returns when it is due again.
   virtual Instant run_maintenance() = 0;
 

@@ -95,6 +95,7 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
     const Instant next_time = connection.run_maintenance();
     if (!connection.closed_) connection.maintenance_time_ = next_time;
   }
+  if (!connection.closed_) connection.check_overload();
   if (connection.link_.get_next_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
   if (connection.closed_ && connection.maintenance_time_ <= worker_.now) {
     connections_.erase(ConnectionId{connection.id_});

@@ -100,6 +100,7 @@ void Forwarder::forward_packet(Packet& packet) {
       !worker_.relay_messages.pass_probe(packet, is_lane_usable ? &lane->get_link() : nullptr, probe_buffer)) {
     return;
   }
+  if (is_lane_usable && lane->is_overloaded()) copy_around_bottleneck(packet);
   if (is_lane_usable) return send_on_lane(*lane, packet, neighbour.delay);
   const bool is_detoured = send_around_hop(packet);
   if (lane != nullptr &&
@@ -139,6 +140,17 @@ void Forwarder::reroute_sent_packet(Packet& packet) {
   send_around_hop(packet);
 }
 
+void Forwarder::copy_around_bottleneck(const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.stream != Stream::kAudio) return;
+  Route crossed = header.route;
+  crossed.truncate(header.hop_index + 1);
+  const RelayId next_hop = header.route[header.hop_index + 1];
+  const std::optional<Detour> detour =
+      worker_.paths.find_detour(worker_.now, crossed, header.route.back(), next_hop, header.call_id);
+  if (detour && detour->bypasses_bottleneck) send_to_relay(packet, header.route.back(), next_hop);
+}
+
 // When the failed hop ends at the egress, the egress itself may be dead. Video then goes to the receiver's next relay,
 // and audio to all of them.
 bool Forwarder::send_around_hop(const Packet& packet) {
@@ -166,7 +178,7 @@ bool Forwarder::send_to_relay(Packet packet, RelayId destination, RelayId avoide
   if (destination != header.route.back()) {
     if (header.route.contains(destination)) return false;
     const std::optional<Detour> detour =
-        worker_.paths.find_detour(worker_.now, header.route, destination, avoided_next_hop);
+        worker_.paths.find_detour(worker_.now, header.route, destination, avoided_next_hop, header.call_id);
     if (!detour) return false;
     header.route = detour->route;
     header.delay_ahead += detour->delay;

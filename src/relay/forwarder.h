@@ -29,6 +29,8 @@ class Forwarder {
   void forward_packet(Packet& packet);
   // The packet is as it was sent to a next hop that has since become suspect.
   void reroute_sent_packet(Packet& packet);
+  // Sends a copy of audio whose next hop is overloaded, if a detour does not share that hop's bottleneck.
+  void copy_around_bottleneck(const Packet& packet);
 
   // Returns nullopt, and counts the packet, if it can no longer arrive in time.
   std::optional<MessageOptions> get_message_options(const PacketHeader& header);

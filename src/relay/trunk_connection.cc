@@ -12,6 +12,10 @@ constexpr Duration kIdleProbeInterval = 2s;
 // After this long without an acknowledgement the neighbour has probably lost the session.
 constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
+// Far above the 15% that repair is designed for.
+constexpr double kOverloadLossFraction = 0.5;
+// An overload that outlasts a loss burst is reported as the link's loss, ahead of the slow average.
+constexpr Duration kLastingOverload = 80ms;
 
 }  // namespace
 
@@ -69,6 +73,21 @@ void TrunkConnection::handle_suspicion_change() {
   });
 }
 
+void TrunkConnection::check_overload() {
+  const bool is_overloaded =
+      link_.get_priority_limit() < kRanksPerLayer || link_.get_instant_loss_fraction() > kOverloadLossFraction;
+  const bool is_onset = is_overloaded && overload_since_ == kNever;
+  overload_since_ = is_overloaded ? std::min(overload_since_, worker_.now) : kNever;
+  if (!is_onset || link_.is_suspect()) return;
+  if (link_.get_priority_limit() < kRanksPerLayer) report_measurement();
+  link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
+    std::optional<Packet> packet = parse_packet(message);
+    if (!packet || packet->header.hop_index == 0) return;
+    --packet->header.hop_index;
+    worker_.forwarder.copy_around_bottleneck(*packet);
+  });
+}
+
 Instant TrunkConnection::run_maintenance() {
   const bool has_retired_key = worker_.keys.find_key(session_.key_id) == nullptr;
   if (get_suspect_duration() >= kLaneTimeout || (has_retired_key && worker_.now - worker_.keys_time > kLaneTimeout)) {
@@ -85,10 +104,12 @@ Instant TrunkConnection::run_maintenance() {
 
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
+  const double overload_loss =
+      worker_.now - overload_since_ >= kLastingOverload ? link_.get_instant_loss_fraction() : 0;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
                                     .round_trip_time = statistics.min_round_trip_time,
-                                    .loss_fraction = statistics.loss_fraction,
+                                    .loss_fraction = std::max(statistics.loss_fraction, overload_loss),
                                     .send_rate = statistics.send_rate,
                                     .audio_rate = statistics.audio_rate,
                                     .capacity = statistics.capacity,

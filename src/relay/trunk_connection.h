@@ -33,6 +33,8 @@ class TrunkConnection final : public Connection {
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
   Duration get_suspect_duration() const;
+  // True while the link sheds audio or loses too much to repair it, although acknowledgements arrive.
+  bool is_overloaded() const { return overload_since_ != kNever; }
 
  private:
   void handle_open() override;
@@ -40,6 +42,7 @@ class TrunkConnection final : public Connection {
   void handle_packet(Packet& packet) override;
   bool handle_control_message(Bytes message) override;
   void handle_suspicion_change() override;
+  void check_overload() override;
   Instant run_maintenance() override;
 
   void report_measurement();
@@ -47,6 +50,7 @@ class TrunkConnection final : public Connection {
   const LaneSession session_;
   const Instant open_time_;
   Instant suspect_since_ = kNever;
+  Instant overload_since_ = kNever;
   Instant last_media_time_ = kDistantPast;
 };
 

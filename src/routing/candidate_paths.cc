@@ -31,6 +31,11 @@ constexpr float kCopyMissProbability = 0.005;
 
 }  // namespace
 
+bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
+  const auto& pairs = first.metrics.region_pairs;
+  return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return second.metrics.region_pairs.contains(pair); });
+}
+
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
   const Route& route = first.choice.route;
   const Route& other = second.choice.route;
@@ -61,7 +66,8 @@ void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route
     if (path == nullptr) {
       // A full table gives up a path without flows: a down one first, else the one that was needed longest ago.
       const auto get_rank = [](const CandidatePath& item) {
-        return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown, item.last_needed_time);
+        return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown,
+                          std::max(item.last_needed_time, item.hold_down_end));
       };
       path = &*std::min_element(paths_.begin(), paths_.end(),
                                 [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
@@ -115,13 +121,15 @@ bool CandidatePaths::update_health(Instant now) {
                                                                                 : PathHealth::kHealthy;
     if (health != PathHealth::kHealthy) {
       if (path.health == PathHealth::kHealthy) path.failure_start = now;
-      has_new_failure |= path.slot_count > 0 && health > path.health;
+      if (path.slot_count > 0 && health > path.health) {
+        has_new_failure = true;
+        if (health >= PathHealth::kSilent) last_failure_time_ = now;
+      }
       path.failure_end = now;
     }
     path.health = health;
     path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
   }
-  if (has_new_failure) last_failure_time_ = now;
   return has_new_failure;
 }
 
@@ -131,7 +139,8 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   for (const CandidatePath& other : paths_) {
     if (&other == &path || !other.is_healthy() || other.is_shedding_audio()) continue;
     const size_t shared_count = count_shared_parts(path, other);
-    // Against loss or overload, a copy through the same bottleneck only adds load.
+    // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
+    if (share_region_pair(path, other) && (path.metrics.headroom || other.metrics.headroom)) continue;
     const bool is_independent = shared_count == 0 || other.metrics.miss_probability < path.metrics.miss_probability / 2;
     if (path.is_healthy() && !is_independent) continue;
     const float cost = other.get_target_cost() + kSharedRegionPairCost * static_cast<float>(shared_count);
@@ -149,8 +158,9 @@ void CandidatePaths::update_choices(Instant now) {
   });
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
+    // The relay in front of a hop that sheds audio makes its own copies.
     const bool needs_copy =
-        !path.is_healthy() || path.is_shedding_audio() || path.metrics.miss_probability > kCopyMissProbability;
+        !path.is_shedding_audio() && (!path.is_healthy() || path.metrics.miss_probability > kCopyMissProbability);
     const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);

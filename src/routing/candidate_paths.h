@@ -87,6 +87,7 @@ class CandidatePaths {
   Instant last_failure_time_ = kDistantPast;
 };
 
+bool share_region_pair(const CandidatePath& first, const CandidatePath& second);
 // The number of links, region pairs and transit relays that two paths have in common.
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
 

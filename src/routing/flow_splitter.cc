@@ -66,11 +66,6 @@ float get_decay(Duration age, Duration half_life) {
   return static_cast<float>(std::exp2(-to_seconds(age) / to_seconds(half_life)));
 }
 
-bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
-  const auto& pairs = first.metrics.region_pairs;
-  return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return second.metrics.region_pairs.contains(pair); });
-}
-
 }  // namespace
 
 FlowSplitter::FlowSplitter(std::vector<CandidatePath>& paths, Instant now, uint64_t seed)
@@ -111,16 +106,27 @@ float FlowSplitter::get_shed_fraction(const CandidatePath& path) const {
   return shed / std::max(1.0F, std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
 }
 
+const CandidatePath* FlowSplitter::find_overloaded_path(Instant now, const CandidatePath& path) const {
+  if (now < path.hold_down_end) return &path;
+  const auto sibling = std::find_if(paths_.begin(), paths_.end(), [&](const CandidatePath& other) {
+    return now < other.hold_down_end && share_region_pair(path, other);
+  });
+  return sibling == paths_.end() ? nullptr : &*sibling;
+}
+
 float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) const {
-  return path.get_target_cost() + kShedCost * get_shed_fraction(path) + (now < path.hold_down_end ? kHoldDownCost : 0) +
+  return path.get_target_cost() + kShedCost * get_shed_fraction(path) +
+         (find_overloaded_path(now, path) != nullptr ? kHoldDownCost : 0) +
          kSuspectCost * static_cast<float>(path.health);
 }
 
 std::optional<DataRate> FlowSplitter::estimate_room(Instant now, const CandidatePath& path) const {
-  if (now >= path.hold_down_end) return path.metrics.headroom;
-  DataRate room = path.carried_rate;
+  const CandidatePath* overloaded = find_overloaded_path(now, path);
+  if (overloaded == nullptr) return path.metrics.headroom;
+  DataRate room = overloaded->carried_rate;
   for (const Slot& slot : slots_) {
-    if (slot.path == &path - paths_.data()) room = room - DataRate::from_bytes_per_second(slot.bytes_per_second);
+    if (slot.path == &path - paths_.data() || slot.path == overloaded - paths_.data())
+      room = room - DataRate::from_bytes_per_second(slot.bytes_per_second);
   }
   return std::max(room, DataRate());
 }
@@ -210,6 +216,7 @@ PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
   if (!weights) return kNoPath;
   Slot& slot = slots_[flow_hash % kSlotCount];
   move_slots(now, {&slot}, *weights);
+  if (tolerance > 0) slot.move_time = last_forced_move_time_;
   return slot.path;
 }
 
@@ -283,10 +290,10 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
     if (get_shed_fraction(target) == 0) room += estimate_room(now, target).value_or(rate);
   }
   const Duration delay = std::min(kReliefDelay + kReliefDelayPerCost * static_cast<int>(extra_cost), kMaxReliefDelay);
-  if (!path.is_shedding_audio() && now - path.shedding_start < delay) return;
+  const bool is_abandoned = path.is_shedding_audio() || shed_fraction > kAbandonShedFraction;
+  if (!path.is_shedding_audio() && now - path.shedding_start < (is_abandoned ? delay - kReliefDelay : delay)) return;
 
   // The excess moves as far as there is room. Beyond that, a part of the difference in shedding moves.
-  const bool is_abandoned = path.is_shedding_audio() || shed_fraction > kAbandonShedFraction;
   const double excess = is_abandoned ? 1 : shed_fraction + kReliefMargin;
   const double fitting = std::min(excess, room.to_bytes_per_second() / (rate.to_bytes_per_second() + 1));
   const double fraction = std::max<double>(fitting, (shed_fraction - target_shed_fraction) * kEqualizationGain);
@@ -321,7 +328,7 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
     const bool is_ready = target.is_healthy() && target.priority_limit == kNoPriorityLimit &&
                           now - target.failure_end >= kRecoveryDuration &&
                           now - target.probes.get_answered_send_time() < kConfirmationAge;
-    const float hold_down_cost = now < target.hold_down_end ? 2 * kLargeGain : 0;
+    const float hold_down_cost = find_overloaded_path(now, target) != nullptr ? 2 * kLargeGain : 0;
     return is_ready ? path.metrics.cost - target.get_target_cost() - hold_down_cost : 0;
   };
   float gain = 0;

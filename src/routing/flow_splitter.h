@@ -59,6 +59,8 @@ class FlowSplitter {
 
   // The share of this egress's bytes that path would shed.
   float get_shed_fraction(const CandidatePath& path) const;
+  // Returns path, or a path through one of its region pairs, if that is in hold-down; else null.
+  const CandidatePath* find_overloaded_path(Instant now, const CandidatePath& path) const;
   float get_placement_cost(Instant now, const CandidatePath& path) const;
   // The rate that path can take on, or nullopt if no bottleneck is known.
   std::optional<DataRate> estimate_room(Instant now, const CandidatePath& path) const;

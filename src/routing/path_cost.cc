@@ -17,6 +17,9 @@ constexpr float kLatenessFactor = 4;
 constexpr float kFlapLevelCost = 20;
 // Breaks ties towards trunks within a plane, so traffic forms few thick trunks that batch and repair well.
 constexpr float kCrossPlaneCost = 1.5;
+// Such loss means that capacity has collapsed. The link counts as shedding audio before its own limit has followed.
+constexpr uint8_t kCollapseLossPercent = 50;
+constexpr Priority kCollapseLimit = kRanksPerLayer / 2;
 constexpr float kFailedRegionPairRisk = 40;
 constexpr float kFailedRelayRisk = 100;
 
@@ -26,6 +29,7 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
                            const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
                         .priority_limit = link.get_priority_limit(),
+                        .headroom_code = link.headroom_code,
                         .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level,
                         .risk = regions.has_failed_incoming_link(to) ? kFailedRelayRisk : 0};
   float loss_percent = link.loss_percent;
@@ -35,13 +39,18 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     const RegionPairState& siblings = regions.get_link(source.region, target.region);
     if (source.plane != target.plane) estimate.fixed_cost += kCrossPlaneCost;
     if (siblings.has_failed_link) estimate.risk += kFailedRegionPairRisk;
+    // The lowest of many noisy delays is probably an error.
+    estimate.risk += std::max(0.0F, siblings.delay_sum_ms / siblings.usable_link_count - estimate.delay_ms - 1);
+    // A link below its share of a full bottleneck does not shed yet.
+    estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
+    if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
     if (siblings.media_link_count > 0 && !link.carries_media) {
       loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
-      estimate.priority_limit = std::min<Priority>(
-          estimate.priority_limit, siblings.limit_code_sum * kPriorityLimitStep / siblings.media_link_count);
     }
   }
   estimate.loss_fraction = loss_percent / 100;
+  if (link.loss_percent >= kCollapseLossPercent)
+    estimate.priority_limit = std::min(estimate.priority_limit, kCollapseLimit);
   return estimate;
 }
 
@@ -77,7 +86,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
-    if (const std::optional<DataRate> headroom = decode_headroom(link->headroom_code)) {
+    if (const std::optional<DataRate> headroom = decode_headroom(links.back().headroom_code)) {
       metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
     }
     const RegionSlot from_region = directory.nodes[from].region;

@@ -14,6 +14,8 @@ inline constexpr float kHopCost = 3;
 inline constexpr float kMeshBudgetMs = 290;
 // The cost of transit through a draining relay: above that of any timely detour.
 inline constexpr float kDrainingCost = 500;
+// A link that sheds all video costs 150 ms more, so the search offers the ways around it.
+inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
 
 // The regions at the two ends of a link.
 using RegionPair = uint16_t;
@@ -23,6 +25,7 @@ struct LinkEstimate {
   float delay_ms = 0;
   float loss_fraction = 0;
   Priority priority_limit = kNoPriorityLimit;
+  uint8_t headroom_code = 0;
   // The cost of the hop itself and of flapping.
   float fixed_cost = 0;
   // The cost of signs that the link may have failed unnoticed. It counts against moving flows onto a link, and is no

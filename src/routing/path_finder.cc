@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace wovenline {
-namespace {
-
-// A link that sheds all video costs 150 ms more, so the search offers the ways around it.
-constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
-
-}  // namespace
 
 void SearchPenalties::add_route(const Route& route, float link_cost, float region_pair_cost, float relay_cost) {
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {

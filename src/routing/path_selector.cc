@@ -1,11 +1,10 @@
 #include "routing/path_selector.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <deque>
 #include <utility>
 
+#include "routing/detour_cache.h"
 #include "routing/flow_splitter.h"
 
 namespace wovenline {
@@ -26,10 +25,6 @@ constexpr size_t kMaxSearchesPerPoll = 16;
 // A route with no alternative is still used for this long after it fails, in case the failure is a loss burst.
 constexpr Duration kLastRouteGrace = 300ms;
 constexpr Duration kProbeLifetime = 2s;
-constexpr size_t kMaxDetourCacheSize = 4096;
-// A detour avoids the failed hop's region pair and its far relay, because either may be the cause.
-constexpr float kFailedRegionPairCost = 80;
-constexpr float kFailedRelayCost = 300;
 
 struct Egress {
   Egress(RelayId self, RelayId egress, Instant now, uint64_t seed)
@@ -57,9 +52,6 @@ struct SentProbe {
   Route route;
   Instant send_time;
 };
-
-// The crossed relays, padded with kNoRelay, then the destination and the avoided next hop.
-using DetourKey = std::array<RelayId, kMaxRouteLength + 2>;
 
 template <typename Predicate>
 bool has_path(const Egress& egress, Predicate predicate) {
@@ -113,14 +105,9 @@ class PathSelector::Implementation {
     return &egress->candidates.get_paths()[path].choice;
   }
 
-  std::optional<Detour> find_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop) {
-    DetourKey key{};
-    std::copy(crossed.begin(), crossed.end(), key.begin());
-    key[kMaxRouteLength] = destination;
-    key[kMaxRouteLength + 1] = avoided_next_hop;
-    if (const auto cached = detours_.find(key); cached != detours_.end()) return cached->second;
-    if (detours_.size() >= kMaxDetourCacheSize) detours_.clear();
-    return detours_[key] = search_detour(crossed, destination, avoided_next_hop);
+  std::optional<Detour> find_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop,
+                                    uint64_t flow_hash) {
+    return detours_.find_detour(finder_, crossed, destination, avoided_next_hop, flow_hash);
   }
 
   void record_probe_result(Instant now, const PathProbeResult& result) {
@@ -181,7 +168,7 @@ class PathSelector::Implementation {
   // Each egress is evaluated again by its next packet or the next tick, so the work is spread out.
   void invalidate_paths() {
     ++generation_;
-    detours_.clear();
+    detours_.clear_entries();
   }
 
   void balance_egress(Instant now, Egress& egress) {
@@ -234,17 +221,6 @@ class PathSelector::Implementation {
     }
   }
 
-  std::optional<Detour> search_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop) {
-    SearchPenalties penalties{.excluded_next_hop = avoided_next_hop};
-    if (avoided_next_hop != kNoRelay)
-      penalties.add_route({self_, avoided_next_hop}, 0, kFailedRegionPairCost, kFailedRelayCost);
-    const std::optional<Route> route = finder_.find_route(crossed, destination, penalties);
-    if (!route) return std::nullopt;
-    Route remainder;
-    for (size_t hop = crossed.size() - 1; hop < route->size(); ++hop) remainder.push_back((*route)[hop]);
-    return Detour{*route, from_milliseconds(finder_.evaluate_route(remainder).delay_ms)};
-  }
-
   PathSelectorConfig config_;
   RelayId self_;
   Random random_;
@@ -253,7 +229,7 @@ class PathSelector::Implementation {
   uint64_t generation_ = 1;
   std::vector<Egress*> egress_by_id_;
   std::vector<std::unique_ptr<Egress>> egresses_;
-  absl::flat_hash_map<DetourKey, std::optional<Detour>> detours_;
+  DetourCache detours_;
   // Consecutive probe IDs, ending before next_probe_id_.
   std::deque<SentProbe> sent_probes_;
   uint32_t next_probe_id_;
@@ -275,8 +251,8 @@ const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_
   return implementation_->select_path(now, egress, flow_hash, layer, size);
 }
 std::optional<Detour> PathSelector::find_detour(Instant /*now*/, const Route& crossed, RelayId destination,
-                                                RelayId avoided_next_hop) {
-  return implementation_->find_detour(crossed, destination, avoided_next_hop);
+                                                RelayId avoided_next_hop, uint64_t flow_hash) {
+  return implementation_->find_detour(crossed, destination, avoided_next_hop, flow_hash);
 }
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
   implementation_->record_probe_result(now, result);

@@ -37,6 +37,8 @@ struct Detour {
   Route route;
   // From this relay to the destination.
   Duration delay{};
+  // The route carries all audio and has no link between the regions of this relay and of the avoided hop.
+  bool bypasses_bottleneck = false;
 };
 
 // An end-to-end check. The relay sends it along route, without detours, and the egress echoes it.
@@ -67,8 +69,10 @@ class PathSelector {
 
   // The cheapest way on to destination for a packet that has crossed `crossed`, which ends with this relay. It repeats
   // no relay, stays within kMaxRouteLength and does not start with a hop to avoided_next_hop, which may be kNoRelay.
-  // Results are cached, because this runs for every packet while a hop is suspect.
-  std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop);
+  // flow_hash chooses among disjoint detours of similar cost. Results are cached, because this runs for every packet
+  // while a hop is suspect.
+  std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
+                                    uint64_t flow_hash = 0);
 
   void record_probe_result(Instant now, const PathProbeResult& result);
   // Appends the probes that are due, and moves flows between paths.

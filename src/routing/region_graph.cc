@@ -21,10 +21,15 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
     }
     if (!state.usable) continue;
     link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));
+    link.delay_sum_ms += decode_delay_ms(state.delay_code);
+    ++link.usable_link_count;
+    if (state.headroom_code != 0 && (link.min_headroom_code == 0 || state.headroom_code < link.min_headroom_code)) {
+      link.min_headroom_code = state.headroom_code;
+    }
     if (!state.carries_media) continue;
     ++link.media_link_count;
     link.loss_percent_sum += state.loss_percent;
-    link.limit_code_sum += state.limit_code;
+    link.min_limit_code = std::min(link.min_limit_code, state.limit_code);
   }
 }
 

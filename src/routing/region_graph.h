@@ -14,10 +14,14 @@ inline constexpr float kInfiniteCost = 1e9;
 struct RegionPairState {
   // Over the usable links.
   float min_delay_ms = kInfiniteCost;
-  // The usable links that carry media, and sums over them.
+  float delay_sum_ms = 0;
+  uint16_t usable_link_count = 0;
+  // Over the usable links that carry media.
   uint16_t media_link_count = 0;
   uint32_t loss_percent_sum = 0;
-  uint32_t limit_code_sum = 0;
+  uint8_t min_limit_code = kNoLimitCode;
+  // Over the links with a known bottleneck; 0 if there is none.
+  uint8_t min_headroom_code = 0;
   bool has_failed_link = false;
 };
 

@@ -18,7 +18,7 @@ std::optional<Route> find_route(const TopologyBuilder& builder, RelayId destinat
 float find_min_cost(const Topology& topology, const Route& route, RelayId destination, RelayId relay_count) {
   const PathMetrics metrics = evaluate_path(topology, route);
   if (!metrics.usable) return kInfiniteCost;
-  if (route.back() == destination) return metrics.cost;
+  if (route.back() == destination) return metrics.cost + metrics.risk;
   float min_cost = kInfiniteCost;
   for (RelayId next = 1; next <= relay_count && route.size() < kMaxRouteLength; ++next) {
     if (route.contains(next)) continue;
@@ -52,7 +52,8 @@ TEST(PathFinderTest, MatchesExhaustiveSearchOnRandomGraphs) {
       ++(route ? reachable_count : too_far_count);
       if (!route) continue;
       EXPECT_EQ(route->back(), destination);
-      EXPECT_NEAR(evaluate_path(*topology, *route).cost, expected_cost, 0.01) << "seed " << seed;
+      const PathMetrics metrics = evaluate_path(*topology, *route);
+      ASSERT_NEAR(metrics.cost + metrics.risk, expected_cost, 0.01) << "seed " << seed;
     }
   }
   EXPECT_GT(reachable_count, 1000);

@@ -1,0 +1,73 @@
+#include "routing/detour_cache.h"
+
+#include <algorithm>
+
+#include "common/random.h"
+
+namespace wovenline {
+namespace {
+
+constexpr size_t kMaxEntryCount = 4096;
+// A detour avoids the failed hop's region pair and its far relay, because either may be the cause.
+constexpr float kFailedRegionPairCost = 150;
+constexpr float kFailedRelayCost = 300;
+// Detoured packets have little time left, so they are spread only over short detours that cost about the same.
+constexpr float kMaxExtraCost = 30;
+constexpr float kMaxSpreadDelayMs = kMeshBudgetMs / 3;
+
+}  // namespace
+
+DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Route& crossed, RelayId destination,
+                                                    RelayId avoided_next_hop) {
+  DetourList detours;
+  if (finder.get_topology() == nullptr || crossed.empty()) return detours;
+  const Directory& directory = finder.get_topology()->get_directory();
+  const RegionSlot own_region = directory.find_region(crossed.back());
+  const RegionPair avoided_pair = make_region_pair(own_region, directory.find_region(avoided_next_hop));
+  SearchPenalties penalties{.excluded_next_hop = avoided_next_hop};
+  if (avoided_next_hop != kNoRelay) {
+    penalties.add_route({crossed.back(), avoided_next_hop}, 0, kFailedRegionPairCost, kFailedRelayCost);
+  }
+  std::vector<RegionPair> used_pairs;
+  float first_cost = 0;
+  while (detours.size() < DetourList::kCapacity) {
+    const std::optional<Route> route = finder.find_route(crossed, destination, penalties);
+    if (!route) break;
+    Route remainder;
+    std::copy(route->begin() + crossed.size() - 1, route->end(), std::back_inserter(remainder));
+    const PathMetrics metrics = finder.evaluate_route(remainder);
+    const auto& pairs = metrics.region_pairs;
+    const bool bypasses_bottleneck = !pairs.contains(avoided_pair) && metrics.priority_limit >= kRanksPerLayer;
+    if (detours.empty()) {
+      first_cost = metrics.cost + metrics.risk;
+    } else if (!bypasses_bottleneck || metrics.cost + metrics.risk > first_cost + kMaxExtraCost ||
+               metrics.delay_ms > kMaxSpreadDelayMs ||
+               (avoided_next_hop != destination && remainder.contains(avoided_next_hop)) ||
+               std::find_first_of(pairs.begin(), pairs.end(), used_pairs.begin(), used_pairs.end()) != pairs.end()) {
+      break;
+    }
+    detours.push_back({*route, from_milliseconds(metrics.delay_ms), bypasses_bottleneck});
+    if (pairs.empty()) break;
+    used_pairs.insert(used_pairs.end(), pairs.begin(), pairs.end());
+    penalties.add_route(remainder, 0, kFailedRegionPairCost, 0);
+  }
+  return detours;
+}
+
+std::optional<Detour> DetourCache::find_detour(PathFinder& finder, const Route& crossed, RelayId destination,
+                                               RelayId avoided_next_hop, uint64_t flow_hash) {
+  Key key{};
+  std::copy(crossed.begin(), crossed.end(), key.begin());
+  key[kMaxRouteLength] = destination;
+  key[kMaxRouteLength + 1] = avoided_next_hop;
+  auto entry = entries_.find(key);
+  if (entry == entries_.end()) {
+    if (entries_.size() >= kMaxEntryCount) entries_.clear();
+    entry = entries_.emplace(key, search_detours(finder, crossed, destination, avoided_next_hop)).first;
+  }
+  const DetourList& detours = entry->second;
+  if (detours.empty()) return std::nullopt;
+  return detours[mix_bits(flow_hash) % detours.size()];
+}
+
+}  // namespace wovenline
