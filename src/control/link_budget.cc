@@ -9,8 +9,6 @@ namespace {
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 // The rest is for feedback, routing, the error of the estimate, and uneven shares among the link's trunks.
 constexpr double kAudioShareOfCapacity = 0.8;
-// Loss takes room for repair. Loss above this comes from congestion, which admission prevents, or ends in a detour.
-constexpr double kMaxChargedLoss = 0.2;
 // A longer path leaves too little of the deadline for both access links.
 constexpr Duration kMaxPathDelay = 300ms;
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.
@@ -20,7 +18,7 @@ double get_audio_capacity_kbit_s(const MeshLink& link) {
   double capacity = kUnlimited;
   if (link.measured_capacity) capacity = link.measured_capacity->to_kbit_s();
   if (link.configured_capacity) capacity = std::min(capacity, link.configured_capacity->to_kbit_s());
-  return capacity * kAudioShareOfCapacity * (1 - std::min(link.loss_fraction, kMaxChargedLoss));
+  return capacity * kAudioShareOfCapacity;
 }
 
 }  // namespace

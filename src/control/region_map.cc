@@ -9,8 +9,10 @@ namespace {
 
 // Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
 constexpr double kSaturatedCpuLoad = 0.85;
-// Trunks forget a bottleneck while they probe or when they restart. It is retained for this long, unless the link
-// carries kDisprovingRateFactor times as much.
+// An admission cannot be undone, so a rise of the estimate counts only after kRiseDelay. Trunks also forget a
+// bottleneck while they probe or when they restart, so it is retained for kCapacityRetention. Neither applies once the
+// link delivers kDisprovingRateFactor times as much. See journal/admission-capacity.md.
+constexpr Duration kRiseDelay = 3s;
 constexpr Duration kCapacityRetention = 10s;
 constexpr double kDisprovingRateFactor = 1.2;
 
@@ -100,9 +102,9 @@ void RegionMap::add_measured_links(Instant now, const RelayRegistry& registry) {
     MeshLink& link = links_[index];
     link.usable = measurement.usable;
     if (totals[index].has_delay()) link.delay = measurement.delay;
-    link.send_rate = measurement.send_rate;
+    link.delivered_rate = measurement.send_rate * (1 - measurement.loss_fraction);
     link.loss_fraction = measurement.loss_fraction;
-    link.measured_capacity = measurement.capacity;
+    if (measurement.capacity) link.measured_capacity = *measurement.capacity * (1 - measurement.loss_fraction);
     link.capacity_time = now;
   }
 }
@@ -112,7 +114,7 @@ void RegionMap::add_configured_link(const ConfiguredLink& configured) {
   const std::optional<RegionIndex> second = find_region(configured.regions[1]);
   if (!first || !second) return;
   for (MeshLink* link : {&get_mutable_link(*first, *second), &get_mutable_link(*second, *first)}) {
-    link->configured_capacity = configured.capacity;
+    if (configured.capacity) link->configured_capacity = *configured.capacity * (1 - link->loss_fraction);
     if (!link->delay) link->delay = configured.delay;
   }
 }
@@ -125,7 +127,10 @@ void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
     const std::optional<RegionIndex> to = find_region(previous.regions_[index % previous.regions_.size()].name);
     if (!from || !to) continue;
     MeshLink& link = get_mutable_link(*from, *to);
-    if (link.measured_capacity || link.send_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
+    if (link.delivered_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
+    if (link.measured_capacity &&
+        (link.measured_capacity <= earlier.measured_capacity || now - earlier.capacity_time > kRiseDelay))
+      continue;
     link.measured_capacity = earlier.measured_capacity;
     link.capacity_time = earlier.capacity_time;
   }

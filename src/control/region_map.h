@@ -37,10 +37,9 @@ struct MeshLink {
   bool usable = false;
   // The lowest that was last measured or configured, whether or not the link is usable now.
   std::optional<Duration> delay;
-  DataRate send_rate;
-  // Weighted by send_rate.
+  DataRate delivered_rate;
   double loss_fraction = 0;
-  // nullopt while no bottleneck is known.
+  // Both capacities are what remains after loss, which repair must make up for. nullopt while no bottleneck is known.
   std::optional<DataRate> measured_capacity;
   // When measured_capacity was last reported.
   Instant capacity_time;

@@ -3,8 +3,8 @@
 namespace wovenline {
 namespace {
 
-// 50 packets/s, each with about 45 bytes of end-to-end seal, route and share of the datagram headers.
-constexpr uint32_t kAudioOverheadKbitS = 18;
+// 50 packets/s, each with 56 bytes of end-to-end seal and route, and about 14 of datagram headers and feedback.
+constexpr uint32_t kAudioOverheadKbitS = 28;
 
 }  // namespace
 
