@@ -24,6 +24,9 @@ constexpr Duration kNodeCheckInterval = 100ms;
 constexpr Duration kStartMargin = 200ms;
 // Relays are given a new clock offset only when it has changed by this much.
 constexpr Duration kClockOffsetTolerance = 250us;
+// With more relay threads than cores, equal shares would starve the emulator, through which all of them send.
+// See journal/emulator.md.
+constexpr int kOversubscribedRelayNiceness = 10;
 
 bool needs_old_disks(const Scenario& scenario) {
   return std::any_of(scenario.events.begin(), scenario.events.end(),
@@ -100,14 +103,31 @@ void Cluster::start_emulator(const ClusterOptions& options) {
 }
 
 void Cluster::start_nodes() {
+  const size_t relay_thread_count =
+      scenario_.relays.size() * scenario_.relay_worker_count / layout_.get_machine_count();
+  const int relay_niceness =
+      relay_thread_count > std::thread::hardware_concurrency() ? kOversubscribedRelayNiceness : 0;
   for (LabNodeIndex node = 0; node < nodes_.size(); ++node) {
     if (!layout_.is_local_node(scenario_, node)) continue;
     const bool is_relay = node < scenario_.relays.size();
-    nodes_[node] = std::make_unique<NodeProcess>(directory_, node, is_relay, [this, node, is_relay](pid_t pid) {
+    const auto register_process = [this, node, is_relay](pid_t pid) {
       if (!is_relay) emulator_->post_request("/process", {{"node_index", node}, {"pid", pid}});
-    });
+    };
+    nodes_[node] = std::make_unique<NodeProcess>(
+        directory_, NodeProcess::Config{node, is_relay, is_relay ? relay_niceness : 0, register_process});
   }
   supervise_processes();
+}
+
+void Cluster::apply_event(LabNodeIndex node, const Event& event, bool is_undo) {
+  if (!nodes_[node]) return;
+  nodes_[node]->apply_event(event, is_undo);
+  if (is_undo) nodes_[node]->start_if_due();
+  if (event.action != EventAction::kBlackHole) return;
+  // A relay that is down or restarts has no such fault, so a failure needs no handling.
+  client_.send_request(get_admin_url(node),
+                       {"POST", nodes_[node]->is_black_hole() ? "/black_hole?enabled=1" : "/black_hole?enabled=0"},
+                       kStartTimeout, [](const HttpResult&) {});
 }
 
 void Cluster::bootstrap_control_nodes() {

@@ -45,10 +45,7 @@ void EventPlayer::play_step(ActiveEvent& active, Duration time, bool is_undo) {
   for (const LabNodeIndex node : active.targets) {
     if (node >= scenario.relays.size()) control_fault_counts_[node - scenario.relays.size()] += is_undo ? -1 : 1;
     if (event.target.kind > NodeSelector::Kind::kControl) line += " (" + get_node_name(scenario, node) + ")";
-    if (NodeProcess* process = cluster_.find_node(node)) {
-      process->apply_event(event, is_undo);
-      if (is_undo) process->start_if_due();
-    }
+    cluster_.apply_event(node, event, is_undo);
   }
   observe_step_(line);
 }

@@ -29,10 +29,6 @@ void copy_directory(const std::filesystem::path& source, const std::filesystem::
 
 }  // namespace
 
-NodeProcess::NodeProcess(const ClusterDirectory& directory, LabNodeIndex index, bool is_relay,
-                         std::function<void(pid_t)> observe_start)
-    : directory_(directory), index_(index), is_relay_(is_relay), observe_start_(std::move(observe_start)) {}
-
 std::optional<int> NodeProcess::reconcile_process() {
   std::optional<int> unexpected_status;
   if (process_ && wait_until_readable(process_->get_fd(), 0us)) {
@@ -50,12 +46,12 @@ std::optional<int> NodeProcess::reconcile_process() {
 void NodeProcess::start_if_due() {
   if (process_ || stop_count_ > 0 || has_crashed_) return;
   replace_disk();
-  process_ = std::make_unique<ChildProcess>(
-      ChildProcessOptions{.arguments = {get_executable_path(), is_relay_ ? "relay" : "control", "--config",
-                                        directory_.get_config_file(index_)},
-                          .log_file = directory_.get_log_file(index_)});
+  process_ = std::make_unique<ChildProcess>(ChildProcessOptions{
+      .arguments = {"nice", "-n", std::to_string(config_.niceness), get_executable_path(),
+                    config_.is_relay ? "relay" : "control", "--config", directory_.get_config_file(config_.index)},
+      .log_file = directory_.get_log_file(config_.index)});
   if (pause_count_ > 0) signal_processes(SIGSTOP);
-  observe_start_(process_->get_pid());
+  config_.observe_start(process_->get_pid());
 }
 
 void NodeProcess::apply_event(const Event& event, bool is_undo) {
@@ -68,7 +64,6 @@ void NodeProcess::apply_event(const Event& event, bool is_undo) {
     write_clock_offset();
   } else if (event.action == EventAction::kBlackHole) {
     black_hole_count_ += change;
-    apply_black_hole();
   } else if (stop_count_ += change; is_undo) {
     has_crashed_ = false;
     if (event.disk != DiskState::kKeep) next_disk_ = event.disk;
@@ -87,12 +82,10 @@ void NodeProcess::set_machine_clock_offset(Duration offset) {
 }
 
 void NodeProcess::write_clock_offset() const {
-  if (!is_relay_) return;
-  write_file_atomically(directory_.get_clock_offset_file(index_),
+  if (!config_.is_relay) return;
+  write_file_atomically(directory_.get_clock_offset_file(config_.index),
                         std::to_string(to_milliseconds(clock_step_ + machine_clock_offset_)) + "\n");
 }
-
-void NodeProcess::apply_black_hole() const {}
 
 void NodeProcess::signal_processes(int signal_number) const {
   if (!process_) return;
@@ -115,15 +108,16 @@ void NodeProcess::release_process() {
 void NodeProcess::save_old_disk() {
   signal_processes(SIGSTOP);
   std::this_thread::sleep_for(kSignalSettleTime);
-  copy_directory(directory_.get_disk(index_), directory_.get_old_disk(index_));
+  copy_directory(directory_.get_disk(config_.index), directory_.get_old_disk(config_.index));
   signal_processes(SIGCONT);
 }
 
 void NodeProcess::replace_disk() {
   const DiskState disk = std::exchange(next_disk_, DiskState::kKeep);
-  if (is_relay_ || disk == DiskState::kKeep) return;
-  std::filesystem::remove_all(directory_.get_disk(index_));
-  if (disk == DiskState::kOld) copy_directory(directory_.get_old_disk(index_), directory_.get_disk(index_));
+  if (config_.is_relay || disk == DiskState::kKeep) return;
+  std::filesystem::remove_all(directory_.get_disk(config_.index));
+  if (disk == DiskState::kOld)
+    copy_directory(directory_.get_old_disk(config_.index), directory_.get_disk(config_.index));
 }
 
 std::optional<pid_t> NodeProcess::get_pid() const {

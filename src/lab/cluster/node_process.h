@@ -12,9 +12,17 @@ namespace wovenline {
 
 class NodeProcess {
  public:
-  // observe_start gets the pid of each new process. directory outlives the node.
-  NodeProcess(const ClusterDirectory& directory, LabNodeIndex index, bool is_relay,
-              std::function<void(pid_t)> observe_start);
+  struct Config {
+    LabNodeIndex index = 0;
+    bool is_relay = false;
+    // Added to the launcher's nice value.
+    int niceness = 0;
+    // Gets the pid of each new process.
+    std::function<void(pid_t)> observe_start;
+  };
+
+  // directory outlives the node.
+  NodeProcess(const ClusterDirectory& directory, Config config) : directory_(directory), config_(std::move(config)) {}
   ~NodeProcess() { kill_processes(); }
 
   // Starts the process unless it runs or a fault keeps it down.
@@ -29,6 +37,8 @@ class NodeProcess {
   // Copies a control node's disk, for kill events with disk = "old". The node is paused meanwhile.
   void save_old_disk();
 
+  // Whether a black_hole event is active. The relay learns it through its admin port.
+  bool is_black_hole() const { return black_hole_count_ > 0; }
   // nullopt while it is down.
   std::optional<pid_t> get_pid() const;
   // Of all its processes so far, from the kernel: user and system time, and the peak resident size.
@@ -41,12 +51,9 @@ class NodeProcess {
   void release_process();
   void replace_disk();
   void write_clock_offset() const;
-  void apply_black_hole() const;
 
   const ClusterDirectory& directory_;
-  const LabNodeIndex index_;
-  const bool is_relay_;
-  const std::function<void(pid_t)> observe_start_;
+  const Config config_;
   std::unique_ptr<ChildProcess> process_;
   // The active kill and drain events, pause events and black_hole events.
   int stop_count_ = 0;

@@ -1,6 +1,8 @@
 #include "lab/emulator/datagram_worker.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include "net/clocks.h"
 #include "runtime/support/logging.h"
@@ -23,6 +25,22 @@ constexpr size_t kQueueCapacity = 400'000;
 constexpr Duration kMaxReceiveDuration = 1ms;
 // A larger age of a timestamp means that the wall clock was stepped.
 constexpr Duration kMaxTimestampAge = 10s;
+
+// Since Linux 6.12, a thread that asks for a short time slice preempts others when it wakes. It needs no privilege,
+// gains no CPU share, and older kernels ignore it.
+void request_short_time_slice() {
+  struct {
+    uint32_t size = sizeof(*this);
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t runtime_ns = std::chrono::nanoseconds(kPollInterval).count();
+    uint64_t deadline_ns = 0;
+    uint64_t period_ns = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 void shift_transit(Transit& transit, Duration offset) {
   transit.send_time += offset;
@@ -83,6 +101,7 @@ void DatagramWorker::read_clocks() {
 void DatagramWorker::run_loop() {
   prctl(PR_SET_NAME, "emulator-udp");
   prctl(PR_SET_TIMERSLACK, 1000);
+  if (!getenv("NOSLICE")) request_short_time_slice();
   Instant polling_end_time = kDistantPast;
   Instant cleanup_time = kDistantPast;
   for (Duration timeout = 0us; !is_stopping_;) {
