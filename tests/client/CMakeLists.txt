@@ -1,0 +1,1 @@
+wovenline_add_tests(client unit wovenline_client)

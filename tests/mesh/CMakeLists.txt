@@ -1,0 +1,1 @@
+wovenline_add_tests(mesh unit wovenline_relay wovenline_client)

@@ -1,0 +1,124 @@
+#include <gmock/gmock.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+using testing::ElementsAre;
+
+struct WorkerLayout {
+  size_t first_worker_count;
+  size_t first_lane_count;
+  size_t second_worker_count;
+  size_t second_lane_count;
+};
+
+class WorkerLayoutTest : public testing::TestWithParam<WorkerLayout> {};
+
+TEST_P(WorkerLayoutTest, EveryCallIsDeliveredExactlyOnce) {
+  const WorkerLayout& layout = GetParam();
+  MemoryMesh mesh({{.worker_count = layout.first_worker_count, .lanes_per_trunk = layout.first_lane_count},
+                   {.worker_count = layout.second_worker_count, .lanes_per_trunk = layout.second_lane_count}});
+  std::vector<std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&>> calls;
+  for (CallId call_id = 1; call_id <= 5; ++call_id) {
+    calls.push_back(mesh.add_call(call_id));
+    calls.back().first.payload_sizes = {120, 4, 1000, kMaxPayloadSize};
+  }
+  mesh.run_for(500ms);
+  for (const auto& [first, second] : calls) {
+    EXPECT_THAT(mesh.measure_delivery(first, second, 100ms), ElementsAre(1, 1, 1, 1));
+    EXPECT_EQ(first.client->get_status(), CallStatus::kConnected);
+  }
+  EXPECT_EQ(mesh.get_relay(1).get_status().primary_caller_count, calls.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, WorkerLayoutTest,
+                         testing::Values(WorkerLayout{1, 0, 1, 0}, WorkerLayout{3, 0, 3, 0}, WorkerLayout{4, 0, 3, 0},
+                                         WorkerLayout{4, 1, 2, 1}, WorkerLayout{1, 4, 5, 2}));
+
+TEST(CallTest, BothCallersLearnOfAOneWayOutageWithinASecondAndRecover) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(3s);
+  const SocketAddress blocked = first.address;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.source != blocked; };
+  mesh.run_for(1s);
+  EXPECT_EQ(first.client->get_status(), CallStatus::kUnreachable);
+  EXPECT_EQ(first.client->get_status_reason(), StatusReason::kNoRelay);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kUnreachable);
+  EXPECT_EQ(second.client->get_status_reason(), StatusReason::kPeerSilent);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh.run_for(8s);
+  EXPECT_EQ(first.client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
+}
+
+TEST(CallTest, MutedCallStaysConnected) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(1s);
+  second.events.clear();
+  first.payload_sizes = {};
+  mesh.run_for(5s);
+  EXPECT_THAT(second.events, testing::IsEmpty());
+  EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
+}
+
+TEST(CallTest, KeyFrameRequestReachesTheSenderOnce) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(1s);
+  first.events.clear();
+  second.client->request_key_frame(kDistantPast, Layer::kVideo1);
+  mesh.run_for(1s);
+  EXPECT_THAT(first.events, ElementsAre(testing::FieldsAre(ClientEvent::Type::kKeyFrameRequested, Layer::kVideo1)));
+}
+
+TEST(CallTest, RelayShortOfCpuShedsVideoFromTheTopAndKeepsAudio) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  first.payload_sizes = {120, 500, 500, 500};
+  mesh.run_for(1s);
+  std::vector<int> layer_masks{first.client->get_send_target().active_layer_mask};
+  for (int step = 0; step < 30; ++step) {
+    mesh.get_relay(2).set_cpu_load(0, 1.0);
+    mesh.run_for(100ms);
+    const int mask = first.client->get_send_target().active_layer_mask;
+    if (mask != layer_masks.back()) layer_masks.push_back(mask);
+  }
+  EXPECT_THAT(layer_masks, ElementsAre(0b1111, 0b111, 0b11, 0b1));
+  EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 0, 0, 0));
+  for (int step = 0; step < 30; ++step) {
+    mesh.get_relay(2).set_cpu_load(0, 0.2);
+    mesh.run_for(100ms);
+  }
+  EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));
+}
+
+TEST(CallTest, DrainMovesTheCallWithoutLoss) {
+  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
+  auto [first, second] = mesh.add_call(5);
+  second.payload_sizes = {120, 700};
+  mesh.run_for(2s);
+  mesh.get_relay(1).begin_drain();
+  EXPECT_THAT(mesh.measure_delivery(second, first, 3s), ElementsAre(1, 1, 0, 0));
+  EXPECT_EQ(first.client->get_statistics().primary_relay, 3);
+  EXPECT_TRUE(mesh.get_relay(1).is_drained());
+}
+
+TEST(CallTest, ClosingTellsThePeerAndLeavesAQualityRecord) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(2s);
+  const size_t delivered_count = first.deliveries[0].size();
+  mesh.close_caller(first);
+  mesh.run_for(100ms);
+  EXPECT_EQ(second.client->get_status_reason(), StatusReason::kCallEnded);
+  const LoadReport report = mesh.get_relay(1).build_load_report();
+  ASSERT_EQ(report.ended_calls.size(), 1);
+  EXPECT_EQ(report.ended_calls[0].on_time_packets[0], delivered_count);
+}
+
+}  // namespace
+}  // namespace wovenline

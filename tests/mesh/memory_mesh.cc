@@ -1,0 +1,138 @@
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+
+class MemoryMesh::Sink final : public DatagramSink {
+ public:
+  Sink(MemoryMesh& mesh, const SocketAddress& source) : mesh_(mesh), source_(source) {}
+
+  MutableBytes begin_datagram() override { return buffer_; }
+  void commit_datagram(const NetworkPath& path, size_t size) override {
+    mesh_.inject_datagram(source_, path.remote, Bytes(buffer_).first(size));
+  }
+
+ private:
+  MemoryMesh& mesh_;
+  SocketAddress source_;
+  std::array<uint8_t, kMaxDatagramSize> buffer_;
+};
+
+MemoryMesh::MemoryMesh(std::vector<RelayConfig> configs) : configs_(std::move(configs)) {
+  std::vector<RelayContact> contacts;
+  for (size_t index = 0; index < configs_.size(); ++index) {
+    const auto id = static_cast<RelayId>(index + 1);
+    const std::string& region = configs_[index].self.region;
+    contacts.push_back({id,
+                        "relay-" + std::to_string(id),
+                        region.empty() ? "region-" + std::to_string(id) : region,
+                        {{IpAddress::from_ipv4(0xc0000200 + id), 7000}}});
+  }
+  for (size_t index = 0; index < configs_.size(); ++index) {
+    RelayConfig& config = configs_[index];
+    config.self = contacts[index];
+    config.seeds = contacts;
+    config.keys = keys_;
+    relays_.push_back(std::make_unique<Relay>(config, now_, get_wall_time(), entropy_, [](size_t) {}));
+  }
+  run_for(3s);
+}
+
+Ticket MemoryMesh::issue_ticket(CallId call_id, ParticipantIndex participant, const AttachmentList& relays,
+                                const AttachmentList& peer_relays, Duration lifetime, const LayerRates& rates) const {
+  const Grant grant{call_id, participant, 0, rates, get_wall_time() + lifetime, {1, participant}};
+  Ticket ticket{.call_id = call_id,
+                .participant = participant,
+                .rates_kbit_s = rates,
+                .sealed_grant = seal_grant(grant, keys_.get_active_key()),
+                .proof_key = grant.proof_key,
+                .end_to_end_key = {2},
+                .peer_relays = peer_relays};
+  for (RelayId id : relays) ticket.relays.push_back(configs_[id - 1].self);
+  return ticket;
+}
+
+MemoryMesh::Caller& MemoryMesh::add_caller(const Ticket& ticket) {
+  const SocketAddress address{IpAddress::from_ipv4(0xc6336401), static_cast<uint16_t>(callers_.size() + 1)};
+  return callers_.emplace_back(Caller{address, std::make_unique<Client>(ClientConfig{}, ticket, now_, entropy_)});
+}
+
+std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> MemoryMesh::add_call(CallId call_id, const LayerRates& rates) {
+  return {add_caller(issue_ticket(call_id, 0, {1}, {2}, 24h, rates)),
+          add_caller(issue_ticket(call_id, 1, {2}, {1}, 24h, rates))};
+}
+
+void MemoryMesh::close_caller(Caller& caller) {
+  Sink sink(*this, caller.address);
+  caller.client->close_call(now_, sink);
+  caller.client.reset();
+}
+
+void MemoryMesh::inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes) {
+  Datagram datagram{now_ + kDelay, source, destination, ByteVector(bytes.begin(), bytes.end())};
+  if (filter(datagram)) network_.push_back(std::move(datagram));
+}
+
+void MemoryMesh::run_for(Duration duration) {
+  for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+    for (; !network_.empty() && network_.front().arrival_time <= now_; network_.pop_front()) {
+      deliver_datagram(network_.front());
+    }
+    for (size_t index = 0; index < relays_.size(); ++index) {
+      if (now_.time_since_epoch() % 250ms == 0s) relays_[index]->observe_wall_clock(now_, get_wall_time());
+      Sink sink(*this, configs_[index].self.addresses.front());
+      for (size_t worker = 0; worker < configs_[index].worker_count; ++worker) relays_[index]->poll(worker, now_, sink);
+    }
+    for (Caller& caller : callers_) {
+      if (caller.client) run_caller(caller);
+    }
+  }
+}
+
+// A datagram goes to a random worker, as on a kernel that does not steer.
+void MemoryMesh::deliver_datagram(Datagram& datagram) {
+  for (size_t index = 0; index < relays_.size(); ++index) {
+    if (configs_[index].self.addresses.front() != datagram.destination) continue;
+    relays_[index]->receive_datagram(random_.draw_below(configs_[index].worker_count), now_, {datagram.source},
+                                     datagram.bytes);
+  }
+  for (Caller& caller : callers_) {
+    if (caller.client && caller.address == datagram.destination) {
+      caller.client->receive_datagram(now_, {datagram.source}, datagram.bytes);
+    }
+  }
+}
+
+void MemoryMesh::run_caller(Caller& caller) {
+  for (Layer layer : kAllLayers) {
+    const size_t size = caller.payload_sizes[to_index(layer)];
+    if (size == 0 || now_.time_since_epoch() % 20ms != 0s) continue;
+    ByteVector payload(size);
+    ByteWriter(payload).write<uint32_t>(caller.offered_counts[to_index(layer)]++);
+    caller.client->send_packet(now_, layer, payload);
+  }
+  while (const std::optional<ReceivedPacket> packet = caller.client->pop_packet(now_)) {
+    ++caller.deliveries[to_index(packet->layer)][ByteReader(packet->payload).read<uint32_t>()];
+  }
+  Sink sink(*this, caller.address);
+  caller.client->poll(now_, sink);
+  while (const std::optional<ClientEvent> event = caller.client->pop_event()) caller.events.push_back(*event);
+}
+
+std::array<double, kLayerCount> MemoryMesh::measure_delivery(const Caller& sender, const Caller& receiver,
+                                                             Duration duration) {
+  const auto first_indexes = sender.offered_counts;
+  run_for(duration);
+  const auto end_indexes = sender.offered_counts;
+  run_for(kDeliveryDeadline);
+  std::array<double, kLayerCount> shares{};
+  for (size_t layer = 0; layer < kLayerCount; ++layer) {
+    int delivery_count = 0;
+    for (const auto& [index, count] : receiver.deliveries[layer]) {
+      if (index >= first_indexes[layer] && index < end_indexes[layer]) delivery_count += count;
+    }
+    shares[layer] = delivery_count / std::max<double>(end_indexes[layer] - first_indexes[layer], 1);
+  }
+  return shares;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,76 @@
+// Relays and callers on virtual time, joined by a network with a constant delay. Tests issue the tickets themselves.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client/client.h"
+#include "relay/relay.h"
+
+namespace wovenline {
+
+class MemoryMesh {
+ public:
+  struct Datagram {
+    Instant arrival_time;
+    SocketAddress source;
+    SocketAddress destination;
+    ByteVector bytes;
+  };
+
+  struct Caller {
+    SocketAddress address;
+    std::unique_ptr<Client> client;
+    // The payload size of the packet that each layer offers every 20 ms; 0 offers none.
+    std::array<size_t, kLayerCount> payload_sizes{120};
+    std::array<uint32_t, kLayerCount> offered_counts{};
+    // How often each packet was delivered, by its index.
+    std::array<std::map<uint32_t, int>, kLayerCount> deliveries;
+    std::vector<ClientEvent> events;
+  };
+
+  static constexpr Duration kDelay = 5ms;
+  static constexpr LayerRates kDefaultRates{64, 300, 500, 800};
+
+  // Each entry configures one relay; its identity, seeds and keys are filled in. Relay i has the ID i + 1.
+  explicit MemoryMesh(std::vector<RelayConfig> configs);
+
+  Ticket issue_ticket(CallId call_id, ParticipantIndex participant, const AttachmentList& relays,
+                      const AttachmentList& peer_relays, Duration lifetime = 24h,
+                      const LayerRates& rates = kDefaultRates) const;
+  Caller& add_caller(const Ticket& ticket);
+  // A call between relay 1 and relay 2.
+  std::pair<Caller&, Caller&> add_call(CallId call_id, const LayerRates& rates = kDefaultRates);
+  void run_for(Duration duration);
+  // Runs for duration and returns the share of sender's packets in that time that receiver got.
+  std::array<double, kLayerCount> measure_delivery(const Caller& sender, const Caller& receiver, Duration duration);
+  void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes);
+  void close_caller(Caller& caller);
+
+  Relay& get_relay(RelayId id) { return *relays_[id - 1]; }
+  const SocketAddress& get_address(RelayId id) const { return configs_[id - 1].self.addresses.front(); }
+  uint64_t get_counter(RelayId id, RelayCounter counter) {
+    return get_relay(id).get_status().counters[static_cast<size_t>(counter)];
+  }
+
+  // Sees each datagram when it is sent, and drops it by returning false.
+  std::function<bool(const Datagram&)> filter = [](const Datagram&) { return true; };
+
+ private:
+  class Sink;
+
+  MeshTime get_wall_time() const { return MeshTime{now_.time_since_epoch() + 500'000h}; }
+  void deliver_datagram(Datagram& datagram);
+  void run_caller(Caller& caller);
+
+  Instant now_{1000s};
+  SeededEntropy entropy_{1};
+  Random random_{2};
+  MeshKeys keys_{{{1, {7}}}};
+  std::vector<RelayConfig> configs_;
+  std::vector<std::unique_ptr<Relay>> relays_;
+  std::deque<Caller> callers_;
+  std::deque<Datagram> network_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,1 @@
+wovenline_add_tests(wire unit wovenline_wire)
