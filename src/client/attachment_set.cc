@@ -181,6 +181,7 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
   });
   Instant timeout = kNever;
   for (const auto& connection : connections_) {
+    connection->set_background(is_background(*connection));
     timeout = std::min(timeout, connection->poll(sink, allow_tls));
     // Suspicion of the primary starts in its poll, and the standbys' polls then send what failover gives them.
     if (connection == connections_.front()) check_primary();
@@ -190,6 +191,13 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
     return context_.now;
   }
   return std::min({timeout, promotion_time_, next_standby_probe_time_});
+}
+
+bool AttachmentSet::is_background(const RelayConnection& connection) const {
+  const RelayConnection& primary = *connections_.front();
+  const bool is_dialling =
+      primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstPromotionDelay;
+  return !is_home(connection.get_contact()) && is_home(primary.get_contact()) && (primary.is_healthy() || is_dialling);
 }
 
 void AttachmentSet::check_primary() {

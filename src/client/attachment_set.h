@@ -44,6 +44,7 @@ class AttachmentSet {
     MessageOptions options;
   };
 
+  bool is_background(const RelayConnection& connection) const;
   bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
   void remove_failed_connections();
   void leave_unneeded_connections();

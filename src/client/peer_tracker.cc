@@ -22,6 +22,8 @@ constexpr Duration kEvidenceWindow = 400ms;
 constexpr Duration kEvidenceTime = 350ms;
 // After a move, or the first contact, the peer's reports describe the earlier state for up to a round trip.
 constexpr Duration kSettlingTime = 1200ms;
+// An overloaded route loses the probes that report its limit, and then appears free.
+constexpr Duration kOverloadHoldTime = 2s;
 
 }  // namespace
 
@@ -87,7 +89,8 @@ std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t
 
 void PeerTracker::run_maintenance() {
   const RelayConnection* primary = attachments_.get_primary();
-  if (primary != nullptr && primary->is_healthy() && primary->get_state().service.route_overloaded) {
+  if (primary != nullptr && primary->get_state().service.route_overloaded) overload_time_ = context_.now;
+  if (primary != nullptr && primary->is_healthy() && context_.now - overload_time_ < kOverloadHoldTime) {
     // Copies, or a move to a relay in another region, would bypass the shedding and starve the admitted calls.
     audio_copy_end_time_ = report_copy_end_time_ = kDistantPast;
     better_primary_ = kNoRelay;

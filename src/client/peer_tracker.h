@@ -50,6 +50,7 @@ class PeerTracker {
   size_t attempt_ = 0;
   Instant attempt_start_time_ = kNever;
   Instant report_copy_end_time_ = kDistantPast;
+  Instant overload_time_ = kDistantPast;
   Instant audio_copy_end_time_ = kDistantPast;
   Instant next_location_request_time_ = kDistantPast;
   AttachmentList published_relays_;

@@ -17,6 +17,10 @@ constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
 constexpr Duration kPrimaryHeartbeatInterval = 500ms;
 constexpr Duration kStandbyHeartbeatInterval = 1s;
+// Heartbeats and hellos of a background connection, which share the links between regions with the calls themselves.
+constexpr Duration kBackgroundInterval = 2s;
+// Spreads the handshakes of a burst of calls, and leaves a long round trip before the connection times out.
+constexpr Duration kMaxBackgroundDialDelay = 700ms;
 // Longer than the heartbeat intervals, so the link sends no probes of its own.
 constexpr Duration kAccessProbeInterval = 3s;
 
@@ -54,6 +58,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
     });
   }
   link_ = std::move(link);
+  link_->set_background(background_);
   link_id_ = keys.local_id;
   link_start_time_ = next_heartbeat_time_ = context_.now;
   dial_.reset();
@@ -86,11 +91,14 @@ void RelayConnection::send_due_heartbeat() {
   CallerHeartbeat heartbeat = context_.heartbeat;
   heartbeat.sequence = ++heartbeat_sequence_;
   heartbeat.primary = primary_;
+  heartbeat.background = background_ && !primary_;
   heartbeat_times_[heartbeat.sequence % heartbeat_times_.size()] = context_.now;
   send_message(heartbeat);
   const Duration primary_interval =
       heartbeat.sequence < kFastHeartbeatCount ? kFastHeartbeatInterval : kPrimaryHeartbeatInterval;
-  next_heartbeat_time_ = context_.now + (primary_ ? primary_interval : kStandbyHeartbeatInterval);
+  next_heartbeat_time_ = context_.now + (primary_      ? primary_interval
+                                         : background_ ? kBackgroundInterval
+                                                       : kStandbyHeartbeatInterval);
 }
 
 void RelayConnection::send_message(const UplinkMessage& message) {
@@ -104,6 +112,12 @@ void RelayConnection::set_primary(bool primary) {
   primary_ = primary;
   next_heartbeat_time_ = context_.now;
   send_due_heartbeat();
+}
+
+void RelayConnection::set_background(bool background) {
+  if (std::exchange(background_, background) == background) return;
+  if (link_) link_->set_background(background);
+  if (!background) next_hello_time_ = context_.now;
 }
 
 Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {
@@ -125,7 +139,7 @@ void RelayConnection::update_health() {
 
 void RelayConnection::update_dial() {
   const Duration unchanged_time = context_.now - std::max(health_change_time_, link_start_time_);
-  const bool needs_dial = !link_ || (link_->is_suspect() && unchanged_time >= kRedialDelay) ||
+  const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
                           (uses_tls() && (dial_ || unchanged_time >= kUdpRetryInterval));
   if (!needs_dial || close_time != kNever) return dial_.reset();
   if (dial_) return;
@@ -134,7 +148,7 @@ void RelayConnection::update_dial() {
                                                contact_.id, static_cast<ConnectionId>(context_.random()),
                                                ticket.proof_key, ticket.sealed_grant},
                 context_.entropy);
-  next_hello_time_ = context_.now;
+  next_hello_time_ = context_.now + (background_ ? context_.random.draw_duration(0ms, kMaxBackgroundDialDelay) : 0ms);
   hello_count_ = 0;
 }
 
@@ -150,6 +164,7 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
   next_hello_time_ =
       context_.now + (is_healthy() ? kUdpRetryInterval : std::min(hello_count_ * kHelloInterval, kMaxHelloInterval));
+  if (background_) next_hello_time_ = context_.now + kBackgroundInterval;
 }
 
 }  // namespace wovenline

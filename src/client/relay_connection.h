@@ -35,6 +35,8 @@ class RelayConnection final : private MessageHandler {
 
   void send_message(const UplinkMessage& message);
   void set_primary(bool primary);
+  // See CallerHeartbeat::background.
+  void set_background(bool background);
 
   const RelayContact& get_contact() const { return contact_; }
   // Null until the first handshake completes.
@@ -68,6 +70,7 @@ class RelayConnection final : private MessageHandler {
   std::optional<HandshakeInitiator> dial_;
   Instant next_hello_time_;
   int hello_count_ = 0;
+  bool background_ = false;
   std::optional<RejectReason> rejection_;
   bool primary_ = false;
   bool was_healthy_ = false;

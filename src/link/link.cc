@@ -130,6 +130,10 @@ double Link::get_instant_loss_fraction() const {
 
 void Link::request_probe(Instant now) { implementation_->get_sender().get_liveness().request_probe(now); }
 
+void Link::set_background(bool is_background) {
+  implementation_->get_sender().get_liveness().set_background(is_background);
+}
+
 void Link::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor) {
   implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor);
 }

@@ -97,6 +97,8 @@ class Link {
   Instant get_last_receive_time() const;
   // Makes the next poll send a datagram that the peer acknowledges at once.
   void request_probe(Instant now);
+  // A background link repeats unanswered probes slowly, so that thousands of them cannot sustain a congestion.
+  void set_background(bool is_background);
 
   // Visits each media message that is unacknowledged, still in time and not visited before, so that the caller can
   // send it on another link too.

@@ -23,6 +23,7 @@ constexpr Duration kMinRetryInterval = 20ms;
 constexpr uint32_t kFastRetryCount = 10;
 // A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
 constexpr Duration kMaxRetryInterval = 200ms;
+constexpr Duration kBackgroundRetryInterval = 700ms;  // About the rate of its heartbeats.
 // After about 10 s the peer is probably gone, and the idle interval applies.
 constexpr uint32_t kMaxRetryCount = 65;
 
@@ -79,6 +80,7 @@ bool LivenessMonitor::take_probe(Instant now) {
     interval = std::min(interval, timeout_count_ > kMaxRetryCount ? idle_probe_interval_ : kMaxRetryInterval);
     // An address that has never answered may be a third party's, named by a replayed handshake.
     if (last_progress_time_ == kDistantPast) interval = std::max(interval, kMaxRetryInterval / 2);
+    if (is_background_) interval = std::max(interval, kBackgroundRetryInterval);
     timeout_time_ = now + interval;
   } else if (is_idle(now)) {
     next_idle_interval_ = draw_idle_interval(random_, idle_probe_interval_);

@@ -23,6 +23,7 @@ class LivenessMonitor {
   void request_probe(Instant now) { requested_probe_time_ = std::min(requested_probe_time_, now); }
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
+  void set_background(bool is_background) { is_background_ = is_background; }
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= suspicion_time_; }
   Instant get_next_timeout() const;
 
@@ -49,6 +50,7 @@ class LivenessMonitor {
   uint8_t outstanding_count_ = 0;
   uint8_t required_count_;
   bool is_suspect_ = false;
+  bool is_background_ = false;
 };
 
 }  // namespace wovenline

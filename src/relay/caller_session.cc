@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 // A caller that has been silent for this long has left; it dials again if it has not.
 constexpr Duration kSessionTimeout = 10s;
+// Longer than the interval at which a trunk reports its state.
+constexpr Duration kCongestionMemory = 2s;
 // Past this silence on a suspect link, packets go to the caller's other relays.
 constexpr Duration kDeliveryTimeout = 1s;
 // The caller's heartbeats keep the link alive, so the relay's own probes are a last resort.
@@ -66,6 +68,11 @@ void CallerSession::handle_packet(Packet& packet) {
 
 bool CallerSession::deliver_packet(Packet& packet) {
   if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
+  if (heartbeat_.background && worker_.now - worker_.trunk_congestion_time < kCongestionMemory) {
+    // This path may cross the congested link, and bypasses its shedding.
+    worker_.increment_counter(RelayCounter::kShedPackets);
+    return true;
+  }
   PacketHeader& header = packet.header;
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
   header.delay_ahead = round_trip_time_ + worker_.shared.config.max_wall_clock_error;
@@ -99,6 +106,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (heartbeat.primary && !is_primary()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
   record_quality(heartbeat.quality);
   heartbeat_ = heartbeat;
+  link_.set_background(heartbeat.background);
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
   if (!is_primary()) rank_.record_audio_outcome(worker_.now, heartbeat.audio_shed);
   send_state(heartbeat.sequence);

@@ -106,6 +106,7 @@ void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
   const double overload_loss =
       worker_.now - overload_since_ >= kLastingOverload ? link_.get_instant_loss_fraction() : 0;
+  if (link_.get_priority_limit() < kNoPriorityLimit) worker_.trunk_congestion_time = worker_.now;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
                                     .round_trip_time = statistics.min_round_trip_time,

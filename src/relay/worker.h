@@ -46,6 +46,8 @@ struct Worker {
   Random random;
   MeshKeys keys;
   // When keys last changed.
+  // When a trunk of this worker last had a priority limit.
+  Instant trunk_congestion_time = kDistantPast;
   Instant keys_time;
   // nullopt until the relay has mesh time, and while the last reading is too old to be a proof.
   std::optional<MeshClockReading> clock;

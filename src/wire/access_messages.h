@@ -17,11 +17,13 @@ struct CallerHeartbeat {
   // Starts at 1 on each connection.
   uint32_t sequence = 0;
   bool primary = false;
+  // A standby in another region, while the primary works. Its path crosses links that the trunks also use.
+  bool background = false;
   bool degraded = false;
   bool audio_shed = false;
   ReceptionCounts quality;
 
-  auto tie_fields() { return std::tie(sequence, primary, degraded, audio_shed, quality); }
+  auto tie_fields() { return std::tie(sequence, primary, background, degraded, audio_shed, quality); }
 };
 
 // What the relay can do for the caller.

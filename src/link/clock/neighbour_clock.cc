@@ -28,8 +28,13 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
   if (!probe.echo || probe.echo->send_time < first_send_time_ || probe.echo->send_time > now) return true;
 
   const Instant remote_receive_time = probe.send_time - probe.echo->hold_time;
+  const OffsetInterval offset{probe.send_time - now, remote_receive_time - probe.echo->send_time};
+  if (!has_recent_exchange(now) || !offset.overlaps(recent_offsets_.front().widen_by(1ms)))
+    recent_offsets_.fill(offset);
+  std::shift_right(recent_offsets_.begin(), recent_offsets_.end(), 1);
+  recent_offsets_.front() = offset;
   exchange_time_ = probe.echo->send_time;
-  newest_offset_ = {probe.send_time - now, remote_receive_time - exchange_time_};
+
   offset_filter_.add_exchange({.request_time = exchange_time_,
                                .remote_upper_bound = remote_receive_time.time_since_epoch(),
                                .remote_lower_bound = probe.send_time.time_since_epoch(),
@@ -48,9 +53,13 @@ std::optional<ClockClaim> NeighbourClock::get_claim(Instant now) const {
 }
 
 double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {
-  if (!claim_ || newest_offset_.get_width() <= 0us) return 0.5;
-  const Duration forward_delay = newest_offset_.max + claim_->estimate - local_estimate;
-  const double share = to_seconds(forward_delay) / to_seconds(newest_offset_.get_width());
+  // The fastest recent probe in each direction, since one that was queued or retransmitted says nothing of the path.
+  OffsetInterval offset = recent_offsets_.front();
+  for (const OffsetInterval& other : recent_offsets_)
+    offset = {std::max(offset.min, other.min), std::min(offset.max, other.max)};
+  if (!claim_ || offset.get_width() <= 0us) return 0.5;
+  const Duration forward_delay = offset.max + claim_->estimate - local_estimate;
+  const double share = to_seconds(forward_delay) / to_seconds(offset.get_width());
   // Far outside 0 to 1, the two relays disagree about mesh time.
   if (share < -0.5 || share > 1.5) return 0.5;
   return std::clamp(share, kMinDelayShare, 1 - kMinDelayShare);

@@ -24,9 +24,9 @@ class NeighbourClock {
   Instant first_send_time_ = kNever;
   Instant remote_send_time_ = kDistantPast;
   Instant receive_time_ = kDistantPast;
-  // The neighbour's monotonic clock minus the local one: filtered, and from the newest exchange alone.
+  // The neighbour's monotonic clock minus the local one: filtered, and from each of the newest exchanges.
   OffsetFilter offset_filter_;
-  OffsetInterval newest_offset_;
+  std::array<OffsetInterval, 4> recent_offsets_{};
   // The start of the newest exchange, which precedes claim_.
   Instant exchange_time_ = kDistantPast;
   std::optional<ClockClaim> claim_;

@@ -30,15 +30,19 @@ constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
 constexpr double kChangeRatio = 1.35;
-// A full queue or severe loss may be sustained by other links that yield later, so it is tested for longer.
-constexpr Duration kOverflowTestTime = 500ms;
+// Loss at a bottleneck, or severe loss, may be sustained by other links that yield later, so it is tested for longer.
+constexpr Duration kOverflowTestTime = 600ms;
 constexpr Duration kSevereLossTestTime = 1200ms;
 
 }  // namespace
 
 Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-                 DataRate usual_rate)
-    : random_loss_fraction_(random_loss_fraction), usual_rate_(usual_rate), start_time_(now), response_time_(now) {
+                 DataRate usual_rate, bool is_policed)
+    : random_loss_fraction_(random_loss_fraction),
+      usual_rate_(usual_rate),
+      is_policed_(is_policed),
+      start_time_(now),
+      response_time_(now) {
   start_round(now, signal_span, delay);
 }
 
@@ -158,7 +162,8 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
       return Outcome::kPending;
     }
   } else {
-    Duration test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
+    const bool is_policed = !has_seen_queue_ && (is_policed_ || confirmed_throughput_);
+    Duration test_time = has_loss && (delay.is_elevated() || is_policed) ? kOverflowTestTime : 0us;
     // A queue that the test rate may still fill is not taken for a longer path.
     if (test_loss > kSevereLoss || (delay.is_elevated() && confirmed_throughput_ &&
                                     test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio))

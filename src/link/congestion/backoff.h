@@ -23,9 +23,10 @@ class Backoff {
     kIndependent,
   };
 
-  // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending.
+  // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending, and
+  // is_policed tells that its bottleneck is known to drop without queueing.
   Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-          DataRate usual_rate);
+          DataRate usual_rate, bool is_policed);
 
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
 
@@ -51,6 +52,7 @@ class Backoff {
   double random_loss_fraction_;
   DataRate usual_rate_;
   std::optional<DataRate> confirmed_throughput_;
+  bool is_policed_;
   bool has_seen_queue_ = false;
   int round_count_ = 0;
   Instant start_time_;

@@ -18,20 +18,19 @@ namespace {
 constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
 // Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
 constexpr double kHoldPacingGain = 0.96;
-// Audio is paced at no less than this multiple of its cost, which leaves room to repair what congestion dropped.
-constexpr double kAudioRepairHeadroom = 1.3;
+// Audio is paced at no less than this multiple of its rate, which leaves room to repair what congestion dropped.
+constexpr double kAudioRepairHeadroom = 1.25;
 // Without acknowledgements a trunk sends its usual audio with copies, but not what failover adds, and then ever less.
 constexpr double kStalledAudioHeadroom = 2.5;
 constexpr Duration kStallHalfLife = 250ms;
 constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);
-constexpr Duration kUsualAudioAveragingTime = 2s;
+constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // One audio flow and control messages.
 constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
-// Other links get this long to shed less important traffic before new, and then established, audio is shed.
-constexpr Duration kNewAudioProtectionTime = 400ms;
+// Other links get this long to shed less important traffic before established audio is shed.
 constexpr Duration kEstablishedAudioProtectionTime = 1s;
-// Below this share of the audio's cost, the throughput is too low to wait for other links.
-constexpr double kAudioOverloadRatio = 0.6;
+
+constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
 constexpr Duration kSuspicionPeriod = 2s;
 // Below this many datagrams a second, a test for moderate loss would take long enough to cost video. Such a link
@@ -94,7 +93,7 @@ class CongestionController::Implementation {
     loss_.add_sample(span, tolerance_.detected_loss_increase);
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
-      if (get_signal_span() && get_signal_span()->get_throughput(get_verified_loss()) < *capacity_ * 0.7)
+      if (get_signal_span() && is_capacity_fall(*get_signal_span()))
         start_backoff(now, *get_signal_span());
       else if (loss_.has_signal())
         loss_.restart_run();
@@ -142,7 +141,7 @@ class CongestionController::Implementation {
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
  private:
-  Priority get_default_protected_limit() const { return is_trunk_ ? kOriginalAudioLimit : kAllAudioLimit; }
+  Priority get_default_protected_limit() const { return is_trunk_ ? kEstablishedAudioLimit : kAllAudioLimit; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
 
   // The datagrams that show congestion, or null.
@@ -155,8 +154,16 @@ class CongestionController::Implementation {
     return is_signal ? &span : nullptr;
   }
 
+  // Tells a probe's own congestion from one that the media alone would cause.
+  bool is_capacity_fall(const DeliverySpan& signal_span) const {
+    return signal_span.get_throughput(get_verified_loss()) <
+           shedder_.get_cost(shedder_.get_limit()) * kCapacityFallRatio;
+  }
+
   void handle_signal(Instant now, const DeliverySpan& signal_span) {
-    if (probe_) return end_probe(now, &signal_span);
+    if (probe_) {
+      return is_capacity_fall(signal_span) ? start_backoff(now, signal_span) : end_probe(now, &signal_span);
+    }
     const bool is_thin =
         signal_span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(signal_span.send_duration);
     if (capacity_ || delay_.is_elevated() || !is_thin) return start_backoff(now, signal_span);
@@ -170,9 +177,9 @@ class CongestionController::Implementation {
   }
 
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
-    usual_rate_ = shedder_.get_cost(shedder_.get_limit());
     backoff_.emplace(now, signal_span, delay_,
-                     loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_);
+                     loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_,
+                     is_policed_);
     probe_.reset();
     probe_end_time_ = kDistantPast;
     loss_.restart_run();
@@ -195,7 +202,10 @@ class CongestionController::Implementation {
     if (is_trunk_ && outcome == Backoff::Outcome::kPending) reduce_audio_protection(now);
 
     if (outcome != Backoff::Outcome::kPending) {
-      if (outcome == Backoff::Outcome::kRelieved) suspicion_time_ = now;
+      if (outcome == Backoff::Outcome::kRelieved) {
+        suspicion_time_ = now;
+        loss_.bound_random_loss(backoff_->get_test_span());
+      }
       if (outcome == Backoff::Outcome::kIndependent) {
         loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
         if (delay_.is_elevated()) delay_.raise_base_delay();
@@ -213,9 +223,7 @@ class CongestionController::Implementation {
 
   void reduce_audio_protection(Instant now) {
     const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
-    const bool is_overloaded = backoff_->get_throughput() < audio_cost_ * kAudioOverloadRatio;
-    if (is_overloaded || duration > kNewAudioProtectionTime)
-      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
+
     if (duration > kEstablishedAudioProtectionTime) protected_limit_ = 0;
   }
 
@@ -245,9 +253,10 @@ class CongestionController::Implementation {
     former_rate_ =
         former_rate_ * std::max(1 - to_seconds(now - rate_update_time_) / to_seconds(kFormerRateMemory), 0.0);
     if (!is_stalled_ && !backoff_) {
-      const DataRate cost = shedder_.get_cost(std::min(shedder_.get_limit(), kAllAudioLimit));
-      usual_audio_cost_ += (cost - usual_audio_cost_) *
-                           std::min(to_seconds(now - rate_update_time_) / to_seconds(kUsualAudioAveragingTime), 1.0);
+      const double weight = std::min(to_seconds(now - rate_update_time_) / to_seconds(kUsualRateAveragingTime), 1.0);
+      usual_rate_ += (shedder_.get_cost(shedder_.get_limit()) - usual_rate_) * weight;
+      usual_audio_cost_ +=
+          (shedder_.get_cost(std::min(shedder_.get_limit(), kAllAudioLimit)) - usual_audio_cost_) * weight;
     }
     rate_update_time_ = now;
     shedder_.update_rates(now, loss_.get_random_loss_fraction(), backoff_ || loss_.is_suspect() || is_stalled_);
@@ -269,18 +278,15 @@ class CongestionController::Implementation {
   }
 
   void update_limits(Instant now) {
-    if (!backoff_ && shedder_.get_limit() >= kEstablishedAudioLimit) {
-      protected_limit_ = std::max(protected_limit_, kEstablishedAudioLimit);
-      if (shedder_.get_limit() >= kAllAudioLimit) protected_limit_ = get_default_protected_limit();
-    }
+    if (!backoff_ && shedder_.get_limit() >= kEstablishedAudioLimit) protected_limit_ = get_default_protected_limit();
     shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
                           backoff_ || now - backoff_end_time_ < kDeliveryDeadline ? 0 : queued_bytes_,
                           protected_limit_);
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
-    audio_cost_ = shedder_.get_cost(get_default_protected_limit());
-    min_pacing_rate_ = std::max(shedder_.get_cost(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
+
+    min_pacing_rate_ = std::max(shedder_.get_offered_rate(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
     if (probe_) {
       tolerance_ = get_probe_tolerance(shedder_.get_limit());
     } else if (capacity_) {
@@ -314,7 +320,7 @@ class CongestionController::Implementation {
   // Priorities below this are neither shed nor paced below their cost.
   Priority protected_limit_ = get_default_protected_limit();
   DataRate min_pacing_rate_ = kMinPacingRate;
-  DataRate audio_cost_;
+
   DataRate usual_audio_cost_;
   Duration stall_duration_{};
   DataRate smoothing_rate_;

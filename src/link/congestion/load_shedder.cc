@@ -15,11 +15,11 @@ constexpr Duration kOverheadAveragingTime = 1s;
 // Overhead is mostly audio's: small datagrams and copies. The bound keeps a stale average from shedding video.
 constexpr double kMaxOverheadPerAudioByte = 2;
 constexpr double kMaxOverheadPerByte = 0.1;
-// Shares of the budget at which media is shed and restored. Video leaves room for key frames; audio is steady.
+// Shares of the budget at which media is shed and restored. Audio's are lower, since its cost omits the overhead.
 constexpr double kVideoShedUtilization = 0.96;
 constexpr double kVideoRestoreUtilization = 0.88;
-constexpr double kAudioShedUtilization = 1.0;
-constexpr double kAudioRestoreUtilization = 0.94;
+constexpr double kAudioShedUtilization = 0.92;
+constexpr double kAudioRestoreUtilization = 0.86;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kPushbackDelay = 400ms;
 // A backlog longer than a key frame's is subtracted from the budget, so that it drains within kDrainTime.
@@ -87,19 +87,19 @@ DataRate LoadShedder::get_cost(Priority limit) const {
 }
 
 DataRate LoadShedder::get_required_budget() const {
-  return get_cost(limit_) * (1 / (limit_ > kAllAudioLimit ? kVideoRestoreUtilization : kAudioRestoreUtilization));
+  if (limit_ > kAllAudioLimit) return get_cost(limit_) * (1 / kVideoRestoreUtilization);
+  return get_offered_rate(limit_) * (cost_factor_ / kAudioRestoreUtilization);
 }
 
 // The inverse of get_cost: overhead shrinks in proportion below the present limit and stays constant above it.
 Priority LoadShedder::find_affordable_limit(DataRate budget, double video_utilization, double audio_utilization) const {
   const DataRate admitted_rate = offered_load_.get_rate_below(limit_);
   const DataRate admitted_cost = admitted_rate * cost_factor_ + overhead_;
-  const auto find_limit = [&](DataRate cost) {
-    return offered_load_.find_limit(cost < admitted_cost ? admitted_rate * (cost / admitted_cost)
-                                                         : (cost - overhead_) * (1 / cost_factor_));
-  };
-  const Priority limit = find_limit(budget * video_utilization);
-  return limit >= kAllAudioLimit ? limit : std::min(find_limit(budget * audio_utilization), kAllAudioLimit);
+  const DataRate cost = budget * video_utilization;
+  const Priority limit = offered_load_.find_limit(cost < admitted_cost ? admitted_rate * (cost / admitted_cost)
+                                                                       : (cost - overhead_) * (1 / cost_factor_));
+  if (limit >= kAllAudioLimit) return limit;
+  return std::min(offered_load_.find_limit(budget * (audio_utilization / cost_factor_)), kAllAudioLimit);
 }
 
 }  // namespace wovenline

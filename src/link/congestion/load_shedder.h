@@ -7,11 +7,11 @@
 namespace wovenline {
 
 inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
-inline constexpr Priority kOriginalAudioLimit = make_priority(Layer::kAudio, kFirstCopyRank);
+
 inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewcomerRank);
 
 // Turns a rate budget into a priority limit, with hysteresis. The cost of a limit is the rate on the wire, with headers
-// and repair, of the media below it.
+// and repair, of the media below it. Audio is shed only if it does not fit with little repair, which yields to it.
 class LoadShedder {
  public:
   LoadShedder(LinkKind kind, Instant now);
@@ -28,6 +28,8 @@ class LoadShedder {
   // The priority that would be shed next.
   Priority get_marginal_priority() const { return marginal_priority_; }
   DataRate get_cost(Priority limit) const;
+  // Without repair.
+  DataRate get_offered_rate(Priority limit) const { return offered_load_.get_rate_below(limit); }
   // The smallest budget under which the present limit stays.
   DataRate get_required_budget() const;
 

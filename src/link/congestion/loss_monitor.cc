@@ -57,6 +57,13 @@ void LossMonitor::accept_as_random(const DeliverySpan& span, bool is_tested) {
   restart_run();
 }
 
+void LossMonitor::bound_random_loss(const DeliverySpan& span) {
+  // About two standard deviations above the measured fraction.
+  const double max_lost_count = span.lost_count + 2 * std::sqrt(span.lost_count) + 3;
+  mean_loss_ = std::min(mean_loss_, max_lost_count / std::max(span.get_datagram_count(), 1.0));
+  verified_loss_ = std::min(verified_loss_, mean_loss_);
+}
+
 void LossMonitor::restart_run() {
   interval_ = first_suspect_interval_ = suspect_span_ = {};
   score_ = 0;

@@ -12,6 +12,8 @@ class LossMonitor {
   void add_sample(const DeliverySpan& span, double detected_increase);
   // Records that the loss of span is not caused by the sending rate. is_tested: a lower rate has shown so.
   void accept_as_random(const DeliverySpan& span, bool is_tested);
+  // Lowers the estimate to what the loss of span allows.
+  void bound_random_loss(const DeliverySpan& span);
   // Discards the suspect run without learning from it.
   void restart_run();
 
