@@ -36,6 +36,11 @@ bool share_region_pair(const CandidatePath& first, const CandidatePath& second) 
   return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return second.metrics.region_pairs.contains(pair); });
 }
 
+bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded) {
+  return overloaded.last_bottleneck ? path.metrics.region_pairs.contains(*overloaded.last_bottleneck)
+                                    : share_region_pair(path, overloaded);
+}
+
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
   const Route& route = first.choice.route;
   const Route& other = second.choice.route;
@@ -128,6 +133,7 @@ bool CandidatePaths::update_health(Instant now) {
       path.failure_end = now;
     }
     path.health = health;
+    if (path.metrics.bottleneck) path.last_bottleneck = path.metrics.bottleneck;
     path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
   }
   return has_new_failure;
@@ -164,7 +170,7 @@ void CandidatePaths::update_choices(Instant now) {
     const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
-    choice.priority_limit = path.probes.get_priority_limit(now);
+    choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
     choice.is_egress_suspect = is_egress_suspect;

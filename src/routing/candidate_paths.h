@@ -36,6 +36,7 @@ struct CandidatePath {
   Instant failure_end = kDistantPast;
   // The lower of the advertised and the probed limit.
   Priority priority_limit = kNoPriorityLimit;
+  std::optional<RegionPair> last_bottleneck;
   // The last search that found this path, or the last time that flows used it.
   Instant last_needed_time = kDistantPast;
 
@@ -52,7 +53,7 @@ struct CandidatePath {
 
   bool is_free() const { return choice.route.empty(); }
   bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
-  bool is_shedding_audio() const { return priority_limit < kRanksPerLayer; }
+  bool is_shedding_audio() const { return priority_limit < kFirstCopyRank; }
   // What counts for moving flows onto the path.
   float get_target_cost() const { return metrics.cost + metrics.risk; }
   Duration get_overdue_time(Instant now) const;
@@ -88,6 +89,8 @@ class CandidatePaths {
 };
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);
+// True if path may cross the region pair at which overloaded last shed.
+bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded);
 // The number of links, region pairs and transit relays that two paths have in common.
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
 

@@ -109,7 +109,7 @@ float FlowSplitter::get_shed_fraction(const CandidatePath& path) const {
 const CandidatePath* FlowSplitter::find_overloaded_path(Instant now, const CandidatePath& path) const {
   if (now < path.hold_down_end) return &path;
   const auto sibling = std::find_if(paths_.begin(), paths_.end(), [&](const CandidatePath& other) {
-    return now < other.hold_down_end && share_region_pair(path, other);
+    return now < other.hold_down_end && crosses_bottleneck(path, other);
   });
   return sibling == paths_.end() ? nullptr : &*sibling;
 }
@@ -263,9 +263,8 @@ bool FlowSplitter::can_relieve(Instant now, const CandidatePath& path, const Can
       target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
     return false;
   }
-  // Trunks on one bottleneck find their limits at different times, so one of them is no relief for another until the
-  // difference has lasted.
-  if (share_region_pair(path, target) && now - path.shedding_start < kMaxReliefDelay) return false;
+  // Another trunk into the same queue looks free only until it is used.
+  if (crosses_bottleneck(target, path)) return false;
   if (path.is_shedding_audio()) return !target.is_shedding_audio();
   if (get_shed_fraction(target) == 0) return now >= target.next_relief_time;
   return get_shed_fraction(target) + kMinShedDifference <= get_shed_fraction(path);

@@ -45,6 +45,7 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
     if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
     if (siblings.media_link_count > 0 && !link.carries_media) {
+      estimate.inherited_limit = std::max<Priority>(siblings.min_limit_code * kPriorityLimitStep, kRanksPerLayer);
       loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
     }
   }
@@ -92,6 +93,10 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     const RegionSlot from_region = directory.nodes[from].region;
     const RegionSlot to_region = directory.nodes[to].region;
     if (from_region != to_region) metrics.region_pairs.push_back(make_region_pair(from_region, to_region));
+    if (links.back().priority_limit < metrics.priority_limit) {
+      metrics.priority_limit = links.back().priority_limit;
+      metrics.bottleneck = make_region_pair(from_region, to_region);
+    }
   }
   metrics.usable = true;
   metrics.cost = compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
@@ -100,7 +105,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     metrics.cost += compute_link_cost(link, slack_ms);
     metrics.risk += link.risk;
     metrics.miss_probability += estimate_miss_probability(link, slack_ms);
-    metrics.priority_limit = std::min(metrics.priority_limit, link.priority_limit);
+    metrics.inherited_limit = std::min(metrics.inherited_limit, link.inherited_limit);
   }
   return metrics;
 }

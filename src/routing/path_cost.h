@@ -25,6 +25,8 @@ struct LinkEstimate {
   float delay_ms = 0;
   float loss_fraction = 0;
   Priority priority_limit = kNoPriorityLimit;
+  // On an idle link, the lowest limit in its region pair. Being a guess, it never sheds audio.
+  Priority inherited_limit = kNoPriorityLimit;
   uint8_t headroom_code = 0;
   // The cost of the hop itself and of flapping.
   float fixed_cost = 0;
@@ -53,6 +55,9 @@ struct PathMetrics {
   float risk = 0;
   float miss_probability = 0;
   Priority priority_limit = kNoPriorityLimit;
+  Priority inherited_limit = kNoPriorityLimit;
+  // Of the link with the lowest limit, if any link sheds.
+  std::optional<RegionPair> bottleneck;
   std::optional<DataRate> headroom;
   // Of the links between regions.
   InlineVector<RegionPair, kMaxRouteLength> region_pairs;

@@ -122,8 +122,9 @@ class PathSelector::Implementation {
     } else {
       path->probes.record_rejection(probe.send_time);
     }
-    const bool is_expected = result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
-                             result.priority_limit == path->choice.priority_limit;
+    const bool is_expected =
+        result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
+        std::min(result.priority_limit, path->metrics.inherited_limit) == path->choice.priority_limit;
     if (!is_expected) update_egress(now, *egress, false);
   }
 
