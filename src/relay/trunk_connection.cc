@@ -75,11 +75,11 @@ void TrunkConnection::handle_suspicion_change() {
 
 void TrunkConnection::check_overload() {
   const bool is_overloaded =
-      link_.get_priority_limit() < kRanksPerLayer || link_.get_instant_loss_fraction() > kOverloadLossFraction;
+      link_.get_priority_limit() < kFirstCopyRank || link_.get_instant_loss_fraction() > kOverloadLossFraction;
   const bool is_onset = is_overloaded && overload_since_ == kNever;
   overload_since_ = is_overloaded ? std::min(overload_since_, worker_.now) : kNever;
   if (!is_onset || link_.is_suspect()) return;
-  if (link_.get_priority_limit() < kRanksPerLayer) report_measurement();
+  if (link_.get_priority_limit() < kFirstCopyRank) report_measurement();
   link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
