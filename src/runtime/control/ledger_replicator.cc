@@ -137,6 +137,7 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   if (applied_sequence < head_.last_sequence) return Duration::zero();
   if (applied_sequence > head_.last_sequence || claim_.incarnation != incarnation_) return kFollowInterval;
 
+  set_leader_name(claim_.node_name);
   const std::scoped_lock lock(mutex_);
   service_.become_leader(read_monotonic_clock());
   is_leader_ = true;
