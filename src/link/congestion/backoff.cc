@@ -33,6 +33,7 @@ constexpr double kChangeRatio = 1.35;
 // Loss at a bottleneck, or severe loss, may be sustained by other links that yield later, so it is tested for longer.
 constexpr Duration kOverflowTestTime = 600ms;
 constexpr Duration kSevereLossTestTime = 1200ms;
+constexpr Duration kFullQueueTestTime = 3s;
 
 }  // namespace
 
@@ -101,17 +102,17 @@ void Backoff::update_throughput(const DelayMonitor& delay) {
   has_seen_queue_ = has_seen_queue_ || has_queue_;
   throughput_ = std::max(signal_span_.get_throughput(random_loss_fraction_), min_throughput_);
   const bool has_loss = has_excess_loss(signal_span_);
-  const bool is_overflowing = has_loss && signal_span_.get_loss_fraction() > kSevereLoss &&
-                              signal_span_.get_datagram_count() >= 4 * kMinSpanDatagramCount;
-  if (is_confirmed_ || (delay.is_elevated() && (is_overflowing || (round_count_ == 1 && delay.has_grown())))) {
-    confirm_round();
+  const bool has_grown = round_count_ == 1 && delay.is_elevated() && delay.has_grown();
+  if (is_confirmed_ || has_grown || (delay.is_elevated() && has_loss)) {
+    confirm_round(/*is_certain=*/has_grown);
   } else if (round_count_ == 1 && !has_loss && queue_delay_ < kLongQueueDelay) {
     // Without growth or loss, the span may merely lie between two video frames.
     throughput_ = std::max(throughput_, usual_rate_);
   }
 }
 
-void Backoff::confirm_round() {
+void Backoff::confirm_round(bool is_certain) {
+  is_certain_ = is_certain_ || is_certain;
   is_confirmed_ = true;
   confirmed_throughput_ = throughput_;
 }
@@ -163,12 +164,16 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
     }
   } else {
     const bool is_policed = !has_seen_queue_ && (is_policed_ || confirmed_throughput_);
-    Duration test_time = has_loss && (delay.is_elevated() || is_policed) ? kOverflowTestTime : 0us;
+    Duration test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
     // A queue that the test rate may still fill is not taken for a longer path.
-    if (test_loss > kSevereLoss || (delay.is_elevated() && confirmed_throughput_ &&
-                                    test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio))
+    if (test_loss > kSevereLoss || is_policed ||
+        (delay.is_elevated() && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio))
       test_time = kSevereLossTestTime;
-    if (now - response_time_ >= test_time) return Outcome::kIndependent;
+    if (is_certain_ && has_loss && delay.is_elevated()) test_time = kFullQueueTestTime;
+    if (now - response_time_ >= test_time) {
+      if (!is_certain_) confirmed_throughput_.reset();
+      return Outcome::kIndependent;
+    }
   }
   start_round(now, DeliverySpan(test_span_), delay);
   if (has_delay_risen) confirm_round();

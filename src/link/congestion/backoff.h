@@ -32,8 +32,10 @@ class Backoff {
 
   DataRate get_pacing_rate() const;
   DataRate get_throughput() const { return throughput_; }
-  // The throughput of the last round with evidence that neither random loss nor a longer path explains.
+  // The throughput of the last round with evidence of a bottleneck. Delay with loss counts until no round responds.
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
+  // The last round ended with more congestion than audio tolerates.
+  bool is_severe() const { return has_queue_ || signal_span_.get_loss_fraction() > kSevereLoss; }
   bool has_seen_queue() const { return has_seen_queue_; }
   int get_round_count() const { return round_count_; }
   Instant get_start_time() const { return start_time_; }
@@ -44,7 +46,7 @@ class Backoff {
   void start_round(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay);
   Outcome add_signal_sample(const DeliverySpan& span, const DelayMonitor& delay);
   void update_throughput(const DelayMonitor& delay);
-  void confirm_round();
+  void confirm_round(bool is_certain = true);
   bool is_test_complete(const DelayMonitor& delay) const;
   Outcome evaluate_test(Instant now, const DelayMonitor& delay);
   bool has_excess_loss(const DeliverySpan& span) const;
@@ -53,6 +55,8 @@ class Backoff {
   DataRate usual_rate_;
   std::optional<DataRate> confirmed_throughput_;
   bool is_policed_;
+  // Some evidence cannot be explained by a longer and lossier path.
+  bool is_certain_ = false;
   bool has_seen_queue_ = false;
   int round_count_ = 0;
   Instant start_time_;

@@ -8,6 +8,8 @@ namespace {
 // Relative growth per second: slow near the known capacity, where congestion is likely, and fast far from it.
 constexpr double kMinGrowth = 0.3;
 constexpr double kMaxGrowth = 1.5;
+// Once a queue forms it grows slowly, which gives links with less important traffic the time to yield.
+constexpr double kSuspectedGrowth = 0.08;
 constexpr double kSlowDistance = 0.1;  // Natural logarithm of the ratio to the known capacity.
 constexpr double kGrowthPerDistance = 4;
 // The rate overshoots by the growth during one round trip and the detection time.
@@ -37,7 +39,9 @@ void CapacityProbe::update_rate(Instant now) {
   update_time_ = now;
   const double distance = std::abs(std::log(rate_ / known_capacity_));
   const double growth =
-      std::clamp(kMinGrowth + kGrowthPerDistance * (distance - kSlowDistance), kMinGrowth, max_growth_);
+      is_congestion_suspected_
+          ? kSuspectedGrowth
+          : std::clamp(kMinGrowth + kGrowthPerDistance * (distance - kSlowDistance), kMinGrowth, max_growth_);
   rate_ += std::max(rate_, kMinGrowthBase) * (growth * to_seconds(elapsed));
   rate_ = std::min(rate_, std::max(validated_rate_, known_capacity_) * kMaxLead);
 }
@@ -46,6 +50,7 @@ void CapacityProbe::add_sample(Instant now, Instant send_time, const DeliverySpa
                                bool is_congestion_suspected) {
   if (send_time <= start_time_) return;
   span_ += span;
+  is_congestion_suspected_ = is_congestion_suspected;
   if (is_congestion_suspected || span_.send_duration < kMinSpanDuration ||
       span_.get_datagram_count() < kMinSpanDatagramCount)
     return;

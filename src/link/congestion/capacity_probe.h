@@ -26,6 +26,7 @@ class CapacityProbe {
   DataRate known_capacity_;
   DataRate validated_rate_;
   double max_growth_;
+  bool is_congestion_suspected_ = false;
   DeliverySpan span_;
 };
 

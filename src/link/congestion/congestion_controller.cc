@@ -51,6 +51,11 @@ constexpr Duration kFormerRateMemory = 60s;
 constexpr Duration kPolicerMemory = 60s;
 constexpr Duration kSmoothingDrainTime = 200ms;
 
+// One key frame, but between 30 and 120 ms of the capacity.
+double get_tolerated_backlog(DataRate capacity) {
+  return std::clamp(30'000.0, capacity.get_bytes_in(30ms), capacity.get_bytes_in(120ms));
+}
+
 }  // namespace
 
 class CongestionController::Implementation {
@@ -90,7 +95,7 @@ class CongestionController::Implementation {
       continue_backoff(now, backoff_->add_sample(now, feedback.send_time, span, delay_));
       return;
     }
-    loss_.add_sample(span, tolerance_.detected_loss_increase);
+    loss_.add_sample(span, tolerance_.detected_loss_increase, is_policed_ && capacity_);
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
       if (get_signal_span() && is_capacity_fall(*get_signal_span()))
@@ -103,14 +108,17 @@ class CongestionController::Implementation {
     } else if (const DeliverySpan* signal_span = get_signal_span()) {
       handle_signal(now, *signal_span);
     } else if (probe_) {
-      probe_->add_sample(now, feedback.send_time, span, get_verified_loss(),
-                         delay_.is_elevated() || loss_.is_suspect());
+      probe_->add_sample(
+          now, feedback.send_time, span, get_verified_loss(),
+          delay_.get_queue_delay() > kQueueOnsetDelay + delay_.get_noise_margin() + get_transmission_allowance() ||
+              loss_.is_suspect());
       capacity_ = std::max(*capacity_, probe_->get_validated_rate());
     }
   }
 
   void update_state(Instant now, size_t queued_bytes) {
     queued_bytes_ = queued_bytes;
+    min_queued_bytes_ = std::min(min_queued_bytes_, queued_bytes);
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
     stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
@@ -136,7 +144,9 @@ class CongestionController::Implementation {
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
   bool is_stalled() const { return is_stalled_; }
   bool is_policed() const { return backoff_ ? !backoff_->has_seen_queue() : is_policed_; }
-  double get_random_loss_fraction() const { return std::min(loss_.get_random_loss_fraction(), kMaxRandomLoss); }
+  double get_random_loss_fraction() const {
+    return std::min(is_policed_ && capacity_ ? get_verified_loss() : loss_.get_random_loss_fraction(), kMaxRandomLoss);
+  }
   std::optional<DataRate> get_capacity() const { return capacity_; }
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
@@ -179,7 +189,8 @@ class CongestionController::Implementation {
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
     backoff_.emplace(now, signal_span, delay_,
                      loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_,
-                     is_policed_);
+                     is_policed_ && capacity_);
+    capacity_before_backoff_ = capacity_;
     probe_.reset();
     probe_end_time_ = kDistantPast;
     loss_.restart_run();
@@ -188,16 +199,19 @@ class CongestionController::Implementation {
   }
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
-    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_.has_value();
-    const std::optional<DataRate> throughput = outcome == Backoff::Outcome::kRelieved && was_suspected
-                                                   ? backoff_->get_throughput()
-                                                   : backoff_->get_confirmed_throughput();
+    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_.has_value();
+    const std::optional<DataRate> throughput =
+        outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->has_seen_queue())
+            ? backoff_->get_throughput()
+            : backoff_->get_confirmed_throughput();
     const Priority previous_protection = protected_limit_;
     const std::optional<DataRate> previous_capacity = capacity_;
     if (throughput) {
       capacity_ = std::max(*throughput, kMinPacingRate);
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
+    } else {
+      capacity_ = capacity_before_backoff_;
     }
     if (is_trunk_ && outcome == Backoff::Outcome::kPending) reduce_audio_protection(now);
 
@@ -224,7 +238,7 @@ class CongestionController::Implementation {
   void reduce_audio_protection(Instant now) {
     const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
 
-    if (duration > kEstablishedAudioProtectionTime) protected_limit_ = 0;
+    if (duration > kEstablishedAudioProtectionTime && backoff_->is_severe()) protected_limit_ = 0;
   }
 
   void schedule_probe(Instant now) {
@@ -259,7 +273,10 @@ class CongestionController::Implementation {
           (shedder_.get_cost(std::min(shedder_.get_limit(), kAllAudioLimit)) - usual_audio_cost_) * weight;
     }
     rate_update_time_ = now;
-    shedder_.update_rates(now, loss_.get_random_loss_fraction(), backoff_ || loss_.is_suspect() || is_stalled_);
+    const bool is_congested = backoff_ || is_stalled_ || now - backoff_end_time_ < kDeliveryDeadline;
+    const bool has_backlog = capacity_ && !is_congested && min_queued_bytes_ > get_tolerated_backlog(*capacity_);
+    min_queued_bytes_ = queued_bytes_;
+    shedder_.update_rates(now, get_random_loss_fraction(), is_congested, has_backlog ? *capacity_ : DataRate());
     if (capacity_ && !backoff_) update_probing(now);
     update_limits(now);
   }
@@ -272,7 +289,7 @@ class CongestionController::Implementation {
       capacity_.reset();
     } else if (probe_ && probe_->has_timed_out(now)) {
       end_probe(now, nullptr);
-    } else if (!probe_ && now >= next_probe_time_) {
+    } else if (!probe_ && now >= next_probe_time_ && !delay_.is_elevated() && !is_stalled_) {
       probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time());
     }
   }
@@ -280,7 +297,6 @@ class CongestionController::Implementation {
   void update_limits(Instant now) {
     if (!backoff_ && shedder_.get_limit() >= kEstablishedAudioLimit) protected_limit_ = get_default_protected_limit();
     shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
-                          backoff_ || now - backoff_end_time_ < kDeliveryDeadline ? 0 : queued_bytes_,
                           protected_limit_);
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
@@ -288,15 +304,19 @@ class CongestionController::Implementation {
 
     min_pacing_rate_ = std::max(shedder_.get_offered_rate(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
     if (probe_) {
-      tolerance_ = get_probe_tolerance(shedder_.get_limit());
+      tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_);
     } else if (capacity_) {
-      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority());
+      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority(), is_trunk_);
     } else {
       tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
     }
-    // On its own bottleneck, a video datagram's transmission time is part of its delay.
-    if (capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit)
-      tolerance_.delay.threshold += capacity_->get_time_for(kMaxPayloadSize);
+    tolerance_.delay.threshold += get_transmission_allowance();
+  }
+
+  // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
+  Duration get_transmission_allowance() const {
+    return capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit ? capacity_->get_time_for(kMaxPayloadSize)
+                                                                            : 0us;
   }
 
   const bool is_trunk_;
@@ -314,6 +334,7 @@ class CongestionController::Implementation {
 
   // At most one of backoff_ and probe_ is set, and probe_ only with capacity_.
   std::optional<DataRate> capacity_;
+  std::optional<DataRate> capacity_before_backoff_;
   std::optional<Backoff> backoff_;
   std::optional<CapacityProbe> probe_;
 
@@ -327,6 +348,7 @@ class CongestionController::Implementation {
   DataRate usual_rate_;
   DataRate former_rate_;
   size_t queued_bytes_ = 0;
+  size_t min_queued_bytes_ = 0;
   int failed_probe_count_ = 0;
   Instant rate_update_time_;
   Instant next_probe_time_ = kNever;

@@ -9,12 +9,12 @@ namespace {
 
 constexpr double kHeaderFactor = 1.02;  // Offered sizes include the headers of a full datagram, but few are full.
 // Repair sends this many bytes per lost byte; parity needs a margin above the expected loss.
-constexpr double kRepairFactor = 1.5;
+constexpr double kRepairFactor = 1.2;
 
 constexpr Duration kOverheadAveragingTime = 1s;
 // Overhead is mostly audio's: small datagrams and copies. The bound keeps a stale average from shedding video.
 constexpr double kMaxOverheadPerAudioByte = 2;
-constexpr double kMaxOverheadPerByte = 0.1;
+constexpr double kMaxOverheadPerByte = 0.3;
 // Shares of the budget at which media is shed and restored. Audio's are lower, since its cost omits the overhead.
 constexpr double kVideoShedUtilization = 0.96;
 constexpr double kVideoRestoreUtilization = 0.88;
@@ -22,9 +22,9 @@ constexpr double kAudioShedUtilization = 0.92;
 constexpr double kAudioRestoreUtilization = 0.86;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kPushbackDelay = 400ms;
-// A backlog longer than a key frame's is subtracted from the budget, so that it drains within kDrainTime.
-constexpr Duration kToleratedBacklog = 150ms;
-constexpr Duration kDrainTime = 1s;
+// While a backlog stands, the overhead rises by this share of the pacing rate each second. Waiting leaves less time
+// for repair, which then takes more bytes, so a backlog does not drain by itself.
+constexpr double kBacklogOverheadRise = 0.35;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void LoadShedder::record_offered_message(Priority priority, size_t size) {
   if (priority < limit_) admitted_bytes_ += size;
 }
 
-void LoadShedder::update_rates(Instant now, double random_loss_fraction, bool is_congested) {
+void LoadShedder::update_rates(Instant now, double random_loss_fraction, bool is_congested, DataRate backlog_rate) {
   if (now - period_start_time_ >= kPushbackDelay) {
     recent_limits_ = {limit_, recent_limits_[0]};
     period_start_time_ = now;
@@ -47,33 +47,34 @@ void LoadShedder::update_rates(Instant now, double random_loss_fraction, bool is
   const double loss = std::min(random_loss_fraction, kMaxRandomLoss);
   cost_factor_ = kHeaderFactor * (1 + kRepairFactor * loss / (1 - loss));
   const Duration elapsed = now - update_time_;
-  if (!is_congested && elapsed > 0us) {
+  if (backlog_rate > DataRate()) {
+    overhead_ += backlog_rate * (kBacklogOverheadRise * to_seconds(elapsed));
+  } else if (!is_congested && elapsed > 0us) {
     const DataRate overhead = DataRate::from_bytes(sent_bytes_ - admitted_bytes_ * cost_factor_, elapsed);
     overhead_ += (overhead - overhead_) * std::min(to_seconds(elapsed) / to_seconds(kOverheadAveragingTime), 1.0);
   }
   const DataRate max_overhead =
       offered_load_.get_rate_below(std::min(limit_, kAllAudioLimit)) * kMaxOverheadPerAudioByte +
       offered_load_.get_rate_below(limit_) * kMaxOverheadPerByte;
-  overhead_ = std::clamp(overhead_, max_overhead * -1, max_overhead);
+  overhead_ = std::clamp(overhead_, DataRate(), max_overhead);
   admitted_bytes_ = sent_bytes_ = 0;
   update_time_ = now;
 }
 
-void LoadShedder::update_limit(Instant now, std::optional<DataRate> budget, size_t queued_bytes, Priority min_limit) {
+void LoadShedder::update_limit(Instant now, std::optional<DataRate> budget, Priority min_limit) {
   if (!budget) {
     limit_ = kNoPriorityLimit;
     return;
   }
-  const double excess_bytes = std::max(queued_bytes - budget->get_bytes_in(kToleratedBacklog), 0.0);
-  const DataRate available = *budget - std::min(DataRate::from_bytes(excess_bytes, kDrainTime), *budget * 0.1);
+
   const Priority shed_limit =
-      std::max(find_affordable_limit(available, kVideoShedUtilization, kAudioShedUtilization), min_limit);
+      std::max(find_affordable_limit(*budget, kVideoShedUtilization, kAudioShedUtilization), min_limit);
   if (shed_limit < limit_) {
     limit_ = shed_limit;
     shed_time_ = now;
   } else if (now - shed_time_ >= kPushbackDelay) {
     limit_ = std::max(
-        {limit_, min_limit, find_affordable_limit(available, kVideoRestoreUtilization, kAudioRestoreUtilization)});
+        {limit_, min_limit, find_affordable_limit(*budget, kVideoRestoreUtilization, kAudioRestoreUtilization)});
   }
   recent_limits_[0] = std::min(recent_limits_[0], limit_);
   marginal_priority_ = offered_load_.find_marginal_priority(limit_);

@@ -20,9 +20,10 @@ class LoadShedder {
   // size excludes padding.
   void record_sent_bytes(size_t size) { sent_bytes_ += size; }
   // is_congested marks a period whose retransmissions say nothing about the usual overhead.
-  void update_rates(Instant now, double random_loss_fraction, bool is_congested);
+  // backlog_rate is the pacing rate if the link's own queue stands, which shows that the cost is underestimated.
+  void update_rates(Instant now, double random_loss_fraction, bool is_congested, DataRate backlog_rate);
   // Priorities below min_limit are carried whatever the budget.
-  void update_limit(Instant now, std::optional<DataRate> budget, size_t queued_bytes, Priority min_limit);
+  void update_limit(Instant now, std::optional<DataRate> budget, Priority min_limit);
 
   Priority get_limit() const { return limit_; }
   // The priority that would be shed next.

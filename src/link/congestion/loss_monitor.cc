@@ -24,7 +24,8 @@ constexpr double kMaxVerifiedLossRise = 0.01;
 
 }  // namespace
 
-void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase) {
+void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase, bool is_policed) {
+  is_policed_ = is_policed;
   interval_ += span;
   if (interval_.send_duration < kMinIntervalDuration || interval_.get_datagram_count() < kMinIntervalDatagramCount)
     return;
@@ -54,6 +55,7 @@ void LossMonitor::accept_as_random(const DeliverySpan& span, bool is_tested) {
   window_fill_ = 0;
   is_refining_ = true;
   learn_loss(span);
+  verified_loss_ = mean_loss_;
   restart_run();
 }
 
@@ -78,7 +80,7 @@ void LossMonitor::learn_loss(const DeliverySpan& span) {
   window_fill_ = std::min(window_fill_ + weight, 1.0);
   mean_loss_ += (std::min(span.get_loss_fraction(), kMaxLoss) - mean_loss_) * weight / window_fill_;
   const double max_rise = is_refining_ ? 1 : kMaxVerifiedLossRise * to_seconds(span.send_duration);
-  verified_loss_ = std::min(mean_loss_, verified_loss_ + max_rise);
+  verified_loss_ = std::min(mean_loss_, verified_loss_ + (is_policed_ ? 0 : max_rise));
   is_refining_ = is_refining_ && window_fill_ < 1;
 }
 

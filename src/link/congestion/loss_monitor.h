@@ -9,7 +9,8 @@ namespace wovenline {
 class LossMonitor {
  public:
   // detected_increase is the rise of the loss fraction that the test looks for.
-  void add_sample(const DeliverySpan& span, double detected_increase);
+  // Behind a policer, loss becomes verified only by accept_as_random.
+  void add_sample(const DeliverySpan& span, double detected_increase, bool is_policed);
   // Records that the loss of span is not caused by the sending rate. is_tested: a lower rate has shown so.
   void accept_as_random(const DeliverySpan& span, bool is_tested);
   // Lowers the estimate to what the loss of span allows.
@@ -40,6 +41,7 @@ class LossMonitor {
   // The window began with a test, whose short sample the following ones correct in both directions.
   bool is_refining_ = false;
   bool is_tested_ = false;
+  bool is_policed_ = false;
 };
 
 }  // namespace wovenline

@@ -7,6 +7,9 @@
 
 namespace wovenline {
 
+// The lowest delay that is taken for a queue; scheduling adds a millisecond or two.
+inline constexpr Duration kQueueOnsetDelay = 5ms;
+
 struct Tolerance {
   DelayTolerance delay;
   // The rise of the loss fraction that is detected at all.
@@ -18,10 +21,10 @@ struct Tolerance {
 
 // While no bottleneck is known. marginal_priority is the highest one carried.
 Tolerance get_unlimited_tolerance(Priority marginal_priority);
-// While sending within a known capacity.
-Tolerance get_hold_tolerance(Priority marginal_priority);
+// While sending within a known capacity. is_shared: other links may use the same bottleneck.
+Tolerance get_hold_tolerance(Priority marginal_priority, bool is_shared);
 // While probing for the traffic at limit.
-Tolerance get_probe_tolerance(Priority limit);
+Tolerance get_probe_tolerance(Priority limit, bool is_shared);
 Duration get_probe_interval(Priority limit, int failed_probe_count);
 
 }  // namespace wovenline
