@@ -1,0 +1,2 @@
+add_executable(link_cost link_cost.cc)
+target_link_libraries(link_cost PRIVATE wovenline_link wovenline_workload wovenline_net)
