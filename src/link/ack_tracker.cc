@@ -5,8 +5,9 @@
 namespace wovenline {
 namespace {
 
-// One second of the busiest trunk.
-constexpr size_t kReplayWindowCapacity = 1 << 18;
+// Over a second of a 40 Mbit/s call, and of the busiest trunk.
+constexpr size_t kAccessWindowCapacity = 1 << 13;
+constexpr size_t kTrunkWindowCapacity = 1 << 18;
 // A trunk's next batch usually leaves within this time and carries the acknowledgement for free.
 constexpr Duration kTrunkPromptDelay = 1ms;
 // After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
@@ -36,7 +37,7 @@ void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_
 }  // namespace
 
 AckTracker::AckTracker(LinkKind kind, uint64_t first_number)
-    : received_(first_number, kReplayWindowCapacity),
+    : received_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
       prompt_delay_(kind == LinkKind::kTrunk ? kTrunkPromptDelay : Duration::zero()) {
   lowest_reported_.fill(first_number);
 }
@@ -55,7 +56,7 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
 }
 
 void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
-  if (!recovered_) recovered_.emplace(received_.get_begin(), kReplayWindowCapacity);
+  if (!recovered_) recovered_.emplace(received_.get_begin(), received_.get_max_capacity());
   if (number >= received_.get_end() || !recovered_->is_new(number)) return;
   recovered_->insert_number(now, number);
   lowest_reported_[ack_index_] = std::min(lowest_reported_[ack_index_], number);

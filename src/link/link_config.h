@@ -16,7 +16,8 @@ struct LinkTuning {
   bool uses_retransmission = true;
   bool uses_copies = true;
   bool uses_tail_probes = true;
-  ParityMode parity_mode = ParityMode::kBlock;
+  // kBlock costs the same bytes and about the same CPU time, and misses more from 20% loss on; it is for comparisons.
+  ParityMode parity_mode = ParityMode::kSlidingWindow;
   // Below this loss, messages are split so that all datagrams are full and a batch is one GSO message. A split message
   // is exposed to loss twice, so above it they are kept whole.
   double max_splitting_loss_fraction = 0.03;

@@ -5,8 +5,9 @@
 namespace wovenline {
 namespace {
 
-// Three seconds of the busiest trunk.
-constexpr size_t kDeliveredWindowCapacity = 1 << 20;
+// Three seconds of a 40 Mbit/s call, and of the busiest trunk. A jump in numbers clears up to this many bits.
+constexpr size_t kAccessWindowCapacity = 1 << 14;
+constexpr size_t kTrunkWindowCapacity = 1 << 20;
 // Incomplete messages per link. They bound what a peer can make this node store, to 1 MiB and 72 MiB.
 constexpr uint32_t kMaxAccessPartialCount = 256;
 constexpr uint32_t kMaxTrunkPartialCount = 16'384;
@@ -47,7 +48,7 @@ struct Reassembler::PartialMessage {
 };
 
 Reassembler::Reassembler(LinkKind kind, uint64_t first_number)
-    : delivered_(first_number, kDeliveredWindowCapacity),
+    : delivered_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
       max_partial_count_(kind == LinkKind::kTrunk ? kMaxTrunkPartialCount : kMaxAccessPartialCount) {
   static_assert(sizeof(PartialMessage) + kMaxMessageSize <= PooledBuffer::kMaxSize);
 }

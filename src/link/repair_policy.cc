@@ -20,8 +20,8 @@ constexpr Duration kMaxCopyGrace = 20ms;
 
 // Two video frames of a single call. A longer wait would gain little and delay recovered packets.
 constexpr Duration kMaxParityDelay = 70ms;
-// For fewer than about three datagrams, parity costs as much as copies and arrives later.
-constexpr double kMinBlockBytes = 4000;
+// For a single datagram, parity costs as much as copies and arrives later.
+constexpr double kMinBlockBytes = 1800;
 // Parity is sized for independent loss, which holds for a block that spans many bursts.
 constexpr int kMinBurstsPerBlock = 12;
 
@@ -58,8 +58,9 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   const Duration round = conditions_.round_duration;
   if (!uses_retransmission_) slack = std::min(slack, round * 9 / 10);
   const double slack_rounds = static_cast<double>(slack.count()) / static_cast<double>(round.count());
+  const uint8_t similar_hops = count_similar_hops(hops_ahead);
   // Redundancy may take a share of the slack that is too short for another round; the hops ahead need the rest.
-  const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + hops_ahead);
+  const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + similar_hops);
   RepairPlan plan{.parity_delay = std::min(allowance * 3 / 4, kMaxParityDelay)};
   if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
   plan.needs_tail_probe =
@@ -69,8 +70,7 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   // Without the floor, the first round trip of a jump in loss would go unrepaired.
   static const uint8_t kRetransmissionLevel = LossProfile::from_measurements(kMinRetransmissionLoss, 0).loss_level;
   profile.loss_level = std::max<uint8_t>(profile.loss_level, is_retransmission ? kRetransmissionLevel : 1);
-  const RedundancyChoice choice =
-      choose_redundancy(profile, traffic_class, slack_rounds, count_similar_hops(hops_ahead));
+  const RedundancyChoice choice = choose_redundancy(profile, traffic_class, slack_rounds, similar_hops);
   const bool is_parity_class = is_video(traffic_class) || (traffic_class == TrafficClass::kAudio && !uses_copies_);
   if (allows_parity && is_parity_class && (choice.copy_count > 0 || slack < round)) {
     candidate_bytes_ += size;

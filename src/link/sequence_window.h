@@ -26,6 +26,7 @@ class SequenceWindow {
   // The oldest number whose state is known, and one past the largest inserted.
   uint64_t get_begin() const { return begin_; }
   uint64_t get_end() const { return end_; }
+  size_t get_max_capacity() const { return max_word_count_ * 64; }
   // Scans down from end - 1 and returns the start of the run of present (or absent) numbers, at least floor.
   uint64_t find_run_begin(uint64_t end, uint64_t floor, bool present) const;
 
