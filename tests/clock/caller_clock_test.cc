@@ -63,12 +63,13 @@ TEST(CallerClockTest, IgnoresStandingQueue) {
   EXPECT_LT(caller.get_checked_width(15s), 25ms);
 }
 
-TEST(CallerClockTest, RestartsFromContradictingSample) {
+TEST(CallerClockTest, CoversBothScalesBrieflyAfterContradictingSample) {
   DriftingCaller caller;
   caller.take_sample(0s, 10ms, 10ms);
   caller.offset -= 500ms;
   caller.take_sample(1s, 10ms, 10ms);
-  EXPECT_LT(caller.get_checked_width(2s), 21ms);
+  EXPECT_GT(caller.get_checked_width(2s), 500ms);
+  EXPECT_LT(caller.get_checked_width(3s), 22ms);
 }
 
 }  // namespace

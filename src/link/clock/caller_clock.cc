@@ -1,20 +1,42 @@
 #include "link/clock/caller_clock.h"
 
 namespace wovenline {
+namespace {
+
+// After mesh time has moved, the other caller may stamp packets on the old scale until its own next sample, which is at
+// most a second and a round trip away.
+constexpr Duration kTransitionDuration = 1500ms;
+// Past this move, a packet stamped on the other scale appears late or from the future, and is dropped either way.
+constexpr Duration kMaxTransitionDistance = 2s;
+
+}  // namespace
 
 void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time) {
   if (relay_time.earliest > relay_time.latest || !is_in_clock_range(relay_time.earliest.time_since_epoch()) ||
       !is_in_clock_range(relay_time.latest.time_since_epoch())) {
     return;
   }
+  const std::optional<OffsetInterval> old_offset = get_offset(reply_time);
+  const std::optional<OffsetInterval> old_samples = filter_.get_interval(reply_time);
   filter_.add_exchange({.request_time = request_time,
                         .remote_upper_bound = relay_time.latest.time_since_epoch(),
                         .remote_lower_bound = relay_time.earliest.time_since_epoch(),
                         .reply_time = reply_time});
+  const std::optional<OffsetInterval> new_samples = filter_.get_interval(reply_time);
+  if (!old_offset || !old_samples || !new_samples || old_samples->overlaps(*new_samples)) return;
+  const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;
+  previous_offset_ = old_offset->widen_by(2 * get_max_drift(kTransitionDuration));
+  transition_end_time_ = is_near ? reply_time + kTransitionDuration : kDistantPast;
+}
+
+std::optional<OffsetInterval> CallerClock::get_offset(Instant local_time) const {
+  const std::optional<OffsetInterval> offset = filter_.get_interval(local_time);
+  if (!offset || local_time >= transition_end_time_) return offset;
+  return offset->extend_to(previous_offset_);
 }
 
 std::optional<TimeBounds> CallerClock::get_bounds(Instant local_time) const {
-  const std::optional<OffsetInterval> offset = filter_.get_interval(local_time);
+  const std::optional<OffsetInterval> offset = get_offset(local_time);
   if (!offset) return std::nullopt;
   const MeshTime origin{local_time.time_since_epoch()};
   return TimeBounds{origin + offset->min, origin + offset->max};

@@ -17,7 +17,12 @@ class CallerClock {
   std::optional<TimeBounds> get_bounds(Instant local_time) const;
 
  private:
+  std::optional<OffsetInterval> get_offset(Instant local_time) const;
+
   OffsetFilter filter_;
+  // After a sample that contradicts the earlier ones, the bounds cover both until transition_end_time_.
+  OffsetInterval previous_offset_;
+  Instant transition_end_time_ = kDistantPast;
 };
 
 }  // namespace wovenline
