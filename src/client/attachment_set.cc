@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
 constexpr size_t kHomeAttachmentCount = 2;
-// Room for replacements and for connections that are being left.
-constexpr size_t kMaxConnectionCount = 6;
 // A relay that has not been healthy for this long is given up for another.
 constexpr Duration kConnectionTimeout = 1500ms;
 constexpr Duration kMaxHomeRetryDelay = 4s;
@@ -15,7 +13,13 @@ constexpr Duration kMaxOutsideRetryDelay = 30s;
 constexpr Duration kLeaveDelay = 1s;
 // Detach is repeated for this long.
 constexpr Duration kDetachTime = 100ms;
+// The first list of relays is requested after the call's set-up, so that a search can start without any relay.
+constexpr Duration kFirstListRequestDelay = 1s;
 constexpr Duration kListRequestInterval = 10s;
+// Exceeds the time in which PeerTracker finds a better primary.
+constexpr Duration kSearchHoldTime = 2s;
+// A relay that delivered a packet this recently reaches the peer. It exceeds the report interval.
+constexpr Duration kDeliveryWindow = 400ms;
 constexpr Duration kReturnHomeDelay = 3s;
 // A caller that left a relay which answered but did not carry its call stays away for this long.
 constexpr Duration kReturnHomeHoldTime = 60s;
@@ -34,7 +38,8 @@ AttachmentSet::AttachmentSet(CallContext& context, RelayListener& listener)
     : context_(context),
       listener_(listener),
       home_region_(context.ticket.relays.empty() ? context.ticket.region : context.ticket.relays.front().region),
-      primary_change_time_(context.now) {
+      primary_change_time_(context.now),
+      next_list_request_time_(context.now + kFirstListRequestDelay) {
   candidates_.add_contacts(context.ticket.relays);
   add_connections();
 }
@@ -63,14 +68,18 @@ void AttachmentSet::send_to_all(const UplinkMessage& message) {
   for (const auto& connection : connections_) connection->send_message(message);
 }
 
-InlineVector<RelayConnection*, 3> AttachmentSet::list_standbys() const {
-  InlineVector<RelayConnection*, 3> standbys;
-  for (bool home : {true, false}) {
-    for (size_t index = 1; index < connections_.size(); ++index) {
-      RelayConnection& connection = *connections_[index];
-      if (connection.is_healthy() && connection.close_time == kNever && is_home(connection.get_contact()) == home) {
-        standbys.push_back(&connection);
-      }
+ConnectionList AttachmentSet::list_standbys() const {
+  ConnectionList standbys;
+  const auto get_rank = [this](const RelayConnection* connection) {
+    const bool is_proven = is_searching() && context_.now - connection->last_delivery_time <= kDeliveryWindow;
+    return std::tuple(!connection->get_state().service.has_route, !is_proven, !is_home(connection->get_contact()));
+  };
+  for (size_t index = 1; index < connections_.size(); ++index) {
+    if (!connections_[index]->is_healthy() || connections_[index]->close_time != kNever) continue;
+    standbys.push_back(connections_[index].get());
+    for (auto* entry = standbys.end() - 1; entry != standbys.begin() && get_rank(entry[0]) < get_rank(entry[-1]);
+         --entry) {
+      std::swap(entry[0], entry[-1]);
     }
   }
   return standbys;
@@ -97,6 +106,7 @@ void AttachmentSet::run_maintenance() {
   remove_failed_connections();
   leave_unneeded_connections();
   add_connections();
+  if (!has_requested_list_) request_relay_list(context_.ticket.peer_relays);
   for (const auto& connection : connections_) connection->send_due_heartbeat();
 }
 
@@ -125,7 +135,7 @@ void AttachmentSet::remove_failed_connections() {
 }
 
 void AttachmentSet::leave_unneeded_connections() {
-  InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  ConnectionList standbys = list_standbys();
   for (RelayConnection* standby : standbys) {
     if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
   }
@@ -133,9 +143,13 @@ void AttachmentSet::leave_unneeded_connections() {
   if (standbys.empty()) return;
   const RelayConnection& primary = *connections_.front();
   RelayConnection& best = *standbys.front();
+  const bool has_better_route = !primary.get_state().service.has_route && best.get_state().service.has_route &&
+                                context_.now - best.last_delivery_time <= kDeliveryWindow;
+  if (has_better_route) return promote_standby(best);
+  if (is_searching() && !primary.get_state().service.draining) return;
   if (primary.get_state().service.draining ||
-      (!is_home(primary.get_contact()) && is_home(best.get_contact()) && context_.now >= return_home_time_ &&
-       context_.now - best.get_health_change_time() >= kReturnHomeDelay)) {
+      (best.get_state().service.has_route && !is_home(primary.get_contact()) && is_home(best.get_contact()) &&
+       context_.now >= return_home_time_ && context_.now - best.get_health_change_time() >= kReturnHomeDelay)) {
     return promote_standby(best);
   }
   if (standbys.size() < kAttachmentCount) return;
@@ -157,9 +171,7 @@ void AttachmentSet::add_connections() {
     if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return;
     const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
       return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
-        return (is_home(contact) ? accepts_home : accepts_outside) &&
-               std::none_of(connections_.begin(), connections_.end(),
-                            [&](const auto& connection) { return connection->get_contact().id == contact.id; });
+        return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
       });
     };
     const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
@@ -169,10 +181,53 @@ void AttachmentSet::add_connections() {
     connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
     if (connections_.size() == 1) connections_.front()->set_primary(true);
   }
-  if (context_.now >= next_list_request_time_ && !connections_.empty() && connections_.front()->is_healthy()) {
-    connections_.front()->send_message(RelayListRequest{home_region_});
+  request_relay_list(context_.ticket.peer_relays);
+}
+
+bool AttachmentSet::is_attached_to(const RelayContact& contact) const {
+  return std::any_of(connections_.begin(), connections_.end(),
+                     [&](const auto& connection) { return connection->get_contact().id == contact.id; });
+}
+
+void AttachmentSet::request_relay_list(const AttachmentList& peer_relays) {
+  if (context_.now < next_list_request_time_) return;
+  for (const auto& connection : connections_) {
+    if (!connection->is_healthy()) continue;
+    connection->send_message(RelayListRequest{home_region_, peer_relays});
     next_list_request_time_ = context_.now + kListRequestInterval;
+    has_requested_list_ = true;
+    return;
   }
+}
+
+void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
+  if (!is_searching()) next_list_request_time_ = context_.now;
+  search_end_time_ = context_.now + kSearchHoldTime;
+  request_relay_list(peer_relays);
+  while (const RelayContact* contact = choose_search_contact(peer_relays)) {
+    if (connections_.size() < kMaxConnectionCount) {
+      connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
+      continue;
+    }
+    const ConnectionList standbys = list_standbys();
+    if (!standbys.empty() && !standbys.back()->get_state().service.has_route)
+      standbys.back()->close_time = context_.now;
+    return;
+  }
+}
+
+const RelayContact* AttachmentSet::choose_search_contact(const AttachmentList& peer_relays) const {
+  const RelayContact* peer_relay = candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
+    return peer_relays.contains(contact.id) && !is_attached_to(contact);
+  });
+  if (peer_relay != nullptr) return peer_relay;
+  return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
+    const auto covers_region = [&](const auto& connection) {
+      const bool has_failed = connection->get_link() != nullptr && !connection->is_healthy();
+      return connection->get_contact().region == contact.region && !has_failed;
+    };
+    return !is_attached_to(contact) && std::none_of(connections_.begin(), connections_.end(), covers_region);
+  });
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {
@@ -203,7 +258,7 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
 void AttachmentSet::check_primary() {
   if (connections_.front()->is_healthy()) return end_outage();
   if (outage_start_time_ == kNever) outage_start_time_ = next_standby_probe_time_ = context_.now;
-  const InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  const ConnectionList standbys = list_standbys();
   Link* link = connections_.front()->get_link();
   const bool is_suspect = link != nullptr && link->is_suspect();
   if (is_suspect && !has_collected_) collect_unacknowledged(true);
@@ -234,7 +289,7 @@ void AttachmentSet::collect_unacknowledged(bool resends_audio) {
   has_collected_ = true;
   Link* link = connections_.front()->get_link();
   if (link == nullptr || !link->is_suspect()) return;
-  const InlineVector<RelayConnection*, 3> standbys = list_standbys();
+  const ConnectionList standbys = list_standbys();
   link->visit_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
     if (!is_audio_priority(options)) {
       held_video_.push_back({ByteVector(message.begin(), message.end()), options});

@@ -6,6 +6,10 @@
 
 namespace wovenline {
 
+// Room for replacements, for a search, and for connections that are being left.
+inline constexpr size_t kMaxConnectionCount = 9;
+using ConnectionList = InlineVector<RelayConnection*, kMaxConnectionCount>;
+
 class AttachmentSet {
  public:
   AttachmentSet(CallContext& context, RelayListener& listener);
@@ -23,14 +27,19 @@ class AttachmentSet {
   void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
   // Leaves a primary that answers but does not carry the call.
   void replace_primary(RelayId standby);
+  // Called at each maintenance while none of the attached relays may have a path to the peer. It dials further relays:
+  // the peer's own, and one in each other region that is known.
+  void search_relays(const AttachmentList& peer_relays);
+  // True during a search, and after it until a relay that it found has had time to become the primary.
+  bool is_searching() const { return context_.now < search_end_time_; }
   void remove_all() { connections_.clear(); }
 
   // Null while the primary has no link.
   RelayConnection* get_primary() const {
     return connections_.empty() || connections_.front()->get_link() == nullptr ? nullptr : connections_.front().get();
   }
-  // The healthy standbys, those of the home region first.
-  InlineVector<RelayConnection*, 3> list_standbys() const;
+  // The healthy standbys: those with a route to the peer first, and among them those of the home region.
+  ConnectionList list_standbys() const;
   AttachmentList list_relays() const;
   bool has_healthy_relay() const;
   Instant get_primary_change_time() const { return primary_change_time_; }
@@ -49,6 +58,9 @@ class AttachmentSet {
   void remove_failed_connections();
   void leave_unneeded_connections();
   void add_connections();
+  bool is_attached_to(const RelayContact& contact) const;
+  const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
+  void request_relay_list(const AttachmentList& peer_relays);
   void check_primary();
   RelayConnection* find_answering_standby() const;
   void promote_answering_standby();
@@ -67,7 +79,9 @@ class AttachmentSet {
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant return_home_time_ = kDistantPast;
-  Instant next_list_request_time_ = kDistantPast;
+  Instant next_list_request_time_;
+  bool has_requested_list_ = false;
+  Instant search_end_time_ = kDistantPast;
 
   // Set while the primary is not healthy.
   Instant outage_start_time_ = kNever;

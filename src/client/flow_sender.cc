@@ -86,18 +86,31 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
   return true;
 }
 
-// The copy avoids both callers' primaries. Successive attempts try each pair of standbys.
+// The copy avoids both callers' primaries. Successive attempts try each pair of standbys; a search uses all of this
+// caller's at once.
 void FlowSender::send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt) {
-  const InlineVector<RelayConnection*, 3> standbys = attachments_.list_standbys();
+  const ConnectionList standbys = attachments_.list_standbys();
   AttachmentList& targets = header.alternates;
   if (standbys.empty() && targets.size() < 2) return;
   if (targets.size() >= 2) {
     std::rotate(targets.begin(), targets.begin() + 1 + (attempt + attempt / 2) % (targets.size() - 1), targets.end());
   }
-  const RelayConnection* connection =
-      standbys.empty() ? attachments_.get_primary() : standbys[attempt % standbys.size()];
-  PacketHeaderBuffer header_buffer;
-  connection->get_link()->send_message(context_.now, encode_packet_header(header, header_buffer), body, options);
+  const auto send_copy = [&](const RelayConnection& connection) {
+    PacketHeader copy = header;
+    // A relay that both callers are attached to needs no route.
+    auto* shared_relay = std::find(copy.alternates.begin(), copy.alternates.end(), connection.get_contact().id);
+    if (shared_relay != copy.alternates.end() && attachments_.is_searching()) {
+      std::iter_swap(copy.alternates.begin(), shared_relay);
+    }
+    PacketHeaderBuffer header_buffer;
+    connection.get_link()->send_message(context_.now, encode_packet_header(copy, header_buffer), body, options);
+  };
+  if (standbys.empty()) return send_copy(*attachments_.get_primary());
+  if (!attachments_.is_searching()) return send_copy(*standbys[attempt % standbys.size()]);
+  // Reports also go through relays without a route, and so find out when they have one.
+  for (const RelayConnection* standby : standbys) {
+    if (header.stream == Stream::kReport || standby->get_state().service.has_route) send_copy(*standby);
+  }
 }
 
 std::array<uint16_t, kLayerCount> FlowSender::get_last_sequences() const {

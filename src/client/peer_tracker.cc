@@ -15,6 +15,8 @@ constexpr Duration kCopyHoldTime = 1s;
 // After this much silence the peer has probably left, and only one report in kSlowSearchDivisor is copied.
 constexpr Duration kFastSearchTime = 2s;
 constexpr uint16_t kSlowSearchDivisor = 3;
+// Past this silence, copies through the standbys have had their chance, although every relay claims to work.
+constexpr Duration kRelaySearchDelay = 550ms;
 constexpr Duration kMaxLocationRequestInterval = 4s;
 // A relay counts as carrying the call if it did so within this time, which exceeds the report interval.
 constexpr Duration kEvidenceWindow = 400ms;
@@ -53,6 +55,11 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   report_send_time_ = arrival.send_time;
   report_arrival_time_ = now;
   if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};
+  // A peer that searches has more relays than its report lists, and this one is known to work.
+  if (!report_.relays.empty() && !header.route.empty() && !report_.relays.contains(header.route.front())) {
+    location_.relays = {report_.relays.front(), header.route.front()};
+    if (report_.relays.size() > 1) location_.relays.push_back(report_.relays[1]);
+  }
   return true;
 }
 
@@ -83,7 +90,9 @@ AttachmentList PeerTracker::list_heard_ingress_relays() const {
 std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t sequence) const {
   const bool is_fast = context_.now < audio_copy_end_time_;
   const bool is_slow = context_.now < report_copy_end_time_ && sequence % kSlowSearchDivisor == 0;
-  if (stream == Stream::kReport ? is_fast || is_slow : stream == Stream::kAudio && is_fast) return attempt_;
+  if (stream == Stream::kReport ? is_fast || is_slow || attachments_.is_searching()
+                                : stream == Stream::kAudio && is_fast)
+    return attempt_;
   return std::nullopt;
 }
 
@@ -97,6 +106,7 @@ void PeerTracker::run_maintenance() {
     return request_location();
   }
   search_alternates();
+  if (needs_other_relays()) attachments_.search_relays(location_.relays);
   request_location();
   const RelayId better_primary = find_better_primary();
   if (better_primary != better_primary_) {
@@ -105,6 +115,16 @@ void PeerTracker::run_maintenance() {
   } else if (better_primary != kNoRelay && context_.now - better_primary_time_ >= kEvidenceTime) {
     attachments_.replace_primary(better_primary);
   }
+}
+
+// A peer that has not joined yet or has left is silent too, but then the primary works and has a route.
+bool PeerTracker::needs_other_relays() const {
+  if (!is_peer_silent() || report_.closed) return false;
+  const RelayConnection* primary = attachments_.get_primary();
+  const Duration silence = get_silence_duration();
+  if (primary == nullptr) return silence > kRelaySearchDelay;
+  return !primary->is_healthy() || !primary->get_state().service.has_route ||
+         (has_heard_peer() && silence > kRelaySearchDelay && silence < kFastSearchTime);
 }
 
 void PeerTracker::search_alternates() {

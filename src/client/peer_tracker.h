@@ -31,6 +31,7 @@ class PeerTracker {
 
  private:
   bool is_report_fresh() const;
+  bool needs_other_relays() const;
   void search_alternates();
   void request_location();
   RelayId find_better_primary() const;

@@ -56,8 +56,8 @@ class RelayCandidates {
     int failure_count = 0;
   };
 
-  // A ticket's relays and one relay list.
-  static constexpr size_t kMaxCandidateCount = 14;
+  // A ticket's relays, one relay list and the peer's relays, with room for a change of those.
+  static constexpr size_t kMaxCandidateCount = 20;
   static constexpr int kMaxFailureCount = 8;
 
   static bool has_fewer_failures(const Candidate& first, const Candidate& second) {

@@ -52,6 +52,7 @@ void CallerSession::handle_packet(Packet& packet) {
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
+  peer_relays_ = header.alternates;
   const IngressResult result = worker_.forwarder.route_from_caller(packet);
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
@@ -109,6 +110,12 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   link_.set_background(heartbeat.background);
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
   if (!is_primary()) rank_.record_audio_outcome(worker_.now, heartbeat.audio_shed);
+  // No packets renew a standby's state, and its caller waits for a route to return to it.
+  const Route start{worker_.shared.config.self.id};
+  service_.has_route =
+      service_.has_route || std::any_of(peer_relays_.begin(), peer_relays_.end(), [&](RelayId relay) {
+        return relay == start.front() || worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
+      });
   send_state(heartbeat.sequence);
 }
 
@@ -123,6 +130,11 @@ void CallerSession::handle_request(const GrantUpdate& update) {
 void CallerSession::handle_request(const RelayListRequest& request) {
   send_message(RelayList{worker_.topology->list_attachment_candidates(
       request.region, combine_hashes(grant_.call_id, grant_.participant), kMaxListedRelays)});
+  RelayList peer_list;
+  for (const RelayId relay : request.peer_relays) {
+    if (const RelayContact* contact = worker_.topology->find_contact(relay)) peer_list.relays.push_back(*contact);
+  }
+  if (!peer_list.relays.empty()) send_message(peer_list);
 }
 
 void CallerSession::handle_request(const CallerLocation& location) {

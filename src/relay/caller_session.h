@@ -55,6 +55,7 @@ class CallerSession final : public Connection {
   CallerHeartbeat heartbeat_;
   ServiceState service_;
   uint32_t state_sequence_ = 0;
+  AttachmentList peer_relays_;
   Route route_;
   Duration route_delay_{};
   Duration round_trip_time_;

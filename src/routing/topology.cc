@@ -9,7 +9,7 @@ namespace wovenline {
 namespace {
 
 // A caller's candidates outside its region span several regions, in case the nearest one fails too.
-constexpr size_t kCandidatesPerOtherRegion = 2;
+constexpr size_t kCandidatesPerOtherRegion = 1;
 
 }  // namespace
 

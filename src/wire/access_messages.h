@@ -67,8 +67,10 @@ struct GrantUpdate {
 
 struct RelayListRequest {
   std::string region;
+  // A second RelayList answers with the contacts of these.
+  AttachmentList peer_relays;
 
-  auto tie_fields() { return std::tie(region); }
+  auto tie_fields() { return std::tie(region, peer_relays); }
 };
 
 struct RelayList {
