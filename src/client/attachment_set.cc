@@ -249,6 +249,7 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {
+  if (is_searching()) return false;
   const RelayConnection& primary = *connections_.front();
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstPromotionDelay;
