@@ -15,8 +15,8 @@ constexpr Duration kCopyHoldTime = 1s;
 // After this much silence the peer has probably left, and only one report in kSlowSearchDivisor is copied.
 constexpr Duration kFastSearchTime = 2s;
 constexpr uint16_t kSlowSearchDivisor = 3;
-// Past this silence, copies through the standbys have had their chance, although every relay claims to work.
-constexpr Duration kRelaySearchDelay = 550ms;
+// The first handshake has time for a long round trip and a lost hello.
+constexpr Duration kFirstSearchDelay = 550ms;
 constexpr Duration kMaxLocationRequestInterval = 4s;
 // A relay counts as carrying the call if it did so within this time, which exceeds the report interval.
 constexpr Duration kEvidenceWindow = 400ms;
@@ -117,14 +117,13 @@ void PeerTracker::run_maintenance() {
   }
 }
 
-// A peer that has not joined yet or has left is silent too, but then the primary works and has a route.
+// Silence alone is no reason: a peer that has not joined yet, has left or is being shed is silent too.
+// A search for those would add to an overload (journal/relay-search.md).
 bool PeerTracker::needs_other_relays() const {
   if (!is_peer_silent() || report_.closed) return false;
   const RelayConnection* primary = attachments_.get_primary();
-  const Duration silence = get_silence_duration();
-  if (primary == nullptr) return silence > kRelaySearchDelay;
-  return !primary->is_healthy() || !primary->get_state().service.has_route ||
-         (has_heard_peer() && silence > kRelaySearchDelay && silence < kFastSearchTime);
+  if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
+  return !primary->is_healthy() || !primary->get_state().service.has_route;
 }
 
 void PeerTracker::search_alternates() {
