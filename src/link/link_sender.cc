@@ -37,6 +37,7 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, Ack
     : acks_(acks),
       tuning_(config.tuning),
       batch_delay_(config.kind == LinkKind::kTrunk ? config.tuning.trunk_batch_delay : Duration::zero()),
+      is_trunk_(config.kind == LinkKind::kTrunk),
       remote_id_(session.remote_id),
       path_(session.path),
       cipher_(session.send_key, session.first_number),
@@ -55,6 +56,7 @@ bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const Messa
   const size_t size = header.size() + body.size();
   if (size == 0 || size > kMaxMessageSize) return false;
   if (options.priority) {
+    last_media_time_ = now;
     const auto ip_size = static_cast<size_t>(static_cast<double>(size + kMaxChunkHeaderSize / 2) * (1 + kHeaderShare));
     if (*options.priority < kNoPriorityLimit) controller_.record_offered_message(now, *options.priority, ip_size);
     if (*options.priority >= queue_.get_priority_limit()) {
@@ -200,6 +202,7 @@ void LinkSender::run_probe_timers(Instant now) {
     queue_.release_idle_storage();
     detector_.release_idle_storage();
   }
+  liveness_.set_idle_trunk(is_trunk_ && now - last_media_time_ > kRateInterval * 4);
   if (liveness_.take_probe(now)) {
     owes_probe_ = true;
     if (liveness_.is_first_timeout() && is_repairable() && tuning_.uses_retransmission) {

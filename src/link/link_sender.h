@@ -65,6 +65,8 @@ class LinkSender {
   AckTracker& acks_;
   LinkTuning tuning_;
   Duration batch_delay_;
+  bool is_trunk_;
+  Instant last_media_time_ = kDistantPast;
   ConnectionId remote_id_;
   NetworkPath path_;
   DatagramCipher cipher_;

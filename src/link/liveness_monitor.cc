@@ -21,6 +21,9 @@ constexpr double kOverdueCountPerLoss = 20;
 // Probes follow each other this fast for the first 200 ms, and then back off to the longest interval.
 constexpr Duration kMinRetryInterval = 20ms;
 constexpr uint32_t kFastRetryCount = 10;
+// A trunk without media sends only the probes that suspicion needs at that pace. A relay has dozens of them, and under
+// loss their probes and the replies took 20 kbit/s each.
+constexpr Duration kIdleRetryInterval = 100ms;
 // A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kBackgroundRetryInterval = 700ms;  // About the rate of its heartbeats.
@@ -80,6 +83,7 @@ bool LivenessMonitor::take_probe(Instant now) {
     interval = std::min(interval, timeout_count_ > kMaxRetryCount ? idle_probe_interval_ : kMaxRetryInterval);
     // An address that has never answered may be a third party's, named by a replayed handshake.
     if (last_progress_time_ == kDistantPast) interval = std::max(interval, kMaxRetryInterval / 2);
+    if (is_idle_trunk_ && timeout_count_ >= kMinOverdueCount - 1) interval = std::max(interval, kIdleRetryInterval);
     if (is_background_) interval = std::max(interval, kBackgroundRetryInterval);
     timeout_time_ = now + interval;
   } else if (is_idle(now)) {

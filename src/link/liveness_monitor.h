@@ -20,6 +20,7 @@ class LivenessMonitor {
 
   // Returns true if the next datagram must ask for an immediate acknowledgement, and be sent now.
   bool take_probe(Instant now);
+  void set_idle_trunk(bool is_idle_trunk) { is_idle_trunk_ = is_idle_trunk; }
   void request_probe(Instant now) { requested_probe_time_ = std::min(requested_probe_time_, now); }
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
@@ -50,6 +51,7 @@ class LivenessMonitor {
   uint8_t outstanding_count_ = 0;
   uint8_t required_count_;
   bool is_suspect_ = false;
+  bool is_idle_trunk_ = false;
   bool is_background_ = false;
 };
 

@@ -12,10 +12,6 @@ constexpr Duration kIdleProbeInterval = 2s;
 // After this long without an acknowledgement the neighbour has probably lost the session.
 constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
-// Far above the 15% that repair is designed for.
-constexpr double kOverloadLossFraction = 0.5;
-// An overload that outlasts a loss burst is reported as the link's loss, ahead of the slow average.
-constexpr Duration kLastingOverload = 80ms;
 
 }  // namespace
 
@@ -28,7 +24,7 @@ TrunkConnection::TrunkConnection(Worker& worker, const LaneSession& session, con
 
 void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOptions& options) {
   if (options.priority) {
-    last_media_time_ = worker_.now;
+    overload_.record_media(worker_.now);
     request_maintenance(worker_.now + 2 * kBusyReportInterval);
   }
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
@@ -74,12 +70,10 @@ void TrunkConnection::handle_suspicion_change() {
 }
 
 void TrunkConnection::check_overload() {
-  const bool is_overloaded =
-      link_.get_priority_limit() < kFirstCopyRank || link_.get_instant_loss_fraction() > kOverloadLossFraction;
-  const bool is_onset = is_overloaded && overload_since_ == kNever;
-  overload_since_ = is_overloaded ? std::min(overload_since_, worker_.now) : kNever;
+  const bool is_onset = overload_.update_state(worker_.now, link_);
+  const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
+  if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
   if (!is_onset || link_.is_suspect()) return;
-  if (link_.get_priority_limit() < kFirstCopyRank) report_measurement();
   link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
@@ -98,14 +92,14 @@ Instant TrunkConnection::run_maintenance() {
     worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.redial_lane(key); });
   }
   report_measurement();
-  const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
+  const bool is_busy = worker_.now - overload_.get_last_media_time() < kIdleReportInterval;
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
-  const double overload_loss =
-      worker_.now - overload_since_ >= kLastingOverload ? link_.get_instant_loss_fraction() : 0;
+  overload_.record_statistics(statistics);
+  const double overload_loss = overload_.get_lasting_loss_fraction();
   if (link_.get_priority_limit() < kNoPriorityLimit) worker_.trunk_congestion_time = worker_.now;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),

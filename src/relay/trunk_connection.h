@@ -1,6 +1,7 @@
 #pragma once
 
 #include "relay/connection.h"
+#include "relay/overload_detector.h"
 
 namespace wovenline {
 
@@ -34,7 +35,7 @@ class TrunkConnection final : public Connection {
   Instant get_open_time() const { return open_time_; }
   Duration get_suspect_duration() const;
   // True while the link sheds audio or loses too much to repair it, although acknowledgements arrive.
-  bool is_overloaded() const { return overload_since_ != kNever; }
+  bool is_overloaded() const { return overload_.is_overloaded(); }
 
  private:
   void handle_open() override;
@@ -50,8 +51,8 @@ class TrunkConnection final : public Connection {
   const LaneSession session_;
   const Instant open_time_;
   Instant suspect_since_ = kNever;
-  Instant overload_since_ = kNever;
-  Instant last_media_time_ = kDistantPast;
+  OverloadDetector overload_;
+  bool sheds_audio_ = false;
 };
 
 }  // namespace wovenline

@@ -56,7 +56,7 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
 }
 
 void Advertiser::watch_link(Instant now, RelayId neighbour) {
-  if (const auto link = links_.find(neighbour); link != links_.end()) link->second.watch_link(now);
+  if (const auto link = links_.find(neighbour); link != links_.end()) record_change(now, link->second.watch_link(now));
 }
 
 void Advertiser::begin_drain(Instant now) {
@@ -77,9 +77,13 @@ void Advertiser::supersede_advert(Instant now, Version version) {
   record_change(now, Urgency::kStructural);
 }
 
+Duration Advertiser::get_routine_interval() const {
+  return from_seconds(jitter_ *
+                      to_seconds(kRoutineInterval + kRoutineIntervalPerMember * static_cast<int>(member_count_)));
+}
+
 Instant Advertiser::get_next_timeout() const {
-  const auto add_jitter = [&](Duration duration) { return from_seconds(to_seconds(duration) * jitter_); };
-  const Duration interval = add_jitter(kRoutineInterval + kRoutineIntervalPerMember * static_cast<int>(member_count_));
+  const Duration interval = get_routine_interval();
   switch (urgency_) {
     case Urgency::kUrgent:
       return std::max(last_publication_time_ + kMinUrgentGap,
@@ -103,7 +107,8 @@ Version Advertiser::choose_base(Instant now, bool is_urgent) {
 }
 
 std::optional<Publication> Advertiser::publish_advert(Instant now) {
-  const bool is_urgent = std::exchange(urgency_, Urgency::kNone) == Urgency::kUrgent;
+  const Urgency urgency = std::exchange(urgency_, Urgency::kNone);
+  const bool is_urgent = urgency == Urgency::kUrgent;
   const bool is_full = now >= next_full_advert_time_;
   auto advert = std::make_shared<Advert>(*published_);
   Version version = (header_.version == kNoVersion ? random_.draw_below(kFirstVersionRange) : header_.version) + 1;
@@ -117,13 +122,25 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
   }
   bool is_changed =
       is_full || header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane;
+  // Changed metrics alone keep to the routine interval, even if a short outage has made this update due early.
+  const bool are_metrics_due =
+      urgency != Urgency::kStructural || now >= last_publication_time_ + get_routine_interval();
+  bool are_metrics_changed = false;
   for (const auto& [neighbour, link] : links_) {
     const LinkAdvert* advertised = advert->find_link(neighbour);
     if (advertised != nullptr && *advertised == link.get_state()) continue;
+    if (!is_full && !link.is_outage_confirmed(now)) {
+      record_change(now, Urgency::kStructural);
+      continue;
+    }
+    are_metrics_changed = true;
+    is_changed |= are_metrics_due || advertised == nullptr || advertised->usable != link.get_state().usable;
     advert->set_link(link.get_state(), version);
-    is_changed = true;
   }
-  if (!is_changed) return std::nullopt;
+  if (!is_changed) {
+    if (are_metrics_changed) record_change(now, Urgency::kRoutine);
+    return std::nullopt;
+  }
 
   const Version base = is_full ? kNoVersion : choose_base(now, is_urgent);
   header_.version = version;

@@ -42,6 +42,7 @@ class Advertiser {
 
  private:
   void record_change(Instant now, Urgency urgency);
+  Duration get_routine_interval() const;
   Version choose_base(Instant now, bool is_urgent);
 
   Random random_;

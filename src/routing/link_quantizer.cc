@@ -11,6 +11,8 @@ constexpr Duration kMediaHoldTime = 3s;
 constexpr Duration kWatchDuration = 2s;
 // A shorter outage is a loss burst or a scheduling delay, which repair covers.
 constexpr Duration kMinFlapOutage = 200ms;
+// An idle link on a lossy path is often suspect for a few probes. Nothing depends on it, so the mesh is not told.
+constexpr Duration kMinIdleOutage = 400ms;
 constexpr Duration kFlapHalfLife = 10s;
 // Headroom is measured up to this share of capacity, which leaves room for key frames and repair.
 constexpr double kTargetUtilization = 0.85;
@@ -32,7 +34,12 @@ bool is_loss_changed(const LinkAdvert& state, int loss_percent) {
 
 }  // namespace
 
-void LinkQuantizer::watch_link(Instant now) { watch_end_ = now + kWatchDuration; }
+Urgency LinkQuantizer::watch_link(Instant now) {
+  watch_end_ = now + kWatchDuration;
+  if (is_outage_confirmed(now)) return Urgency::kNone;
+  confirmation_time_ = now;
+  return Urgency::kUrgent;
+}
 
 double LinkQuantizer::get_flap_score(Instant now) const {
   return flap_score_ == 0 ? 0 : flap_score_ * std::exp2(-to_seconds(now - flap_time_) / to_seconds(kFlapHalfLife));
@@ -65,7 +72,9 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
   // A link that failed under media may be the last path, however long the outage was.
   const bool resumes_media =
       usable && last_media_time_ + kMediaHoldTime > outage_start_ && last_media_time_ != kDistantPast;
-  return state_.carries_media || resumes_media || now < watch_end_ ? Urgency::kUrgent : Urgency::kStructural;
+  const bool is_urgent = state_.carries_media || resumes_media || now < watch_end_;
+  confirmation_time_ = is_urgent ? now : now + kMinIdleOutage;
+  return is_urgent ? Urgency::kUrgent : Urgency::kStructural;
 }
 
 Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {

@@ -21,9 +21,11 @@ class LinkQuantizer {
  public:
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement);
   // Makes a change of usability urgent for a while, as if the link carried media.
-  void watch_link(Instant now);
+  Urgency watch_link(Instant now);
 
   const LinkAdvert& get_state() const { return state_; }
+  // False during the first moments of an idle link's outage, which is then most likely a few lost probes.
+  bool is_outage_confirmed(Instant now) const { return state_.usable || now >= confirmation_time_; }
   // kNever while the link is usable.
   Instant get_outage_start() const { return state_.usable ? kNever : outage_start_; }
 
@@ -34,6 +36,7 @@ class LinkQuantizer {
 
   LinkAdvert state_;
   Instant outage_start_ = kDistantPast;
+  Instant confirmation_time_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
   Instant watch_end_ = kDistantPast;
   double flap_score_ = 0;

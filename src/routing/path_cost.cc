@@ -47,6 +47,9 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     if (siblings.media_link_count > 0 && !link.carries_media) {
       estimate.inherited_limit = std::max<Priority>(siblings.min_limit_code * kPriorityLimitStep, kRanksPerLayer);
       loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
+    } else if (!link.carries_media) {
+      loss_percent =
+          std::max(loss_percent, static_cast<float>(siblings.idle_loss_percent_sum) / siblings.usable_link_count);
     }
   }
   estimate.loss_fraction = loss_percent / 100;

@@ -26,7 +26,10 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
     if (state.headroom_code != 0 && (link.min_headroom_code == 0 || state.headroom_code < link.min_headroom_code)) {
       link.min_headroom_code = state.headroom_code;
     }
-    if (!state.carries_media) continue;
+    if (!state.carries_media) {
+      link.idle_loss_percent_sum += state.loss_percent;
+      continue;
+    }
     ++link.media_link_count;
     link.loss_percent_sum += state.loss_percent;
     link.min_limit_code = std::min(link.min_limit_code, state.limit_code);

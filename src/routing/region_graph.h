@@ -15,6 +15,7 @@ struct RegionPairState {
   // Over the usable links.
   float min_delay_ms = kInfiniteCost;
   float delay_sum_ms = 0;
+  uint32_t idle_loss_percent_sum = 0;
   uint16_t usable_link_count = 0;
   // Over the usable links that carry media.
   uint16_t media_link_count = 0;

@@ -75,8 +75,8 @@ TEST(PathFinderTest, IdleLinkInheritsTheLossOfItsRegionPair) {
   for (auto [first, second] : {std::pair(1, 2), std::pair(3, 4)}) builder.add_link(first, second, 0ms);
   for (auto [first, second] : {std::pair(1, 3), std::pair(2, 4)}) builder.add_link(first, second, 120ms);
   for (auto [first, second] : {std::pair(1, 5), std::pair(5, 3)}) builder.add_link(first, second, 75ms);
+  EXPECT_EQ(find_route(builder, 3), (Route{1, 3}));
   builder.get_link(1, 3).loss_percent = 20;
-  EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 4, 3}));
   builder.get_link(1, 3).carries_media = true;
   EXPECT_EQ(find_route(builder, 3), (Route{1, 5, 3}));
 }

@@ -1,0 +1,47 @@
+#include "relay/overload_detector.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// A thinner trunk has too few datagrams to tell a collapse from a loss burst.
+constexpr DataRate kMinThickRate = DataRate::from_mbit_s(2);
+// Far above the 15% that repair is designed for.
+constexpr double kOverloadLossFraction = 0.5;
+// Acknowledgements lag this far behind the round trip only if most are lost or queued. It is above the longest
+// acknowledgement delay plus ordinary jitter.
+constexpr Duration kMaxAcknowledgementLag = 80ms;
+// Evidence comes and goes with each acknowledgement.
+constexpr Duration kHoldTime = 100ms;
+constexpr Duration kLastingDuration = 150ms;
+
+}  // namespace
+
+void OverloadDetector::record_statistics(const LinkStatistics& statistics) {
+  min_round_trip_time_ = statistics.min_round_trip_time;
+  is_thick_ = statistics.send_rate >= kMinThickRate;
+}
+
+bool OverloadDetector::update_state(Instant now, const Link& link) {
+  const bool is_busy = is_thick_ && now - last_media_time_ <= kMaxBusyGap;
+  const Duration lag = now - std::max(link.get_last_acknowledged_send_time(), busy_since_) - min_round_trip_time_;
+  const double loss_fraction = link.get_instant_loss_fraction();
+  if (link.get_priority_limit() < kFirstCopyRank ||
+      (is_busy && (lag > kMaxAcknowledgementLag || loss_fraction > kOverloadLossFraction))) {
+    last_evidence_time_ = now;
+    peak_loss_fraction_ = std::max(peak_loss_fraction_, loss_fraction);
+    return std::exchange(overload_since_, std::min(overload_since_, now)) == kNever;
+  }
+  if (now - last_evidence_time_ > kHoldTime) {
+    overload_since_ = kNever;
+    peak_loss_fraction_ = 0;
+  }
+  return false;
+}
+
+double OverloadDetector::get_lasting_loss_fraction() const {
+  return last_evidence_time_ - overload_since_ >= kLastingDuration ? peak_loss_fraction_ : 0;
+}
+
+}  // namespace wovenline
