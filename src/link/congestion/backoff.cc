@@ -30,18 +30,18 @@ constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
 constexpr double kChangeRatio = 1.35;
-// Loss at a bottleneck, or severe loss, may be sustained by other links that yield later, so it is tested for longer.
-constexpr Duration kOverflowTestTime = 600ms;
-constexpr Duration kSevereLossTestTime = 1200ms;
+// Two rounds; enough rounds for every link to shed all its video; and enough to shed audio too.
+constexpr Duration kQueueTestTime = 500ms;
+constexpr Duration kPolicerTestTime = 1200ms;
 constexpr Duration kFullQueueTestTime = 3s;
 
 }  // namespace
 
 Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-                 DataRate usual_rate, bool is_policed)
+                 DataRate usual_rate, Bottleneck known)
     : random_loss_fraction_(random_loss_fraction),
       usual_rate_(usual_rate),
-      is_policed_(is_policed),
+      known_(known),
       start_time_(now),
       response_time_(now) {
   start_round(now, signal_span, delay);
@@ -49,6 +49,8 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span,
                                      const DelayMonitor& delay) {
+  min_queue_delay_ = std::min(min_queue_delay_, delay.get_queue_delay());
+  max_queue_delay_ = std::max(max_queue_delay_, delay.get_queue_delay());
   if (send_time <= round_start_time_) return add_signal_sample(span, delay);
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
     test_start_queue_delay_ = delay.get_queue_delay();
@@ -154,30 +156,36 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
 
   if ((has_loss_fallen && signal_loss > kSevereLoss) || (has_delay_fallen && was_reduced)) confirm_round();
   if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
-  if (has_loss_fallen || has_delay_fallen || has_delay_risen) {
+  // A longer path has a constant delay. A queue that other links keep filling varies, although not with this rate.
+  const bool has_shared_queue = delay.is_elevated() && (is_certain_ || known_ != Bottleneck::kNone) &&
+                                max_queue_delay_ - min_queue_delay_ > min_delay_change;
+  if (has_loss_fallen || has_delay_fallen || has_delay_risen || has_shared_queue) {
     response_time_ = now;
+    min_queue_delay_ = max_queue_delay_ = delay.get_queue_delay();
     if (has_delay_fallen && !has_loss) {
       // The rate is low enough; the round continues until the queue has drained.
       signal_span_ = std::exchange(test_span_, {});
       queue_delay_ = test_start_queue_delay_ = delay.get_queue_delay();
       return Outcome::kPending;
     }
-  } else {
-    const bool is_policed = !has_seen_queue_ && (is_policed_ || confirmed_throughput_);
-    Duration test_time = has_loss && delay.is_elevated() ? kOverflowTestTime : 0us;
-    // A queue that the test rate may still fill is not taken for a longer path.
-    if (test_loss > kSevereLoss || is_policed ||
-        (delay.is_elevated() && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio))
-      test_time = kSevereLossTestTime;
-    if (is_certain_ && has_loss && delay.is_elevated()) test_time = kFullQueueTestTime;
-    if (now - response_time_ >= test_time) {
-      if (!is_certain_) confirmed_throughput_.reset();
-      return Outcome::kIndependent;
-    }
+  } else if (now - response_time_ >= get_test_time(has_loss, delay.is_elevated())) {
+    if (!is_certain_) confirmed_throughput_.reset();
+    return Outcome::kIndependent;
   }
   start_round(now, DeliverySpan(test_span_), delay);
-  if (has_delay_risen) confirm_round();
+  if (has_delay_risen || has_shared_queue) confirm_round(/*is_certain=*/has_delay_risen);
   return Outcome::kPending;
+}
+
+// How long a signal must ignore the rate. Where a bottleneck is likely, other links that yield later may sustain it.
+Duration Backoff::get_test_time(bool has_loss, bool has_queue) const {
+  const bool has_bottleneck = is_certain_ || known_ != Bottleneck::kNone;
+  const bool is_policed = !has_seen_queue_ && (known_ == Bottleneck::kPolicer || is_certain_);
+  if (has_bottleneck && has_loss && has_queue) return kFullQueueTestTime;
+  if (is_policed || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
+  if (has_queue && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio)
+    return kPolicerTestTime;
+  return has_queue && (has_loss || has_bottleneck) ? kQueueTestTime : 0us;
 }
 
 }  // namespace wovenline

@@ -23,10 +23,12 @@ class Backoff {
     kIndependent,
   };
 
+  enum class Bottleneck : uint8_t { kNone, kQueue, kPolicer };
+
   // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending, and
-  // is_policed tells that its bottleneck is known to drop without queueing.
+  // known is what earlier backoffs have found.
   Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-          DataRate usual_rate, bool is_policed);
+          DataRate usual_rate, Bottleneck known);
 
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
 
@@ -49,12 +51,13 @@ class Backoff {
   void confirm_round(bool is_certain = true);
   bool is_test_complete(const DelayMonitor& delay) const;
   Outcome evaluate_test(Instant now, const DelayMonitor& delay);
+  Duration get_test_time(bool has_loss, bool has_queue) const;
   bool has_excess_loss(const DeliverySpan& span) const;
 
   double random_loss_fraction_;
   DataRate usual_rate_;
   std::optional<DataRate> confirmed_throughput_;
-  bool is_policed_;
+  Bottleneck known_;
   // Some evidence cannot be explained by a longer and lossier path.
   bool is_certain_ = false;
   bool has_seen_queue_ = false;
@@ -71,6 +74,9 @@ class Backoff {
   DataRate min_throughput_;
   Duration queue_delay_{};
   Duration test_start_queue_delay_{};
+  // Since response_time_.
+  Duration min_queue_delay_ = Duration::max();
+  Duration max_queue_delay_{};
   // Datagrams sent before the round, the newest of them not yet merged, and those sent during it.
   DeliverySpan signal_span_;
   DeliverySpan recent_span_;

@@ -152,6 +152,11 @@ class CongestionController::Implementation {
 
  private:
   Priority get_default_protected_limit() const { return is_trunk_ ? kEstablishedAudioLimit : kAllAudioLimit; }
+  Backoff::Bottleneck get_known_bottleneck() const {
+    if (!capacity_) return Backoff::Bottleneck::kNone;
+    return is_policed_ ? Backoff::Bottleneck::kPolicer : Backoff::Bottleneck::kQueue;
+  }
+
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
 
   // The datagrams that show congestion, or null.
@@ -189,7 +194,7 @@ class CongestionController::Implementation {
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
     backoff_.emplace(now, signal_span, delay_,
                      loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_,
-                     is_policed_ && capacity_);
+                     get_known_bottleneck());
     capacity_before_backoff_ = capacity_;
     probe_.reset();
     probe_end_time_ = kDistantPast;
