@@ -15,6 +15,8 @@ constexpr Duration kCopyHoldTime = 1s;
 // After this much silence the peer has probably left, and only one report in kSlowSearchDivisor is copied.
 constexpr Duration kFastSearchTime = 2s;
 constexpr uint16_t kSlowSearchDivisor = 3;
+// A failover to a standby ends a silence before this, so the crash of one relay starts no search.
+constexpr Duration kSearchDelay = 300ms;
 // The first handshake has time for a long round trip and a lost hello.
 constexpr Duration kFirstSearchDelay = 550ms;
 constexpr Duration kMaxLocationRequestInterval = 4s;
@@ -120,10 +122,11 @@ void PeerTracker::run_maintenance() {
 // Silence alone is no reason: a peer that has not joined yet, has left or is being shed is silent too.
 // A search for those would add to an overload (journal/relay-search.md).
 bool PeerTracker::needs_other_relays() const {
-  if (!is_peer_silent() || report_.closed) return false;
+  if (!is_peer_silent() || get_silence_duration() < kSearchDelay || report_.closed) return false;
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
-  return !primary->is_healthy() || !primary->get_state().service.has_route;
+  const ServiceState& service = primary->get_state().service;
+  return !primary->is_healthy() || !service.has_route || service.route_suspect;
 }
 
 void PeerTracker::search_alternates() {

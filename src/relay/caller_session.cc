@@ -60,6 +60,7 @@ void CallerSession::handle_packet(Packet& packet) {
   route_delay_ = result.delay;
   ServiceState service = service_;
   service.has_route = !result.route.empty();
+  service.route_suspect = result.is_egress_suspect;
   service.route_layer_count =
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
   service.route_overloaded = result.priority_limit < kFirstCopyRank;

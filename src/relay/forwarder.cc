@@ -42,7 +42,8 @@ IngressResult Forwarder::route_from_caller(Packet& packet) {
       if (choice == nullptr) continue;
       path = *choice;
     }
-    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit())};
+    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit()),
+                               path.is_egress_suspect};
     if (header.get_priority() >= result.priority_limit) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;

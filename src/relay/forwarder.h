@@ -14,6 +14,7 @@ struct IngressResult {
   Route route;
   Duration delay{};
   Priority priority_limit = kNoPriorityLimit;
+  bool is_egress_suspect = false;
 };
 
 // Every packet passed in has header.route[header.hop_index] equal to this relay, unless stated otherwise.

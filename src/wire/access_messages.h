@@ -30,6 +30,8 @@ struct CallerHeartbeat {
 struct ServiceState {
   bool draining = false;
   bool has_route = true;
+  // Every route has stopped answering probes. This comes a few hundred milliseconds before has_route falls.
+  bool route_suspect = false;
   // The route sheds some flows' audio, so silence is no reason to try other relays.
   bool route_overloaded = false;
   // How many layers, counted from audio, the mesh carries from this caller and the access link carries to it.
@@ -37,7 +39,9 @@ struct ServiceState {
   uint8_t downlink_layer_count = kLayerCount;
 
   bool operator==(const ServiceState&) const = default;
-  auto tie_fields() { return std::tie(draining, has_route, route_overloaded, route_layer_count, downlink_layer_count); }
+  auto tie_fields() {
+    return std::tie(draining, has_route, route_suspect, route_overloaded, route_layer_count, downlink_layer_count);
+  }
 };
 
 struct RelayNotice {
