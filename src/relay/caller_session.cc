@@ -53,7 +53,7 @@ void CallerSession::handle_packet(Packet& packet) {
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   peer_relays_ = header.alternates;
-  const IngressResult result = worker_.forwarder.route_from_caller(packet);
+  const IngressResult result = worker_.forwarder.route_from_caller(packet, !is_primary());
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
   route_ = result.route;
@@ -76,6 +76,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
     return true;
   }
   PacketHeader& header = packet.header;
+  if (header.stream == Stream::kAudio && !recent_audio_.record_packet(header)) return true;
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
   header.delay_ahead = round_trip_time_ + worker_.shared.config.max_wall_clock_error;
   header.rank = 0;

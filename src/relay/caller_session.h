@@ -3,6 +3,7 @@
 #include "relay/connection.h"
 #include "relay/flow_rank.h"
 #include "relay/policer.h"
+#include "relay/recent_audio.h"
 #include "relay/relay_status.h"
 #include "wire/access_messages.h"
 
@@ -52,6 +53,7 @@ class CallerSession final : public Connection {
   Policer policer_;
   TokenBucket control_message_bucket_;
   FlowRank rank_;
+  RecentAudio recent_audio_;
   CallerHeartbeat heartbeat_;
   ServiceState service_;
   uint32_t state_sequence_ = 0;

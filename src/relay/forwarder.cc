@@ -17,6 +17,10 @@ constexpr Duration kSuspectCopyTime = 400ms;
 constexpr int kMaxDetourDepth = 3;
 // Assumed for the receiver's access link when a detour replaces the estimate in the header.
 constexpr Duration kAssumedAccessDelay = 20ms;
+// A link's suspicion delay, plus the extra delay of a typical detour.
+constexpr Duration kFailureDetectionTime = 100ms;
+// Three audio packets, half of what takes a 5 s window under 98%.
+constexpr Duration kToleratedOutage = 60ms;
 
 AttachmentList remove_relay(const AttachmentList& relays, RelayId removed) {
   AttachmentList remaining;
@@ -26,7 +30,7 @@ AttachmentList remove_relay(const AttachmentList& relays, RelayId removed) {
 
 }  // namespace
 
-IngressResult Forwarder::route_from_caller(Packet& packet) {
+IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby) {
   PacketHeader& header = packet.header;
   const RelayId self = worker_.shared.config.self.id;
   const AttachmentList targets = header.alternates;
@@ -50,17 +54,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet) {
     }
     if (is_video_packet) header.alternates.truncate(1);
     header.hop_index = 0;
-    if (!is_video_packet && !path.audio_copy_route.empty()) {
-      Packet copy = packet;
-      copy.header.rank = get_copy_rank(header.rank);
-      copy.header.route = path.audio_copy_route;
-      copy.header.delay_ahead += path.audio_copy_delay;
-      forward_packet(copy);
-    }
-    if (!is_video_packet && path.is_egress_suspect && !header.alternates.empty()) {
-      header.route = {self};
-      send_to_relay(packet, header.alternates.front(), egress);
-    }
+    if (!is_video_packet) send_audio_copies(packet, path, is_from_standby);
     header.route = path.route;
     header.delay_ahead += path.delay;
     forward_packet(packet);
@@ -69,6 +63,41 @@ IngressResult Forwarder::route_from_caller(Packet& packet) {
   if (!targets.empty() && !is_video_packet) worker_.request_path(targets.front());
   worker_.increment_counter(RelayCounter::kUnroutablePackets);
   return {};
+}
+
+// The packet has no route yet, and its alternates follow the egress of path.
+void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby) {
+  const PacketHeader& header = packet.header;
+  Packet copy = packet;
+  copy.header.rank = get_copy_rank(header.rank);
+  const RelayId standby = header.alternates.empty() ? kNoRelay : header.alternates.front();
+  // A caller sends through a standby when its primary has failed, and the receiver's may have failed with it.
+  const bool is_egress_suspect = path.is_egress_suspect || worker_.trunks.has_failed_recently(path.route.back());
+  copy.header.route = {path.route.front()};
+  for (RelayId alternate : header.alternates) {
+    if (is_egress_suspect || (is_from_standby && alternate == standby)) {
+      Packet standby_copy = copy;
+      standby_copy.header.alternates = {};
+      send_to_relay(standby_copy, alternate, path.route.back());
+    }
+  }
+  std::optional<Detour> second_path;
+  if (!path.audio_copy_route.empty()) {
+    second_path = {path.audio_copy_route, path.audio_copy_delay};
+  } else if (standby != kNoRelay && !is_from_standby && needs_protection(header, path)) {
+    second_path = worker_.paths.find_protection_route(worker_.now, path.route, standby);
+  }
+  if (!second_path) return;
+  copy.header.route = second_path->route;
+  copy.header.delay_ahead += second_path->delay;
+  forward_packet(copy);
+}
+
+// When a hop fails, the packets in flight on it are sent again after its round trip and the suspicion delay.
+bool Forwarder::needs_protection(const PacketHeader& header, const PathChoice& path) const {
+  if (header.stream != Stream::kAudio || path.priority_limit < kNoPriorityLimit) return false;
+  const Duration failover_time = 2 * path.longest_hop_delay + kFailureDetectionTime;
+  return failover_time > get_time_left(header) - path.delay + kToleratedOutage;
 }
 
 void Forwarder::route_from_trunk(Packet& packet) {
@@ -191,19 +220,21 @@ bool Forwarder::send_to_relay(Packet packet, RelayId destination, RelayId avoide
   return true;
 }
 
+Duration Forwarder::get_time_left(const PacketHeader& header) const {
+  if (!worker_.clock) return kDefaultRepairTime;
+  const MeshTime mesh_time = worker_.clock->get_estimate(worker_.now);
+  // A send time in the future must not buy a packet more repair.
+  const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
+  return kDeliveryDeadline - age - header.delay_ahead;
+}
+
 std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader& header) {
   const Instant now = worker_.now;
   MessageOptions options{.latest_departure = now + kDeliveryDeadline};
   if (header.stream == Stream::kRelay) return options;
   options.priority = header.get_priority();
   options.hops_ahead = header.route.size() - header.hop_index - 1;
-  Duration time_left = kDefaultRepairTime;
-  if (worker_.clock) {
-    const MeshTime mesh_time = worker_.clock->get_estimate(now);
-    // A send time in the future must not buy a packet more repair.
-    const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
-    time_left = kDeliveryDeadline - age - header.delay_ahead;
-  }
+  const Duration time_left = get_time_left(header);
   if (time_left < -kExpiryTolerance) {
     worker_.increment_counter(RelayCounter::kExpiredPackets);
     return std::nullopt;

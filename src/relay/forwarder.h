@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/link.h"
+#include "routing/path_selector.h"
 #include "wire/packet.h"
 
 namespace wovenline {
@@ -23,7 +24,7 @@ class Forwarder {
   explicit Forwarder(Worker& worker) : worker_(worker) {}
 
   // The packet has no route yet; its alternates are the receiver's relays.
-  IngressResult route_from_caller(Packet& packet);
+  IngressResult route_from_caller(Packet& packet, bool is_from_standby);
   void route_from_trunk(Packet& packet);
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.
@@ -38,6 +39,10 @@ class Forwarder {
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
+  void send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby);
+  bool needs_protection(const PacketHeader& header, const PathChoice& path) const;
+  // The time that the packet can spend on repair and detours.
+  Duration get_time_left(const PacketHeader& header) const;
   void deliver_packet(Packet& packet);
   void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
   bool send_around_hop(const Packet& packet);

@@ -170,6 +170,7 @@ void CandidatePaths::update_choices(Instant now) {
     const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
+    choice.longest_hop_delay = from_milliseconds(path.metrics.longest_hop_ms);
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);

@@ -87,6 +87,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     if (link == nullptr || !link->usable) return metrics;
     links.push_back(estimate_link(directory, topology.get_region_graph(), from, to, *link));
     metrics.delay_ms += links.back().delay_ms;
+    metrics.longest_hop_ms = std::max(metrics.longest_hop_ms, links.back().delay_ms);
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;

@@ -51,6 +51,7 @@ struct PathMetrics {
   bool crosses_draining_relay = false;
   float delay_ms = 0;
   float round_trip_ms = 0;
+  float longest_hop_ms = 0;
   float cost = 0;
   float risk = 0;
   float miss_probability = 0;

@@ -6,6 +6,7 @@
 
 #include "routing/detour_cache.h"
 #include "routing/flow_splitter.h"
+#include "routing/protection_routes.h"
 
 namespace wovenline {
 namespace {
@@ -108,6 +109,11 @@ class PathSelector::Implementation {
   std::optional<Detour> find_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash) {
     return detours_.find_detour(finder_, crossed, destination, avoided_next_hop, flow_hash);
+  }
+
+  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby) {
+    if (!config_.protect_long_paths) return std::nullopt;
+    return protection_routes_.find_route(now, finder_, route, standby);
   }
 
   void record_probe_result(Instant now, const PathProbeResult& result) {
@@ -226,6 +232,7 @@ class PathSelector::Implementation {
   RelayId self_;
   Random random_;
   PathFinder finder_;
+  ProtectionRoutes protection_routes_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;
   std::vector<Egress*> egress_by_id_;
@@ -255,6 +262,10 @@ std::optional<Detour> PathSelector::find_detour(Instant /*now*/, const Route& cr
                                                 RelayId avoided_next_hop, uint64_t flow_hash) {
   return implementation_->find_detour(crossed, destination, avoided_next_hop, flow_hash);
 }
+std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby) {
+  return implementation_->find_protection_route(now, route, standby);
+}
+
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
   implementation_->record_probe_result(now, result);
 }

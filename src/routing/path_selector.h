@@ -17,6 +17,9 @@ struct PathSelectorConfig {
   // because all ingresses then overload the same detour and oscillate. Turn it on only to reproduce that herd; see
   // journal/traffic-split.md.
   bool always_best_path = false;
+  // Sends audio on a second route all the time when its path is too long to fail over within the deadline. That about
+  // doubles the trunk bytes of such audio; see journal/failover.md.
+  bool protect_long_paths = true;
 };
 
 struct PathChoice {
@@ -30,6 +33,8 @@ struct PathChoice {
   Duration audio_copy_delay{};
   // A path to the egress has failed and none has answered a probe since, so the egress itself may be dead.
   bool is_egress_suspect = false;
+  // A failure of this hop is noticed only after twice its delay.
+  Duration longest_hop_delay{};
 };
 
 struct Detour {
@@ -73,6 +78,10 @@ class PathSelector {
   // while a hop is suspect.
   std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash = 0);
+
+  // A route to the egress of `route` that shares no other relay with it where possible. Its last transit relay is
+  // standby, which is near the egress, so it notices the egress's failure quickly and can deliver in its place.
+  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby);
 
   void record_probe_result(Instant now, const PathProbeResult& result);
   // Appends the probes that are due, and moves flows between paths.

@@ -22,6 +22,7 @@ void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& p
   link.parity_mode = read_parity_mode(table, link.parity_mode);
   link.max_splitting_loss_fraction =
       table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
+  paths.protect_long_paths = table.get_boolean("protect_long_paths", paths.protect_long_paths);
   paths.always_best_path = table.get_boolean("always_best_path", paths.always_best_path);
 }
 

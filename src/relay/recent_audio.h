@@ -1,0 +1,41 @@
+#pragma once
+
+#include <bitset>
+
+#include "wire/packet.h"
+
+namespace wovenline {
+
+// Keeps the copies of an audio packet, which failover makes, off the access link. It only saves bytes: the receiving
+// SDK is what guarantees that no duplicate is delivered.
+class RecentAudio {
+ public:
+  // Returns false if the packet has certainly been seen.
+  bool record_packet(const PacketHeader& header) {
+    const int advance = static_cast<int16_t>(header.sequence - highest_);
+    if (header.epoch != epoch_ || advance <= -kWindowSize) {
+      epoch_ = header.epoch;
+      highest_ = header.sequence;
+      seen_ = 1;
+      return true;
+    }
+    if (advance > 0) {
+      seen_ <<= advance;
+      highest_ = header.sequence;
+    }
+    const size_t age = std::max(-advance, 0);
+    const bool is_new = !seen_.test(age);
+    seen_.set(age);
+    return is_new;
+  }
+
+ private:
+  // Over a deadline's worth at 100 packets a second.
+  static constexpr int kWindowSize = 64;
+
+  std::bitset<kWindowSize> seen_;
+  uint32_t epoch_ = 0;
+  uint16_t highest_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,27 @@
+// Second routes for audio on paths so long that a failover would come after the deadline.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "routing/path_finder.h"
+#include "routing/path_selector.h"
+
+namespace wovenline {
+
+class ProtectionRoutes {
+ public:
+  // See PathSelector::find_protection_route.
+  std::optional<Detour> find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby);
+
+ private:
+  // The protected route, padded with kNoRelay, then the standby.
+  using Key = std::array<RelayId, kMaxRouteLength + 1>;
+  struct Entry {
+    std::optional<Detour> detour;
+    Instant expiry_time = kDistantPast;
+  };
+
+  absl::flat_hash_map<Key, Entry> entries_;
+};
+
+}  // namespace wovenline
