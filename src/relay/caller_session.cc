@@ -49,6 +49,7 @@ void CallerSession::handle_packet(Packet& packet) {
     ++policed_packets_;
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
+  mark_active();
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
@@ -106,7 +107,7 @@ bool CallerSession::handle_control_message(Bytes message) {
 
 void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (heartbeat.sequence <= heartbeat_.sequence) return;
-  if (heartbeat.primary && !is_primary()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
+  if (heartbeat.primary) mark_active();
   record_quality(heartbeat.quality);
   heartbeat_ = heartbeat;
   link_.set_background(heartbeat.background);
@@ -148,6 +149,13 @@ void CallerSession::handle_request(const Detach& detach) {
   heartbeat_.quality = detach.quality;
   close_connection(0s);
 }
+
+void CallerSession::mark_active() {
+  if (!is_active()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
+  last_active_time_ = worker_.now;
+}
+
+bool CallerSession::is_active() const { return worker_.now - last_active_time_ < kSessionTimeout; }
 
 // Only the primary counts a caller's packets, so that each is counted once in the mesh.
 void CallerSession::record_quality(const ReceptionCounts& quality) {

@@ -25,6 +25,8 @@ class CallerSession final : public Connection {
 
   const Grant& get_grant() const { return grant_; }
   bool is_primary() const { return heartbeat_.primary; }
+  // Whether the control nodes hear of the call from this relay. A caller cannot avoid that by never claiming a primary.
+  bool is_active() const;
   bool is_degraded() const { return heartbeat_.degraded; }
   const Route& get_route() const { return route_; }
   CallerDetails get_details() const;
@@ -42,6 +44,7 @@ class CallerSession final : public Connection {
   void handle_request(const CallerLocation& location);
   void handle_request(const Detach& detach);
 
+  void mark_active();
   CallQuality get_quality() const;
   void record_quality(const ReceptionCounts& quality);
   void update_service(const ServiceState& service);
@@ -58,6 +61,7 @@ class CallerSession final : public Connection {
   ServiceState service_;
   uint32_t state_sequence_ = 0;
   AttachmentList peer_relays_;
+  Instant last_active_time_ = kDistantPast;
   Route route_;
   Duration route_delay_{};
   Duration round_trip_time_;

@@ -97,11 +97,11 @@ void CallerTable::fill_status(WorkerStatus& worker_status) const {
   status.expected_packets = expected_packets_;
   status.on_time_packets = on_time_packets_;
   for (const auto& [key, session] : sessions_) {
+    if (session->is_active()) worker_status.active_calls.push_back({key.first, session->get_grant().revision});
     if (!session->is_primary()) continue;
     ++status.primary_caller_count;
     status.degraded_caller_count += session->is_degraded() ? 1 : 0;
     if (!session->get_route().empty()) status.routes.push_back({session->get_route(), 1});
-    worker_status.active_calls.push_back({key.first, session->get_grant().revision});
   }
   status.standby_caller_count = sessions_.size() - status.primary_caller_count;
 }

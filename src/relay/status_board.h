@@ -13,7 +13,7 @@ struct WorkerStatus {
   RelayStatus status;
   double cpu_load = 0;
   bool drained = false;
-  // The calls with a primary caller on this worker.
+  // The calls with a caller whose primary is this worker, or who sends through it.
   std::vector<ActiveCall> active_calls;
 };
 

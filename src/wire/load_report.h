@@ -73,7 +73,7 @@ struct LoadReport {
   std::array<uint64_t, kLayerCount> on_time_packets{};
   uint32_t degraded_caller_count = 0;
   uint8_t slice_index = 0;
-  // Every call of the slice with a caller whose primary is this relay, and any such call that is new since the last
+  // Every call of the slice with a caller who uses this relay, and any such call that is new since the last
   // report.
   std::vector<ActiveCall> active_calls;
   // ControlUpdate::membership_version as last applied.
