@@ -62,6 +62,10 @@ constexpr float kMaxMoveFraction = 0.5;
 constexpr Duration kRecoveryDuration = 1s;
 constexpr Duration kConfirmationAge = 2s;
 
+bool shares_known_bottleneck(const CandidatePath& path, const CandidatePath& used) {
+  return (used.metrics.headroom || used.priority_limit < kNoPriorityLimit) && crosses_bottleneck(path, used);
+}
+
 float get_decay(Duration age, Duration half_life) {
   return static_cast<float>(std::exp2(-to_seconds(age) / to_seconds(half_life)));
 }
@@ -115,8 +119,16 @@ const CandidatePath* FlowSplitter::find_overloaded_path(Instant now, const Candi
 }
 
 float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) const {
-  return path.get_target_cost() + kShedCost * get_shed_fraction(path) +
-         (find_overloaded_path(now, path) != nullptr ? kHoldDownCost : 0) +
+  // Spreading flows over the trunks of one bottleneck gains no capacity, and thin trunks control it worse.
+  float shed_fraction = get_shed_fraction(path);
+  float cost = path.get_target_cost();
+  for (const CandidatePath& used : paths_) {
+    if (path.slot_count > 0 || used.slot_count == 0 || !used.is_healthy() || !shares_known_bottleneck(path, used))
+      continue;
+    shed_fraction = std::max(shed_fraction, get_shed_fraction(used));
+    cost = std::max(cost, used.get_target_cost() + kMinGain);
+  }
+  return cost + kShedCost * shed_fraction + (find_overloaded_path(now, path) != nullptr ? kHoldDownCost : 0) +
          kSuspectCost * static_cast<float>(path.health);
 }
 
@@ -324,8 +336,8 @@ void FlowSplitter::relieve_paths(Instant now) {
 void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
   const float min_gain = std::max(kMinGain, kMinRelativeGain * path.metrics.delay_ms);
   const auto get_gain = [&](const CandidatePath& target) {
-    const bool is_ready = target.is_healthy() && target.priority_limit == kNoPriorityLimit &&
-                          now - target.failure_end >= kRecoveryDuration &&
+    const bool is_ready = target.is_healthy() && !shares_known_bottleneck(target, path) &&
+                          target.priority_limit == kNoPriorityLimit && now - target.failure_end >= kRecoveryDuration &&
                           now - target.probes.get_answered_send_time() < kConfirmationAge;
     const float hold_down_cost = find_overloaded_path(now, target) != nullptr ? 2 * kLargeGain : 0;
     return is_ready ? path.metrics.cost - target.get_target_cost() - hold_down_cost : 0;
