@@ -147,7 +147,8 @@ class Router::Implementation {
   // to notice the same fault and would attract the evacuated flows meanwhile, so they are tested now.
   void verify_related_links(Instant now, RelayId origin, RelayId target) {
     const bool shares_region_pair = get_region(origin) == get_region(self_) && get_region(target) != get_region(self_);
-    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
+    for (const VersionedLink& link : topology_->get_advert(0).links) {
+      const RelayId neighbour = link.state.neighbour;
       if (neighbour != target && !(shares_region_pair && get_region(neighbour) == get_region(target))) continue;
       advertiser_.watch_link(now, neighbour);
       Instant& next_ping_time = neighbours_[neighbour].next_ping_time;
