@@ -30,6 +30,18 @@ constexpr Duration kPromotionDelay = 45ms;
 // A primary that is still in its first handshake may have lost a few hellos.
 constexpr Duration kFirstPromotionDelay = 300ms;
 
+// A relay in another region replaces another such relay only if that saves this much of the deadline.
+constexpr Duration kMinPathCostGain = 50ms;
+// The time that repair takes, per unit of loss: 15% costs 150 ms.
+constexpr Duration kRepairTimePerLoss = 1s;
+
+// The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
+Duration get_path_cost(const RelayConnection& connection) {
+  const LinkStatistics link = connection.get_link()->get_statistics();
+  return link.min_round_trip_time + connection.get_state().route_delay +
+         from_seconds(link.loss_fraction * to_seconds(kRepairTimePerLoss));
+}
+
 bool is_audio_priority(const MessageOptions& options) { return options.priority < kRanksPerLayer; }
 
 }  // namespace
@@ -83,6 +95,41 @@ ConnectionList AttachmentSet::list_standbys() const {
     }
   }
   return standbys;
+}
+
+const RelayConnection* AttachmentSet::find_delivering_standby() const {
+  const ConnectionList standbys = list_standbys();
+  const auto* latest = std::max_element(standbys.begin(), standbys.end(), [](const auto* first, const auto* second) {
+    return first->last_delivery_time < second->last_delivery_time;
+  });
+  return latest != standbys.end() && context_.now - (*latest)->last_delivery_time <= kDeliveryWindow ? *latest
+                                                                                                     : nullptr;
+}
+
+bool AttachmentSet::is_primary_too_distant(Duration peer_access_round_trip_time) const {
+  const RelayConnection* primary = get_primary();
+  return primary != nullptr && !is_home(primary->get_contact()) &&
+         get_path_cost(*primary) + peer_access_round_trip_time + kMinPathCostGain > kDeliveryDeadline;
+}
+
+// One that reaches the peer when the primary does not or, during a search, one that is much closer than a primary in
+// another region. Only a standby that has carried a packet knows its route.
+RelayConnection* AttachmentSet::find_better_standby() const {
+  const RelayConnection* primary = get_primary();
+  if (primary == nullptr) return nullptr;
+  const bool compares_costs =
+      is_searching() && !is_home(primary->get_contact()) && context_.now - primary_change_time_ >= kLeaveDelay;
+  for (RelayConnection* standby : list_standbys()) {
+    const RelayNotice& state = standby->get_state();
+    if (!state.service.has_route || state.service.draining) continue;
+    if (!primary->get_state().service.has_route && context_.now - standby->last_delivery_time <= kDeliveryWindow)
+      return standby;
+    if (compares_costs && state.route_length > 0 &&
+        get_path_cost(*standby) + kMinPathCostGain < get_path_cost(*primary)) {
+      return standby;
+    }
+  }
+  return nullptr;
 }
 
 AttachmentList AttachmentSet::list_relays() const {
@@ -143,9 +190,7 @@ void AttachmentSet::leave_unneeded_connections() {
   if (standbys.empty()) return;
   const RelayConnection& primary = *connections_.front();
   RelayConnection& best = *standbys.front();
-  const bool has_better_route = !primary.get_state().service.has_route && best.get_state().service.has_route &&
-                                context_.now - best.last_delivery_time <= kDeliveryWindow;
-  if (has_better_route) return promote_standby(best);
+  if (RelayConnection* better = find_better_standby()) return promote_standby(*better);
   if (is_searching() && !primary.get_state().service.draining) return;
   if (primary.get_state().service.draining ||
       (best.get_state().service.has_route && !is_home(primary.get_contact()) && is_home(best.get_contact()) &&

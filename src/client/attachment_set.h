@@ -32,6 +32,8 @@ class AttachmentSet {
   void search_relays(const AttachmentList& peer_relays);
   // True during a search, and after it until a relay that it found has had time to become the primary.
   bool is_searching() const { return context_.now < search_end_time_; }
+  // Lets missing standbys be dialled at once.
+  void retry_failed_relays() { candidates_.clear_retry_delays(context_.now); }
   void remove_all() { connections_.clear(); }
 
   // Null while the primary has no link.
@@ -40,6 +42,10 @@ class AttachmentSet {
   }
   // The healthy standbys: those with a route to the peer first, and among them those of the home region.
   ConnectionList list_standbys() const;
+  // The standby through which the peer was heard last, if that is recent.
+  const RelayConnection* find_delivering_standby() const;
+  // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
+  bool is_primary_too_distant(Duration peer_access_round_trip_time) const;
   AttachmentList list_relays() const;
   bool has_healthy_relay() const;
   Instant get_primary_change_time() const { return primary_change_time_; }
@@ -57,6 +63,7 @@ class AttachmentSet {
   bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
   void remove_failed_connections();
   void leave_unneeded_connections();
+  RelayConnection* find_better_standby() const;
   void add_connections();
   bool is_attached_to(const RelayContact& contact) const;
   const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;

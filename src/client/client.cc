@@ -135,7 +135,7 @@ class Client::Implementation final : private RelayListener {
   void run_maintenance() {
     maintenance_time_ = context.now + kMaintenanceInterval;
     sender.update_delays();
-    peer.run_maintenance();
+    peer.run_maintenance(status.first >= CallStatus::kDegraded);
     update_status();
     update_target();
     update_heartbeat();

@@ -58,13 +58,15 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
   }
   newest_send_time_ = std::max(newest_send_time_, send_time);
 
+  // Reports update the peer's estimate of this round trip, so an outdated estimate must not make them expire.
+  const Duration peer_access_delay = stream == Stream::kReport ? 0us : peer_.get_report().access_round_trip_time;
   const PacketHeader header{.stream = stream,
                             .sender = context_.ticket.participant,
                             .call_id = context_.ticket.call_id,
                             .epoch = epoch_,
                             .sequence = sequence,
                             .send_time_ms = static_cast<uint16_t>(to_whole_milliseconds(send_time)),
-                            .delay_ahead = peer_.get_report().access_round_trip_time + kClockErrorAllowance / 2,
+                            .delay_ahead = peer_access_delay + kClockErrorAllowance / 2,
                             .alternates = peer_.get_relays()};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
@@ -87,12 +89,13 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
 }
 
 // The copy avoids both callers' primaries. Successive attempts try each pair of standbys; a search uses all of this
-// caller's at once.
+// caller's at once. Once the callers hear each other again, it takes the relays through which they do.
 void FlowSender::send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt) {
   const ConnectionList standbys = attachments_.list_standbys();
   AttachmentList& targets = header.alternates;
   if (standbys.empty() && targets.size() < 2) return;
-  if (targets.size() >= 2) {
+  const RelayConnection* proven = peer_.is_call_interrupted() ? nullptr : attachments_.find_delivering_standby();
+  if (targets.size() >= 2 && proven == nullptr) {
     std::rotate(targets.begin(), targets.begin() + 1 + (attempt + attempt / 2) % (targets.size() - 1), targets.end());
   }
   const auto send_copy = [&](const RelayConnection& connection) {
@@ -106,7 +109,8 @@ void FlowSender::send_alternate_copy(PacketHeader header, Bytes body, const Mess
     connection.get_link()->send_message(context_.now, encode_packet_header(copy, header_buffer), body, options);
   };
   if (standbys.empty()) return send_copy(*attachments_.get_primary());
-  if (!attachments_.is_searching()) return send_copy(*standbys[attempt % standbys.size()]);
+  if (!attachments_.is_searching())
+    return send_copy(proven != nullptr ? *proven : *standbys[attempt % standbys.size()]);
   // Reports also go through relays without a route, and so find out when they have one.
   for (const RelayConnection* standby : standbys) {
     if (header.stream == Stream::kReport || standby->get_state().service.has_route) send_copy(*standby);

@@ -69,6 +69,15 @@ void PeerTracker::record_location(const CallerLocation& location) {
   if (location.time > location_.time && !location.relays.empty()) location_ = location;
 }
 
+AttachmentList PeerTracker::get_relays() const {
+  AttachmentList relays = location_.relays;
+  if (context_.now >= report_copy_end_time_) return relays;
+  const AttachmentList heard = list_heard_ingress_relays();
+  auto* first_heard = std::find_first_of(relays.begin(), relays.end(), heard.begin(), heard.end());
+  if (first_heard != relays.end()) std::rotate(relays.begin(), first_heard, first_heard + 1);
+  return relays;
+}
+
 bool PeerTracker::is_peer_silent() const {
   const bool was_sending_audio = last_arrival_time_ - last_audio_time_ < kMuteReportDelay;
   return get_silence_duration() > (was_sending_audio ? kAudioSilenceTime : kReportSilenceTime);
@@ -98,7 +107,7 @@ std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t
   return std::nullopt;
 }
 
-void PeerTracker::run_maintenance() {
+void PeerTracker::run_maintenance(bool is_degraded) {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary != nullptr && primary->get_state().service.route_overloaded) overload_time_ = context_.now;
   if (primary != nullptr && primary->is_healthy() && context_.now - overload_time_ < kOverloadHoldTime) {
@@ -108,7 +117,7 @@ void PeerTracker::run_maintenance() {
     return request_location();
   }
   search_alternates();
-  if (needs_other_relays()) attachments_.search_relays(location_.relays);
+  if (needs_other_relays(is_degraded)) attachments_.search_relays(location_.relays);
   request_location();
   const RelayId better_primary = find_better_primary();
   if (better_primary != better_primary_) {
@@ -121,7 +130,9 @@ void PeerTracker::run_maintenance() {
 
 // Silence alone is no reason: a peer that has not joined yet, has left or is being shed is silent too.
 // A search for those would add to an overload (journal/relay-search.md).
-bool PeerTracker::needs_other_relays() const {
+bool PeerTracker::needs_other_relays(bool is_degraded) const {
+  if (is_degraded && !report_.closed && attachments_.is_primary_too_distant(report_.access_round_trip_time))
+    return true;
   if (!is_peer_silent() || get_silence_duration() < kSearchDelay || report_.closed) return false;
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
@@ -139,6 +150,7 @@ void PeerTracker::search_alternates() {
   }
   report_copy_end_time_ = now + kCopyHoldTime;
   if (is_unheard || get_silence_duration() < kFastSearchTime) audio_copy_end_time_ = report_copy_end_time_;
+  if (attempt_start_time_ == kNever && has_heard_peer()) attachments_.retry_failed_relays();
   attempt_start_time_ = std::min(attempt_start_time_, now);
   if (now - attempt_start_time_ >= kAttemptTime) {
     ++attempt_;

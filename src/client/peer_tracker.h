@@ -15,9 +15,10 @@ class PeerTracker {
   bool record_arrival(const PacketHeader& header, const PacketArrival& arrival);
   void record_location(const CallerLocation& location);
   // Called every few tens of milliseconds.
-  void run_maintenance();
+  void run_maintenance(bool is_degraded);
 
-  const AttachmentList& get_relays() const { return location_.relays; }
+  // Its primary comes first, unless only another of them is heard.
+  AttachmentList get_relays() const;
   const PeerReport& get_report() const { return report_; }
   // The peer's view of this caller, once it has had time to hear it.
   Reception get_peer_reception() const;
@@ -25,13 +26,15 @@ class PeerTracker {
   // Since the last packet, or since the client started.
   Duration get_silence_duration() const { return context_.now - last_arrival_time_; }
   bool is_peer_silent() const;
+  // Whether either caller does not hear the other.
+  bool is_call_interrupted() const { return attempt_start_time_ != kNever; }
   AttachmentList list_heard_ingress_relays() const;
   // Set if this packet should also go through standbys; the value selects which.
   std::optional<size_t> get_alternate_attempt(Stream stream, uint16_t sequence) const;
 
  private:
   bool is_report_fresh() const;
-  bool needs_other_relays() const;
+  bool needs_other_relays(bool is_degraded) const;
   void search_alternates();
   void request_location();
   RelayId find_better_primary() const;

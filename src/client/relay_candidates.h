@@ -32,6 +32,10 @@ class RelayCandidates {
     }
   }
 
+  void clear_retry_delays(Instant now) {
+    for (Candidate& candidate : candidates_) candidate.retry_time = std::min(candidate.retry_time, now);
+  }
+
   void record_success(RelayId id) {
     if (Candidate* candidate = find_candidate(id)) candidate->failure_count = 0;
   }

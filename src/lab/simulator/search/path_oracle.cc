@@ -22,10 +22,16 @@ bool meets_requirement(const LinkConditions& conditions, const PathRequirement& 
 
 PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
     : scenario_(scenario), plan_(plan), timeline_(scenario, scenario.events), network_(timeline_), change_times_{0us} {
-  for (const EventStep& step : list_event_steps(scenario.events)) {
-    if (step.time > change_times_.back() && step.time < scenario.duration) change_times_.push_back(step.time);
+  for (const Event& event : scenario.events) {
+    change_times_.push_back(event.start_time);
+    if (event.end_time) change_times_.push_back(*event.end_time);
+    // A relay whose callers cannot leave carries them until its timeout, and then its exit is like a crash.
+    if (event.action == EventAction::kDrain) change_times_.push_back(event.start_time + RelayConfig{}.drain_timeout);
   }
+  std::erase_if(change_times_, [&](Duration time) { return time >= scenario.duration; });
   change_times_.push_back(scenario.duration);
+  std::sort(change_times_.begin(), change_times_.end());
+  change_times_.erase(std::unique(change_times_.begin(), change_times_.end()), change_times_.end());
   for (const CallGroup& group : scenario.groups) {
     // Both flows of a call within one region cross a link in each direction if its callers attach next door.
     total_audio_rate_ += kAudioFlowRate * (group.count * (group.from.region == group.to.region ? 2 : 1));
