@@ -35,6 +35,10 @@ foreach(layer IN LISTS layers)
   endif()
 endforeach()
 
+if(NOT WOVENLINE_SDK_ONLY)
+  add_subdirectory(packaging)
+endif()
+
 if(WOVENLINE_TESTS AND NOT WOVENLINE_SDK_ONLY)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -7,12 +7,15 @@ CMAKE_OPTIONS ?=
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-.PHONY: build build-all test demo bench format clean
+.PHONY: build package build-all test demo bench format clean
 
 build:
 	scripts/install_packages.sh
 	$(CONFIGURE) $(if $(wildcard $(BUILD_DIRECTORY)/build.ninja),,-DWOVENLINE_TESTS=OFF)
-	$(COMPILE) --target wovenline wovenline_shared
+	$(COMPILE) --target wovenline wovenline_shared wovenline_static
+
+package: build
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
 
 build-all:
 	scripts/install_packages.sh test

@@ -101,7 +101,7 @@ void DatagramWorker::read_clocks() {
 void DatagramWorker::run_loop() {
   prctl(PR_SET_NAME, "emulator-udp");
   prctl(PR_SET_TIMERSLACK, 1000);
-  if (!getenv("NOSLICE")) request_short_time_slice();
+  request_short_time_slice();
   Instant polling_end_time = kDistantPast;
   Instant cleanup_time = kDistantPast;
   for (Duration timeout = 0us; !is_stopping_;) {

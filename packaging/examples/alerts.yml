@@ -1,0 +1,68 @@
+# Prometheus alert rules. runbook.md says what to do about each. The nodes are scraped as the job "wovenline".
+groups:
+  - name: wovenline
+    rules:
+      - alert: WovenlineAudioLate
+        expr: >-
+          sum by (instance) (rate(wovenline_relay_on_time_packets_total{layer="audio"}[2m]))
+          / sum by (instance) (rate(wovenline_relay_expected_packets_total{layer="audio"}[2m])) < 0.98
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The callers of {{ $labels.instance }} get under 98% of their audio on time."}
+      - alert: WovenlineCallersDegraded
+        expr: >-
+          wovenline_relay_degraded_callers > 2 and
+          wovenline_relay_degraded_callers > 0.05 * ignoring (role) wovenline_relay_callers{role="primary"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of the callers of {{ $labels.instance }} are degraded."}
+      - alert: WovenlineNodeDown
+        expr: up{job="wovenline"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: WovenlineRelaysSilent
+        expr: min(wovenline_control_silent_relays) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A relay reports to no control node."}
+      - alert: WovenlineRelayOverloaded
+        expr: max by (instance) (wovenline_worker_load_ratio) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A worker of {{ $labels.instance }} is over 80% busy, and will shed video."}
+      - alert: WovenlineLocalPacketLoss
+        expr: sum by (instance) (rate(wovenline_udp_receive_drops_total[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The socket buffers of {{ $labels.instance }} overflow."}
+      - alert: WovenlineLinkShedding
+        expr: max by (instance) (wovenline_link_shedding) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A trunk of {{ $labels.instance }} lacks capacity and sheds media."}
+      - alert: WovenlineClockUncertain
+        expr: wovenline_relay_clock_uncertainty_seconds > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} costs over 50 ms of the deadline."}
+      - alert: WovenlineNoControlLeader
+        expr: (sum(wovenline_control_is_leader) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No control node leads, so no call can be admitted."}
+      - alert: WovenlineControlRedundancyLost
+        expr: sum(wovenline_control_has_quorum) < max(wovenline_control_nodes)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A control node is not a voting member."}
+      - alert: WovenlineControlStorageFull
+        expr: wovenline_control_storage_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The disk or etcd quota of {{ $labels.instance }} is nearly full."}
+      - alert: WovenlineCallsRefused
+        expr: sum(rate(wovenline_control_responses_total{status="429"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Calls are refused for lack of capacity."}

@@ -1,0 +1,3 @@
+wovenline_add_python_tests(UpTest up_test.py)
+# A run is invalid if other tests take its cores.
+wovenline_add_python_tests(MachinesTest machines_test.py RUN_SERIAL ON)

@@ -1,0 +1,147 @@
+"""`up` and `inject`, and the operator's views of such a cluster."""
+
+import json
+import re
+import signal
+import stat
+import unittest
+import urllib.error
+
+from process_test_case import (SOURCE_DIRECTORY, ProcessTestCase, get_process_state, list_descendants, send_request,
+                               wait_until)
+
+SCENARIO = """
+duration_s = 1
+warmup_s = 1
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ name = "main", count = 2, from = "a", to = "b", video_kbit_s = [300] }]
+events = [{ at_s = 0, action = "kill", target = "b" }]
+"""
+
+
+class UpTest(ProcessTestCase):
+    def start_cluster(self, name="state"):
+        (self.directory / "mesh.toml").write_text(SCENARIO)
+        process = self.start_process(self.program, "up", "mesh.toml", "--state-dir", name)
+        wait_until(lambda: (self.directory / name / "cluster.json").exists() or process.poll() is not None, name)
+        self.cluster = self.read_cluster(name)
+        return process
+
+    def read_cluster(self, name="state"):
+        return json.loads((self.directory / name / "cluster.json").read_text())
+
+    def inject_event(self, **keys):
+        text = "[[events]]\nat_s = 0\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+        self.run_wovenline("inject", "--state-dir", "state", "-", input=text)
+
+    def get_view(self, *arguments):
+        return json.loads(self.run_wovenline(*arguments, "--state-dir", "state", "--json", expected_status=None).stdout)
+
+    def get_leader(self):
+        return wait_until(lambda: [node for node in self.get_view("status")["control_nodes"] if node.get("is_leader")],
+                          "a leader")[0]
+
+    def start_call(self):
+        call = self.admit_call(self.cluster["control_urls"][0], self.cluster["api_token"], "test-call")
+        stream = self.start_audio(call, [self.cluster["regions"][region]["caller_ip"] for region in "ab"])
+        stream.wait_for_audio()
+        return stream
+
+    def test_two_clusters_run_at_once_and_no_process_outlives_its_launcher(self):
+        launchers = [self.start_cluster("first"), self.start_cluster("second")]
+        self.assertEqual(stat.S_IMODE((self.directory / "first/cluster.json").stat().st_mode), 0o600)
+        refusal = self.run_wovenline("up", "mesh.toml", "--state-dir", "first", expected_status=2)
+        self.assertIn("another cluster is using", refusal.stderr)
+        for launcher, signal_number, status in zip(launchers, [signal.SIGTERM, signal.SIGKILL], [0, -signal.SIGKILL]):
+            pids = list_descendants(launcher.pid)
+            self.assertEqual(len(pids), 1 + 3 + 3 + 3, "the emulator, the relays, the control nodes and their etcd")
+            launcher.send_signal(signal_number)
+            self.assertEqual(launcher.wait(), status)
+            wait_until(lambda: not any(map(get_process_state, pids)), "all processes to end")
+        self.assertFalse((self.directory / "first/cluster.json").exists())
+        stale = self.run_wovenline("inject", "--state-dir", "second", "-", input="", expected_status=1)
+        self.assertIn("no longer up", stale.stderr)
+
+    def test_events_act_on_the_processes_that_they_name(self):
+        self.start_cluster()
+        stream = self.start_call()
+        nodes = self.cluster["nodes"]
+        for action in ["kill", "drain"]:
+            old_pid = self.read_cluster()["nodes"]["a-0"]["pid"]
+            self.inject_event(action=action, target="a-0", until_s=0.5)
+            wait_until(lambda: self.read_cluster()["nodes"]["a-0"]["pid"] not in (old_pid, None), "a new process")
+            self.assertIsNone(get_process_state(old_pid))
+            stream.wait_for_audio()
+
+        self.inject_event(action="step_clock", target="b", offset_ms=-80)
+        self.assertEqual(float((self.directory / "state/nodes/b-0/clock_offset").read_text()), -80)
+
+        leader = self.get_leader()
+        self.inject_event(action="kill", target="control-leader", disk="old", until_s=1)
+        self.assertEqual([get_process_state(pid) for pid in (nodes[leader["name"]]["pid"], leader["etcd_pid"])],
+                         [None, None])
+        wait_until(lambda: not self.get_view("status")["problems"], "the old leader to rejoin")
+        self.assertEqual(self.get_view("call", "test-call")["call_id"], "test-call")
+
+        leader = self.get_leader()
+        self.inject_event(action="pause", target=leader["name"])
+        pids = [self.read_cluster()["nodes"][leader["name"]]["pid"], leader["etcd_pid"]]
+        wait_until(lambda: [get_process_state(pid) for pid in pids] == ["T", "T"], "the node and its etcd to stop")
+        self.assertIsNotNone(get_process_state(nodes["b-0"]["pid"]), "`up` plays no scenario events")
+
+    def test_a_partitioned_leader_loses_its_etcd_quorum(self):
+        self.start_cluster()
+        leader = self.get_leader()
+        others = [name for name in ["control-0", "control-1", "control-2"] if name != leader["name"]]
+        self.inject_event(action="partition", sides=[[leader["name"]], others])
+        wait_until(lambda: self.get_leader()["name"] in others, "a leader on the majority's side")
+        with self.assertRaises((urllib.error.HTTPError, TimeoutError)):
+            send_request(f"{leader['url']}/v1/calls/call-0", self.cluster["api_token"])
+
+    def test_bad_input_is_refused_with_its_cause(self):
+        self.assertIn("no cluster is up", self.run_wovenline("inject", "--state-dir", ".", "-", expected_status=2).stderr)
+        (self.directory / "mine/nodes").mkdir(parents=True)
+        self.start_cluster()
+        self.assertIn("is not a cluster's", self.run_wovenline("up", "mesh.toml", "--state-dir", "mine",
+                                                               expected_status=2).stderr)
+        (self.directory / "bad.toml").write_text('[[events]]\nat_s = 0\naction = "kill"\ntarget = "c-7"\n')
+        self.assertIn("bad.toml:4", self.run_wovenline("inject", "--state-dir", "state", "bad.toml",
+                                                       expected_status=2).stderr)
+        for arguments, cause in [(["call", "unknown"], "call"), (["links", "nowhere"], "nowhere")]:
+            self.assertIn(cause, self.run_wovenline(*arguments, "--state-dir", "state", expected_status=2).stderr)
+        for url in [self.cluster["launcher_url"], self.cluster["control_urls"][0] + "/v1/mesh"]:
+            with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
+                send_request(url, "another-token")
+
+    def test_views_and_dashboard_show_an_injected_fault(self):
+        self.start_cluster()
+        self.start_call()
+        wait_until(lambda: "No problems." in self.run_wovenline("status", "--state-dir", "state",
+                                                                expected_status=None).stdout, "a healthy mesh")
+        self.inject_event(action="set_link", between=["a", "b"], one_way=True, loss_percent=20)
+        wait_until(lambda: self.get_view("links")["links"][0]["loss_percent"] > 10, "the loss to be measured")
+        self.assertRegex(self.run_wovenline("links", "--state-dir", "state").stdout, r"LOSS %.*\na +b +yes")
+        self.assertIn(["b", "a"], [route["path"] for route in self.get_view("routes")["routes"]])
+        self.assertTrue(all("b-0" in route["path"] for route in self.get_view("routes", "b", "--relays")["routes"]))
+        wait_until(lambda: re.search(r"trunk from a-\d to b-0 loses", str(self.get_view("call", "test-call")["findings"])),
+                   "the call's finding")
+        self.assertRegex(self.run_wovenline("call", "test-call", "--state-dir", "state").stdout, r"pa +a-\d, .*b-0")
+
+        page = self.render_page(f"{self.cluster['control_urls'][1]}/dashboard#token={self.cluster['api_token']}")
+        self.assertIn("<strong>3 of 3</strong>", page)
+        self.assertRegex(page, r'<tr class="(bad|lossy)"><td>a → b</td>')
+
+        self.inject_event(action="kill", target="a-1")
+        wait_until(lambda: "Relay a-1 is silent." in self.get_view("status")["problems"], "the silent relay")
+        self.run_wovenline("status", "--state-dir", "state", expected_status=1)
+
+    def test_every_metric_of_the_alert_rules_is_exported(self):
+        self.start_cluster()
+        metrics = "".join(send_request(node["metrics_url"]) for node in self.cluster["nodes"].values())
+        rules = (SOURCE_DIRECTORY / "packaging/examples/alerts.yml").read_text()
+        self.assertEqual(set(re.findall(r"wovenline_\w+", rules)) - set(re.findall(r"wovenline_\w+", metrics)), set())
+
+
+if __name__ == "__main__":
+    unittest.main()

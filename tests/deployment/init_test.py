@@ -1,0 +1,84 @@
+"""`init`, `keys`, and the sample files. Nothing here starts a node."""
+
+import shutil
+import stat
+import tomllib
+import unittest
+
+from process_test_case import SOURCE_DIRECTORY, ProcessTestCase
+
+EXAMPLES = SOURCE_DIRECTORY / "packaging/examples"
+HOSTS = (EXAMPLES / "hosts.toml").read_text()
+
+
+class InitTest(ProcessTestCase):
+    def initialize_mesh(self, hosts=HOSTS, name="mesh", **options):
+        (self.directory / "hosts.toml").write_bytes(hosts.encode())
+        return self.run_wovenline("init", "hosts.toml", "--out", name, **options)
+
+    def read_files(self, name="mesh"):
+        root = self.directory / name
+        return {str(path.relative_to(root)): path.read_text() for path in root.rglob("*") if path.is_file()}
+
+    def test_generated_and_sample_configurations_pass_the_check(self):
+        self.initialize_mesh("\ufeff" + HOSTS.replace("\n", "\r\n"))
+        for role, count, sample_node in [("relay", 4, "fra-0"), ("control", 3, "control-0")]:
+            paths = list(self.directory.glob(f"mesh/nodes/*/{role}.toml"))
+            self.assertEqual(len(paths), count)
+            sample = shutil.copy(EXAMPLES / f"{role}.toml", self.directory / "mesh/nodes" / sample_node / "sample.toml")
+            for path in [*paths, sample]:
+                self.run_wovenline(role, "--config", path, "--check")
+
+    def test_secrets_are_random_private_and_only_where_needed(self):
+        output = self.initialize_mesh().stdout
+        self.initialize_mesh(name="other")
+        files, other_files = self.read_files(), self.read_files("other")
+        secret_names = [name for name in files if name.endswith((".key", ".keys", ".token"))]
+        self.assertEqual(len(secret_names), 3 + 4 + 3 * 3)
+        for name in secret_names:
+            self.assertEqual(stat.S_IMODE((self.directory / "mesh" / name).stat().st_mode), 0o600, name)
+            self.assertNotEqual(files[name], other_files[name])
+        self.assertNotIn(files["api.token"].strip(), output)
+        self.assertEqual([name for name in secret_names if "fra-0" in name], ["nodes/fra-0/mesh.keys"])
+
+    def test_a_repeat_adds_a_relay_and_keeps_everything_else(self):
+        self.initialize_mesh()
+        with open(self.directory / "mesh/nodes/nyc-0/relay.toml", "a") as config:
+            config.write("capacity_callers = 50\n")
+        old_files = self.read_files()
+        self.initialize_mesh(HOSTS.replace('name = "fra-0"', 'name = "fra-2"'))
+        files = self.read_files()
+        self.assertEqual({name.rpartition("/")[2] for name in old_files if files[name] != old_files[name]},
+                         {"members.toml"})
+        self.assertEqual({relay["name"]: relay["id"] for relay in tomllib.loads(files["members.toml"])["relays"]},
+                         {"fra-2": 5, "fra-1": 2, "nyc-0": 3, "nyc-1": 4})
+        (self.directory / "mesh/mesh.keys").unlink()
+        self.assertIn("mesh.keys is missing", self.initialize_mesh(expected_status=2).stderr)
+
+    def test_a_bad_host_list_names_the_line_and_writes_nothing(self):
+        for old, new, cause in [('"fra-1"', '"../x"', "name"), ('"fra-1"', '"fra-0"', "another node"),
+                                ('"192.0.2.2"', '"192.0.2.1"', "also the address of fra-0"),
+                                ('"192.0.2.2"', '"0.0.0.0"', "wildcard"), ('"10.0.0.2"', '"::1"', "same family"),
+                                ("workers", "threads", "threads")]:
+            error = self.initialize_mesh(HOSTS.replace(old, new), expected_status=2).stderr
+            self.assertRegex(error, rf"hosts.toml:\d+: .*{cause}")
+            self.assertFalse((self.directory / "mesh").exists())
+
+    def test_key_rotation_refuses_steps_out_of_order(self):
+        self.initialize_mesh()
+        for step, status, active_key, key_count in [("activate", 2, 1, 1), ("retire", 2, 1, 1), ("add", 0, 1, 2),
+                                                    ("add", 2, 1, 2), ("retire", 2, 1, 2), ("activate", 0, 2, 2),
+                                                    ("activate", 2, 2, 2), ("retire", 0, 2, 1)]:
+            self.run_wovenline("keys", step, "mesh/mesh.keys", expected_status=status)
+            keys = tomllib.loads(self.read_files()["mesh.keys"])
+            self.assertEqual((keys["active_key"], len(keys["keys"])), (active_key, key_count))
+
+    def test_alert_rules_fire_for_faults_only(self):
+        if not shutil.which("promtool"):
+            self.skipTest("promtool is not installed")
+        self.run_command("promtool", "check", "rules", EXAMPLES / "alerts.yml")
+        self.run_command("promtool", "test", "rules", SOURCE_DIRECTORY / "tests/deployment/alerts_test.yml")
+
+
+if __name__ == "__main__":
+    unittest.main()
