@@ -12,7 +12,7 @@ groups:
       - alert: WovenlineCallersDegraded
         expr: >-
           wovenline_relay_degraded_callers > 2 and
-          wovenline_relay_degraded_callers > 0.05 * ignoring (role) wovenline_relay_callers{role="primary"}
+          wovenline_relay_degraded_callers > ignoring (role) 0.05 * wovenline_relay_callers{role="primary"}
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of the callers of {{ $labels.instance }} are degraded."}

@@ -100,7 +100,8 @@ class UpTest(ProcessTestCase):
             send_request(f"{leader['url']}/v1/calls/call-0", self.cluster["api_token"])
 
     def test_bad_input_is_refused_with_its_cause(self):
-        self.assertIn("no cluster is up", self.run_wovenline("inject", "--state-dir", ".", "-", expected_status=2).stderr)
+        refusal = self.run_wovenline("inject", "--state-dir", ".", "-", expected_status=2)
+        self.assertIn("no cluster is up", refusal.stderr)
         (self.directory / "mine/nodes").mkdir(parents=True)
         self.start_cluster()
         self.assertIn("is not a cluster's", self.run_wovenline("up", "mesh.toml", "--state-dir", "mine",
@@ -124,7 +125,7 @@ class UpTest(ProcessTestCase):
         self.assertRegex(self.run_wovenline("links", "--state-dir", "state").stdout, r"LOSS %.*\na +b +yes")
         self.assertIn(["b", "a"], [route["path"] for route in self.get_view("routes")["routes"]])
         self.assertTrue(all("b-0" in route["path"] for route in self.get_view("routes", "b", "--relays")["routes"]))
-        wait_until(lambda: re.search(r"trunk from a-\d to b-0 loses", str(self.get_view("call", "test-call")["findings"])),
+        wait_until(lambda: re.search(r"trunk from a-\d to b-0 loses", str(self.get_view("call", "test-call"))),
                    "the call's finding")
         self.assertRegex(self.run_wovenline("call", "test-call", "--state-dir", "state").stdout, r"pa +a-\d, .*b-0")
 
@@ -133,7 +134,7 @@ class UpTest(ProcessTestCase):
         self.assertRegex(page, r'<tr class="(bad|lossy)"><td>a → b</td>')
 
         self.inject_event(action="kill", target="a-1")
-        wait_until(lambda: "Relay a-1 is silent." in self.get_view("status")["problems"], "the silent relay")
+        wait_until(lambda: "Relay a-1 is down." in self.get_view("status")["problems"], "the relay to be down")
         self.run_wovenline("status", "--state-dir", "state", expected_status=1)
 
     def test_every_metric_of_the_alert_rules_is_exported(self):

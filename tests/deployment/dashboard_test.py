@@ -13,17 +13,18 @@ TOKEN = "test-token"
 
 
 def make_mesh(poll_count):
-    """Audio is 99% on time. Relay 1 restarts between the polls, and relay 2 is silent."""
+    """Audio is 99% on time. Relay 1 restarts between the polls, and relay 2 is down."""
     def make_relay(index):
         expected = 1000 * poll_count if index > 0 else 10_000 // poll_count
         counts = {"expected_packets": expected, "on_time_packets": expected * 99 // 100}
         idle = {"expected_packets": 0, "on_time_packets": 0}
         return {"id": index + 1, "name": f"relay {index + 1}", "region": REGIONS[index // 8], "cpu_load": 0.3,
-                "state": "silent" if index == 1 else "ready", "primary_callers": 100, "degraded_callers": int(index < 4),
+                "state": "down" if index == 1 else "ready", "primary_callers": 100,
+                "degraded_callers": int(index < 4),
                 "layers": {"audio": counts, "video0": idle, "video1": idle, "video2": idle}}
-    links = [{"from": source, "to": destination, "usable": True, "delay_ms": 50, "send_kbit_s": 9000, "audio_kbit_s": 10,
+    links = [{"from": source, "to": destination, "usable": True, "delay_ms": 50, "send_kbit_s": 9000,
               "loss_percent": 15 if (source, destination) == (REGIONS[30], REGIONS[31]) else 0,
-              "capacity_kbit_s": None, "shed_layer": None}
+              "capacity_kbit_s": None, "shed_layer": None, "audio_kbit_s": 10}
              for source in REGIONS for destination in REGIONS if source != destination]
     return {"call_count": 16000, "relays": [make_relay(index) for index in range(320)], "region_links": links,
             "region_routes": [{"regions": [link["from"], link["to"]], "flow_count": 20} for link in links]}
@@ -59,7 +60,8 @@ class DashboardTest(ProcessTestCase):
 
     def test_a_large_mesh_is_summarized_with_the_worst_first(self):
         page = self.render_dashboard(TOKEN)
-        self.assertEqual(re.findall(r"<strong>(.*?)</strong>", page), ["319 of 320", "16,000", "3", "99.00%"] + ["–"] * 3)
+        self.assertEqual(re.findall(r"<strong>(.*?)</strong>", page),
+                         ["319 of 320", "16,000", "3", "99.00%"] + ["–"] * 3)
         self.assertRegex(page, r'Sheds from</th></tr><tr class="bad"><td>region 30 → region 31</td>')
         self.assertEqual(page.count("<rect"), 40 * 39)
         self.assertLessEqual(page.count("<path"), 200)

@@ -21,7 +21,8 @@ class InstalledMeshTest(ProcessTestCase):
         """Runs the ExecStart of the installed unit, with the node's directory in place of /etc/wovenline."""
         role = "relay" if name in RELAYS else "control"
         unit = (self.prefix / f"lib/systemd/system/wovenline-{role}.service").read_text()
-        arguments = re.search(r"^ExecStart=wovenline (.*)", unit, re.M)[1].replace("/etc/wovenline", f"mesh/nodes/{name}")
+        arguments = re.search(r"^ExecStart=wovenline (.*)", unit, re.M)[1]
+        arguments = arguments.replace("/etc/wovenline", f"mesh/nodes/{name}")
         with open(self.directory / f"{name}.log", "a") as log_file:
             self.nodes[name] = self.start_process(self.program, *arguments.split(), stderr=log_file)
 
@@ -40,7 +41,8 @@ class InstalledMeshTest(ProcessTestCase):
     def start_mesh(self):
         self.ips = {name: self.get_private_ip(index) for index, name in enumerate(RELAYS + CONTROLS)}
         (self.directory / "hosts.toml").write_text(
-            "".join(f'[[relays]]\nname = "{name}"\nregion = "{name[0]}"\nip = "{self.ips[name]}"\n' for name in RELAYS) +
+            "".join(f'[[relays]]\nname = "{name}"\nregion = "{name[0]}"\nip = "{self.ips[name]}"\n'
+                    for name in RELAYS) +
             "".join(f'[[controls]]\nname = "{name}"\nip = "{self.ips[name]}"\n' for name in CONTROLS))
         self.run_wovenline("init", "hosts.toml", "--out", "mesh")
         self.nodes = {}

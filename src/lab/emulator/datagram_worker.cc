@@ -191,7 +191,8 @@ DatagramWorker::Channel* DatagramWorker::find_channel(const Peer& source, const 
   auto entry = channels_.find(std::pair(source, destination));
   if (entry == channels_.end()) {
     try {
-      Channel channel{ports_.get_port(source, index_), ports_.get_port(destination, index_)};
+      Channel channel{ports_.get_port(source, index_, destination.machine == local_machine_),
+                      ports_.get_port(destination, index_, false)};
       entry = channels_.emplace(std::pair(source, destination), std::move(channel)).first;
     } catch (const std::system_error& error) {
       if (health_.lost_packet_count++ == 0) log_error("cannot open a public port", {{"error", error.what()}});

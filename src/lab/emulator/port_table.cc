@@ -33,14 +33,15 @@ PortTable::PortTable(const EmulatorContext& context, std::vector<Poller>& poller
       const Peer peer{.endpoint = Endpoint::for_relay(scenario, relay),
                       .address = {context.config.addresses.get_listen_ip(relay), port},
                       .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(scenario, relay))};
-      open_port(peer, next_worker, socket_count);
+      open_sockets(*(ports_[peer] = std::make_shared<PublicPort>(peer)), next_worker, socket_count);
       next_worker += socket_count;
     }
   }
 }
 
-std::shared_ptr<PublicPort> PortTable::open_port(const Peer& peer, size_t first_worker, size_t socket_count) {
+void PortTable::open_sockets(PublicPort& port, size_t first_worker, size_t socket_count) {
   const AddressPlan& addresses = context_.config.addresses;
+  const Peer& peer = port.peer;
   const bool is_caller = peer.endpoint.is_caller();
   const UdpSocketOptions options{
       .address = is_caller ? SocketAddress{addresses.get_translated_ip(translation_count_++), 0}
@@ -48,20 +49,23 @@ std::shared_ptr<PublicPort> PortTable::open_port(const Peer& peer, size_t first_
       .reuse_port = socket_count > 1,
       // An access network hands a relay one datagram at a time.
       .use_gso = !is_caller};
-  auto port = std::make_shared<PublicPort>(peer);
   for (size_t index = 0; index < socket_count; ++index) {
-    PortSocket& socket = *port->sockets.emplace_back(std::make_unique<PortSocket>(*port, options));
+    PortSocket& socket = *port.sockets.emplace_back(std::make_unique<PortSocket>(port, options));
     pollers_[(first_worker + index) % pollers_.size()].add_fd(socket.socket.get_fd(), socket.to_token());
   }
-  ports_[peer] = port;
-  return port;
 }
 
-std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_index) {
+std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_index, bool needs_socket) {
   const std::lock_guard lock(mutex_);
-  if (const auto entry = ports_.find(peer); entry != ports_.end()) return entry->second;
-  std::shared_ptr<PublicPort> port = open_port(peer, worker_index, 1);
-  port->owner_index = worker_index;
+  std::shared_ptr<PublicPort>& port = ports_[peer];
+  if (!port) {
+    port = std::make_shared<PublicPort>(peer);
+    port->owner_index = worker_index;
+  }
+  if (needs_socket && port->sockets.empty()) {
+    port->owner_index = worker_index;
+    open_sockets(*port, worker_index, 1);
+  }
   return port;
 }
 

@@ -46,7 +46,7 @@ struct PortSocket : PollTarget {
   UdpSocket socket;
 };
 
-struct PublicPort : std::enable_shared_from_this<PublicPort> {
+struct PublicPort {
   explicit PublicPort(const Peer& peer) : peer(peer), access_link(peer.endpoint) {}
 
   Peer peer;
@@ -64,15 +64,16 @@ class PortTable {
   // Opens the configured ports of all relays. pollers has one entry per worker and outlives the table.
   PortTable(const EmulatorContext& context, std::vector<Poller>& pollers);
 
-  // Opens the port on the worker if peer has none. Throws std::system_error, as when out of file descriptors.
-  std::shared_ptr<PublicPort> get_port(const Peer& peer, size_t worker_index);
+  // With needs_socket, opens a socket on the worker if the port has none. A peer needs one only on the machines to
+  // which it sends. Throws std::system_error, as when out of file descriptors.
+  std::shared_ptr<PublicPort> get_port(const Peer& peer, size_t worker_index, bool needs_socket);
   // Closes the worker's ports that nothing else refers to.
   void close_unused_ports(size_t worker_index);
   // The messages that the kernel dropped because a worker did not read them in time.
   uint64_t get_receive_drop_count() const;
 
  private:
-  std::shared_ptr<PublicPort> open_port(const Peer& peer, size_t first_worker, size_t socket_count);
+  void open_sockets(PublicPort& port, size_t first_worker, size_t socket_count);
 
   const EmulatorContext& context_;
   std::vector<Poller>& pollers_;

@@ -32,7 +32,7 @@ const formatCount = (count) => count.toLocaleString("en");
 const formatPercent = (percent, digits = 1) => percent === null ? "–" : `${percent.toFixed(digits)}%`;
 const formatRate = (kbit) => kbit >= 1e6 ? `${(kbit / 1e6).toFixed(1)} Gbit/s` : `${(kbit / 1e3).toFixed(1)} Mbit/s`;
 const shortenLabel = (name) => name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH - 1)}…` : name;
-const countCallers = (relays, key) => sumValues(relays.filter((relay) => relay.state !== "silent"), (relay) => relay[key]);
+const countCallers = (relays, key) => sumValues(relays.filter((relay) => relay.state !== "down"), (relay) => relay[key]);
 const countReady = (relays) => relays.filter((relay) => relay.state === "ready").length;
 const matchesFilter = (...regions) => !findElement("region-filter").value || regions.includes(findElement("region-filter").value);
 
@@ -161,7 +161,7 @@ function drawTables() {
       .filter((relay) => relay.state !== "ready" || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
       .sort((first, second) => (first.state === "ready") - (second.state === "ready") || second.degraded_callers - first.degraded_callers);
   drawTable("relays", ["Relay", "State", "Callers", "Degraded", "CPU"], relays,
-      (relay) => [relay.degraded_callers > 0 || relay.state === "silent" ? "bad" : "lossy", relay.name, relay.state,
+      (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name, relay.state,
         formatCount(countCallers([relay], "primary_callers")), formatCount(countCallers([relay], "degraded_callers")),
         formatPercent(100 * relay.cpu_load, 0)]);
 }

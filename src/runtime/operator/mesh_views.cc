@@ -23,14 +23,14 @@ json summarize_regions(const json& relays) {
     const auto add_count = [&](const char* key, uint64_t count) {
       region[key] = region.value(key, uint64_t{0}) + count;
     };
-    const bool is_silent = relay.at("state") == "silent";
+    const bool is_down = relay.at("state") == "down";
     add_count("relay_count", 1);
     add_count("ready_relay_count", relay.at("state") == "ready");
     for (const char* key : {"primary_callers", "capacity_callers", "degraded_callers"}) {
-      add_count(key, is_silent ? 0 : relay.at(key).get<uint64_t>());
+      add_count(key, is_down ? 0 : relay.at(key).get<uint64_t>());
     }
     region["max_cpu_percent"] =
-        std::max(region.value("max_cpu_percent", 0.0), is_silent ? 0 : 100 * relay.at("cpu_load").get<double>());
+        std::max(region.value("max_cpu_percent", 0.0), is_down ? 0 : 100 * relay.at("cpu_load").get<double>());
   }
   json rows = json::array();
   for (const auto& entry : regions) rows.push_back(entry.second);
