@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "admission_load.h"
 #include "net/clocks.h"
+#include "resource_usage.h"
 #include "runtime/support/files.h"
 #include "runtime/support/process_limits.h"
 
@@ -15,6 +15,7 @@ ABSL_FLAG(std::string, output, "admission.json", "The result file");
 ABSL_FLAG(std::vector<std::string>, nodes, (std::vector<std::string>{"3", "5"}), "The cluster sizes to measure");
 ABSL_FLAG(uint32_t, calls, 1'500'000, "The calls to hold");
 ABSL_FLAG(uint32_t, sustained_seconds, 60, "The length of the sustained phase; etcd compacts every 10 s");
+ABSL_FLAG(uint32_t, burst_seconds, 10, "The length of the burst");
 
 namespace wovenline {
 namespace {
@@ -26,7 +27,7 @@ constexpr size_t kRelaysPerRegion = 8;
 constexpr uint32_t kRelayCapacity = 20'000;
 constexpr double kSustainedRate = 8000;
 constexpr double kBurstRate = 50'000;
-constexpr Duration kBurstDuration = 10s;
+
 constexpr Duration kFailoverPhaseDuration = 5s;
 constexpr Duration kCrashTime = 1s;
 
@@ -49,8 +50,9 @@ double get_latency_ms(std::vector<RequestTiming> timings, double quantile) {
   return to_milliseconds(selected->end_time - selected->start_time);
 }
 
-json summarize_phase(std::string_view name, const PhaseResult& result) {
-  json summary{{"retries", result.retry_count}, {"failures", result.failure_count}};
+json summarize_phase(std::string_view name, const PhaseResult& result, json summary = {}) {
+  summary["retries"] = result.retry_count;
+  summary["failures"] = result.failure_count;
   for (const auto& [kind, timings] :
        {std::pair("admissions", &result.admissions), std::pair("releases", &result.releases)}) {
     if (timings->empty()) continue;
@@ -74,15 +76,6 @@ Duration find_longest_gap(const std::vector<RequestTiming>& admissions) {
     previous = std::max(previous, timing.end_time);
   }
   return longest;
-}
-
-double read_peak_memory_mib(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  double kibibytes = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") status >> kibibytes;
-  }
-  return std::round(kibibytes / 1024);
 }
 
 // Compares the listing of the cluster with what was acknowledged.
@@ -118,22 +111,23 @@ json measure_cluster(size_t node_count) {
   cluster.bootstrap_nodes();
   AdmissionLoad load(cluster, population);
   json run{{"nodes", node_count}};
+  const auto measure_phase = [&](const char* name, const LoadPhase& phase) {
+    const std::vector<NodeUsage> usage = read_usage(cluster);
+    const Instant start_time = read_monotonic_clock();
+    const PhaseResult result = load.run_phase(phase);
+    run[name] =
+        summarize_phase(name, result, compare_usage(usage, read_usage(cluster), read_monotonic_clock() - start_time));
+  };
   // The extra calls make up for those that are abandoned.
-  run["fill"] = summarize_phase(
-      "fill", load.run_phase({from_seconds(absl::GetFlag(FLAGS_calls) * 1.002 / kBurstRate), kBurstRate}));
-  const Duration sustained_duration = std::chrono::seconds(absl::GetFlag(FLAGS_sustained_seconds));
-  run["sustained"] = summarize_phase("sustained", load.run_phase({sustained_duration, kSustainedRate, kSustainedRate}));
+  measure_phase("fill", {from_seconds(absl::GetFlag(FLAGS_calls) * 1.002 / kBurstRate), kBurstRate});
+  measure_phase("sustained",
+                {std::chrono::seconds(absl::GetFlag(FLAGS_sustained_seconds)), kSustainedRate, kSustainedRate});
   run["held_calls"] = population.get_held_count();
-  run["burst"] = summarize_phase("burst", load.run_phase({kBurstDuration, kBurstRate, kSustainedRate}));
-
-  double control_mib = 0;
-  double etcd_mib = 0;
-  for (size_t node = 0; node < node_count; ++node) {
-    control_mib = std::max(control_mib, read_peak_memory_mib(cluster.get_process(node).get_pid()));
-    etcd_mib = std::max(etcd_mib, read_peak_memory_mib(cluster.fetch_status(node).value("etcd_pid", 0)));
+  measure_phase("burst", {std::chrono::seconds(absl::GetFlag(FLAGS_burst_seconds)), kBurstRate, kSustainedRate});
+  for (const NodeUsage& usage : read_usage(cluster)) {
+    run["peak_control_mib"] = std::max(run.value("peak_control_mib", 0.0), usage.peak_control_mib);
+    run["peak_etcd_mib"] = std::max(run.value("peak_etcd_mib", 0.0), usage.peak_etcd_mib);
   }
-  run["peak_control_mib"] = control_mib;
-  run["peak_etcd_mib"] = etcd_mib;
 
   const size_t leader = cluster.wait_for_leader();
   std::jthread crash([&] {
