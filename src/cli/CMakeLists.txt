@@ -17,8 +17,7 @@ namespace wovenline {
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(wovenline ${sources} ${CMAKE_CURRENT_BINARY_DIR}/registration.cc)
 set_target_properties(wovenline PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-set_source_files_properties(command.cc PROPERTIES COMPILE_OPTIONS -O0
-                                                  COMPILE_DEFINITIONS WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")
+set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")
 get_property(libraries GLOBAL PROPERTY WOVENLINE_LIBRARIES)
 target_link_libraries(wovenline PRIVATE CLI11::CLI11 ${libraries})
 install(TARGETS wovenline COMPONENT server)

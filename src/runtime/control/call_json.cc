@@ -16,6 +16,8 @@ constexpr const char* kRetryAfterSeconds = "1";
 // A valid body has a depth of 4.
 constexpr int kMaxNestingDepth = 8;
 
+std::string dump_json(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
+
 json parse_document(std::string_view body) try {
   return json::parse(body, [](int depth, json::parse_event_t, const json&) {
     if (depth > kMaxNestingDepth)
@@ -115,9 +117,7 @@ std::string decode_call_name(std::string_view escaped_name) try {
   throw InputError("call_id must be UTF-8");
 }
 
-HttpResponse make_json_response(const json& body, int status) {
-  return {.status = status, .body = body.dump(-1, ' ', false, json::error_handler_t::replace)};
-}
+HttpResponse make_json_response(const json& body, int status) { return {.status = status, .body = dump_json(body)}; }
 
 HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys) {
   const int status = static_cast<int>(reply.outcome);
@@ -128,14 +128,13 @@ HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys) {
     return response;
   }
   const std::array<Ticket, 2> tickets = issue_tickets(reply, keys);
-  json body = json::object();
-  body["call_id"] = reply.record.call_name;
-  for (size_t index = 0; index < tickets.size(); ++index) {
-    json& participant = body["participants"][index];
-    participant["id"] = reply.record.participants[index].id;
-    participant["ticket"] = encode_ticket(tickets[index]);
-  }
-  return make_json_response(body, status);
+  // Tickets are base64url and most of the body, so only the names pass through the serializer.
+  const CallRecord& record = reply.record;
+  return {
+      .status = status,
+      .body = fmt::format(R"({{"call_id":{},"participants":[{{"id":{},"ticket":"{}"}},{{"id":{},"ticket":"{}"}}]}})",
+                          dump_json(record.call_name), dump_json(record.participants[0].id), encode_ticket(tickets[0]),
+                          dump_json(record.participants[1].id), encode_ticket(tickets[1]))};
 }
 
 json describe_call(const CallRecord& record) {
