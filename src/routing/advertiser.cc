@@ -15,6 +15,7 @@ constexpr Duration kRoutineInterval = 300ms;
 constexpr Duration kRoutineIntervalPerMember = 5ms;
 // An urgent delta repeats the changes of this long, so that it applies even where it overtakes earlier deltas.
 constexpr Duration kCumulativeWindow = 1s;
+constexpr int kMaxCumulativeLinkCount = 8;
 // A full advert removes the links that have been down for kLinkExpiry.
 constexpr Duration kFullAdvertInterval = 10min;
 constexpr Duration kLinkExpiry = 1min;
@@ -50,13 +51,30 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
       next_full_advert_time_ = now;
     }
   }
-  const Urgency urgency = links_[measurement.neighbour].record_measurement(now, measurement);
-  record_change(now, urgency);
+  LinkQuantizer& link = links_[measurement.neighbour];
+  const Urgency urgency = link.record_measurement(now, measurement);
+  if (urgency != Urgency::kNone) review_link(now, measurement.neighbour, link);
   return urgency;
 }
 
 void Advertiser::watch_link(Instant now, RelayId neighbour) {
-  if (const auto link = links_.find(neighbour); link != links_.end()) record_change(now, link->second.watch_link(now));
+  const auto link = links_.find(neighbour);
+  if (link == links_.end()) return;
+  link->second.watch_link(now);
+  review_link(now, neighbour, link->second);
+}
+
+void Advertiser::review_link(Instant now, RelayId neighbour, LinkQuantizer& link) {
+  if (now < link.get_confirmation_time()) {
+    next_confirmation_time_ = std::min(next_confirmation_time_, link.get_confirmation_time());
+    return;
+  }
+  // An outage that ended before it was advertised leaves at most changed metrics.
+  const LinkAdvert* advertised = published_->find_link(neighbour);
+  const bool is_outage_over = advertised != nullptr && advertised->usable && link.has_just_recovered(now);
+  if (is_outage_over) link.clear_pending_urgency();
+  if (advertised != nullptr && *advertised == link.get_state()) return;
+  record_change(now, std::max(link.get_pending_urgency(), Urgency::kRoutine));
 }
 
 void Advertiser::begin_drain(Instant now) {
@@ -82,7 +100,7 @@ Duration Advertiser::get_routine_interval() const {
                       to_seconds(kRoutineInterval + kRoutineIntervalPerMember * static_cast<int>(member_count_)));
 }
 
-Instant Advertiser::get_next_timeout() const {
+Instant Advertiser::get_publication_time() const {
   const Duration interval = get_routine_interval();
   switch (urgency_) {
     case Urgency::kUrgent:
@@ -93,22 +111,52 @@ Instant Advertiser::get_next_timeout() const {
       return std::max({std::min(last_structural_time_ + interval / 16, change_time_ + interval / 3),
                        last_publication_time_ + interval / 4, bucket_full_time_});
     case Urgency::kRoutine:
-      return std::max({change_time_ + interval / 4, last_publication_time_ + interval, bucket_full_time_});
+      return std::max({change_time_ + interval / 4, last_routine_time_ + interval, bucket_full_time_});
     case Urgency::kNone:
       break;
   }
   return links_.empty() ? kNever : std::max(next_full_advert_time_, bucket_full_time_);
 }
 
-Version Advertiser::choose_base(Instant now, bool is_urgent) {
+Version Advertiser::choose_base(Instant now, const Advert& advert, bool is_urgent) {
   recent_versions_.emplace_back(now, published_->header.version);
-  while (now - recent_versions_.front().first > kCumulativeWindow) recent_versions_.pop_front();
+  const auto is_too_old = [&](const auto& entry) {
+    const auto is_included = [&](const VersionedLink& link) {
+      return is_newer_version(link.changed_version, entry.second);
+    };
+    return now - entry.first > kCumulativeWindow ||
+           std::count_if(advert.links.begin(), advert.links.end(), is_included) > kMaxCumulativeLinkCount;
+  };
+  while (recent_versions_.size() > 1 && is_too_old(recent_versions_.front())) recent_versions_.pop_front();
   return (is_urgent ? recent_versions_.front() : recent_versions_.back()).second;
 }
 
+// The metrics of other links keep to the routine interval, so that an urgent delta stays small.
+bool Advertiser::copy_links(Instant now, Advert& advert, Version version, bool includes_routine) {
+  bool is_changed = false;
+  for (auto& [neighbour, link] : links_) {
+    const LinkAdvert* advertised = advert.find_link(neighbour);
+    if (advertised != nullptr && now < link.get_confirmation_time()) continue;
+    if (advertised == nullptr || *advertised != link.get_state()) {
+      if (advertised != nullptr && !includes_routine && link.get_pending_urgency() <= Urgency::kRoutine) {
+        record_change(now, Urgency::kRoutine);
+        continue;
+      }
+      advert.set_link(link.get_state(), version);
+      is_changed = true;
+    }
+    link.clear_pending_urgency();
+  }
+  return is_changed;
+}
+
 std::optional<Publication> Advertiser::publish_advert(Instant now) {
+  if (now >= next_confirmation_time_) {
+    next_confirmation_time_ = kNever;
+    for (auto& [neighbour, link] : links_) review_link(now, neighbour, link);
+  }
+  if (now < get_publication_time()) return std::nullopt;
   const Urgency urgency = std::exchange(urgency_, Urgency::kNone);
-  const bool is_urgent = urgency == Urgency::kUrgent;
   const bool is_full = now >= next_full_advert_time_;
   auto advert = std::make_shared<Advert>(*published_);
   Version version = (header_.version == kNoVersion ? random_.draw_below(kFirstVersionRange) : header_.version) + 1;
@@ -120,33 +168,18 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     recent_versions_.clear();
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
-  bool is_changed =
-      is_full || header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane;
-  // Changed metrics alone keep to the routine interval, even if a short outage has made this update due early.
-  const bool are_metrics_due =
-      urgency != Urgency::kStructural || now >= last_publication_time_ + get_routine_interval();
-  bool are_metrics_changed = false;
-  for (const auto& [neighbour, link] : links_) {
-    const LinkAdvert* advertised = advert->find_link(neighbour);
-    if (advertised != nullptr && *advertised == link.get_state()) continue;
-    if (!is_full && !link.is_outage_confirmed(now)) {
-      record_change(now, Urgency::kStructural);
-      continue;
-    }
-    are_metrics_changed = true;
-    is_changed |= are_metrics_due || advertised == nullptr || advertised->usable != link.get_state().usable;
-    advert->set_link(link.get_state(), version);
-  }
-  if (!is_changed) {
-    if (are_metrics_changed) record_change(now, Urgency::kRoutine);
-    return std::nullopt;
-  }
+  const bool includes_routine = is_full || now >= last_routine_time_ + get_routine_interval();
+  const bool is_header_changed =
+      header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane;
+  if (!copy_links(now, *advert, version, includes_routine) && !is_header_changed && !is_full) return std::nullopt;
 
-  const Version base = is_full ? kNoVersion : choose_base(now, is_urgent);
+  const bool is_urgent = urgency == Urgency::kUrgent;
+  const Version base = is_full ? kNoVersion : choose_base(now, *advert, is_urgent);
   header_.version = version;
   advert->header = header_;
   published_ = std::move(advert);
   last_publication_time_ = now;
+  if (includes_routine) last_routine_time_ = now;
   bucket_full_time_ = std::max(bucket_full_time_, now) + kTokenInterval;
   jitter_ = 0.75 + random_.draw_fraction() / 2;
   return Publication{published_, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine};

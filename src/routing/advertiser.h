@@ -32,8 +32,8 @@ class Advertiser {
 
   // The routine interval grows with member_count, so the updates of all origins together stay near a constant rate.
   void set_member_count(size_t member_count) { member_count_ = member_count; }
-  Instant get_next_timeout() const;
-  // Called at get_next_timeout. Returns nullopt if the pending changes cancelled each other.
+  Instant get_next_timeout() const { return std::min(get_publication_time(), next_confirmation_time_); }
+  // Called at get_next_timeout. Returns nullopt if there is nothing to send yet.
   std::optional<Publication> publish_advert(Instant now);
 
   // The links as measured now, without pacing.
@@ -43,7 +43,12 @@ class Advertiser {
  private:
   void record_change(Instant now, Urgency urgency);
   Duration get_routine_interval() const;
-  Version choose_base(Instant now, bool is_urgent);
+  Instant get_publication_time() const;
+  // Schedules the publication of link's state, or the confirmation of its outage.
+  void review_link(Instant now, RelayId neighbour, LinkQuantizer& link);
+  // Returns true if any link of advert changed.
+  bool copy_links(Instant now, Advert& advert, Version version, bool includes_routine);
+  Version choose_base(Instant now, const Advert& advert, bool is_urgent);
 
   Random random_;
   std::map<RelayId, LinkQuantizer> links_;
@@ -58,6 +63,8 @@ class Advertiser {
   Instant change_time_;
   Instant last_structural_time_;
   Instant last_publication_time_ = kDistantPast;
+  Instant last_routine_time_ = kDistantPast;
+  Instant next_confirmation_time_ = kNever;
   Instant next_full_advert_time_;
   // The state of the token bucket: it is full again at this time.
   Instant bucket_full_time_ = kDistantPast;

@@ -17,11 +17,14 @@ constexpr Duration kFlapHalfLife = 10s;
 // Headroom is measured up to this share of capacity, which leaves room for key frames and repair.
 constexpr double kTargetUtilization = 0.85;
 
-// A delay is advertised again once it is off by 1.5 ms and 5%.
-bool is_delay_changed(uint8_t code, Duration delay) {
-  const double advertised_ms = decode_delay_ms(code);
-  return std::abs(to_milliseconds(delay) - advertised_ms) > std::max(1.5, advertised_ms / 20) &&
-         code != encode_delay(delay);
+// Loss bursts make a lossy link suspect every few seconds. Its own relay detours packets meanwhile.
+Duration get_min_urgent_outage(const LinkAdvert& state) { return state.loss_percent >= 5 ? 150ms : 0ms; }
+
+// A delay is advertised again once it is off by 1.5 ms and 5%, or twice that on an idle link.
+bool is_delay_changed(const LinkAdvert& state, Duration delay) {
+  const double advertised_ms = decode_delay_ms(state.delay_code);
+  const double tolerance_ms = std::max(1.5, advertised_ms / 20) * (state.carries_media ? 1 : 2);
+  return std::abs(to_milliseconds(delay) - advertised_ms) > tolerance_ms;
 }
 
 // An idle link has about one sample a second, so its estimate is much noisier.
@@ -34,11 +37,11 @@ bool is_loss_changed(const LinkAdvert& state, int loss_percent) {
 
 }  // namespace
 
-Urgency LinkQuantizer::watch_link(Instant now) {
+void LinkQuantizer::watch_link(Instant now) {
   watch_end_ = now + kWatchDuration;
-  if (is_outage_confirmed(now)) return Urgency::kNone;
-  confirmation_time_ = now;
-  return Urgency::kUrgent;
+  if (state_.usable || pending_urgency_ != Urgency::kStructural) return;
+  confirmation_time_ = outage_start_ + get_min_urgent_outage(state_);
+  pending_urgency_ = Urgency::kUrgent;
 }
 
 double LinkQuantizer::get_flap_score(Instant now) const {
@@ -57,12 +60,15 @@ Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& me
     // One outage alone decays below 1 at once, so only repeated outages raise the cost.
     state_.flap_level = static_cast<uint8_t>(std::clamp<double>(get_flap_score(now) - 0.1, 0, kMaxFlapLevel));
   }
-  return state_ == previous ? Urgency::kNone : std::max(urgency, Urgency::kRoutine);
+  urgency = state_ == previous ? Urgency::kNone : std::max(urgency, Urgency::kRoutine);
+  pending_urgency_ = std::max(pending_urgency_, urgency);
+  return urgency;
 }
 
 Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
   if (usable == state_.usable) return Urgency::kNone;
   state_.usable = usable;
+  recovery_time_ = usable ? now : kDistantPast;
   if (!usable) {
     outage_start_ = now;
   } else if (outage_start_ != kDistantPast && now - outage_start_ >= kMinFlapOutage) {
@@ -73,13 +79,13 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
   const bool resumes_media =
       usable && last_media_time_ + kMediaHoldTime > outage_start_ && last_media_time_ != kDistantPast;
   const bool is_urgent = state_.carries_media || resumes_media || now < watch_end_;
-  confirmation_time_ = is_urgent ? now : now + kMinIdleOutage;
+  confirmation_time_ = now + (is_urgent ? get_min_urgent_outage(state_) : kMinIdleOutage);
   return is_urgent ? Urgency::kUrgent : Urgency::kStructural;
 }
 
 Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
   const LinkAdvert previous = state_;
-  if (is_delay_changed(state_.delay_code, measurement.delay)) state_.delay_code = encode_delay(measurement.delay);
+  if (is_delay_changed(state_, measurement.delay)) state_.delay_code = encode_delay(measurement.delay);
 
   const auto loss_percent = static_cast<int>(std::lround(100 * std::clamp(measurement.loss_fraction, 0.0, 1.0)));
   if (is_loss_changed(state_, loss_percent) || (loss_percent == 0 && measurement.loss_fraction < 0.001)) {

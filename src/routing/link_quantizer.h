@@ -21,11 +21,15 @@ class LinkQuantizer {
  public:
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement);
   // Makes a change of usability urgent for a while, as if the link carried media.
-  Urgency watch_link(Instant now);
+  void watch_link(Instant now);
+  void clear_pending_urgency() { pending_urgency_ = Urgency::kNone; }
 
   const LinkAdvert& get_state() const { return state_; }
-  // False during the first moments of an idle link's outage, which is then most likely a few lost probes.
-  bool is_outage_confirmed(Instant now) const { return state_.usable || now >= confirmation_time_; }
+  // The highest urgency since clear_pending_urgency.
+  Urgency get_pending_urgency() const { return pending_urgency_; }
+  // Before this time an outage may be just a few lost datagrams, and is not advertised.
+  Instant get_confirmation_time() const { return state_.usable ? kDistantPast : confirmation_time_; }
+  bool has_just_recovered(Instant now) const { return recovery_time_ == now; }
   // kNever while the link is usable.
   Instant get_outage_start() const { return state_.usable ? kNever : outage_start_; }
 
@@ -35,8 +39,10 @@ class LinkQuantizer {
   double get_flap_score(Instant now) const;
 
   LinkAdvert state_;
+  Urgency pending_urgency_ = Urgency::kNone;
   Instant outage_start_ = kDistantPast;
   Instant confirmation_time_ = kDistantPast;
+  Instant recovery_time_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
   Instant watch_end_ = kDistantPast;
   double flap_score_ = 0;
