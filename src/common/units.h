@@ -29,7 +29,9 @@ inline constexpr Duration kDeliveryDeadline = 400ms;
 
 constexpr double to_seconds(Duration duration) { return static_cast<double>(duration.count()) / 1e6; }
 constexpr double to_milliseconds(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
-constexpr Duration from_seconds(double seconds) { return Duration{static_cast<int64_t>(seconds * 1e6 + 0.5)}; }
+constexpr Duration from_seconds(double seconds) {
+  return Duration{static_cast<int64_t>(seconds * 1e6 + (seconds < 0 ? -0.5 : 0.5))};
+}
 constexpr Duration from_milliseconds(double milliseconds) { return from_seconds(milliseconds / 1e3); }
 
 class DataRate {

@@ -57,7 +57,8 @@ bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const Messa
   if (size == 0 || size > kMaxMessageSize) return false;
   if (options.priority) {
     last_media_time_ = now;
-    const auto ip_size = static_cast<size_t>(static_cast<double>(size + kMaxChunkHeaderSize / 2) * (1 + kHeaderShare));
+    const auto ip_size =
+        static_cast<size_t>((static_cast<double>(size) + kMaxChunkHeaderSize / 2.0) * (1 + kHeaderShare));
     if (*options.priority < kNoPriorityLimit) controller_.record_offered_message(now, *options.priority, ip_size);
     if (*options.priority >= queue_.get_priority_limit()) {
       ++statistics_.shed_messages;

@@ -116,7 +116,7 @@ TEST(ViolationTest, StarvationIsSilentUnlessTheReceiverIsToldInTime) {
 }
 
 TEST(ViolationTest, LateOrLossyToolMakesTheRunInvalid) {
-  const auto get_exit_status = [](ToolHealth health) {
+  const auto get_exit_status = [](const ToolHealth& health) {
     ScriptedRun run;
     run.results.emulator_health = health;
     const Json report = run.play_media();

@@ -51,7 +51,7 @@ TEST(CallPlanTest, RegionsFollowZipfRanks) {
 
 TEST(CallPlanTest, EachEndedCallIsReplacedInItsSlot) {
   const CallPlan plan = make_plan("count = 200\nfrom = 'a'\nto = 'b'\nmean_duration_s = 5");
-  EXPECT_NEAR(plan.calls.size(), 200 * (1 + 105 / 5), 200);
+  EXPECT_NEAR(plan.calls.size(), 200 * (1 + 105.0 / 5), 200);
   std::vector<Duration> end_times(200, -5s);
   for (const PlannedCall& call : plan.calls) {
     ASSERT_EQ(call.request_time, end_times[call.slot]);

@@ -25,7 +25,7 @@ SimulatedCaller::SimulatedCaller(const CallPlan& plan, CallerIndex caller_index,
 SimulatedCaller::~SimulatedCaller() = default;
 
 void SimulatedCaller::join_call(const Ticket& ticket) {
-  call_.reset(new Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
+  call_ = std::make_unique<Call>(Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
   set_stopped(is_stopped_);
 }
 

@@ -35,15 +35,17 @@ class EditingNetwork::Sink final : public DatagramSink {
 
 std::vector<ByteVector> EditingNetwork::make_seed_inputs(size_t datagram_count) {
   constexpr size_t kInputCount = 16;
-  constexpr size_t kEditCount = 2 * kOperationCount;
+  // Few edits leave the session healthy enough to reach its later states; many try more fields per run.
+  constexpr std::array<size_t, 4> kEditCounts{16, 32, 64, 128};
   // Most fields lie in this many bytes at the start of a datagram.
   constexpr size_t kHeaderRange = 64;
   Random random(datagram_count);
-  std::vector<ByteVector> inputs(kInputCount, ByteVector(kEditCount * kEditSize));
-  for (ByteVector& input : inputs) {
-    ByteWriter writer(input);
-    for (size_t index = 0; index < kEditCount; ++index) {
-      writer.write<uint8_t>(random.draw_below(2 * datagram_count / kEditCount));
+  std::vector<ByteVector> inputs;
+  while (inputs.size() < kInputCount) {
+    const size_t edit_count = kEditCounts[inputs.size() % kEditCounts.size()];
+    ByteWriter writer(inputs.emplace_back(edit_count * kEditSize));
+    for (size_t index = 0; index < edit_count; ++index) {
+      writer.write<uint8_t>(random.draw_below(2 * datagram_count / edit_count));
       writer.write<uint8_t>(random());
       writer.write<uint16_t>(random.draw_below(kHeaderRange));
       writer.write<uint32_t>(random());

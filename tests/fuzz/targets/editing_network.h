@@ -22,7 +22,7 @@ class EditingNetwork {
 
   explicit EditingNetwork(Bytes edits) : edits_(edits) {}
 
-  // Inputs with a few edits of every operation, spread over about datagram_count datagrams.
+  // Inputs with edits of every operation, spread over about datagram_count datagrams.
   static std::vector<ByteVector> make_seed_inputs(size_t datagram_count);
 
   void add_node(Node node) { nodes_.push_back(std::move(node)); }
