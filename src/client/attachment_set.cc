@@ -7,6 +7,8 @@ constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
 constexpr size_t kHomeAttachmentCount = 2;
 // A relay that has not been healthy for this long is given up for another.
 constexpr Duration kConnectionTimeout = 1500ms;
+// Allows for four of the slow hellos, so that a lossy link does not trade the nearest region for a distant one.
+constexpr Duration kBackgroundConnectionTimeout = 7500ms;
 constexpr Duration kMaxHomeRetryDelay = 4s;
 constexpr Duration kMaxOutsideRetryDelay = 30s;
 // Long enough for the peer to learn of the move, so that nothing under way is lost.
@@ -168,8 +170,8 @@ void AttachmentSet::remove_failed_connections() {
       candidates_.record_success(contact.id);
       return false;
     }
-    const bool has_failed =
-        !connection->is_healthy() && context_.now - connection->get_health_change_time() >= kConnectionTimeout;
+    const Duration timeout = connection->is_background() ? kBackgroundConnectionTimeout : kConnectionTimeout;
+    const bool has_failed = !connection->is_healthy() && context_.now - connection->get_health_change_time() >= timeout;
     const bool has_left = context_.now >= connection->close_time + kDetachTime;
     if (context_.now >= connection->close_time && !has_left) {
       connection->send_message(Detach{context_.heartbeat.quality});

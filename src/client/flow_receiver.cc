@@ -17,7 +17,8 @@ constexpr Duration kMaxArrivalAge = 1s;
 FlowReceiver::FlowReceiver(CallContext& context)
     : context_(context),
       cipher_(context.ticket.end_to_end_key, context.ticket.call_id, context.ticket.participant ^ 1),
-      history_start_time_(context.now) {}
+      history_start_time_(context.now),
+      monitor_(context.now) {}
 
 std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
   const PacketHeader& header = packet.header;

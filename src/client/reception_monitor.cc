@@ -11,6 +11,8 @@ constexpr int kDegradedLossCount = 6;
 constexpr Duration kLossWindow = 5s + 2 * kDeliveryDeadline;
 // Above a deadline's worth of packets that may still arrive, plus those that decide the status.
 constexpr int kMaxMissingCount = 128;
+// Audio that is lost while the handshakes finish says nothing about the call.
+constexpr Duration kSetUpTime = 1s;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ void ReceptionMonitor::record_sent(Instant now, Layer layer, uint16_t sequence) 
   if (advance < 0) return;
   highest = sequence;
   counts_.expected_packets[to_index(layer)] += advance;
-  if (layer != Layer::kAudio) return;
+  if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
   for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
     missing_audio_.push_back({static_cast<uint16_t>(sequence - age), now});
   }

@@ -11,6 +11,8 @@ namespace wovenline {
 
 class ReceptionMonitor {
  public:
+  explicit ReceptionMonitor(Instant start_time) : start_time_(start_time) {}
+
   // The peer has restarted, so its sequence numbers start anew.
   void start_epoch() { highest_sequences_ = {}; }
   // The peer has used every sequence number of layer up to this one.
@@ -26,6 +28,7 @@ class ReceptionMonitor {
     Instant notice_time;
   };
 
+  Instant start_time_;
   std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;

@@ -19,7 +19,7 @@ constexpr Duration kPrimaryHeartbeatInterval = 500ms;
 constexpr Duration kStandbyHeartbeatInterval = 1s;
 // Heartbeats and hellos of a background connection, which share the links between regions with the calls themselves.
 constexpr Duration kBackgroundInterval = 2s;
-// Spreads the handshakes of a burst of calls, and leaves a long round trip before the connection times out.
+// Spreads the handshakes of a burst of calls.
 constexpr Duration kMaxBackgroundDialDelay = 700ms;
 // Longer than the heartbeat intervals, so the link sends no probes of its own.
 constexpr Duration kAccessProbeInterval = 3s;
@@ -117,7 +117,10 @@ void RelayConnection::set_primary(bool primary) {
 void RelayConnection::set_background(bool background) {
   if (std::exchange(background_, background) == background) return;
   if (link_) link_->set_background(background);
-  if (!background) next_hello_time_ = context_.now;
+  if (background) return;
+  next_hello_time_ = context_.now;
+  // The shorter timeout of a foreground connection counts from now.
+  if (!is_healthy()) health_change_time_ = context_.now;
 }
 
 Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {

@@ -37,6 +37,7 @@ class RelayConnection final : private MessageHandler {
   void set_primary(bool primary);
   // See CallerHeartbeat::background.
   void set_background(bool background);
+  bool is_background() const { return background_; }
 
   const RelayContact& get_contact() const { return contact_; }
   // Null until the first handshake completes.

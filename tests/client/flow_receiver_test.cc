@@ -83,7 +83,7 @@ TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
 
 TEST(ReceptionMonitorTest, SixLossesInFiveSecondsDegradeAndFiveDoNot) {
   for (int loss_count : {5, 6}) {
-    ReceptionMonitor monitor;
+    ReceptionMonitor monitor(Instant{-10s});
     bool was_degraded = false;
     for (int index = 0; index < 1000; ++index) {
       const Instant now{index * 20ms};
