@@ -247,6 +247,11 @@ void AttachmentSet::request_relay_list(const AttachmentList& peer_relays) {
   }
 }
 
+void AttachmentSet::retry_failed_relays() {
+  candidates_.clear_retry_delays(context_.now);
+  next_list_request_time_ = std::min(next_list_request_time_, context_.now);
+}
+
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
   if (!is_searching()) next_list_request_time_ = context_.now;
   search_end_time_ = context_.now + kSearchHoldTime;

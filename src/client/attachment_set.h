@@ -33,7 +33,7 @@ class AttachmentSet {
   // True during a search, and after it until a relay that it found has had time to become the primary.
   bool is_searching() const { return context_.now < search_end_time_; }
   // Lets missing standbys be dialled at once.
-  void retry_failed_relays() { candidates_.clear_retry_delays(context_.now); }
+  void retry_failed_relays();
   void remove_all() { connections_.clear(); }
 
   // Null while the primary has no link.

@@ -17,6 +17,10 @@ constexpr Duration kFastSearchTime = 2s;
 constexpr uint16_t kSlowSearchDivisor = 3;
 // A failover to a standby ends a silence before this, so the crash of one relay starts no search.
 constexpr Duration kSearchDelay = 300ms;
+// Copies through the first pair of standbys have had a round trip by then.
+constexpr Duration kBlackHoleSearchDelay = 450ms;
+// A collapsing link hides its overload for seconds at a time, and one search per call would keep it collapsed.
+constexpr Duration kOverloadSearchHoldTime = 10s;
 // The first handshake has time for a long round trip and a lost hello.
 constexpr Duration kFirstSearchDelay = 550ms;
 constexpr Duration kMaxLocationRequestInterval = 4s;
@@ -128,8 +132,9 @@ void PeerTracker::run_maintenance(bool is_degraded) {
   }
 }
 
-// Silence alone is no reason: a peer that has not joined yet, has left or is being shed is silent too.
-// A search for those would add to an overload (journal/relay-search.md).
+// A peer that has not joined yet or is being shed is silent too, and a search would add to an overload. So while the
+// primary claims to work, only the sudden silence of a settled call on an uncongested route starts one
+// (journal/relay-search.md).
 bool PeerTracker::needs_other_relays(bool is_degraded) const {
   if (is_degraded && !report_.closed && attachments_.is_primary_too_distant(report_.access_round_trip_time))
     return true;
@@ -137,7 +142,13 @@ bool PeerTracker::needs_other_relays(bool is_degraded) const {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
   const ServiceState& service = primary->get_state().service;
-  return !primary->is_healthy() || !service.has_route || service.route_suspect;
+  if (!primary->is_healthy()) return true;
+  if (context_.now - overload_time_ < kOverloadSearchHoldTime) return false;
+  if (!service.has_route) return true;
+  const Duration silence = get_silence_duration();
+  const bool is_settled = last_arrival_time_ - first_arrival_time_ >= kSettlingTime;
+  return is_settled && service.route_layer_count == kLayerCount && silence < kFastSearchTime &&
+         (service.route_suspect || silence > kBlackHoleSearchDelay);
 }
 
 void PeerTracker::search_alternates() {

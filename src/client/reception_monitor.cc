@@ -16,7 +16,7 @@ constexpr Duration kSetUpTime = 1s;
 
 }  // namespace
 
-void ReceptionMonitor::record_sent(Instant now, Layer layer, uint16_t sequence) {
+void ReceptionMonitor::record_sent(Instant send_time, Layer layer, uint16_t sequence) {
   std::optional<uint16_t>& highest = highest_sequences_[to_index(layer)];
   const int advance = static_cast<int16_t>(sequence - highest.value_or(sequence));
   if (advance < 0) return;
@@ -24,7 +24,7 @@ void ReceptionMonitor::record_sent(Instant now, Layer layer, uint16_t sequence) 
   counts_.expected_packets[to_index(layer)] += advance;
   if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
   for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), now});
+    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time});
   }
   if (missing_audio_.size() > kMaxMissingCount) {
     missing_audio_.erase(missing_audio_.begin(), missing_audio_.end() - kMaxMissingCount);
@@ -41,9 +41,10 @@ void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t seque
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
-  std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return now - packet.notice_time > kLossWindow; });
+  std::erase_if(missing_audio_,
+                [&](const MissingPacket& packet) { return now - packet.latest_send_time > kLossWindow; });
   return missing_audio_.size() >= kDegradedLossCount &&
-         now - missing_audio_[kDegradedLossCount - 1].notice_time >= kDeliveryDeadline;
+         now - missing_audio_[kDegradedLossCount - 1].latest_send_time >= kDeliveryDeadline;
 }
 
 ReceptionCounts ReceptionMonitor::get_counts() const {
