@@ -73,7 +73,8 @@ TEST(RelayProcess, StaysLiveAndCarriesCallsWhileNoControlNodeAnswers) {
   RecordingCaller second(tickets[1]);
   EXPECT_TRUE(first.exchange_audio(second));
   EXPECT_TRUE(mesh.fetch_admin_page(0, "/healthz").has_status(200));
-  EXPECT_TRUE(HttpClient().fetch_response(mesh.get_relay(0).admin_url, {"POST", "/black_hole?enabled=1"}, 10s).has_status(405));
+  EXPECT_TRUE(
+      HttpClient().fetch_response(mesh.get_relay(0).admin_url, {"POST", "/black_hole?enabled=1"}, 10s).has_status(405));
   EXPECT_TRUE(mesh.fetch_admin_page(0, "/other").has_status(404));
   EXPECT_TRUE(wait_until([&] {
     return mesh.fetch_admin_page(0, "/metrics").response->body.find("wovenline_relay_callers{role=\"primary\"} 2") !=

@@ -25,7 +25,8 @@ SimulatedCaller::SimulatedCaller(const CallPlan& plan, CallerIndex caller_index,
 SimulatedCaller::~SimulatedCaller() = default;
 
 void SimulatedCaller::join_call(const Ticket& ticket) {
-  call_ = std::make_unique<Call>(Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
+  // NOLINTNEXTLINE(modernize-make-unique): clang 14 cannot initialize an aggregate from parentheses.
+  call_.reset(new Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
   set_stopped(is_stopped_);
 }
 

@@ -159,7 +159,8 @@ class RelayProcess {
 
   // Only a relay in a test, which has a wall clock offset file, accepts faults.
   bool inject_fault(const HttpRequest& request) {
-    if (config_.wall_clock_offset_file.empty() || request.method != "POST" || request.get_path() != "/black_hole") return false;
+    if (config_.wall_clock_offset_file.empty() || request.method != "POST" || request.get_path() != "/black_hole")
+      return false;
     relay_->set_black_hole(request.find_query_parameter("enabled") == "1");
     return true;
   }
