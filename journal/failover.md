@@ -26,7 +26,7 @@ each step.
    dead relay. Copies now go to all alternates for 650 ms after the local trunk to the egress fails. region_loss.toml
    went from 99.985% to 100%.
 
-Wrong guess: that suspicion was slow on idle trunks. It took 80 ms there too; the time went into chains of detours.
+Wrong guess: that suspicion was slow on idle trunks. The routes in the report showed chains of detours instead.
 
 ## Paths too long to fail over
 
@@ -51,5 +51,5 @@ caller needs to notice. Fixing that needs the uplink's audio twice, which a phon
 ## One hello was not enough for a distant standby
 
 The standby in another region dials slowly, so that a burst of calls cannot congest the link between regions. With the
-1.5 s timeout of other connections it got one hello. At 5% access loss a tenth of callers then took a far region as their
+1.5 s timeout of other connections it got one hello. At 5% access loss some callers then had a far region as their
 standby, and the loss of their own region left a 1,159 ms gap. With a 7.5 s timeout the gap is 534 ms.
