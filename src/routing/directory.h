@@ -1,6 +1,7 @@
 // Dense indices for the relays and regions of one router's database.
 #pragma once
 
+#include <bitset>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@ inline constexpr NodeIndex kNoNode = UINT16_MAX;
 using RegionSlot = uint8_t;
 // Regions beyond this count share the last index, which only makes path choice less precise.
 inline constexpr size_t kRegionIndexCount = 256;
+
+using RegionSet = std::bitset<kRegionIndexCount>;
 
 struct DirectoryEntry {
   RelayId id = kNoRelay;

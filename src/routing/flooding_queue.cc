@@ -106,7 +106,7 @@ bool FloodingQueue::is_redundant(Instant now, RelayId neighbour, RelayId origin,
   if (update.base != kNoVersion || update.kind != UpdateKind::kRoutine || now - routine_time_ < get_batch_delay()) {
     return false;
   }
-  return database_.list_children(origin, 1, children_) &&
+  return database_.list_children(origin, {}, children_) &&
          std::find(children_.begin(), children_.end(), neighbour) == children_.end();
 }
 

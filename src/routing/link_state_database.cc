@@ -1,7 +1,6 @@
 #include "routing/link_state_database.h"
 
 #include <algorithm>
-#include <bitset>
 #include <map>
 
 #include "common/random.h"
@@ -128,7 +127,8 @@ bool LinkStateDatabase::is_bridge(RelayId neighbour) const {
   return node != kNoNode && !find_reachable(NodeSet(members_[kSelf].successors).reset(node))[node];
 }
 
-bool LinkStateDatabase::list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children) const {
+bool LinkStateDatabase::list_children(RelayId origin, const RegionSet& redundant_regions,
+                                      std::vector<RelayId>& children) const {
   children.clear();
   const NodeIndex root = directory_.find_node(origin);
   if (root == kNoNode) return false;
@@ -138,12 +138,13 @@ bool LinkStateDatabase::list_children(RelayId origin, size_t parent_count, std::
     if (level_.none()) return false;
   }
   // While a mesh starts, a relay whose advert is still on its way is taken to reach its own region.
-  std::bitset<kRegionIndexCount> covered_regions;
+  RegionSet covered_regions;
   visit_nodes(visited_, [&](size_t node) {
     if (adverts_[node]->header.version == kNoVersion) covered_regions.set(directory_.nodes[node].region);
   });
   covered_regions.reset(directory_.nodes[kSelf].region).reset(0);
   visit_nodes(members_[kSelf].successors, [&](size_t child) {
+    const size_t parent_count = redundant_regions[directory_.nodes[child].region] ? 2 : 1;
     if (visited_[child] || (parent_count == 1 && covered_regions[directory_.nodes[child].region])) return;
     // A parent in the child's region batches the updates of a whole plane into a few datagrams, and its link to the
     // child is the least likely to fail.

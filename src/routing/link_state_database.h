@@ -33,9 +33,9 @@ class LinkStateDatabase {
   // holds the owner's links as measured, which can be ahead of its stored advert.
   std::shared_ptr<const Topology> build_topology(Instant now, std::shared_ptr<const Advert> local_advert);
 
-  // The owner's children in the shortest-hop tree from origin, where each relay has up to parent_count parents.
+  // The owner's children in the shortest-hop tree from origin, where a relay of redundant_regions has two parents.
   // Returns false if no stored links lead from origin to the owner.
-  bool list_children(RelayId origin, size_t parent_count, std::vector<RelayId>& children) const;
+  bool list_children(RelayId origin, const RegionSet& redundant_regions, std::vector<RelayId>& children) const;
   // True if the owner would not reach neighbour without its link to it.
   bool is_bridge(RelayId neighbour) const;
 

@@ -18,8 +18,6 @@ constexpr Duration kMaxTopologyAge = 1min;
 // A relay claims its plane once it has had this long to learn the claims of its region.
 constexpr Duration kPlaneClaimDelay = 30s;
 constexpr Duration kMinPingGap = 500ms;
-// An urgent update still arrives when the fault that it reports has broken one of the two branches.
-constexpr size_t kUrgentParentCount = 2;
 // The relays of this region that are asked to probe new pairs too.
 constexpr size_t kMaxDelegateCount = 8;
 
@@ -158,10 +156,22 @@ class Router::Implementation {
     }
   }
 
+  // The fault that an urgent update reports may have broken the branches into these regions too. In a small mesh, any
+  // branch can afford a second parent.
+  RegionSet list_endangered_regions(const AdvertUpdate& update) const {
+    RegionSet regions;
+    if (database_.get_member_count() <= kMaxFullMeshSize) return regions.set();
+    for (const LinkAdvert& link : update.links) {
+      if (link.has_failed_under_media()) regions.set(get_region(link.neighbour));
+    }
+    return regions;
+  }
+
   void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
     const RelayId origin = update.header.origin;
     const bool is_urgent = update.kind == UpdateKind::kUrgent;
-    if (!database_.list_children(origin, is_urgent ? kUrgentParentCount : 1, children_) && is_urgent) {
+    if (!database_.list_children(origin, is_urgent ? list_endangered_regions(update) : RegionSet(), children_) &&
+        is_urgent) {
       children_ = flooding_queue_.list_usable_neighbours();
     }
     // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.

@@ -14,7 +14,7 @@ inline constexpr size_t kMaxRoutingMessageSize = 4000;
 
 enum class UpdateKind : uint8_t {
   kRoutine,
-  // Forwarded at once and over two parents.
+  // Forwarded at once.
   kUrgent,
   // The answer to an AdvertRequest.
   kResponse,

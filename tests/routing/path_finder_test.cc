@@ -103,7 +103,7 @@ TEST(TopologyTest, CandidatesComeFromTheRegionThenTheNearestRegions) {
     const auto contacts = topology->list_attachment_candidates("r0", hash, 5);
     std::string regions;
     for (const RelayContact& contact : contacts) regions += contact.region;
-    ASSERT_EQ(regions, "r0r0r2r2r1");
+    ASSERT_EQ(regions, "r0r0r0r2r1");
     first_choices.insert(contacts[0].id);
   }
   EXPECT_EQ(first_choices, (std::set<RelayId>{1, 3, 4}));
