@@ -22,7 +22,7 @@ void ReceptionMonitor::record_sent(Instant send_time, Layer layer, uint16_t sequ
   if (advance < 0) return;
   highest = sequence;
   counts_.expected_packets[to_index(layer)] += advance;
-  if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
+  if (layer != Layer::kAudio || send_time - start_time_ < kSetUpTime) return;
   for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
     missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time});
   }
