@@ -23,6 +23,7 @@ class DatagramCipher {
   void seal_datagram(ConnectionId connection_id, uint64_t number, MutableBytes datagram);
   // Decrypts in place and returns the plaintext. datagram must be longer than header and tag together.
   std::optional<MutableBytes> open_datagram(uint64_t number, MutableBytes datagram);
+  void prefetch_key() const { aead_.prefetch_key(); }
 
  private:
   Aead derive_aead(uint64_t epoch) const;

@@ -1,6 +1,7 @@
 // The receiving direction of a link, and the facade over both.
 #include "link/link.h"
 
+#include "common/prefetch.h"
 #include "link/link_sender.h"
 #include "link/parity_decoder.h"
 #include "link/reassembler.h"
@@ -41,6 +42,17 @@ class Link::Implementation {
       if (decoder_->empty()) decoder_.reset();
     }
     sender_.poll(now, sink);
+  }
+
+  void prefetch_state(bool will_receive) const {
+    prefetch_object(*this);
+    if (will_receive) {
+      cipher_.prefetch_key();
+      reassembler_.prefetch_storage();
+    }
+    acks_.prefetch_storage();
+    sender_.prefetch_storage();
+    if (!will_receive) sender_.prefetch_key();
   }
 
   LinkSender& get_sender() { return sender_; }
@@ -115,6 +127,8 @@ ReceiveResult Link::receive_datagram(Instant now, const NetworkPath& source, Mut
 void Link::poll(Instant now, DatagramSink& sink) { implementation_->poll(now, sink); }
 
 Instant Link::get_next_timeout() const { return implementation_->get_sender().get_next_timeout(); }
+
+void Link::prefetch_state(bool will_receive) const { implementation_->prefetch_state(will_receive); }
 
 bool Link::is_suspect() const { return implementation_->get_sender().get_liveness().is_suspect(); }
 

@@ -109,6 +109,8 @@ class Link {
   // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
   double get_instant_loss_fraction() const;
   LinkStatistics get_statistics() const;
+  // Loads into the cache what receive_datagram, or else send_message and poll, will use. It changes nothing.
+  void prefetch_state(bool will_receive) const;
   const NetworkPath& get_path() const;
 
  private:

@@ -403,6 +403,12 @@ void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSi
   }
 }
 
+void LinkSender::prefetch_storage() const {
+  controller_.prefetch_state();
+  queue_.prefetch_storage();
+  detector_.prefetch_storage();
+}
+
 LinkStatistics LinkSender::get_statistics() const {
   LinkStatistics statistics = statistics_;
   statistics.round_trip_time = detector_.get_round_trip().get_smoothed();

@@ -27,6 +27,8 @@ class LinkSender {
   SendQueue& get_queue() { return queue_; }
   LivenessMonitor& get_liveness() { return liveness_; }
   const LossDetector& get_detector() const { return detector_; }
+  void prefetch_storage() const;
+  void prefetch_key() const { cipher_.prefetch_key(); }
 
  private:
   // A datagram in the sink's buffer. writer appends to its plaintext.

@@ -61,6 +61,10 @@ class LossDetector {
   PathMtu& get_path_mtu() { return path_mtu_; }
   const PathMtu& get_path_mtu() const { return path_mtu_; }
   void release_idle_storage();
+  void prefetch_storage() const {
+    sent_.prefetch_ends();
+    fragment_ids_.prefetch_ends();
+  }
 
  private:
   // A datagram that was missing when a later one was acknowledged.

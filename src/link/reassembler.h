@@ -18,6 +18,10 @@ class Reassembler {
   bool receive_chunks(Instant now, Bytes chunks, MessageHandler& handler);
   // Frees the messages whose missing fragments can no longer be expected.
   void remove_stale_messages(Instant now);
+  void prefetch_storage() const {
+    delivered_.prefetch_storage();
+    if (!slots_.empty()) prefetch_object(slots_[delivered_.get_end() & (slots_.size() - 1)]);
+  }
 
  private:
   struct PartialMessage;

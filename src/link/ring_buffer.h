@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace wovenline {
 
 // A FIFO whose elements keep one absolute index for life. It allocates on first use and doubles when full.
@@ -37,6 +39,13 @@ class RingBuffer {
   void pop_front() {
     ++begin_;
     --size_;
+  }
+
+  // The slots that pop_front and push_back use next.
+  void prefetch_ends() const {
+    if (capacity_ == 0) return;
+    prefetch_object(front());
+    prefetch_object((*this)[get_end_index()]);
   }
 
   void release_storage_if_empty() {

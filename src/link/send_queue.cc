@@ -188,6 +188,12 @@ void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes
   }
 }
 
+void SendQueue::prefetch_storage() const {
+  messages_.prefetch_ends();
+  fragments_.prefetch_ends();
+  for (size_t index = 0; index < kQueueCount; index += kTransmissionKindCount) queues_[index].prefetch_ends();
+}
+
 void SendQueue::release_idle_storage() {
   messages_.release_storage_if_empty();
   fragments_.release_storage_if_empty();

@@ -71,6 +71,7 @@ class SendQueue {
   QueueMask get_occupied_queues() const { return occupied_queues_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
   void release_idle_storage();
+  void prefetch_storage() const;
 
  private:
   struct Message {

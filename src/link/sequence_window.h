@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/units.h"
 
 namespace wovenline {
@@ -29,6 +30,7 @@ class SequenceWindow {
   size_t get_max_capacity() const { return max_word_count_ * 64; }
   // Scans down from end - 1 and returns the start of the run of present (or absent) numbers, at least floor.
   uint64_t find_run_begin(uint64_t end, uint64_t floor, bool present) const;
+  void prefetch_storage() const { prefetch_object(words_[get_word_index(end_)]); }
 
  private:
   size_t get_word_index(uint64_t number) const { return number / 64 & (words_.size() - 1); }

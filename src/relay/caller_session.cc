@@ -70,6 +70,7 @@ void CallerSession::handle_packet(Packet& packet) {
 }
 
 bool CallerSession::deliver_packet(Packet& packet) {
+  prefetch_state(false);
   if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
   if (heartbeat_.background && worker_.now - worker_.trunk_congestion_time < kCongestionMemory) {
     // This path may cross the congested link, and bypasses its shedding.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/prefetch.h"
 #include "link/link.h"
 #include "wire/handshake.h"
 #include "wire/packet.h"
@@ -21,6 +22,12 @@ class Connection : private MessageHandler {
   // Detaches the connection from its table at once, and destroys it after linger_time. Until then it repairs and
   // receives what was under way.
   void close_connection(Duration linger_time);
+
+  // Does nothing if the connection has been used since the last poll, and is therefore in the cache.
+  void prefetch_state(bool will_receive) const {
+    prefetch_bytes(this, kPrefetchSize);
+    if (!marked_) link_.prefetch_state(will_receive);
+  }
 
   void request_probe();
   const Link& get_link() const { return link_; }
@@ -46,6 +53,9 @@ class Connection : private MessageHandler {
 
  private:
   friend class ConnectionTable;
+
+  // Covers the fields of a CallerSession.
+  static constexpr size_t kPrefetchSize = 512;
 
   void handle_message(Bytes message) final;
   void open_connection();

@@ -41,6 +41,7 @@ void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagra
 
 void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram) {
   if (const auto entry = connections_.find(id); entry != connections_.end()) {
+    entry->second->prefetch_state(true);
     pass_datagram(*entry->second, source, datagram);
   } else {
     receive_first_data(id, source, datagram);

@@ -7,6 +7,8 @@
 
 #include <stdexcept>
 
+#include "common/prefetch.h"
+
 #ifdef WOVENLINE_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
 #endif
@@ -199,6 +201,13 @@ Aead::Aead(const SecretKey& key, AeadBackend backend) : cipher_(create_cipher(ke
 Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;
+
+// The size is that of the largest backend; asking the cipher would itself be a cache miss.
+void Aead::prefetch_key() const {
+#ifdef WOVENLINE_HAS_IPSEC_MB
+  prefetch_bytes(cipher_.get(), sizeof(IpsecMbCipher));
+#endif
+}
 
 void Aead::seal_bytes(const AeadNonce& nonce, Bytes associated_data, Bytes input, MutableBytes output,
                       MutableBytes tag) const {

@@ -48,6 +48,8 @@ class Aead {
   [[nodiscard]] bool open_bytes(const AeadNonce& nonce, Bytes associated_data, Bytes input, MutableBytes output,
                                 Bytes tag) const;
 
+  void prefetch_key() const;
+
   class Cipher;
 
  private:

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "common/random.h"
 #include "link/congestion/backoff.h"
 #include "link/congestion/capacity_probe.h"
@@ -380,6 +381,7 @@ void CongestionController::update_state(Instant now, size_t queued_bytes) {
   implementation_->update_state(now, queued_bytes);
 }
 std::optional<DataRate> CongestionController::get_pacing_rate() const { return implementation_->get_pacing_rate(); }
+void CongestionController::prefetch_state() const { prefetch_object(*implementation_); }
 bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }
 bool CongestionController::is_policed() const { return implementation_->is_policed(); }
 DataRate CongestionController::get_probe_rate() const { return implementation_->get_probe_rate(); }

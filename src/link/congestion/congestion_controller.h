@@ -36,6 +36,7 @@ class CongestionController {
   // This link's share of its bottleneck, before random loss; nullopt while none is confirmed.
   std::optional<DataRate> get_capacity() const;
   Priority get_priority_limit() const;
+  void prefetch_state() const;
 
  private:
   class Implementation;

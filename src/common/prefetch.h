@@ -1,0 +1,23 @@
+// Cache prefetching. A relay's per-caller state does not fit in a core's cache, and loading it in one go overlaps the
+// misses that would otherwise stall one after another. See journal/forwarding.md.
+#pragma once
+
+#include <cstddef>
+
+namespace wovenline {
+
+inline void prefetch_bytes(const void* address, size_t size) {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+    // GCC would otherwise delete a loop, or the call of a function, that does nothing but prefetch.
+    asm volatile("");
+  }
+}
+
+template <typename Object>
+void prefetch_object(const Object& object) {
+  prefetch_bytes(&object, sizeof object);
+}
+
+}  // namespace wovenline
