@@ -1,5 +1,7 @@
 #include "link/pooled_buffer.h"
 
+#include "common/prefetch.h"
+
 namespace wovenline {
 namespace {
 
@@ -13,29 +15,23 @@ constexpr size_t kMaxCachedBytes = 0;
 constexpr size_t kMaxCachedBytes = 8 << 20;
 #endif
 
-struct FreeBlock {
-  FreeBlock* next;
-};
-
-// Trivially destructible, so that it stays usable while other thread-local and static objects are destroyed.
+// The lists are kept apart from the blocks, because a block that is acknowledged has long left the cache.
 struct Pool {
-  std::array<FreeBlock*, PooledBuffer::kMaxSize / kBlockGranularity + 1> free_lists{};
+  ~Pool();
+
+  std::array<std::vector<uint8_t*>, PooledBuffer::kMaxSize / kBlockGranularity + 1> free_blocks;
   size_t cached_bytes = 0;
-  // Zero before the thread's first allocation and after its exit.
-  size_t cache_limit = 0;
 };
 
-constinit thread_local Pool pool;
+// Null before the thread's first allocation and after its exit, when other objects may still return buffers.
+constinit thread_local Pool* pool = nullptr;
 
-struct PoolLifetime {
-  PoolLifetime() { pool.cache_limit = kMaxCachedBytes; }
-  ~PoolLifetime() {
-    for (FreeBlock*& head : pool.free_lists) {
-      while (head != nullptr) ::operator delete(std::exchange(head, head->next));
-    }
-    pool = {};
+Pool::~Pool() {
+  pool = nullptr;
+  for (const std::vector<uint8_t*>& blocks : free_blocks) {
+    for (uint8_t* block : blocks) ::operator delete(block);
   }
-};
+}
 
 size_t get_size_class(size_t size) { return (size + kBlockGranularity - 1) / kBlockGranularity; }
 
@@ -43,24 +39,26 @@ size_t get_size_class(size_t size) { return (size + kBlockGranularity - 1) / kBl
 
 PooledBuffer::PooledBuffer(size_t size) : size_(size) {
   const size_t size_class = get_size_class(size);
-  if (FreeBlock*& head = pool.free_lists[size_class]; head != nullptr) {
-    data_ = reinterpret_cast<uint8_t*>(std::exchange(head, head->next));
-    pool.cached_bytes -= size_class * kBlockGranularity;
+  const size_t block_size = size_class * kBlockGranularity;
+  if (pool == nullptr || pool->free_blocks[size_class].empty()) {
+    thread_local Pool thread_pool;
+    [[maybe_unused]] thread_local const Pool* const is_registered = pool = &thread_pool;
+    data_ = static_cast<uint8_t*>(::operator new(block_size));
     return;
   }
-  thread_local const PoolLifetime lifetime;
-  data_ = static_cast<uint8_t*>(::operator new(size_class* kBlockGranularity));
+  std::vector<uint8_t*>& blocks = pool->free_blocks[size_class];
+  data_ = blocks.back();
+  blocks.pop_back();
+  pool->cached_bytes -= block_size;
+  if (!blocks.empty()) prefetch_bytes(blocks.back(), block_size);
 }
 
 void PooledBuffer::return_to_pool() {
   const size_t size_class = get_size_class(std::exchange(size_, 0));
-  void* block = std::exchange(data_, nullptr);
-  if (pool.cached_bytes >= pool.cache_limit) {
-    ::operator delete(block);
-    return;
-  }
-  pool.free_lists[size_class] = new (block) FreeBlock{pool.free_lists[size_class]};
-  pool.cached_bytes += size_class * kBlockGranularity;
+  uint8_t* block = std::exchange(data_, nullptr);
+  if (pool == nullptr || pool->cached_bytes >= kMaxCachedBytes) return ::operator delete(block);
+  pool->free_blocks[size_class].push_back(block);
+  pool->cached_bytes += size_class * kBlockGranularity;
 }
 
 }  // namespace wovenline
