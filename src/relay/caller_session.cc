@@ -85,7 +85,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   header.alternates = {};
   if (std::optional<MessageOptions> options = worker_.forwarder.get_message_options(header)) {
     options->hops_ahead = 0;
-    options->deferrable = header.stream == Stream::kReport;
+    options->deferrable = header.stream == Stream::kReport || (is_video(header.stream) && may_defer_video(*options));
     worker_.increment_counter(send_packet(packet, *options) ? RelayCounter::kEgressPackets
                                                             : RelayCounter::kShedPackets);
   }
@@ -95,6 +95,12 @@ bool CallerSession::deliver_packet(Packet& packet) {
     update_service(service);
   }
   return true;
+}
+
+// The wait must leave time for two retransmissions.
+bool CallerSession::may_defer_video(const MessageOptions& options) const {
+  return worker_.cpu_limit.get_smoothed_load() > worker_.shared.config.link_tuning.video_deferral_cpu_load &&
+         options.latest_departure - worker_.now > 3 * round_trip_time_ + kDeferralLimit;
 }
 
 bool CallerSession::handle_control_message(Bytes message) {

@@ -46,6 +46,7 @@ class CallerSession final : public Connection {
 
   void mark_active();
   CallQuality get_quality() const;
+  bool may_defer_video(const MessageOptions& options) const;
   void record_quality(const ReceptionCounts& quality);
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);

@@ -23,6 +23,7 @@ void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& p
   link.max_splitting_loss_fraction =
       table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
   paths.protect_long_paths = table.get_boolean("protect_long_paths", paths.protect_long_paths);
+  link.video_deferral_cpu_load = table.get_number("video_deferral_cpu_load", 0, 1, link.video_deferral_cpu_load);
   paths.always_best_path = table.get_boolean("always_best_path", paths.always_best_path);
 }
 
