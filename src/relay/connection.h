@@ -71,6 +71,8 @@ class Connection : private MessageHandler {
   Instant maintenance_time_;
   // The time of its one valid entry in the timer heap.
   Instant scheduled_time_ = kNever;
+  // get_next_timeout as of the last poll. A timer that expires too early is moved without loading the link's state.
+  Instant polled_timeout_ = kNever;
 };
 
 }  // namespace wovenline

@@ -107,12 +107,13 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
     connection.was_suspect_ = !connection.was_suspect_;
     if (!connection.closed_) connection.handle_suspicion_change();
   }
+  connection.polled_timeout_ = connection.get_next_timeout();
   schedule_connection(connection);
 }
 
 // A timeout that moved later keeps its earlier entry, so most packets do not touch the heap.
 void ConnectionTable::schedule_connection(Connection& connection) {
-  const Instant timeout = connection.get_next_timeout();
+  const Instant timeout = connection.polled_timeout_;
   if (timeout >= connection.scheduled_time_) return;
   connection.scheduled_time_ = timeout;
   timers_.emplace(timeout, connection.id_);
@@ -125,11 +126,12 @@ Instant ConnectionTable::mark_due_connections() {
     const auto entry = connections_.find(id);
     Connection* connection = entry == connections_.end() ? nullptr : entry->second.get();
     const bool is_current = connection != nullptr && connection->scheduled_time_ == time;
-    if (is_current && time > worker_.now && connection->get_next_timeout() <= time) return time;
+    if (is_current && time > worker_.now && connection->polled_timeout_ <= time) return time;
     timers_.pop();
     if (!is_current) continue;
     connection->scheduled_time_ = kNever;
-    if (connection->get_next_timeout() <= worker_.now) {
+    if (connection->polled_timeout_ <= worker_.now) {
+      connection->prefetch_state(false);
       mark_connection(*connection);
     } else {
       schedule_connection(*connection);
