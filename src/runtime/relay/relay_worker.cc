@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "net/clocks.h"
 
 namespace wovenline {
@@ -12,7 +14,13 @@ constexpr Duration kMeasurementInterval = 100ms;
 // An idle worker still updates its statistics this often, which the liveness check relies on.
 constexpr Duration kMaxWaitTime = 500ms;
 // Under overload, a pass stops reading after this long, so that timers, acknowledgements and shedding keep running.
-constexpr Duration kMaxReceiveTime = 1ms;
+constexpr Duration kMaxReceiveTime = 2ms;
+// Between these loads the batch delay grows to kMaxDelayFactor times the configured one: near saturation, capacity is
+// worth more than a millisecond.
+constexpr double kLowBatchingLoad = 0.7;
+constexpr double kHighBatchingLoad = 0.9;
+constexpr double kMaxDelayFactor = 3;
+constexpr double kLoadSmoothing = 0.25;
 // Batching saves wake-ups only once more than one event arrives per batch delay.
 constexpr double kMinEventsPerBatch = 1.5;
 // A timeout at least kCoarseTimeout away is rounded up to a multiple of kTimerGranularity, so that the probe timers of
@@ -82,7 +90,7 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
       continue;
     }
     // Nothing wakes a batching worker, so neither it nor the threads and interrupts that feed it pay for wake-ups.
-    if (!has_backlog) std::this_thread::sleep_for(start_time + receive_batch_delay_ - now);
+    if (!has_backlog) std::this_thread::sleep_for(start_time + pass_interval_ - now);
     for (pollfd& entry : poll_entries_) entry.revents = POLLIN;
   }
 }
@@ -123,6 +131,10 @@ void RelayWorker::publish_statistics(Relay& relay, Instant now) {
   relay.set_cpu_load(index_, cpu_load);
   const double events_per_second = (message_count_ + std::exchange(wake_request_count_, 0)) / interval_seconds;
   is_batching_ = events_per_second * to_seconds(receive_batch_delay_) >= kMinEventsPerBatch;
+  smoothed_load_ += kLoadSmoothing * (cpu_load - smoothed_load_);
+  const double pressure =
+      std::clamp((smoothed_load_ - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
+  pass_interval_ = from_seconds(to_seconds(receive_batch_delay_) * std::lerp(1.0, kMaxDelayFactor, pressure));
 
   const std::scoped_lock lock(statistics_mutex_);
   statistics_.update_time = now;

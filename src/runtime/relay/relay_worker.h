@@ -66,7 +66,10 @@ class RelayWorker final : DatagramSink {
   uint64_t message_count_ = 0;
   uint64_t wake_request_count_ = 0;
   Instant interval_start_time_;
+
+  double smoothed_load_ = 0;
   bool is_batching_ = false;
+  Duration pass_interval_{};
 
   enum class WakeState : uint8_t { kRunning, kWakeRequested, kWaiting };
   // Other threads write it, so it has a cache line of its own.
