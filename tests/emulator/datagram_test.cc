@@ -257,6 +257,28 @@ TEST_F(EmulatedDatagrams, AnotherPortOfARelayOpensOnceItHasSent) {
   EXPECT_EQ(peer.receive_probes(1).size(), 1);
 }
 
+TEST_F(EmulatedDatagrams, ReportsItsOwnLateness) {
+  start_emulator("delay_ms = 1", "delay_ms = 10", false);
+  relay_a_.send_probes(get_advertised_address(kRelayB0), 10);
+  std::this_thread::sleep_for(50ms);
+  emulator_->start_workers();
+  ASSERT_EQ(relay_b_.receive_probes(10).size(), 10);
+  const ToolHealth health = emulator_->stop_workers().health;
+  EXPECT_EQ(health.lost_packet_count, 0);
+  EXPECT_FALSE(health.is_valid());
+}
+
+TEST_F(EmulatedDatagrams, ReportsItsOwnLosses) {
+  start_emulator("delay_ms = 1");
+  ASSERT_EQ(send_a_to_b(10).size(), 10);
+  emulator_->stop_workers();
+  // Twice the largest socket buffer.
+  relay_a_.send_probes(get_advertised_address(kRelayB0), 12'000, 1400);
+  const ToolHealth health = emulator_->stop_workers().health;
+  EXPECT_GT(health.lost_packet_count, 5000);
+  EXPECT_FALSE(health.is_valid());
+}
+
 TEST_F(EmulatedDatagrams, AnUnknownSourceIsNotCarried) {
   start_emulator("delay_ms = 1");
   ProbeSocket({get_addresses().get_service_ip()}).send_probes(get_advertised_address(kRelayB0), 5);

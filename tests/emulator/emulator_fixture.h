@@ -20,7 +20,8 @@ class EmulatorFixture : public testing::Test {
   static constexpr LabNodeIndex kControl1 = 5;
 
   // Measured time starts now.
-  void start_emulator(const std::string& link_conditions, const std::string& access_conditions = "delay_ms = 10") {
+  void start_emulator(const std::string& link_conditions, const std::string& access_conditions = "delay_ms = 10",
+                      bool starts_workers = true) {
     scenario_ = parse_scenario(R"(duration_s = 600
                                   regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
                                   calls = [{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [], access = { )" +
@@ -32,7 +33,7 @@ class EmulatorFixture : public testing::Test {
                                                 .worker_count = 3,
                                                 .planned_callers = {Endpoint::for_caller(0, 0, 0)}});
     emulator_->get_context().clock.set_start_time(read_clock(CLOCK_MONOTONIC));
-    emulator_->start_workers();
+    if (starts_workers) emulator_->start_workers();
   }
 
   // The times in keys count from now.

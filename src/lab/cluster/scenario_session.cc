@@ -5,6 +5,8 @@
 
 #include <iostream>
 
+#include "runtime/support/process_limits.h"
+
 namespace wovenline {
 namespace {
 
@@ -23,6 +25,7 @@ ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan,
       has_terminal_(isatty(STDERR_FILENO) != 0),
       cluster_(scenario, options, waiter),
       player_(cluster_, [this](const std::string& line) { print_line(line); }) {
+  reserve_file_descriptors();
   cluster_.start_warmup();
   if (!is_endless_) player_.add_events(scenario.events, 0us);
   const std::vector<MachineIndex>& caller_machines = cluster_.get_layout().get_caller_machines();

@@ -84,11 +84,23 @@ void DatagramWorker::stop_thread() {
   if (thread_.joinable()) thread_.join();
 }
 
+uint64_t DatagramWorker::count_send_drops() const {
+  uint64_t drop_count = send_batch_.get_counters().dropped_datagrams;
+  for (const auto& tunnel : tunnels_) drop_count += tunnel ? tunnel->get_overflow_count() : 0;
+  return drop_count;
+}
+
 ToolHealth DatagramWorker::get_health() const {
   ToolHealth health = health_;
-  health.lost_packet_count += send_batch_.get_counters().dropped_datagrams;
-  for (const auto& tunnel : tunnels_) health.lost_packet_count += tunnel ? tunnel->get_overflow_count() : 0;
+  health.lost_packet_count += std::max(count_send_drops(), warmup_send_drop_count_) - warmup_send_drop_count_;
   return health;
+}
+
+void DatagramWorker::start_measurement() {
+  is_measuring_ = true;
+  health_ = {};
+  warmup_send_drop_count_ = count_send_drops();
+  if (index_ == 0) ports_.reset_receive_drop_count();
 }
 
 void DatagramWorker::read_clocks() {
@@ -107,6 +119,7 @@ void DatagramWorker::run_loop() {
   for (Duration timeout = 0us; !is_stopping_;) {
     std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
     read_clocks();
+    if (!is_measuring_ && clock_.to_scenario_time(now_) >= 0us) start_measurement();
     const Instant pass_start_time = now_;
     if (!tokens.empty()) polling_end_time = now_ + kPollingDuration;
     for (const uint64_t token : tokens) handle_event(PollTarget::from_token(token));
@@ -272,9 +285,7 @@ bool DatagramWorker::deliver_due_datagrams() {
   send_batch_.flush_datagrams();
 
   const Instant sent_time = read_monotonic_clock();
-  if (clock_.to_scenario_time(sent_time) >= 0us) {
-    for (const DelayedDatagram* datagram : datagrams) health_.record_lateness(sent_time - datagram->due_time);
-  }
+  for (const DelayedDatagram* datagram : datagrams) health_.record_lateness(sent_time - datagram->due_time);
   return has_backlog;
 }
 

@@ -19,7 +19,7 @@ class DatagramWorker {
   ~DatagramWorker() { stop_thread(); }
 
   void stop_thread();
-  // These two require a stopped thread. Lateness is that of the measured time.
+  // These two require a stopped thread. Health leaves out the warm-up.
   ToolHealth get_health() const;
   const WireCounters& get_wire_counters() const { return shard_.get_counters(); }
 
@@ -35,6 +35,8 @@ class DatagramWorker {
 
   void run_loop();
   void read_clocks();
+  void start_measurement();
+  uint64_t count_send_drops() const;
   void handle_event(PollTarget& target);
   void receive_datagrams(PortSocket& socket);
   void receive_from_tunnel(const TunnelHeader& header, Bytes payload);
@@ -60,6 +62,8 @@ class DatagramWorker {
   // By machine; null for this one.
   std::vector<std::unique_ptr<TunnelWriter>> tunnels_;
   ToolHealth health_;
+  bool is_measuring_ = false;
+  uint64_t warmup_send_drop_count_ = 0;
   bool has_logged_unknown_source_ = false;
 
   // Read once per pass of the loop.

@@ -55,7 +55,7 @@ size_t choose_worker_count(const Scenario& scenario, size_t machine_count) {
     for (const double kbit_s : group.video_kbit_s) caller_rate += kMessagesPerVideoKbit * kbit_s;
     message_rate += 2 * group.count * caller_rate * group.rate_multiplier;
   }
-  const size_t limit = std::max(std::thread::hardware_concurrency() / 3, 2U);
+  const size_t limit = std::max(std::thread::hardware_concurrency() / 2, 2U);
   return std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1, limit);
 }
 

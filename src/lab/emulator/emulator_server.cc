@@ -14,6 +14,7 @@
 #include "net/clocks.h"
 #include "runtime/http/http_server.h"
 #include "runtime/support/files.h"
+#include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
 
 namespace wovenline {
@@ -142,6 +143,7 @@ CallPlan make_cluster_plan(const Scenario& scenario, bool is_endless) {
 
 void run_emulator_server(const EmulatorOptions& options) {
   SignalReceiver signals{SIGINT, SIGTERM};
+  reserve_file_descriptors();
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
   if (const auto block = options.address_block; block && (*block < kFirstAddressBlock || *block > kLastAddressBlock)) {
     throw InputError("--block must be from 1 to " + std::to_string(kLastAddressBlock));

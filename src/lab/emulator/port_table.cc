@@ -84,7 +84,7 @@ uint64_t PortTable::get_receive_drop_count() const {
   const std::lock_guard lock(mutex_);
   uint64_t drop_count = closed_port_drop_count_;
   for (const auto& entry : ports_) drop_count += count_receive_drops(*entry.second);
-  return drop_count;
+  return drop_count - ignored_drop_count_;
 }
 
 }  // namespace wovenline

@@ -71,6 +71,7 @@ class PortTable {
   void close_unused_ports(size_t worker_index);
   // The messages that the kernel dropped because a worker did not read them in time.
   uint64_t get_receive_drop_count() const;
+  void reset_receive_drop_count() { ignored_drop_count_ += get_receive_drop_count(); }
 
  private:
   void open_sockets(PublicPort& port, size_t first_worker, size_t socket_count);
@@ -81,6 +82,7 @@ class PortTable {
   absl::flat_hash_map<Peer, std::shared_ptr<PublicPort>> ports_;
   uint64_t translation_count_ = 0;
   uint64_t closed_port_drop_count_ = 0;
+  std::atomic<uint64_t> ignored_drop_count_ = 0;
 };
 
 }  // namespace wovenline
