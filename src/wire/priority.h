@@ -24,6 +24,12 @@ constexpr uint8_t get_copy_rank(uint8_t audio_rank) {
 }
 
 constexpr Priority make_priority(Layer layer, uint8_t rank) { return to_index(layer) * kRanksPerLayer + rank; }
+
+// The limits that carry established audio, all audio but copies, and all audio.
+inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewcomerRank);
+inline constexpr Priority kOriginalAudioLimit = make_priority(Layer::kAudio, kFirstCopyRank);
+inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
+
 constexpr Layer get_priority_layer(Priority priority) { return static_cast<Layer>(priority / kRanksPerLayer); }
 
 // How many layers of a flow, counted from audio, are below limit.

@@ -34,6 +34,9 @@ constexpr double kChangeRatio = 1.35;
 constexpr Duration kQueueTestTime = 500ms;
 constexpr Duration kPolicerTestTime = 1200ms;
 constexpr Duration kFullQueueTestTime = 3s;
+// Only a path that grew by exactly the length of its queue waits this out.
+constexpr Duration kKnownQueueTestTime = 8s;
+constexpr Duration kMinDrainedDelay = 15ms;
 
 }  // namespace
 
@@ -51,6 +54,7 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
                                      const DelayMonitor& delay) {
   min_queue_delay_ = std::min(min_queue_delay_, delay.get_queue_delay());
   max_queue_delay_ = std::max(max_queue_delay_, delay.get_queue_delay());
+  if (delay.is_elevated() && span.lost_count > 0) overflow_delay_ = std::max(overflow_delay_, delay.get_queue_delay());
   if (send_time <= round_start_time_) return add_signal_sample(span, delay);
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
     test_start_queue_delay_ = delay.get_queue_delay();
@@ -168,7 +172,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
       queue_delay_ = test_start_queue_delay_ = delay.get_queue_delay();
       return Outcome::kPending;
     }
-  } else if (now - response_time_ >= get_test_time(has_loss, delay.is_elevated())) {
+  } else if (now - response_time_ >= get_test_time(has_loss, delay)) {
     if (!is_certain_) confirmed_throughput_.reset();
     return Outcome::kIndependent;
   }
@@ -178,14 +182,19 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
 }
 
 // How long a signal must ignore the rate. Where a bottleneck is likely, other links that yield later may sustain it.
-Duration Backoff::get_test_time(bool has_loss, bool has_queue) const {
+Duration Backoff::get_test_time(bool has_loss, const DelayMonitor& delay) const {
+  const bool has_queue = delay.is_elevated();
   const bool has_bottleneck = is_certain_ || known_ != Bottleneck::kNone;
   const bool is_policed = !has_seen_queue_ && (known_ == Bottleneck::kPolicer || is_certain_);
-  if (has_bottleneck && has_loss && has_queue) return kFullQueueTestTime;
-  if (is_policed || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
+  if (has_queue && delay.is_at_known_queue_limit()) return kKnownQueueTestTime;
+  // A queue that has drained from its limit drops nothing.
+  if (has_queue && delay.get_queue_delay() < overflow_delay_ - kMinDrainedDelay - delay.get_noise_margin())
+    return kQueueTestTime;
+  if (is_certain_ && has_loss && has_queue) return kFullQueueTestTime;
+  if (is_policed || (has_loss && has_queue) || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
   if (has_queue && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio)
     return kPolicerTestTime;
-  return has_queue && (has_loss || has_bottleneck) ? kQueueTestTime : 0us;
+  return has_queue && has_bottleneck ? kQueueTestTime : 0us;
 }
 
 }  // namespace wovenline

@@ -39,6 +39,8 @@ class Backoff {
   // The last round ended with more congestion than audio tolerates.
   bool is_severe() const { return has_queue_ || signal_span_.get_loss_fraction() > kSevereLoss; }
   bool has_seen_queue() const { return has_seen_queue_; }
+  // The highest queue delay at which datagrams were lost, or zero.
+  Duration get_overflow_delay() const { return overflow_delay_; }
   int get_round_count() const { return round_count_; }
   Instant get_start_time() const { return start_time_; }
   // The datagrams sent in the current round.
@@ -51,7 +53,7 @@ class Backoff {
   void confirm_round(bool is_certain = true);
   bool is_test_complete(const DelayMonitor& delay) const;
   Outcome evaluate_test(Instant now, const DelayMonitor& delay);
-  Duration get_test_time(bool has_loss, bool has_queue) const;
+  Duration get_test_time(bool has_loss, const DelayMonitor& delay) const;
   bool has_excess_loss(const DeliverySpan& span) const;
 
   double random_loss_fraction_;
@@ -74,6 +76,7 @@ class Backoff {
   DataRate min_throughput_;
   Duration queue_delay_{};
   Duration test_start_queue_delay_{};
+  Duration overflow_delay_{};
   // Since response_time_.
   Duration min_queue_delay_ = Duration::max();
   Duration max_queue_delay_{};

@@ -28,8 +28,12 @@ constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);
 constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // One audio flow and control messages.
 constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
-// Other links get this long to shed less important traffic before established audio is shed.
-constexpr Duration kEstablishedAudioProtectionTime = 1s;
+// Other links get this long to shed less important traffic before new, and then established, audio is shed.
+constexpr Duration kNewAudioProtectionTime = 900ms;
+constexpr Duration kEstablishedAudioProtectionTime = 1500ms;
+// New audio beyond this multiple of the usual audio plus three flows is a burst, and is not protected.
+constexpr double kMaxProtectedAudioGrowth = 1.5;
+constexpr DataRate kProtectedAudioMargin = DataRate::from_kbit_s(250);
 
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -96,7 +100,9 @@ class CongestionController::Implementation {
       continue_backoff(now, backoff_->add_sample(now, feedback.send_time, span, delay_));
       return;
     }
-    loss_.add_sample(span, tolerance_.detected_loss_increase, is_policed_ && capacity_);
+    loss_.add_sample(span, tolerance_.loss);
+    // The loss that was accepted together with a longer path has ended with it, or was a full queue's.
+    if (delay_.take_base_reversal()) loss_.bound_random_loss(0);
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
       if (get_signal_span() && is_capacity_fall(*get_signal_span()))
@@ -152,7 +158,19 @@ class CongestionController::Implementation {
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
  private:
-  Priority get_default_protected_limit() const { return is_trunk_ ? kEstablishedAudioLimit : kAllAudioLimit; }
+  void update_protected_limit() {
+    if (!is_trunk_) return;
+    const Priority limit = shedder_.get_limit();
+    if (!backoff_)
+      protected_limit_ = limit >= kOriginalAudioLimit      ? kOriginalAudioLimit
+                         : limit >= kEstablishedAudioLimit ? kEstablishedAudioLimit
+                                                           : 0;
+    if (shedder_.get_offered_rate(kOriginalAudioLimit) >
+        usual_audio_cost_ * kMaxProtectedAudioGrowth + kProtectedAudioMargin) {
+      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
+    }
+  }
+
   Backoff::Bottleneck get_known_bottleneck() const {
     if (!capacity_) return Backoff::Bottleneck::kNone;
     return is_policed_ ? Backoff::Bottleneck::kPolicer : Backoff::Bottleneck::kQueue;
@@ -163,11 +181,7 @@ class CongestionController::Implementation {
   // The datagrams that show congestion, or null.
   const DeliverySpan* get_signal_span() const {
     if (delay_.has_signal()) return &delay_.get_elevated_span();
-    if (!loss_.has_signal()) return nullptr;
-    const DeliverySpan& span = loss_.get_suspect_span();
-    const bool is_signal = span.get_loss_fraction() > get_verified_loss() + tolerance_.brief_loss_increase ||
-                           span.send_duration > tolerance_.brief_loss_duration;
-    return is_signal ? &span : nullptr;
+    return loss_.has_signal() ? &loss_.get_suspect_span() : nullptr;
   }
 
   // Tells a probe's own congestion from one that the media alone would cause.
@@ -224,7 +238,9 @@ class CongestionController::Implementation {
     if (outcome != Backoff::Outcome::kPending) {
       if (outcome == Backoff::Outcome::kRelieved) {
         suspicion_time_ = now;
-        loss_.bound_random_loss(backoff_->get_test_span());
+        if (backoff_->get_overflow_delay() > 0us) delay_.set_known_queue_limit(backoff_->get_overflow_delay());
+        if (!backoff_->has_seen_queue() && throughput)
+          loss_.bound_random_loss(backoff_->get_test_span().get_loss_fraction());
       }
       if (outcome == Backoff::Outcome::kIndependent) {
         loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
@@ -244,6 +260,7 @@ class CongestionController::Implementation {
   void reduce_audio_protection(Instant now) {
     const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
 
+    if (duration > kNewAudioProtectionTime) protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
     if (duration > kEstablishedAudioProtectionTime && backoff_->is_severe()) protected_limit_ = 0;
   }
 
@@ -301,7 +318,7 @@ class CongestionController::Implementation {
   }
 
   void update_limits(Instant now) {
-    if (!backoff_ && shedder_.get_limit() >= kEstablishedAudioLimit) protected_limit_ = get_default_protected_limit();
+    update_protected_limit();
     shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
                           protected_limit_);
     is_policed_ = now - policer_time_ < kPolicerMemory;
@@ -310,9 +327,9 @@ class CongestionController::Implementation {
 
     min_pacing_rate_ = std::max(shedder_.get_offered_rate(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
     if (probe_) {
-      tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_);
+      tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
     } else if (capacity_) {
-      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority(), is_trunk_);
+      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority(), is_trunk_, is_policed_);
     } else {
       tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
     }
@@ -345,7 +362,7 @@ class CongestionController::Implementation {
   std::optional<CapacityProbe> probe_;
 
   // Priorities below this are neither shed nor paced below their cost.
-  Priority protected_limit_ = get_default_protected_limit();
+  Priority protected_limit_ = kAllAudioLimit;
   DataRate min_pacing_rate_ = kMinPacingRate;
 
   DataRate usual_audio_cost_;

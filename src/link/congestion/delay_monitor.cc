@@ -40,9 +40,22 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
 }
 
 void DelayMonitor::raise_base_delay() {
-  base_delay_ = std::max(base_delay_, std::min(period_start_delay_, delay_));
+  const Duration rise = std::max(std::min(period_start_delay_, delay_) - base_delay_, 0us);
+  reversal_delay_ = base_delay_ + rise / 2;
+  base_delay_ += rise;
   restart_period();
   is_elevated_ = false;
+}
+
+bool DelayMonitor::is_at_known_queue_limit() const {
+  return known_queue_limit_ > 0us &&
+         std::chrono::abs(get_queue_delay() - known_queue_limit_) < 2 * kMinFall + get_noise_margin();
+}
+
+bool DelayMonitor::take_base_reversal() {
+  if (base_delay_ >= reversal_delay_) return false;
+  reversal_delay_ = Duration::min();
+  return true;
 }
 
 void DelayMonitor::restart_period() {

@@ -23,6 +23,11 @@ class DelayMonitor {
   Duration get_queue_delay() const { return delay_ - base_delay_; }
   // The change of delay that jitter alone rarely exceeds.
   Duration get_noise_margin() const { return 3 * jitter_; }
+  // The delay is where a queue that later drained once stopped growing, so that queue is probably full again.
+  bool is_at_known_queue_limit() const;
+  void set_known_queue_limit(Duration queue_delay) { known_queue_limit_ = queue_delay; }
+  // True once after the delay has fallen back from a raised base.
+  bool take_base_reversal();
   bool is_elevated() const { return is_elevated_; }
   bool has_signal() const { return has_signal_; }
   // Unlike a longer path, a queue keeps growing after it has crossed the threshold.
@@ -36,7 +41,9 @@ class DelayMonitor {
   bool has_signal_ = false;
   Duration delay_{};
   Duration base_delay_{};
+  Duration reversal_delay_ = Duration::min();
   Duration jitter_{};
+  Duration known_queue_limit_{};
   Duration period_start_delay_{};
   Duration period_max_delay_{};
   double area_ms2_ = 0;

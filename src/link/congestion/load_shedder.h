@@ -6,10 +6,6 @@
 
 namespace wovenline {
 
-inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
-
-inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewcomerRank);
-
 // Turns a rate budget into a priority limit, with hysteresis. The cost of a limit is the rate on the wire, with headers
 // and repair, of the media below it. Audio is shed only if it does not fit with little repair, which yields to it.
 class LoadShedder {

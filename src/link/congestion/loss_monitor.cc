@@ -24,8 +24,8 @@ constexpr double kMaxVerifiedLossRise = 0.01;
 
 }  // namespace
 
-void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase, bool is_policed) {
-  is_policed_ = is_policed;
+void LossMonitor::add_sample(const DeliverySpan& span, const LossTolerance& tolerance) {
+  tolerance_ = tolerance;
   interval_ += span;
   if (interval_.send_duration < kMinIntervalDuration || interval_.get_datagram_count() < kMinIntervalDatagramCount)
     return;
@@ -34,14 +34,19 @@ void LossMonitor::add_sample(const DeliverySpan& span, double detected_increase,
 
   if (interval.lost_count > 0 || score_ > 0) {
     const double usual_loss = std::max(verified_loss_, kMinAssumedLoss);
-    const double raised_loss = usual_loss + (detected_increase + usual_loss / 2) * (1 - usual_loss);
+    const double raised_loss = usual_loss + (tolerance.detected_increase + usual_loss / 2) * (1 - usual_loss);
     const double ratio = interval.lost_count * std::log(raised_loss / usual_loss) +
                          interval.delivered_count * std::log((1 - raised_loss) / (1 - usual_loss));
     const double max_score =
         std::min(kMaxScorePerInterval, kMaxScorePerMillisecond * to_milliseconds(interval.send_duration));
     (score_ > 0 ? suspect_span_ : first_suspect_interval_) += interval;
-    score_ = std::min(score_ + std::min(ratio, interval.lost_count > 0 ? max_score : -kCleanIntervalWeight * max_score),
-                      2 * kSignalScore);
+    double change = std::min(ratio, max_score);
+    if (tolerance.is_policed) {
+      change = std::max(change, -max_score);
+    } else if (interval.lost_count == 0) {
+      change = std::min(change, -kCleanIntervalWeight * max_score);
+    }
+    score_ = std::min(score_ + change, 2 * kSignalScore);
     if (score_ > 0) return;
     learn_loss(suspect_span_ += first_suspect_interval_);
     restart_run();
@@ -59,10 +64,8 @@ void LossMonitor::accept_as_random(const DeliverySpan& span, bool is_tested) {
   restart_run();
 }
 
-void LossMonitor::bound_random_loss(const DeliverySpan& span) {
-  // About two standard deviations above the measured fraction.
-  const double max_lost_count = span.lost_count + 2 * std::sqrt(span.lost_count) + 3;
-  mean_loss_ = std::min(mean_loss_, max_lost_count / std::max(span.get_datagram_count(), 1.0));
+void LossMonitor::bound_random_loss(double max_loss_fraction) {
+  mean_loss_ = std::min(mean_loss_, max_loss_fraction);
   verified_loss_ = std::min(verified_loss_, mean_loss_);
 }
 
@@ -71,7 +74,10 @@ void LossMonitor::restart_run() {
   score_ = 0;
 }
 
-bool LossMonitor::has_signal() const { return score_ >= kSignalScore; }
+bool LossMonitor::has_signal() const {
+  return score_ >= kSignalScore && (suspect_span_.get_loss_fraction() > verified_loss_ + tolerance_.brief_increase ||
+                                    suspect_span_.send_duration > tolerance_.brief_duration);
+}
 
 void LossMonitor::learn_loss(const DeliverySpan& span) {
   const double weight = std::min({to_seconds(span.send_duration) / to_seconds(kAverageDuration),
@@ -80,7 +86,7 @@ void LossMonitor::learn_loss(const DeliverySpan& span) {
   window_fill_ = std::min(window_fill_ + weight, 1.0);
   mean_loss_ += (std::min(span.get_loss_fraction(), kMaxLoss) - mean_loss_) * weight / window_fill_;
   const double max_rise = is_refining_ ? 1 : kMaxVerifiedLossRise * to_seconds(span.send_duration);
-  verified_loss_ = std::min(mean_loss_, verified_loss_ + (is_policed_ ? 0 : max_rise));
+  verified_loss_ = std::min(mean_loss_, verified_loss_ + (tolerance_.is_policed ? 0 : max_rise));
   is_refining_ = is_refining_ && window_fill_ < 1;
 }
 

@@ -4,17 +4,25 @@
 
 namespace wovenline {
 
+// When loss above the random loss counts as congestion.
+struct LossTolerance {
+  // The rise of the loss fraction that is detected at all.
+  double detected_increase = 0;
+  // A smaller rise for a shorter time is accepted: it is what a probe causes.
+  double brief_increase = 0;
+  Duration brief_duration{};
+  // Behind a policer, intermittent loss counts too, and loss becomes verified only by accept_as_random.
+  bool is_policed = false;
+};
+
 // Estimates random loss, and detects a lasting rise above it with a cumulative sum of log-likelihood ratios (CUSUM).
 // Each interval adds a bounded amount, so an outage, which one acknowledgement reports whole, raises no signal.
 class LossMonitor {
  public:
-  // detected_increase is the rise of the loss fraction that the test looks for.
-  // Behind a policer, loss becomes verified only by accept_as_random.
-  void add_sample(const DeliverySpan& span, double detected_increase, bool is_policed);
+  void add_sample(const DeliverySpan& span, const LossTolerance& tolerance);
   // Records that the loss of span is not caused by the sending rate. is_tested: a lower rate has shown so.
   void accept_as_random(const DeliverySpan& span, bool is_tested);
-  // Lowers the estimate to what the loss of span allows.
-  void bound_random_loss(const DeliverySpan& span);
+  void bound_random_loss(double max_loss_fraction);
   // Discards the suspect run without learning from it.
   void restart_run();
 
@@ -41,7 +49,7 @@ class LossMonitor {
   // The window began with a test, whose short sample the following ones correct in both directions.
   bool is_refining_ = false;
   bool is_tested_ = false;
-  bool is_policed_ = false;
+  LossTolerance tolerance_;
 };
 
 }  // namespace wovenline

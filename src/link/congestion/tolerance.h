@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/congestion/delay_monitor.h"
+#include "link/congestion/loss_monitor.h"
 #include "wire/priority.h"
 
 namespace wovenline {
@@ -12,19 +13,15 @@ inline constexpr Duration kQueueOnsetDelay = 5ms;
 
 struct Tolerance {
   DelayTolerance delay;
-  // The rise of the loss fraction that is detected at all.
-  double detected_loss_increase = 0;
-  // A smaller rise for a shorter time is accepted: it is what another link's probe causes.
-  double brief_loss_increase = 0;
-  Duration brief_loss_duration{};
+  LossTolerance loss;
 };
 
 // While no bottleneck is known. marginal_priority is the highest one carried.
 Tolerance get_unlimited_tolerance(Priority marginal_priority);
 // While sending within a known capacity. is_shared: other links may use the same bottleneck.
-Tolerance get_hold_tolerance(Priority marginal_priority, bool is_shared);
+Tolerance get_hold_tolerance(Priority marginal_priority, bool is_shared, bool is_policed);
 // While probing for the traffic at limit.
-Tolerance get_probe_tolerance(Priority limit, bool is_shared);
+Tolerance get_probe_tolerance(Priority limit, bool is_shared, bool is_policed);
 Duration get_probe_interval(Priority limit, int failed_probe_count);
 
 }  // namespace wovenline
