@@ -3,10 +3,11 @@
 namespace wovenline {
 namespace {
 
-// Checkpoints write one byte for each byte of changes, so the log stays near twice the size of the ledger. A batch and
-// a shard each count this much extra, which keeps the log of a small ledger between 1 MiB and 4,096 batches long.
+// Checkpoints write one byte for each byte of the log that a change makes obsolete, so the log stays near twice the
+// size of the ledger. Each batch earns, and each shard costs, this much more: the log of an empty ledger is then
+// truncated too, at 4,096 batches, and a small ledger's log is long enough for a follower that pauses.
 constexpr size_t kCheckpointBaseCost = 256;
-// A batch takes no further shard past this size, so that a burst of admissions postpones its checkpoints.
+// A batch takes no further shard past this size, so that a burst of releases postpones its checkpoints.
 constexpr size_t kCheckpointBytesPerBatch = 32 << 10;
 // Past this much postponed work, a batch takes up to kUrgentCheckpointBytesPerBatch, which bounds the log.
 constexpr size_t kMaxPostponedBytes = 256 << 20;
@@ -32,6 +33,7 @@ bool Ledger::apply_batch(Bytes bytes) {
 const CallEntry& Ledger::put_call(const CallRecord& record) {
   const CallEntry* previous = calls_.find_by_name(record.call_name);
   undo_log_.push_back({record.call_name, previous != nullptr ? previous->encoded_record : ByteVector()});
+  checkpoint_credit_ += undo_log_.back().previous_record.size();
   const CallEntry& entry = store_call(record, encode_record(record));
   builder_.add_put_call(entry.encoded_record);
   return entry;
@@ -39,6 +41,7 @@ const CallEntry& Ledger::put_call(const CallRecord& record) {
 
 void Ledger::delete_call(const CallEntry& entry) {
   undo_log_.push_back({std::string(entry.get_name()), entry.encoded_record});
+  checkpoint_credit_ += entry.encoded_record.size();
   builder_.add_delete_call(entry.call_id);
   apply_operation(DeleteCallOperation{entry.call_id});
 }
@@ -54,7 +57,7 @@ void Ledger::delete_relay(RelayId relay) {
 }
 
 LedgerBatch Ledger::take_batch() {
-  checkpoint_credit_ += builder_.get_size() + kCheckpointBaseCost;
+  checkpoint_credit_ += kCheckpointBaseCost;
   taken_batch_ = {.undo_count = undo_log_.size(), .checkpoint_count = add_checkpoints(), .directory = directory_};
   const size_t oldest_shard = (next_checkpoint_shard_ + taken_batch_.checkpoint_count) % kShardCount;
   return {.sequence = applied_sequence_ + 1,

@@ -86,7 +86,7 @@ class Ledger {
   // The batch that last checkpointed each shard; 1 if none has.
   std::vector<uint64_t> checkpoint_sequences_;
   size_t next_checkpoint_shard_ = 0;
-  // The bytes of changes that checkpoints have not yet matched.
+  // The obsolete bytes that checkpoints have not yet matched.
   size_t checkpoint_credit_ = 0;
 };
 

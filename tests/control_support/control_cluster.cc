@@ -255,10 +255,9 @@ void ControlCluster::write_configs() {
                                  format_url(ip, kLabControlApiPort), format_url(ip, kLabEtcdPeerPort));
   }
   for (size_t node = 0; node < get_node_count(); ++node) {
-    write_file_atomically(
-        get_directory() / (get_name(node) + ".toml"),
-        fmt::format(R"(name = '{0}'
-data_directory = '{0}.disk'
+    write_file_atomically(get_directory() / (get_name(node) + ".toml"),
+                          fmt::format(R"(name = '{0}'
+data_directory = '{9}'
 mesh_key_file = 'mesh.keys'
 api_token_file = 'api.token'
 listen = '{1}:{2}'
@@ -270,8 +269,9 @@ peer_listen = '{1}:{6}'
 election_timeout_ms = 300
 {7}
 {8})",
-                    get_name(node), get_listen_ip(node).to_string(), kLabControlApiPort, kLabMetricsPort,
-                    options_.settings, kLabEtcdClientPort, kLabEtcdPeerPort, options_.etcd_settings, shared_tables));
+                                      get_name(node), get_listen_ip(node).to_string(), kLabControlApiPort,
+                                      kLabMetricsPort, options_.settings, kLabEtcdClientPort, kLabEtcdPeerPort,
+                                      options_.etcd_settings, shared_tables, get_data_directory(node).string()));
   }
 }
 

@@ -23,6 +23,8 @@ struct ControlClusterOptions {
   std::string settings;
   std::string etcd_settings;
   std::string admission_settings;
+  // The parent of the data directories; by default, that of the configuration files.
+  std::filesystem::path disk_directory;
   // By default the regions a and b, with two relays each.
   std::optional<SyntheticMesh> mesh;
   // May change each report before it is sent. It runs on another thread.
@@ -83,7 +85,9 @@ class ControlCluster {
   std::string get_url(size_t node) const;
   std::string get_admin_url(size_t node) const;
   std::filesystem::path get_directory() const { return directory_.get_path(); }
-  std::filesystem::path get_data_directory(size_t node) const { return get_directory() / (get_name(node) + ".disk"); }
+  std::filesystem::path get_data_directory(size_t node) const {
+    return get_directory() / options_.disk_directory / (get_name(node) + ".disk");
+  }
   HttpClient& get_client() { return *client_; }
   // The end of every node's log.
   std::string read_logs() const;

@@ -53,6 +53,8 @@ Duration LedgerReplicator::run_step() try {
     // After a bootstrap or a recovery, the stored log need not continue the one in memory.
     step_down("etcd restarted");
     etcd_start_count_ = member.start_count;
+    head_ = {};
+    claim_ = {};
     is_caught_up_ = false;
     const std::scoped_lock lock(mutex_);
     service_.clear_ledger();
@@ -122,7 +124,7 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
                 {{"applied_sequence", applied_sequence}, {"first_sequence", head_.first_sequence}});
     const std::scoped_lock lock(mutex_);
     service_.clear_ledger();
-  } else {
+  } else if (applied_sequence != 0 || first_sequence <= head_.first_sequence) {
     // A load starts at the oldest batch that is still stored, which is the first of this page even after a truncation.
     apply_page(page);
   }

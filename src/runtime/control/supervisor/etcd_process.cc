@@ -147,9 +147,9 @@ uint64_t measure_etcd_data(const ControlConfig& config) {
   return byte_count;
 }
 
-bool is_disk_full(const ControlConfig& config) {
+uint64_t measure_free_space(const ControlConfig& config) {
   std::error_code error;
-  return fs::space(config.data_directory, error).available < config.min_free_disk_bytes;
+  return fs::space(config.data_directory, error).available;
 }
 
 }  // namespace wovenline

@@ -37,6 +37,6 @@ void remove_previous_data(const ControlConfig& config);
 
 bool has_etcd_data(const ControlConfig& config);
 uint64_t measure_etcd_data(const ControlConfig& config);
-bool is_disk_full(const ControlConfig& config);
+uint64_t measure_free_space(const ControlConfig& config);
 
 }  // namespace wovenline

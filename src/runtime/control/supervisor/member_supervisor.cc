@@ -27,6 +27,10 @@ constexpr Duration kBaseJoinTimeout = 15s;
 constexpr Duration kShutdownTimeout = 3s;
 // Admissions stop at this share of etcd's quota; the rest is for releases, which are writes too.
 constexpr double kFullQuotaShare = 0.7;
+// Below this share, clearing the alarm lets a useful number of releases through.
+constexpr double kAlarmClearingShare = 0.9;
+// etcd allocates its log in files of 64 MB, and keeps one in reserve; a third leaves room to grow.
+constexpr uint64_t kLogFileBytes = 192 << 20;
 constexpr Duration kDefragmentTimeout = 60s;
 
 }  // namespace
@@ -148,10 +152,15 @@ void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const Memb
   const std::scoped_lock lock(transition_mutex_);
   if (const MemberStatus status = get_status(); !status.may_stop || status.state == MemberState::kServing) return;
   stop_member();
+  // Giving up this copy of the data is pointless while there is no room for a new one.
+  const uint64_t needed_bytes = kLogFileBytes + leader_status.database_bytes;
+  if (measure_free_space(*config) + measure_etcd_data(*config) < needed_bytes) {
+    throw ClusterError(fmt::format("the disk is too full to join: etcd needs {} MiB", needed_bytes >> 20));
+  }
   const uint64_t cluster_id = read_cluster_id(get_etcd_directory(*config));
   grant_ = peers_.send_command(leader, "add-learner", {{"name", config->name}, {"cluster_id", cluster_id}});
   delay_next_repair();
-  if (is_disk_full(*config)) std::filesystem::remove_all(get_etcd_directory(*config));
+  if (measure_free_space(*config) < needed_bytes) std::filesystem::remove_all(get_etcd_directory(*config));
   start_member({.mode = StartMode::kEmpty, .members = grant_.members}, MemberState::kJoining,
                kBaseJoinTimeout + kTransferRate.get_time_for(leader_status.database_bytes));
 }
@@ -209,8 +218,8 @@ void MemberSupervisor::maintain_storage() {
   editor_.refresh_voter_count();
   const EtcdStatus etcd_status = etcd_.fetch_status();
   const auto full_bytes = static_cast<uint64_t>(kFullQuotaShare * config->etcd.quota_bytes);
-  const bool is_full =
-      is_disk_full(*config) || etcd_status.has_space_alarm || etcd_status.used_database_bytes > full_bytes;
+  const bool is_full = measure_free_space(*config) < config->min_free_disk_bytes || etcd_status.has_space_alarm ||
+                       etcd_status.used_database_bytes > full_bytes;
   {
     const std::scoped_lock lock(status_mutex_);
     if (is_full != status_.is_storage_full) log_warning(is_full ? "storage is full" : "storage has room again");
@@ -219,9 +228,11 @@ void MemberSupervisor::maintain_storage() {
   if (!etcd_status.has_space_alarm) return;
   // The alarm stops all writes until it is cleared, and the quota applies to the file, which only defragmenting
   // shrinks.
-  if (etcd_status.database_bytes > etcd_status.used_database_bytes + config->etcd.quota_bytes / 8) {
-    etcd_.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
-  } else if (etcd_status.database_bytes < config->etcd.quota_bytes / 8 * 7) {
+  const auto clearing_bytes = static_cast<uint64_t>(kAlarmClearingShare * config->etcd.quota_bytes);
+  if (etcd_status.database_bytes >= clearing_bytes) {
+    if (etcd_status.used_database_bytes < clearing_bytes)
+      etcd_.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
+  } else {
     const json request{
         {"action", "DEACTIVATE"}, {"memberID", std::to_string(etcd_status.member_id)}, {"alarm", "NOSPACE"}};
     etcd_.call_method("maintenance/alarm", request.dump());
