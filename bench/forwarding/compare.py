@@ -20,11 +20,11 @@ LAYERS = ["audio", "video0", "video1", "video2"]
 MIN_DELIVERED_FRACTION = 0.995
 # Queueing that a call would notice.
 MAX_ADDED_MEDIAN_LATENCY_MS = 20
-FIRST_CALL_COUNT = 50
+FIRST_CALL_COUNT = 60
 # The search aims at this share of the worker's core, and ends when its next step would be under MIN_STEP_FACTOR.
-TARGET_CPU_LOAD = 0.95
-MIN_STEP_FACTOR = 1.06
-MAX_SEARCH_RUN_COUNT = 8
+TARGET_CPU_LOAD = 0.9
+MIN_STEP_FACTOR = 1.1
+MAX_SEARCH_RUN_COUNT = 6
 
 
 @dataclass
@@ -98,7 +98,7 @@ class Comparison:
                   and not any(report.get("violations", {}).values())
                   and report.get("calls", {}).get("admitted", call_count) == call_count
                   and min(on_time_percent.values()) >= MIN_DELIVERED_FRACTION * possible_percent)
-        print(f"{topology} {contender:9} {phase:6} {call_count:5} calls: {calls_per_core:6.1f} per core, "
+        print(f"{topology} {contender:9} {phase:6} {call_count:4} calls: {calls_per_core:6.1f} per core, "
               f"load {run.cpu_load:.2f}, worst layer {min(on_time_percent.values()):6.2f}%, "
               f"+{added_latency_ms:.1f} ms{'' if run.keeps_quality else ', QUALITY LOST'}"
               f"{'' if run.valid else ', INVALID'}", flush=True)
@@ -121,16 +121,19 @@ class Comparison:
         return highest_passed or FIRST_CALL_COUNT
 
     def compare_contenders(self, topology: str) -> dict[str, float | None]:
-        """Returns each contender's median calls per core, over its final runs that kept quality."""
-        call_counts = {contender: self.find_highest_call_count(topology, contender) for contender in CONTENDERS}
-        results: dict[str, list[float]] = {contender: [] for contender in CONTENDERS}
+        """Returns each contender's median calls per core, over its final runs that kept quality. A final run that
+        does not stays in the record, and is followed by one at a lower load."""
+        contenders = [contender for contender in CONTENDERS if contender != "bare" or not self.arguments.skip_bare]
+        call_counts = {contender: self.find_highest_call_count(topology, contender) for contender in contenders}
+        results: dict[str, list[float]] = {contender: [] for contender in contenders}
         for repeat_index in range(self.arguments.repeats):
-            for contender in CONTENDERS:
+            for contender in contenders:
                 run = self.measure_run(topology, contender, "final", call_counts[contender], seed=2 + repeat_index)
+                if not (run.keeps_quality and run.valid):
+                    call_counts[contender] = max(int(0.85 * call_counts[contender]), 1)
+                    run = self.measure_run(topology, contender, "final", call_counts[contender], 2 + repeat_index)
                 if run.keeps_quality and run.valid:
                     results[contender].append(run.calls_per_core)
-                else:
-                    call_counts[contender] = max(int(0.85 * call_counts[contender]), 1)
         return {contender: statistics.median(values) if values else None for contender, values in results.items()}
 
 
@@ -140,6 +143,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=12, help="measured time of a final run; a search run has half")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--prefix", default="", help="a command to put before each run, such as 'taskset -c 0-15'")
+    parser.add_argument("--skip-bare", action="store_true", help="leave out the bare loop")
     arguments = parser.parse_args()
     comparison = Comparison(arguments)
     result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count()}
@@ -148,7 +152,7 @@ def main() -> int:
         ours, coturn = medians["wovenline"], medians["coturn"]
         result[f"{topology}_calls_per_core"] = medians
         result[f"{topology}_ratio"] = ours / coturn if ours and coturn else None
-    print(json.dumps(result, indent=2))
+    print(json.dumps(result))
     result["runs"] = [asdict(run) for run in comparison.runs]
     (arguments.build_directory / "bench/forwarding.json").write_text(json.dumps(result, indent=2) + "\n")
     return 0 if all(result[f"{topology}_ratio"] for topology in TOPOLOGIES) else 1

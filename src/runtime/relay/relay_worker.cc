@@ -82,7 +82,7 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
     send_batch_.flush_datagrams();
 
     const Instant now = read_monotonic_clock();
-    busy_time_ += now - start_time;
+    if (has_backlog) backlog_time_ += now - start_time;
     ++pass_count_;
     if (now - interval_start_time_ >= kMeasurementInterval) publish_statistics(relay, now);
     if (!has_backlog && !is_batching_) {
@@ -127,7 +127,10 @@ void RelayWorker::wait_for_work(Instant now, Instant timeout) {
 
 void RelayWorker::publish_statistics(Relay& relay, Instant now) {
   const double interval_seconds = to_seconds(now - std::exchange(interval_start_time_, now));
-  const double cpu_load = std::min(to_seconds(std::exchange(busy_time_, {})) / interval_seconds, 1.0);
+  // Time that other processes take from the worker counts only if it makes the worker fall behind.
+  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration busy_time = std::max(cpu_time - std::exchange(cpu_time_, cpu_time), std::exchange(backlog_time_, {}));
+  const double cpu_load = std::min(to_seconds(busy_time) / interval_seconds, 1.0);
   relay.set_cpu_load(index_, cpu_load);
   const double events_per_second = (message_count_ + std::exchange(wake_request_count_, 0)) / interval_seconds;
   is_batching_ = events_per_second * to_seconds(receive_batch_delay_) >= kMinEventsPerBatch;

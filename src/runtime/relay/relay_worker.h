@@ -60,8 +60,10 @@ class RelayWorker final : DatagramSink {
   // The sockets, then wake_event_.
   std::vector<pollfd> poll_entries_;
 
-  // Since the last publish_statistics.
-  Duration busy_time_{};
+  // The thread's CPU time at the last publish_statistics, and counts since then.
+  Duration cpu_time_{};
+  // Spent in passes that left datagrams unread.
+  Duration backlog_time_{};
   uint64_t pass_count_ = 0;
   uint64_t message_count_ = 0;
   uint64_t wake_request_count_ = 0;
