@@ -25,6 +25,8 @@ constexpr Duration kPacingQuantum = 1ms;
 constexpr Duration kMaxPaddingDuration = 10ms;
 // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
 constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
+// Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
+constexpr uint32_t kMaxOutageRepeatCount = 12;
 // Long enough to average several video frames.
 constexpr Duration kRateInterval = 250ms;
 // The headers of a datagram, as a share of the chunks in a full one.
@@ -204,11 +206,11 @@ void LinkSender::run_probe_timers(Instant now) {
     detector_.release_idle_storage();
   }
   liveness_.set_idle_trunk(is_trunk_ && now - last_media_time_ > kRateInterval * 4);
-  if (liveness_.take_probe(now)) {
-    owes_probe_ = true;
-    if (liveness_.is_first_timeout() && is_repairable() && tuning_.uses_retransmission) {
-      detector_.repeat_overdue_fragments(now - detector_.get_round_trip().get_upper_bound());
-    }
+  const uint32_t timeout_count = liveness_.get_timeout_count();
+  if (liveness_.take_probe(now)) owes_probe_ = true;
+  if (liveness_.get_timeout_count() > timeout_count && is_repairable() && tuning_.uses_retransmission) {
+    const bool is_outage = policy_.expects_outages() && timeout_count < kMaxOutageRepeatCount;
+    if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {
     owes_probe_ = true;
@@ -314,6 +316,8 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   rate_interval_audio_bytes_ += packed.audio_size;
   datagram.repair_size = packed.retransmitted_size + packed.copied_size;
   datagram.flags |= kAckEliciting;
+  // This shortens the timeout by the peer's acknowledgement delay.
+  if (packed.audio_size > 0 && policy_.expects_outages()) datagram.flags |= kAckImmediately;
   commit_datagram(now, datagram, sink);
 }
 

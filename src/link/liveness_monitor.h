@@ -29,8 +29,8 @@ class LivenessMonitor {
   Instant get_next_timeout() const;
 
   bool is_suspect() const { return is_suspect_; }
-  // True when take_probe has just found the first acknowledgement overdue.
-  bool is_first_timeout() const { return timeout_count_ == 1; }
+  // How often take_probe has found the acknowledgement overdue since the last progress.
+  uint32_t get_timeout_count() const { return timeout_count_; }
   bool is_idle(Instant now) const { return now >= get_idle_probe_time(); }
 
  private:

@@ -206,11 +206,15 @@ std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   return feedback;
 }
 
-void LossDetector::repeat_overdue_fragments(Instant sent_before) {
-  const uint64_t end = std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
+void LossDetector::repeat_overdue_fragments(Instant now, bool is_outage) {
+  const Instant sent_before = now - round_trip_.get_upper_bound();
+  const uint64_t end =
+      is_outage ? get_next_number() : std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
+  repeat_round_ = repeat_round_ % UINT16_MAX + 1;
   for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
     for (size_t offset = 0; offset < sent_[number].fragment_count; ++offset) {
-      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset], budget_);
+      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset],
+                                    is_outage ? repeat_round_ : 0, budget_);
     }
   }
 }

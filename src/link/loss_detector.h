@@ -50,8 +50,9 @@ class LossDetector {
   // The datagrams after the newest acknowledged one are numbered from this to get_next_number().
   uint64_t get_first_unreported_number() const { return unreported_begin_; }
   const SentDatagram& get_datagram(uint64_t number) const { return sent_[number]; }
-  // Sends the audio and control of the datagrams unreported since before sent_before once more.
-  void repeat_overdue_fragments(Instant sent_before);
+  // Sends the audio and control of the first few datagrams whose report is overdue once more. With is_outage, it sends
+  // the audio of all of them, in every call.
+  void repeat_overdue_fragments(Instant now, bool is_outage);
 
   void set_retransmits_media(bool value) { retransmits_media_ = value; }
   Instant get_last_acknowledged_send_time() const { return feedback_.send_time; }
@@ -102,6 +103,7 @@ class LossDetector {
   Duration reorder_window_{};
   Duration previous_reorder_window_{};
   Instant reorder_interval_start_;
+  uint16_t repeat_round_ = 0;
   bool retransmits_media_ = true;
   // Since the last take_feedback. These count all datagrams, and feedback_ only the ack-eliciting ones.
   uint32_t delivered_count_ = 0;

@@ -27,6 +27,10 @@ constexpr int kMinBurstsPerBlock = 12;
 
 // Tail probes add datagrams, so they are kept for links where a late detection is likely to matter.
 constexpr double kMinTailProbeLoss = 0.025;
+// Shorter bursts end before a timeout could notice them.
+constexpr Duration kMinOutageDuration = 6ms;
+// A copy of all video for less loss than this would waste 50 bytes for each that it saves.
+constexpr double kMinVideoCopyLoss = 0.02;
 
 }  // namespace
 
@@ -40,6 +44,10 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   const double burst_rounds = to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration);
   profile_ = LossProfile::from_measurements(conditions.loss_fraction, burst_rounds);
   audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
+}
+
+bool RepairPolicy::expects_outages() const {
+  return conditions_.audio_loss_fraction >= kMinTailProbeLoss && conditions_.burst_duration >= kMinOutageDuration;
 }
 
 void RepairPolicy::finish_rate_interval(Duration elapsed) {
@@ -81,8 +89,11 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
       return plan;
     }
   }
-  if (!uses_copies_ || choice.copy_count == 0) return plan;
+  const bool is_blind = is_video(traffic_class) && !is_retransmission && conditions_.loss_fraction < kMinVideoCopyLoss;
+  if (!uses_copies_ || choice.copy_count == 0 || is_blind) return plan;
 
+  // The copies reveal a loss as well.
+  plan.needs_tail_probe = false;
   plan.copy_count = choice.copy_count;
   const Duration max_spacing = allowance / (plan.copy_count + 1);
   const Duration min_spacing = std::min(is_video(traffic_class) ? kMinVideoSpacing : kMinAudioSpacing, max_spacing);

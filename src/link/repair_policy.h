@@ -39,6 +39,9 @@ class RepairPolicy {
   void set_conditions(const RepairConditions& conditions);
   const RepairConditions& get_conditions() const { return conditions_; }
   bool has_loss() const { return profile_.loss_level > 0; }
+  // Whether a missing acknowledgement probably means an outage that will end soon. Audio is then repeated until it is
+  // acknowledged, because waiting for a report of its loss would add a round trip to the outage.
+  bool expects_outages() const;
   // Whether parity covers most of send_rate. Every parity symbol is as large as a full datagram.
   bool is_parity_dominant(DataRate send_rate) const { return candidate_rate_ > send_rate * 0.3; }
   // Call a few times per second, with the time since the last call.

@@ -12,6 +12,8 @@ constexpr size_t kMaxTrunkStoredBytes = 128 << 20;
 // Bounds the records too: a message counts as at least this size, even after its release, until all older ones are
 // gone.
 constexpr size_t kMinMessageCost = 128;
+// More transmissions of one fragment than fit into the delivery deadline.
+constexpr uint8_t kMaxPendingCount = 32;
 constexpr Priority kFirstNewAudioPriority = make_priority(Layer::kAudio, 128);
 
 }  // namespace
@@ -165,13 +167,16 @@ void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmit
   enqueue_fragment(id, *message, TransmissionKind::kRetransmission);
 }
 
-void SendQueue::repeat_urgent_fragment(FragmentId id, RepairBudget& budget) {
+void SendQueue::repeat_urgent_fragment(FragmentId id, uint16_t round, RepairBudget& budget) {
   const Message* message = find_message(id);
-  if (message == nullptr || is_video(message->traffic_class) || fragments_[id].pending_count != 1 ||
-      budget.charge_copies(message->traffic_class, fragments_[id].size, 1) == 0) {
-    return;
-  }
-  ++fragments_[id].pending_count;
+  if (message == nullptr || is_video(message->traffic_class)) return;
+  Fragment& fragment = fragments_[id];
+  const bool is_due = round != 0 && message->traffic_class == TrafficClass::kAudio
+                          ? fragment.repeat_round != round && fragment.pending_count < kMaxPendingCount
+                          : fragment.pending_count == 1;
+  if (!is_due || budget.charge_copies(message->traffic_class, fragment.size, 1) == 0) return;
+  fragment.repeat_round = round;
+  ++fragment.pending_count;
   enqueue_fragment(id, *message, TransmissionKind::kCopy);
 }
 

@@ -41,6 +41,18 @@ TEST(LinkRepair, SpacedCopiesOutlastBursts) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 2s), 99.5);
 }
 
+TEST(LinkRepair, AudioLeavesAsSoonAsALongOutageEnds) {
+  LinkChain chain(make_single_hop("delay_ms = 50\nloss_percent = 10\nburst_ms = 10"));
+  chain.add_calls(3, kThreeLayers);
+  chain.run_for(3s);
+  chain.set_conditions("loss_percent = 100\none_way = true");
+  chain.run_for(280ms);
+  chain.set_conditions("loss_percent = 0");
+  run_and_drain(chain, 1s);
+  // A report of the loss would come 380 ms after the outage began, which is 30 ms too late for the first packets.
+  EXPECT_EQ(chain.count_deliveries(Layer::kAudio, 3s, 3280ms).get_on_time_percent(), 100);
+}
+
 class LinkParity : public testing::TestWithParam<ParityMode> {};
 
 TEST_P(LinkParity, RepairsAHopWithNoTimeForARetransmission) {
