@@ -33,6 +33,7 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
       arrival.send_time < arrival_time->earliest - kMaxArrivalAge) {
     return std::nullopt;
   }
+  arrival.local_send_time = context_.now - (arrival_time->latest - arrival.send_time);
   opened_payload_.resize(packet.body.size() - kSealTagSize);
   if (!cipher_.open_payload(header, arrival.send_time, packet.body, opened_payload_)) return std::nullopt;
 
@@ -44,13 +45,13 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
   }
   const bool is_current_epoch = &epoch == &epochs_.back();
   // Whatever is missing before this packet was sent no later, so its deadline is no later either.
-  const Instant local_send_time = context_.now - (arrival_time->latest - arrival.send_time);
   if (header.stream != Stream::kReport) {
-    if (is_current_epoch) monitor_.record_sent(local_send_time, get_stream_layer(header.stream), header.sequence);
+    if (is_current_epoch)
+      monitor_.record_sent(arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
     queue_opened_packet(header, arrival.send_time);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     for (Layer layer : kAllLayers) {
-      monitor_.record_sent(local_send_time, layer, arrival.report->last_sequences[to_index(layer)]);
+      monitor_.record_sent(arrival.local_send_time, layer, arrival.report->last_sequences[to_index(layer)]);
     }
   }
   return arrival;

@@ -12,6 +12,8 @@ namespace wovenline {
 // An authentic and recent packet, whether or not it is a duplicate.
 struct PacketArrival {
   MeshTime send_time;
+  // The earliest that send_time can be on this caller's clock.
+  Instant local_send_time;
   // Set for the first copy of a report.
   std::optional<PeerReport> report;
 };

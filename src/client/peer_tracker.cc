@@ -47,6 +47,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   const Instant now = context_.now;
   if (!has_heard_peer() || get_silence_duration() > kFastSearchTime) first_arrival_time_ = now;
   last_arrival_time_ = now;
+  late_send_time_ = now - arrival.local_send_time > kDeliveryDeadline ? arrival.local_send_time : kNever;
   if (is_video(header.stream)) return false;
   if (header.stream == Stream::kAudio) last_audio_time_ = now;
   if (!header.route.empty()) {
