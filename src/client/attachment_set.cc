@@ -90,6 +90,7 @@ ConnectionList AttachmentSet::list_standbys() const {
   };
   for (size_t index = 1; index < connections_.size(); ++index) {
     if (!connections_[index]->is_healthy() || connections_[index]->close_time != kNever) continue;
+    if (must_stay_home() && !is_home(connections_[index]->get_contact())) continue;
     standbys.push_back(connections_[index].get());
     for (auto* entry = standbys.end() - 1; entry != standbys.begin() && get_rank(entry[0]) < get_rank(entry[-1]);
          --entry) {
@@ -253,6 +254,7 @@ void AttachmentSet::retry_failed_relays() {
 }
 
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
+  if (must_stay_home()) return;
   if (!is_searching()) next_list_request_time_ = context_.now;
   search_end_time_ = context_.now + kSearchHoldTime;
   request_relay_list(peer_relays);
@@ -298,6 +300,13 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
     return context_.now;
   }
   return std::min({timeout, promotion_time_, next_standby_probe_time_});
+}
+
+bool AttachmentSet::must_stay_home() const {
+  if (connections_.empty()) return false;
+  const RelayConnection& primary = *connections_.front();
+  return primary.is_healthy() && is_home(primary.get_contact()) && primary.get_state().service.trunk_congested &&
+         !primary.get_state().service.draining;
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {

@@ -23,6 +23,8 @@ constexpr Duration kAudioPacingLead = 15ms;
 constexpr Duration kPacingQuantum = 1ms;
 // On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
 constexpr Duration kMaxPaddingDuration = 10ms;
+// Repair covers this much loss beyond what the congestion controller has accepted as random. More is likely overload.
+constexpr double kMaxUnverifiedLoss = 0.17;
 // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
 constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
@@ -124,7 +126,7 @@ void LinkSender::update_repair_conditions() {
     const double observed_loss = loss.get_recent_loss_fraction();
     // Behind a bottleneck, part of the loss may be this link's own doing. Copies of cheap audio only displace video.
     conditions.loss_fraction =
-        pacer_.is_active() ? std::min(observed_loss, controller_.get_random_loss_fraction()) : observed_loss;
+        std::min(observed_loss, controller_.get_random_loss_fraction() + (pacer_.is_active() ? 0 : kMaxUnverifiedLoss));
     conditions.is_audio_cheap = statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
   }
@@ -200,6 +202,7 @@ void LinkSender::update_rates(Instant now) {
 }
 
 void LinkSender::run_probe_timers(Instant now) {
+  liveness_.set_congested(controller_.get_capacity().has_value());
   liveness_.update_suspicion(now);
   if (liveness_.is_idle(now)) {
     queue_.release_idle_storage();

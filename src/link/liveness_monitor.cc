@@ -27,6 +27,8 @@ constexpr Duration kIdleRetryInterval = 100ms;
 // A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kBackgroundRetryInterval = 700ms;  // About the rate of its heartbeats.
+// About two rounds of a congestion backoff; failover still ends well within a second.
+constexpr Duration kCongestedSuspicionDelay = 300ms;
 // After about 10 s the peer is probably gone, and the idle interval applies.
 constexpr uint32_t kMaxRetryCount = 65;
 
@@ -102,9 +104,13 @@ void LivenessMonitor::reset_backoff(Instant now) {
   request_probe(now);
 }
 
+Instant LivenessMonitor::get_suspicion_time() const {
+  return is_congested_ && suspicion_time_ != kNever ? suspicion_time_ + kCongestedSuspicionDelay : suspicion_time_;
+}
+
 Instant LivenessMonitor::get_next_timeout() const {
   return std::min(
-      {timeout_time_, requested_probe_time_, get_idle_probe_time(), is_suspect_ ? kNever : suspicion_time_});
+      {timeout_time_, requested_probe_time_, get_idle_probe_time(), is_suspect_ ? kNever : get_suspicion_time()});
 }
 
 }  // namespace wovenline

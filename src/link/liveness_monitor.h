@@ -25,7 +25,9 @@ class LivenessMonitor {
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
   void set_background(bool is_background) { is_background_ = is_background; }
-  void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= suspicion_time_; }
+  // Behind a bottleneck, silence is more often a full queue than a failure, and failover would add to the load.
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
+  void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
   Instant get_next_timeout() const;
 
   bool is_suspect() const { return is_suspect_; }
@@ -34,6 +36,7 @@ class LivenessMonitor {
   bool is_idle(Instant now) const { return now >= get_idle_probe_time(); }
 
  private:
+  Instant get_suspicion_time() const;
   Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
 
   Instant last_eliciting_time_;
@@ -53,6 +56,7 @@ class LivenessMonitor {
   bool is_suspect_ = false;
   bool is_idle_trunk_ = false;
   bool is_background_ = false;
+  bool is_congested_ = false;
 };
 
 }  // namespace wovenline

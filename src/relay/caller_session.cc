@@ -8,8 +8,7 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 // A caller that has been silent for this long has left; it dials again if it has not.
 constexpr Duration kSessionTimeout = 10s;
-// Longer than the interval at which a trunk reports its state.
-constexpr Duration kCongestionMemory = 2s;
+
 // Past this silence on a suspect link, packets go to the caller's other relays.
 constexpr Duration kDeliveryTimeout = 1s;
 // The caller's heartbeats keep the link alive, so the relay's own probes are a last resort.
@@ -64,6 +63,7 @@ void CallerSession::handle_packet(Packet& packet) {
   service.route_suspect = result.is_egress_suspect;
   service.route_layer_count =
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
+  service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
   service.route_overloaded = result.priority_limit < kFirstCopyRank;
   rank_.record_audio_outcome(worker_.now, service.route_layer_count == 0);
   update_service(service);
@@ -72,7 +72,7 @@ void CallerSession::handle_packet(Packet& packet) {
 bool CallerSession::deliver_packet(Packet& packet) {
   prefetch_state(false);
   if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
-  if (heartbeat_.background && worker_.now - worker_.trunk_congestion_time < kCongestionMemory) {
+  if (heartbeat_.background && worker_.has_congested_trunk()) {
     // This path may cross the congested link, and bypasses its shedding.
     worker_.increment_counter(RelayCounter::kShedPackets);
     return true;

@@ -48,7 +48,10 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
     }
     const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit()),
                                path.is_egress_suspect};
-    if (header.get_priority() >= result.priority_limit) {
+    // A path that sheds the lowest video layer is too full for callers to try alternatives on it.
+    const bool is_needless_copy =
+        is_from_standby && header.stream == Stream::kAudio && path.priority_limit < make_priority(Layer::kVideo1, 0);
+    if (header.get_priority() >= result.priority_limit || is_needless_copy) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
     }

@@ -46,6 +46,9 @@ struct Worker {
   Random random;
   MeshKeys keys;
   // When keys last changed.
+  // Outlasts a redial, after which a trunk has forgotten its limit.
+  static constexpr Duration kCongestionMemory = 5s;
+  bool has_congested_trunk() const { return now - trunk_congestion_time < kCongestionMemory; }
   // When a trunk of this worker last had a priority limit.
   Instant trunk_congestion_time = kDistantPast;
   Instant keys_time;

@@ -45,7 +45,8 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
     if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
     if (siblings.media_link_count > 0 && !link.carries_media) {
-      estimate.inherited_limit = std::max<Priority>(siblings.min_limit_code * kPriorityLimitStep, kRanksPerLayer);
+      estimate.inherited_limit =
+          std::max<Priority>(siblings.min_limit_code * kPriorityLimitStep, kEstablishedAudioLimit);
       loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
     } else if (!link.carries_media) {
       loss_percent =

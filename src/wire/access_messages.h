@@ -34,13 +34,16 @@ struct ServiceState {
   bool route_suspect = false;
   // The route sheds some flows' audio, so silence is no reason to try other relays.
   bool route_overloaded = false;
+  // A trunk of the relay is shedding. The path to a relay in another region may cross the same bottleneck.
+  bool trunk_congested = false;
   // How many layers, counted from audio, the mesh carries from this caller and the access link carries to it.
   uint8_t route_layer_count = kLayerCount;
   uint8_t downlink_layer_count = kLayerCount;
 
   bool operator==(const ServiceState&) const = default;
   auto tie_fields() {
-    return std::tie(draining, has_route, route_suspect, route_overloaded, route_layer_count, downlink_layer_count);
+    return std::tie(draining, has_route, route_suspect, route_overloaded, trunk_congested, route_layer_count,
+                    downlink_layer_count);
   }
 };
 
