@@ -54,6 +54,16 @@ struct CallQuality {
   bool operator==(const CallQuality&) const = default;
 };
 
+// How many calls operators can inspect at once. Every relay looks each up once per report.
+inline constexpr size_t kMaxInspectedCallCount = 16;
+
+// The answer to an entry of ControlUpdate::inspected_calls. Control nodes pass it on to the operator.
+struct CallDescription {
+  CallId call_id = 0;
+  // The array "callers" of the relay's admin page for the call.
+  std::string callers_json;
+};
+
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
@@ -80,6 +90,7 @@ struct LoadReport {
   uint64_t membership_version = 0;
   // The callers that closed their call here since the last report.
   std::vector<CallQuality> ended_calls;
+  std::vector<CallDescription> call_descriptions;
 };
 
 struct RateUpdate {
@@ -95,6 +106,7 @@ struct ControlUpdate {
   uint64_t membership_version = 0;
   // Every known relay, or empty if the report's membership_version is current.
   std::vector<RelayContact> members;
+  std::vector<CallId> inspected_calls;
 };
 
 }  // namespace wovenline

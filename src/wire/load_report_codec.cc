@@ -10,6 +10,8 @@ constexpr std::string_view kReportLabel = "load report";
 constexpr std::string_view kUpdateLabel = "control update";
 // Fractions from 0 to 1 are stored in these steps.
 constexpr double kFractionScale = UINT16_MAX;
+// Ten times the description of both callers.
+constexpr size_t kMaxDescriptionSize = 8 << 10;
 
 using PacketCounts = std::array<uint64_t, kLayerCount>;
 
@@ -118,6 +120,23 @@ CallQuality read_quality(ByteReader& reader) {
   return quality;
 }
 
+void write_call_id(ByteWriter& writer, CallId call_id) { writer.write<CallId>(call_id); }
+CallId read_call_id(ByteReader& reader) { return reader.read<CallId>(); }
+
+void write_description(ByteWriter& writer, const CallDescription& description) {
+  const Bytes text = to_bytes(description.callers_json);
+  writer.write<CallId>(description.call_id);
+  writer.write<uint32_t>(text.size());
+  writer.write_bytes(text);
+}
+
+CallDescription read_description(ByteReader& reader) {
+  const auto call_id = reader.read<CallId>();
+  const auto size = reader.read<uint32_t>();
+  if (size > kMaxDescriptionSize) reader.invalidate();
+  return {call_id, std::string(to_text(reader.read_bytes(size)))};
+}
+
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {
   writer.write<CallId>(update.call_id);
   writer.write<uint16_t>(update.revision);
@@ -179,6 +198,7 @@ ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
     write_list(writer, report.active_calls, write_active_call);
     writer.write<uint64_t>(report.membership_version);
     write_list(writer, report.ended_calls, write_quality);
+    write_list(writer, report.call_descriptions, write_description);
   });
 }
 
@@ -199,27 +219,30 @@ std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& 
                     .slice_index = reader.read<uint8_t>(),
                     .active_calls = read_list(reader, read_active_call),
                     .membership_version = reader.read<uint64_t>(),
-                    .ended_calls = read_list(reader, read_quality)};
+                    .ended_calls = read_list(reader, read_quality),
+                    .call_descriptions = read_list(reader, read_description)};
   if (!reader.is_complete() || report.slice_index >= kCallSliceCount) return std::nullopt;
   return report;
 }
 
 ByteVector seal_control_update(const ControlUpdate& update, const MeshKeys& keys) {
   return seal_message(kUpdateLabel, keys, [&](ByteWriter& writer) {
-    write_list(writer, update.revoked_calls, [](ByteWriter& output, CallId id) { output.write<CallId>(id); });
+    write_list(writer, update.revoked_calls, write_call_id);
     write_list(writer, update.rate_updates, write_rate_update);
     writer.write<uint64_t>(update.membership_version);
     write_list(writer, update.members, write_contact);
+    write_list(writer, update.inspected_calls, write_call_id);
   });
 }
 
 std::optional<ControlUpdate> open_control_update(Bytes sealed_update, const MeshKeys& keys) {
   ByteReader reader = open_message(kUpdateLabel, sealed_update, keys);
-  ControlUpdate update{.revoked_calls = read_list(reader, [](ByteReader& input) { return input.read<CallId>(); }),
+  ControlUpdate update{.revoked_calls = read_list(reader, read_call_id),
                        .rate_updates = read_list(reader, read_rate_update),
                        .membership_version = reader.read<uint64_t>(),
-                       .members = read_list(reader, read_contact)};
-  if (!reader.is_complete()) return std::nullopt;
+                       .members = read_list(reader, read_contact),
+                       .inspected_calls = read_list(reader, read_call_id)};
+  if (!reader.is_complete() || update.inspected_calls.size() > kMaxInspectedCallCount) return std::nullopt;
   return update;
 }
 

@@ -133,6 +133,10 @@ class UpTest(ProcessTestCase):
         self.assertIn("<strong>3 of 3</strong>", page)
         self.assertRegex(page, r'<tr class="(bad|lossy)"><td>a → b</td>')
 
+        self.inject_event(action="set_link", between=["a", "b"], capacity_mbit_s=0.5, loss_percent=0)
+        wait_until(lambda: "video0 and above from p0 is shed" in str([self.get_view("call", f"lab-{index}")
+                                                                      for index in range(2)]), "a shed layer")
+
         self.inject_event(action="kill", target="a-1")
         wait_until(lambda: "Relay a-1 is down." in self.get_view("status")["problems"], "the relay to be down")
         self.run_wovenline("status", "--state-dir", "state", expected_status=1)

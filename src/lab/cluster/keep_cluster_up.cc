@@ -80,7 +80,6 @@ json describe_cluster(Cluster& cluster) {
     description["nodes"][get_node_name(scenario, node)] = {
         {"pid", pid ? json(*pid) : json()},
         {"metrics_url", cluster.get_admin_url(node) + "/metrics"},
-        {"admin_url", cluster.get_admin_url(node)},
         {"config_file", cluster.get_directory().get_config_file(node)},
         {"log_file", cluster.get_directory().get_log_file(node)}};
   }

@@ -146,6 +146,7 @@ class ControlNode {
     replicator_.modify_service(
         [&](AdmissionService& service, Instant now) { update = service.receive_load_report(now, *report); });
     if (!update) return {.status = 204};
+    update->inspected_calls = leader_api_.get_call_inspector().exchange_with_relay(read_monotonic_clock(), *report);
     return {.content_type = "application/octet-stream",
             .body = std::string(to_text(seal_control_update(*update, config->admission.keys)))};
   }

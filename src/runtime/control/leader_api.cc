@@ -110,8 +110,11 @@ void LeaderApi::describe_diagnostics(const std::string& call_name, const HttpRes
   read_linearizably(respond, [&](const AdmissionService& service, Instant now) -> ResponseBuilder {
     const CallEntry* entry = service.get_ledger().get_calls().find_by_name(call_name);
     if (entry == nullptr) return make_not_found_response;
-    return [snapshot = take_mesh_snapshot(service, now), record = entry->get_record(), activity = entry->activity,
-            now] { return make_json_response(describe_call_diagnostics(snapshot, record, activity, now)); };
+    return [this, snapshot = take_mesh_snapshot(service, now), record = entry->get_record(), activity = entry->activity,
+            now] {
+      return make_json_response(describe_call_diagnostics(snapshot, record, activity,
+                                                          call_inspector_.inspect_call(now, record.call_id), now));
+    };
   });
 }
 

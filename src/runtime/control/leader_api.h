@@ -1,6 +1,7 @@
 // The requests that only the leader can answer: everything under /v1/calls and /v1/relays.
 #pragma once
 
+#include "runtime/control/call_inspector.h"
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/worker_pool.h"
 #include "runtime/http/http_server.h"
@@ -16,6 +17,8 @@ class LeaderApi {
 
   // Never throws, and always answers.
   void execute_request(const HttpRequest& request, const HttpResponder& respond);
+
+  CallInspector& get_call_inspector() { return call_inspector_; }
 
  private:
   // Builds the response on a worker.
@@ -36,6 +39,7 @@ class LeaderApi {
   const LiveConfig& config_;
   LedgerReplicator& replicator_;
   WorkerPool& workers_;
+  CallInspector call_inspector_;
 };
 
 enum class ApiRoute : uint8_t { kUnknown, kCallList, kCall, kCallDiagnostics, kCallQuality, kRelay };

@@ -81,6 +81,16 @@ json describe_region_links(const MeshSnapshot& snapshot) {
       links[{relay.contact.region, neighbour->second.contact.region}].add_trunk(trunk);
     }
   }
+  // A relay stops reporting a trunk that stays down, but a cut link must remain visible.
+  std::set<std::string_view> live_regions;
+  for (const auto& [id, relay] : snapshot.relays) {
+    if (is_current(relay)) live_regions.insert(relay.contact.region);
+  }
+  for (const std::string_view from : live_regions) {
+    for (const std::string_view to : live_regions) {
+      if (from != to) links.try_emplace({from, to});
+    }
+  }
   json result = json::array();
   for (const auto& [regions, totals] : links)
     result.push_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
@@ -154,7 +164,7 @@ json describe_mesh(const MeshSnapshot& snapshot, bool include_details) {
 }
 
 json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record, const CallActivity& activity,
-                               Instant now) {
+                               const json& callers, Instant now) {
   json call = describe_call(record);
   for (size_t index = 0; index < record.placement.size(); ++index) {
     call["participants"][index]["relays"] = list_relay_names(snapshot, record.placement[index]);
@@ -163,6 +173,11 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
   call["reporting_relays"] = list_relay_names(snapshot, activity.last_relays);
   call["last_report_age_ms"] =
       activity.last_relays[0] == kNoRelay ? json() : json((now - activity.last_active_time) / 1ms);
+  call["callers"] = json::array();
+  for (json caller : callers) {
+    caller["route"] = list_relay_names(snapshot, caller.value("route", std::vector<RelayId>()));
+    call["callers"].push_back(std::move(caller));
+  }
   call["routes"] = json::array();
   const std::set<RelayId> carrying_relays = list_carrying_relays(record, activity);
   for (const auto& [id, ingress] : snapshot.relays) {

@@ -30,6 +30,6 @@ nlohmann::json describe_mesh(const MeshSnapshot& snapshot, bool include_details)
 
 // The call's placement, and the routes and trunks between the relays that carry it.
 nlohmann::json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record,
-                                         const CallActivity& activity, Instant now);
+                                         const CallActivity& activity, const nlohmann::json& callers, Instant now);
 
 }  // namespace wovenline

@@ -163,7 +163,7 @@ function drawTables() {
   drawTable("relays", ["Relay", "State", "Callers", "Degraded", "CPU"], relays,
       (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name, relay.state,
         formatCount(countCallers([relay], "primary_callers")), formatCount(countCallers([relay], "degraded_callers")),
-        formatPercent(100 * relay.cpu_load, 0)]);
+        formatPercent(relay.state === "down" ? null : 100 * relay.cpu_load, 0)]);
 }
 
 function drawPage() {

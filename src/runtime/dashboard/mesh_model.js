@@ -42,6 +42,8 @@ export function buildModel(mesh) {
     relaysById: new Map(mesh.relays.map((relay) => [relay.id, relay])),
     regions: [...regions.values()].sort((first, second) => first.name.localeCompare(second.name)),
     links: mesh.region_links.map((link) => ({...link, state: getLinkState(link)})),
-    paths: [...mesh.region_routes].sort((first, second) => second.flow_count - first.flow_count),
+    // Paths inside one region come last.
+    paths: [...mesh.region_routes].sort((first, second) =>
+      (first.regions.length === 1) - (second.regions.length === 1) || second.flow_count - first.flow_count),
   };
 }

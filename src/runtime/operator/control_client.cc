@@ -48,10 +48,7 @@ OperatorConfig load_lab_operator_config(const std::filesystem::path& state_direc
   const std::filesystem::path path = state_directory / "cluster.json";
   try {
     const json cluster = json::parse(read_file(path));
-    OperatorConfig config{.control_urls = cluster.at("control_urls"), .api_token = cluster.at("api_token")};
-    for (const auto& node : cluster.at("nodes").items())
-      config.relay_admin_urls[node.key()] = node.value().at("admin_url");
-    return config;
+    return {.control_urls = cluster.at("control_urls"), .api_token = cluster.at("api_token")};
   } catch (const json::exception&) {
     throw InputError(path.string() + " was not written by `wovenline up`");
   }
@@ -92,14 +89,6 @@ json ControlClient::fetch_node_statuses() {
     statuses.push_back(std::move(status));
   }
   return statuses;
-}
-
-json ControlClient::fetch_from_relay(const std::string& relay_name, const std::string& target) {
-  const auto entry = config_.relay_admin_urls.find(relay_name);
-  if (entry == config_.relay_admin_urls.end()) return {};
-  const HttpResult result = client_.fetch_response(entry->second, {.target = target}, kRequestTimeout);
-  const json body = parse_body(result);
-  return result.has_status(200) && body.is_object() ? body : json();
 }
 
 }  // namespace wovenline

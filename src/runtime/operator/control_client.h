@@ -1,7 +1,6 @@
 // The operator's access to the control API.
 #pragma once
 
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "runtime/http/http_client.h"
@@ -12,8 +11,6 @@ struct OperatorConfig {
   std::vector<std::string> control_urls;
   std::string api_token;
   std::filesystem::path ca_file;
-  // The admin port of each relay that this machine can reach, by relay name.
-  std::map<std::string, std::string> relay_admin_urls;
 };
 
 // Both throw InputError. The first reads the operator.toml of `init`, and the second the cluster.json of `up`.
@@ -28,8 +25,6 @@ class ControlClient {
   nlohmann::json fetch_json(const std::string& target);
   // The /v1/status of each node with its "url"; for a node that does not answer, "state" is "unreachable".
   nlohmann::json fetch_node_statuses();
-  // Null if the relay's admin port is unknown or does not answer.
-  nlohmann::json fetch_from_relay(const std::string& relay_name, const std::string& target);
 
  private:
   HttpResult fetch_response(const std::string& url, const std::string& target);

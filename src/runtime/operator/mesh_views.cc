@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <set>
+#include <thread>
 
 #include "common/ids.h"
 #include "common/input_error.h"
 #include "runtime/operator/text_table.h"
+#include "wire/load_report.h"
 
 namespace wovenline {
 namespace {
@@ -15,6 +17,8 @@ using nlohmann::json;
 
 // Loss below this is repaired without a visible effect.
 constexpr double kNotableLossPercent = 2;
+// Relays answer within two load reports. The rest allows for their distance.
+constexpr int kMaxCallFetchCount = 5;
 
 json summarize_regions(const json& relays) {
   std::map<std::string, json> regions;
@@ -128,25 +132,12 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
   if (caller.at("degraded")) findings.insert(name + " is degraded.");
 }
 
-// What the primary relays know of the call's callers, where their admin ports can be reached.
-json fetch_caller_details(ControlClient& client, const json& call) {
-  std::set<std::string> relay_names = call.at("reporting_relays");
-  for (const json& participant : call.at("participants")) {
-    for (const json& name : participant.at("relays")) relay_names.insert(name.get<std::string>());
-  }
-  const json mesh = client.fetch_json("/v1/mesh?details=false");
+// Each caller as its primary relay sees it, with the participant's "id".
+json list_primary_callers(const json& call) {
   json callers = json::array();
-  for (const std::string& relay_name : relay_names) {
-    json details = client.fetch_from_relay(relay_name, "/calls/" + call.at("internal_id").get<std::string>());
-    for (json& caller : details["callers"]) {
-      if (!caller.at("primary")) continue;
-      caller["id"] = call.at("participants").at(caller.at("participant").get<size_t>()).at("id");
-      caller["relay"] = relay_name;
-      for (json& hop : caller.at("route")) {
-        for (const json& relay : mesh.at("relays")) hop = relay.at("id") == hop ? relay.at("name") : hop;
-      }
-      callers.push_back(std::move(caller));
-    }
+  for (json caller : call.at("callers")) {
+    caller["id"] = call.at("participants").at(caller.at("participant").get<size_t>()).at("id");
+    if (caller.at("primary")) callers.push_back(std::move(caller));
   }
   return callers;
 }
@@ -215,14 +206,21 @@ void print_routes_view(std::ostream& output, const json& view) {
 }
 
 json fetch_call_view(ControlClient& client, const std::string& call_id) {
-  json call = client.fetch_json("/v1/calls/" + encode_percent_escapes(call_id) + "/diagnostics");
-  call["callers"] = fetch_caller_details(client, call);
+  // The first request makes the leader ask the relays.
+  json call;
+  for (int attempt = 0; attempt < kMaxCallFetchCount; ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(kLoadReportInterval);
+    call = client.fetch_json("/v1/calls/" + encode_percent_escapes(call_id) + "/diagnostics");
+    call["callers"] = list_primary_callers(call);
+    if (call["callers"].size() >= 2) break;
+  }
   std::set<std::string> findings;
   for (const json& route : call.at("routes")) {
     for (const json& link : route.at("links")) add_link_findings(link, findings);
   }
   for (const json& caller : call.at("callers")) add_caller_findings(caller, call.at("participants"), findings);
-  if (call.at("reporting_relays").empty()) findings.insert("No relay has reported a caller of this call yet.");
+  if (call["callers"].size() < 2)
+    findings.insert(fmt::format("{} of the 2 callers are attached to a relay.", call["callers"].size()));
   call["findings"] = findings;
   return call;
 }

@@ -1,5 +1,6 @@
 #include "runtime/relay/load_reporter.h"
 
+#include "runtime/relay/relay_admin.h"
 #include "runtime/support/logging.h"
 #include "wire/load_report_codec.h"
 
@@ -19,7 +20,8 @@ LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay)
 }
 
 void LoadReporter::send_report() {
-  const LoadReport report = relay_.build_load_report();
+  LoadReport report = relay_.build_load_report();
+  report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
   const HttpRequest request{"POST",
                             std::string(kLoadReportPath),
@@ -30,6 +32,21 @@ void LoadReporter::send_report() {
     client_.send_request(node.url, request, kRequestTimeout,
                          [this, &node](const HttpResult& result) { handle_result(node, result); });
   }
+}
+
+void LoadReporter::request_description(CallId call_id) {
+  relay_.describe_call(call_id, [descriptions = descriptions_, call_id](const std::vector<CallerDetails>& callers) {
+    const std::scoped_lock lock(descriptions->mutex);
+    if (!callers.empty()) descriptions->by_call[call_id] = render_callers(callers);
+  });
+}
+
+std::vector<CallDescription> LoadReporter::take_descriptions() {
+  const std::scoped_lock lock(descriptions_->mutex);
+  std::vector<CallDescription> descriptions;
+  for (auto& [call_id, text] : std::exchange(descriptions_->by_call, {}))
+    descriptions.push_back({call_id, std::move(text)});
+  return descriptions;
 }
 
 void LoadReporter::wait_for_replies(Duration timeout) {
@@ -73,6 +90,7 @@ std::string LoadReporter::apply_reply(const HttpResult& result) {
   const std::optional<ControlUpdate> update = open_control_update(to_bytes(result.response->body), keys_);
   if (!update) return "the reply is not authenticated by any key in key_file";
   relay_.apply_control_update(*update);
+  for (const CallId call_id : update->inspected_calls) request_description(call_id);
   return "";
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
 #include "relay/relay.h"
@@ -33,6 +34,14 @@ class LoadReporter {
     std::optional<std::string> last_error;
   };
 
+  // The answers for the next report. Workers fill it, possibly after the reporter is gone.
+  struct Descriptions {
+    std::mutex mutex;
+    std::map<CallId, std::string> by_call;
+  };
+
+  void request_description(CallId call_id);
+  std::vector<CallDescription> take_descriptions();
   void handle_result(Node& node, const HttpResult& result);
   // Returns the error, or an empty string.
   std::string apply_reply(const HttpResult& result);
@@ -42,6 +51,7 @@ class LoadReporter {
   std::condition_variable has_reply_;
   MeshKeys keys_;
   std::vector<Node> nodes_;
+  const std::shared_ptr<Descriptions> descriptions_ = std::make_shared<Descriptions>();
   HttpClient client_;
 };
 

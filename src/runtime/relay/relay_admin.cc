@@ -169,6 +169,12 @@ HttpResponse build_page(std::string_view path, const RelaySnapshot& snapshot) {
 
 }  // namespace
 
+std::string render_callers(const std::vector<CallerDetails>& callers) {
+  Json list = Json::array();
+  for (const CallerDetails& caller : callers) list.push_back(describe_caller(caller));
+  return list.dump();
+}
+
 void answer_admin_request(const HttpRequest& request, const RelaySnapshot& snapshot, Relay& relay,
                           const HttpResponder& respond) {
   if (request.method != "GET" && request.method != "HEAD")
@@ -179,9 +185,7 @@ void answer_admin_request(const HttpRequest& request, const RelaySnapshot& snaps
   const auto [end, error] = std::from_chars(path.begin() + kCallsPathPrefix.size(), path.end(), call_id, 16);
   if (error != std::errc{} || end != path.end()) throw InputError("a call's internal ID is 16 hexadecimal digits");
   relay.describe_call(call_id, [respond](const std::vector<CallerDetails>& callers) {
-    Json page{{"callers", Json::array()}};
-    for (const CallerDetails& caller : callers) page["callers"].push_back(describe_caller(caller));
-    respond({.body = page.dump()});
+    respond({.body = R"({"callers":)" + render_callers(callers) + "}"});
   });
 }
 

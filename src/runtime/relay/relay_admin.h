@@ -17,6 +17,9 @@ struct RelaySnapshot {
   uint64_t tls_drop_count = 0;
 };
 
+// Returns a JSON array.
+std::string render_callers(const std::vector<CallerDetails>& callers);
+
 void answer_admin_request(const HttpRequest& request, const RelaySnapshot& snapshot, Relay& relay,
                           const HttpResponder& respond);
 
