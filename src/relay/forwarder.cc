@@ -43,6 +43,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
     if (egress != self) {
       const PathChoice* choice = worker_.paths.select_path(worker_.now, egress, header.call_id + header.sender,
                                                            get_stream_layer(header.stream), packet.body.size());
+      if (choice == nullptr && egress == targets.front() && !is_video_packet) worker_.request_path(egress);
       if (choice == nullptr) continue;
       path = *choice;
     }
@@ -63,7 +64,6 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
     forward_packet(packet);
     return result;
   }
-  if (!targets.empty() && !is_video_packet) worker_.request_path(targets.front());
   worker_.increment_counter(RelayCounter::kUnroutablePackets);
   return {};
 }
