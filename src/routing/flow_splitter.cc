@@ -52,6 +52,8 @@ constexpr float kMinGain = 6;
 constexpr float kMinRelativeGain = 0.08;
 constexpr float kStickiness = 60;
 constexpr Duration kStickinessHalfLife = 10s;
+// The cost of loss is steep and its estimate noisy, so this share of it adds to the stickiness.
+constexpr float kCostUncertainty = 0.7;
 // A gain must last for kGainDuration, or for one interval if it is at least kLargeGain.
 constexpr Duration kGainDuration = 1500ms;
 constexpr float kLargeGain = 40;
@@ -353,7 +355,8 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
 
   std::vector<Slot*> slots = list_slots(path);
   std::erase_if(slots, [&](const Slot* slot) {
-    const float stickiness = kStickiness * get_decay(now - slot->move_time, kStickinessHalfLife);
+    const float stickiness = (kStickiness + kCostUncertainty * (path.metrics.cost - path.metrics.delay_ms)) *
+                             get_decay(now - slot->move_time, kStickinessHalfLife);
     return gain < min_gain + stickiness || !random_.draw_chance(std::min(kMaxMoveFraction, gain * kFractionPerGain));
   });
   // A large gain means that this path has degraded. Every ingress sees that at once, so the move is spread.

@@ -20,6 +20,8 @@ constexpr float kCrossPlaneCost = 1.5;
 // Such loss means that capacity has collapsed. The link counts as shedding audio before its own limit has followed.
 constexpr uint8_t kCollapseLossPercent = 50;
 constexpr Priority kCollapseLimit = kRanksPerLayer / 2;
+// An idle link that shows a trace of loss is taken to have up to this many times more.
+constexpr float kMaxIdleLossFactor = 5;
 constexpr float kFailedRegionPairRisk = 40;
 constexpr float kFailedRelayRisk = 100;
 
@@ -51,6 +53,9 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     } else if (!link.carries_media) {
       loss_percent =
           std::max(loss_percent, static_cast<float>(siblings.idle_loss_percent_sum) / siblings.usable_link_count);
+      // Idle estimates need many seconds to follow a brownout, and would draw flows from one lossy link to the next.
+      const float regional_loss_percent = regions.get_regional_loss_percent(source.region, target.region);
+      loss_percent = std::max(loss_percent, std::min(regional_loss_percent, kMaxIdleLossFactor * loss_percent));
     }
   }
   estimate.loss_fraction = loss_percent / 100;

@@ -30,6 +30,9 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
       link.idle_loss_percent_sum += state.loss_percent;
       continue;
     }
+    uint8_t& incoming_loss_percent = incoming_loss_percents_[directory.nodes[neighbour].region];
+    incoming_loss_percent = std::max(incoming_loss_percent, state.loss_percent);
+    outgoing_loss_percents_[region] = std::max(outgoing_loss_percents_[region], state.loss_percent);
     ++link.media_link_count;
     link.loss_percent_sum += state.loss_percent;
     link.min_limit_code = std::min(link.min_limit_code, state.limit_code);

@@ -2,6 +2,8 @@
 // traffic has measured on one of them is the best estimate for the idle ones.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "routing/advert.h"
@@ -32,6 +34,10 @@ class RegionGraph {
   void add_advert(const Directory& directory, const Advert& advert);
 
   const RegionPairState& get_link(RegionSlot from, RegionSlot to) const { return links_[from * region_count_ + to]; }
+  // The highest loss that media has measured on any link out of `from` or into `to`.
+  uint8_t get_regional_loss_percent(RegionSlot from, RegionSlot to) const {
+    return std::max(outgoing_loss_percents_[from], incoming_loss_percents_[to]);
+  }
   // True if a link to node failed while it carried media, so node may be dead although idle links to it look usable.
   bool has_failed_incoming_link(NodeIndex node) const { return node < failed_nodes_.size() && failed_nodes_[node]; }
   // For each region, a lower bound on the cost of reaching destination: delay, plus hop_cost per link.
@@ -41,6 +47,8 @@ class RegionGraph {
   size_t region_count_;
   std::vector<RegionPairState> links_;
   std::vector<bool> failed_nodes_;
+  std::array<uint8_t, kRegionIndexCount> outgoing_loss_percents_{};
+  std::array<uint8_t, kRegionIndexCount> incoming_loss_percents_{};
 };
 
 }  // namespace wovenline
