@@ -27,6 +27,6 @@ cmake -S "$source_directory" -B "$build_directory" -G Ninja --log-level=WARNING 
   -DCMAKE_C_COMPILER=aarch64-linux-gnu-gcc -DCMAKE_CXX_COMPILER=aarch64-linux-gnu-g++ \
   -DCMAKE_FIND_ROOT_PATH="$sysroot" -DCMAKE_FIND_ROOT_PATH_MODE_LIBRARY=ONLY -DCMAKE_FIND_ROOT_PATH_MODE_INCLUDE=ONLY \
   -DCMAKE_CXX_FLAGS="-isystem $sysroot/usr/include -isystem $sysroot/usr/include/aarch64-linux-gnu" \
-  -DCMAKE_SHARED_LINKER_FLAGS=-Wl,--no-undefined
+  -DCMAKE_SHARED_LINKER_FLAGS="-L$sysroot/usr/lib/aarch64-linux-gnu -Wl,--no-undefined"
 cmake --build "$build_directory"
 aarch64-linux-gnu-readelf --file-header "$(find "$build_directory" -name libwovenline.so)" | grep AArch64
