@@ -26,6 +26,8 @@ constexpr Duration kReturnHomeDelay = 3s;
 // A caller that left a relay which answered but did not carry its call stays away for this long.
 constexpr Duration kReturnHomeHoldTime = 60s;
 constexpr Duration kStandbyProbeInterval = 20ms;
+// Less than suspicion takes after a crash, and more than a full datagram takes at 0.2 Mbit/s.
+constexpr Duration kAudibleTime = 70ms;
 // An outage of the caller's own link silences every relay. So the primary is replaced only if it stays silent for this
 // long after a standby has answered.
 constexpr Duration kPromotionDelay = 45ms;
@@ -74,8 +76,14 @@ void AttachmentSet::send_packet(Bytes header, Bytes body, const MessageOptions& 
   Link& link = *connections_.front()->get_link();
   link.send_message(context_.now, header, body, options);
   if (!link.is_suspect() || !is_audio_priority(options)) return;
+  if (is_primary_audible() && !has_collected_) return;
   for (RelayConnection* standby : list_standbys())
     standby->get_link()->send_message(context_.now, header, body, options);
+}
+
+bool AttachmentSet::is_primary_audible() const {
+  const Link* link = connections_.front()->get_link();
+  return link != nullptr && link->get_last_receive_time() + kAudibleTime > std::min(outage_start_time_, context_.now);
 }
 
 void AttachmentSet::send_to_all(const UplinkMessage& message) {
@@ -323,12 +331,16 @@ void AttachmentSet::check_primary() {
   const ConnectionList standbys = list_standbys();
   Link* link = connections_.front()->get_link();
   const bool is_suspect = link != nullptr && link->is_suspect();
-  if (is_suspect && !has_collected_) collect_unacknowledged(true);
+  // A relay that is still heard has not crashed. The caller's own link is probably congested, and copies would add to
+  // that, so they wait until a standby proves otherwise.
+  const bool is_audible = is_primary_audible();
+  if (is_suspect && !has_collected_ && (!is_audible || find_answering_standby() != nullptr))
+    collect_unacknowledged(true);
   if (context_.now >= next_standby_probe_time_) {
     for (RelayConnection* standby : standbys) {
       if (is_suspect) standby->get_link()->request_probe(context_.now);
     }
-    next_standby_probe_time_ = context_.now + kStandbyProbeInterval;
+    next_standby_probe_time_ = context_.now + (is_audible ? kAudibleTime : kStandbyProbeInterval);
   }
   if (promotion_time_ == kNever && find_answering_standby() != nullptr) {
     promotion_time_ = context_.now + (is_suspect ? kPromotionDelay : kFirstPromotionDelay);

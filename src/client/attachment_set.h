@@ -61,6 +61,7 @@ class AttachmentSet {
 
   // True while media sent to another region would bypass the shedding of a congested link.
   bool must_stay_home() const;
+  bool is_primary_audible() const;
   bool is_background(const RelayConnection& connection) const;
   bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
   void remove_failed_connections();

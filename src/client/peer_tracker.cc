@@ -32,6 +32,8 @@ constexpr Duration kEvidenceTime = 350ms;
 constexpr Duration kSettlingTime = 1200ms;
 // An overloaded route loses the probes that report its limit, and then appears free.
 constexpr Duration kOverloadHoldTime = 2s;
+// On a congested path a short interruption is a full queue, and copies would prolong it.
+constexpr Duration kCongestedSearchDelay = 400ms;
 
 }  // namespace
 
@@ -152,9 +154,26 @@ bool PeerTracker::needs_other_relays(bool is_degraded) const {
          (service.route_suspect || silence > kBlackHoleSearchDelay);
 }
 
+bool PeerTracker::is_path_congested() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr) return false;
+  const ServiceState& service = primary->get_state().service;
+  // At most audio and the lowest video layer fit on one of the access links.
+  const uint8_t layer_count = std::min({service.downlink_layer_count, report_.downlink_layer_count,
+                                        count_carried_layers(primary->get_link()->get_priority_limit())});
+  return service.trunk_congested || layer_count <= 2;
+}
+
 void PeerTracker::search_alternates() {
   const Instant now = context_.now;
   const bool is_unheard = report_.peer_silent && is_report_fresh();
+  interruption_start_time_ = is_peer_silent() || is_unheard ? std::min(interruption_start_time_, now) : kNever;
+  if (now - interruption_start_time_ >= kCongestedSearchDelay) long_interruption_time_ = now;
+  if (now - long_interruption_time_ > kCopyHoldTime && is_path_congested()) {
+    audio_copy_end_time_ = report_copy_end_time_ = kDistantPast;
+    attempt_start_time_ = kNever;
+    return;
+  }
   if (!is_peer_silent() && !is_unheard) {
     attempt_start_time_ = kNever;
     if (now >= report_copy_end_time_) attempt_ = 0;

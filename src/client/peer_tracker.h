@@ -38,6 +38,7 @@ class PeerTracker {
   bool is_report_fresh() const;
   bool needs_other_relays(bool is_degraded) const;
   void search_alternates();
+  bool is_path_congested() const;
   void request_location();
   RelayId find_better_primary() const;
 
@@ -57,6 +58,9 @@ class PeerTracker {
   size_t attempt_ = 0;
   Instant attempt_start_time_ = kNever;
   Instant report_copy_end_time_ = kDistantPast;
+  Instant interruption_start_time_ = kNever;
+  // When an interruption last exceeded kCongestedSearchDelay.
+  Instant long_interruption_time_ = kDistantPast;
   Instant overload_time_ = kDistantPast;
   Instant audio_copy_end_time_ = kDistantPast;
   Instant next_location_request_time_ = kDistantPast;

@@ -28,6 +28,8 @@ AttachmentList remove_relay(const AttachmentList& relays, RelayId removed) {
   return remaining;
 }
 
+bool is_nearly_full(const PathChoice& path) { return path.priority_limit < make_priority(Layer::kVideo1, 0); }
+
 }  // namespace
 
 IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby) {
@@ -49,9 +51,8 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
     }
     const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit()),
                                path.is_egress_suspect};
-    // A path that sheds the lowest video layer is too full for callers to try alternatives on it.
-    const bool is_needless_copy =
-        is_from_standby && header.stream == Stream::kAudio && path.priority_limit < make_priority(Layer::kVideo1, 0);
+
+    const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     if (header.get_priority() >= result.priority_limit || is_needless_copy) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
@@ -75,7 +76,9 @@ void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, 
   copy.header.rank = get_copy_rank(header.rank);
   const RelayId standby = header.alternates.empty() ? kNoRelay : header.alternates.front();
   // A caller sends through a standby when its primary has failed, and the receiver's may have failed with it.
-  const bool is_egress_suspect = path.is_egress_suspect || worker_.trunks.has_failed_recently(path.route.back());
+  // On a nearly full path, lost probes mean congestion, which copies would add to.
+  const bool is_egress_suspect =
+      (path.is_egress_suspect && !is_nearly_full(path)) || worker_.trunks.has_failed_recently(path.route.back());
   copy.header.route = {path.route.front()};
   for (RelayId alternate : header.alternates) {
     if (is_egress_suspect || (is_from_standby && alternate == standby)) {

@@ -8,7 +8,7 @@ namespace {
 
 // The pacing rate as a share of the throughput. The lower share applies to long queues, which drain in kDrainTime.
 constexpr double kMaxPacingGain = 0.85;
-constexpr double kMinPacingGain = 0.5;
+constexpr double kMinPacingGain = 0.3;
 constexpr Duration kDrainTime = 400ms;
 constexpr double kMaxReducedRatio = 0.93;  // Half of the smallest reduction.
 // Other links through the bottleneck get the same signal within about this time.
@@ -64,6 +64,8 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   return is_test_complete(delay) ? evaluate_test(now, delay) : Outcome::kPending;
 }
 
+bool Backoff::has_long_queue() const { return is_confirmed_ && queue_delay_ >= kLongQueueDelay; }
+
 DataRate Backoff::get_pacing_rate() const {
   const double drain_gain = is_confirmed_ ? 1 - to_seconds(queue_delay_) / to_seconds(kDrainTime) : 1;
   return throughput_ * std::clamp(drain_gain, kMinPacingGain, kMaxPacingGain);
@@ -90,8 +92,12 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
   // A sender that was stalled or idle did not load the bottleneck.
   if (recent.get_send_rate() < signal_span_.get_throughput(random_loss_fraction_) * kMaxPacingGain)
     return Outcome::kPending;
-  if (!delay.is_elevated() && recent.get_loss_fraction() <= random_loss_fraction_) {
-    return round_count_ == 1 && !is_confirmed_ ? Outcome::kTransient : Outcome::kPending;
+  if (!delay.is_elevated() &&
+      (has_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= random_loss_fraction_)) {
+    // A queue that empties at more than its throughput was a stalled host.
+    if (round_count_ > 1 || (is_confirmed_ && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
+    confirmed_throughput_.reset();
+    return Outcome::kTransient;
   }
   const double ratio = recent.get_throughput(0) / signal_span_.get_throughput(0);
   if (recent.get_datagram_count() >= 4 * kMinSpanDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1)) {
@@ -158,10 +164,11 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
   const bool has_delay_fallen = has_queue_ && (!delay.is_elevated() || delay_change < -min_delay_change);
   const bool has_delay_risen = delay.is_elevated() && delay_change > min_delay_change;
 
-  if ((has_loss_fallen && signal_loss > kSevereLoss) || (has_delay_fallen && was_reduced)) confirm_round();
+  if ((has_loss_fallen && (signal_loss > kSevereLoss || has_queue_)) || (has_delay_fallen && was_reduced))
+    confirm_round();
   if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
   // A longer path has a constant delay. A queue that other links keep filling varies, although not with this rate.
-  const bool has_shared_queue = delay.is_elevated() && (is_certain_ || known_ != Bottleneck::kNone) &&
+  const bool has_shared_queue = delay.is_elevated() && (confirmed_throughput_ || known_ != Bottleneck::kNone) &&
                                 max_queue_delay_ - min_queue_delay_ > min_delay_change;
   if (has_loss_fallen || has_delay_fallen || has_delay_risen || has_shared_queue) {
     response_time_ = now;
@@ -184,7 +191,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
 // How long a signal must ignore the rate. Where a bottleneck is likely, other links that yield later may sustain it.
 Duration Backoff::get_test_time(bool has_loss, const DelayMonitor& delay) const {
   const bool has_queue = delay.is_elevated();
-  const bool has_bottleneck = is_certain_ || known_ != Bottleneck::kNone;
+  const bool has_bottleneck = confirmed_throughput_ || known_ != Bottleneck::kNone;
   const bool is_policed = !has_seen_queue_ && (known_ == Bottleneck::kPolicer || is_certain_);
   if (has_queue && delay.is_at_known_queue_limit()) return kKnownQueueTestTime;
   // A queue that has drained from its limit drops nothing.

@@ -38,6 +38,8 @@ class Backoff {
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
   // The last round ended with more congestion than audio tolerates.
   bool is_severe() const { return has_queue_ || signal_span_.get_loss_fraction() > kSevereLoss; }
+  // The queue may make audio late, so repair would only delay its draining.
+  bool has_long_queue() const;
   bool has_seen_queue() const { return has_seen_queue_; }
   // The highest queue delay at which datagrams were lost, or zero.
   Duration get_overflow_delay() const { return overflow_delay_; }

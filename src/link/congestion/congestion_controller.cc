@@ -19,8 +19,11 @@ namespace {
 constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
 // Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
 constexpr double kHoldPacingGain = 0.96;
-// Audio is paced at no less than this multiple of its rate, which leaves room to repair what congestion dropped.
-constexpr double kAudioRepairHeadroom = 1.25;
+// Protected audio is paced at no less than these multiples of its rate: for the headers of small datagrams, for
+// repairing what congestion dropped, and with no repair while a long queue drains.
+constexpr double kAudioHeadroom = 1.25;
+constexpr double kBackoffAudioHeadroom = 1.5;
+constexpr double kDrainingAudioHeadroom = 1.1;
 // Without acknowledgements a trunk sends its usual audio with copies, but not what failover adds, and then ever less.
 constexpr double kStalledAudioHeadroom = 2.5;
 constexpr Duration kStallHalfLife = 250ms;
@@ -38,6 +41,7 @@ constexpr DataRate kProtectedAudioMargin = DataRate::from_kbit_s(250);
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
 constexpr Duration kSuspicionPeriod = 2s;
+constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio flow.
 // Below this many datagrams a second, a test for moderate loss would take long enough to cost video. Such a link
 // first observes the loss for some round trips instead.
 constexpr double kMinTestedDatagramRate = 2000;
@@ -45,7 +49,8 @@ constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
 // A policer above the mean rate drops up to half of each video frame, however little repair adds.
 constexpr double kMaxUntestedLoss = 0.25;
-constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
+constexpr double kSevereLossMargin = 0.7;   // 1.5 standard deviations of one datagram's loss.
+constexpr Duration kMaxProbeDeferral = 1s;  // A probe waits this long for a queue to drain.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
 constexpr double kProbeGoalHeadroom = 1.4;
 // Traffic that routing moved away returns only when the capacity is seen to be back, so probing aims for the rate
@@ -130,7 +135,7 @@ class CongestionController::Implementation {
     if (probe_) probe_->update_rate(now);
     stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
     // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
-    is_stalled_ = stall_duration_ > (backoff_ ? kStallHalfLife : 0us);
+    is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kStallHalfLife : 0us);
   }
 
   std::optional<DataRate> get_pacing_rate() const {
@@ -141,11 +146,19 @@ class CongestionController::Implementation {
     return std::min(rate.value_or(stalled_rate), stalled_rate);
   }
 
+  DataRate get_min_pacing_rate() const {
+    double headroom = kAudioHeadroom / (1 - get_random_loss_fraction());
+    if (backoff_)
+      headroom = backoff_->has_long_queue() ? kDrainingAudioHeadroom : std::max(headroom, kBackoffAudioHeadroom);
+    return std::max(protected_rate_ * headroom, kMinPacingRate);
+  }
+
   std::optional<DataRate> get_state_pacing_rate() const {
-    if (backoff_) return std::max(backoff_->get_pacing_rate(), min_pacing_rate_);
+    if (backoff_ && is_stalled_) return get_min_pacing_rate();
+    if (backoff_) return std::max(backoff_->get_pacing_rate(), get_min_pacing_rate());
     if (!capacity_ && !is_policed_) return std::nullopt;
     if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-    return std::max({*capacity_ * kHoldPacingGain, min_pacing_rate_, probe_ ? probe_->get_rate() : DataRate()});
+    return std::max({*capacity_ * kHoldPacingGain, get_min_pacing_rate(), probe_ ? probe_->get_rate() : DataRate()});
   }
 
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
@@ -191,6 +204,11 @@ class CongestionController::Implementation {
   }
 
   void handle_signal(Instant now, const DeliverySpan& signal_span) {
+    // Without media there is no rate to lower, so a test would take any queue for a longer path.
+    if (!probe_ && shedder_.get_offered_rate(shedder_.get_limit()) < kMinTestedRate) {
+      loss_.restart_run();
+      return delay_.restart_period();
+    }
     if (probe_) {
       return is_capacity_fall(signal_span) ? start_backoff(now, signal_span) : end_probe(now, &signal_span);
     }
@@ -312,7 +330,8 @@ class CongestionController::Implementation {
       capacity_.reset();
     } else if (probe_ && probe_->has_timed_out(now)) {
       end_probe(now, nullptr);
-    } else if (!probe_ && now >= next_probe_time_ && !delay_.is_elevated() && !is_stalled_) {
+    } else if (!probe_ && now >= next_probe_time_ && !is_stalled_ &&
+               (!delay_.is_elevated() || now >= next_probe_time_ + kMaxProbeDeferral)) {
       probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time());
     }
   }
@@ -325,7 +344,7 @@ class CongestionController::Implementation {
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
 
-    min_pacing_rate_ = std::max(shedder_.get_offered_rate(protected_limit_) * kAudioRepairHeadroom, kMinPacingRate);
+    protected_rate_ = shedder_.get_offered_rate(protected_limit_);
     if (probe_) {
       tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
     } else if (capacity_) {
@@ -363,7 +382,7 @@ class CongestionController::Implementation {
 
   // Priorities below this are neither shed nor paced below their cost.
   Priority protected_limit_ = kAllAudioLimit;
-  DataRate min_pacing_rate_ = kMinPacingRate;
+  DataRate protected_rate_;
 
   DataRate usual_audio_cost_;
   Duration stall_duration_{};
