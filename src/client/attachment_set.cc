@@ -201,7 +201,7 @@ void AttachmentSet::leave_unneeded_connections() {
   if (standbys.empty()) return;
   const RelayConnection& primary = *connections_.front();
   RelayConnection& best = *standbys.front();
-  if (RelayConnection* better = find_better_standby()) return promote_standby(*better);
+  if (RelayConnection* better = find_better_standby()) return replace_primary(better->get_contact().id);
   if (is_searching() && !primary.get_state().service.draining) return;
   if (primary.get_state().service.draining ||
       (best.get_state().service.has_route && !is_home(primary.get_contact()) && is_home(best.get_contact()) &&
@@ -217,20 +217,23 @@ void AttachmentSet::leave_unneeded_connections() {
 void AttachmentSet::add_connections() {
   size_t home_count = 0;
   size_t outside_count = 0;
+  // A caller whose region is down needs a standby outside it as well as a primary.
+  size_t min_outside_count = connections_.empty() || is_home(connections_.front()->get_contact()) ? 1 : 2;
   for (const auto& connection : connections_) {
     if (connection->close_time != kNever || connection->get_state().service.draining) continue;
     ++(is_home(connection->get_contact()) ? home_count : outside_count);
+    if (is_home(connection->get_contact()) && connection->is_healthy()) min_outside_count = 1;
   }
   const bool is_attached = has_healthy_relay();
   while (connections_.size() < kMaxConnectionCount) {
     const bool lacks_any = home_count + outside_count < kAttachmentCount;
-    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return;
+    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count >= min_outside_count) return;
     const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
       return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
         return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
       });
     };
-    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
+    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count < min_outside_count);
     if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
     if (contact == nullptr) break;
     ++(is_home(*contact) ? home_count : outside_count);

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxLookahead = 5ms;
 // A region's relays share a partition, so that steps can be longer than kIntraRegionDelay. A region with more callers
 // than this would take minutes on its one thread; then every relay gets its own partition.
-constexpr size_t kMaxCallersPerRegionPartition = 6000;
+constexpr size_t kMaxCallersPerRegionPartition = 1500;
 // Enough partitions of callers to balance 32 threads, each with enough work per step to outweigh its scheduling.
 constexpr size_t kCallsPerPartition = 32;
 constexpr size_t kMaxCallerPartitionCount = 96;

@@ -192,6 +192,11 @@ void Engine::run_partition(uint32_t partition_index, ThreadState& thread) {
   partition.thread = &thread;
   partition.now = time_;
   collect_datagrams(get_partition_mailbox(partition_index, step_ - 1), thread);
+  for (const PostedDatagram& posted : thread.collected) {
+    const SimulatedNode* node = nodes_[posted.datagram->destination.node];
+    __builtin_prefetch(&node->link_);
+    __builtin_prefetch(&node->orders_);
+  }
   for (const PostedDatagram& posted : thread.collected) accept_datagram(posted.datagram, partition);
 
   while ((partition.next_event_time = partition.find_next_event_time()) < step_end_time_) {
@@ -282,6 +287,11 @@ void Engine::accept_datagram(SimulatedDatagram* datagram, Partition& partition) 
 }
 
 void Engine::deliver_datagram(SimulatedDatagram* datagram, Partition& partition) {
+  if (SimulatedDatagram* const* next = partition.datagrams.peek_item()) {
+    for (size_t offset = 0; offset < sizeof(SimulatedDatagram) + kDatagramSizeClasses[0]; offset += kCacheLineSize) {
+      __builtin_prefetch(reinterpret_cast<const uint8_t*>(*next) + offset);
+    }
+  }
   SimulatedNode& node = *nodes_[datagram->destination.node];
   if (datagram->destination.generation == node.address_.generation) {
     const NetworkPath source{to_socket_address(datagram->source)};

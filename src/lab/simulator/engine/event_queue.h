@@ -21,6 +21,9 @@ class EventQueue {
 
   Duration get_next_time() const { return heap_.empty() ? kEndOfTime : heap_.front().time; }
 
+  // Null if the queue is empty.
+  const Item* peek_item() const { return heap_.empty() ? nullptr : &heap_.front().item; }
+
   Item pop_item() {
     std::pop_heap(heap_.begin(), heap_.end(), IsLater());
     Item item = std::move(heap_.back().item);
