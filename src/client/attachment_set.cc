@@ -117,19 +117,19 @@ const RelayConnection* AttachmentSet::find_delivering_standby() const {
                                                                                                      : nullptr;
 }
 
-bool AttachmentSet::is_primary_too_distant(Duration peer_access_round_trip_time) const {
+bool AttachmentSet::is_primary_too_distant() const {
   const RelayConnection* primary = get_primary();
   return primary != nullptr && !is_home(primary->get_contact()) &&
-         get_path_cost(*primary) + peer_access_round_trip_time + kMinPathCostGain > kDeliveryDeadline;
+         get_path_cost(*primary) + peer_access_round_trip_time_ + kMinPathCostGain > kDeliveryDeadline;
 }
 
-// One that reaches the peer when the primary does not or, during a search, one that is much closer than a primary in
-// another region. Only a standby that has carried a packet knows its route.
+// One that reaches the peer when the primary does not or, during a search, one that is much closer than a primary
+// that is too distant. Only a standby that has carried a packet knows its route.
 RelayConnection* AttachmentSet::find_better_standby() const {
   const RelayConnection* primary = get_primary();
   if (primary == nullptr) return nullptr;
   const bool compares_costs =
-      is_searching() && !is_home(primary->get_contact()) && context_.now - primary_change_time_ >= kLeaveDelay;
+      is_searching() && is_primary_too_distant() && context_.now - primary_change_time_ >= kLeaveDelay;
   for (RelayConnection* standby : list_standbys()) {
     const RelayNotice& state = standby->get_state();
     if (!state.service.has_route || state.service.draining) continue;

@@ -45,7 +45,8 @@ class AttachmentSet {
   // The standby through which the peer was heard last, if that is recent.
   const RelayConnection* find_delivering_standby() const;
   // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
-  bool is_primary_too_distant(Duration peer_access_round_trip_time) const;
+  bool is_primary_too_distant() const;
+  void set_peer_access_round_trip_time(Duration time) { peer_access_round_trip_time_ = time; }
   AttachmentList list_relays() const;
   bool has_healthy_relay() const;
   Instant get_primary_change_time() const { return primary_change_time_; }
@@ -90,6 +91,7 @@ class AttachmentSet {
   uint32_t failover_count_ = 0;
   Instant return_home_time_ = kDistantPast;
   Instant next_list_request_time_;
+  Duration peer_access_round_trip_time_{};
   bool has_requested_list_ = false;
   Instant search_end_time_ = kDistantPast;
 

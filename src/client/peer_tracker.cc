@@ -60,6 +60,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   }
   if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
   report_ = *arrival.report;
+  attachments_.set_peer_access_round_trip_time(report_.access_round_trip_time);
   report_epoch_ = header.epoch;
   report_send_time_ = arrival.send_time;
   report_arrival_time_ = now;
@@ -139,8 +140,7 @@ void PeerTracker::run_maintenance(bool is_degraded) {
 // primary claims to work, only the sudden silence of a settled call on an uncongested route starts one
 // (journal/relay-search.md).
 bool PeerTracker::needs_other_relays(bool is_degraded) const {
-  if (is_degraded && !report_.closed && attachments_.is_primary_too_distant(report_.access_round_trip_time))
-    return true;
+  if (is_degraded && !report_.closed && attachments_.is_primary_too_distant()) return true;
   if (!is_peer_silent() || get_silence_duration() < kSearchDelay || report_.closed) return false;
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
