@@ -16,11 +16,14 @@ REPORTING_EXIT_STATUSES = (0, 1, 3)
 Json = dict[str, Any]
 
 
-def write_scenario(name: str, duration_s: Optional[int], directory: Path) -> Path:
-    """Copies a scenario, with its run and its window ending at duration_s if that is given."""
+def write_scenario(name: str, duration_s: Optional[int], max_calls: Optional[int], directory: Path) -> Path:
+    """Copies a scenario, shortened to duration_s and scaled down to max_calls where those are given."""
     text = (SCENARIO_DIRECTORY / f"{name}.toml").read_text()
     if duration_s is not None:
         text = re.sub(r"^(duration_s|until_s) = \d+", rf"\1 = {duration_s}", text, flags=re.MULTILINE)
+    if max_calls is not None:
+        text = re.sub(r"^count = (\d+)", lambda match: f"count = {min(int(match[1]), max_calls)}", text,
+                      flags=re.MULTILINE)
     path = directory / f"{name}.toml"
     path.write_text(text)
     return path
@@ -73,6 +76,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("--duration-s", type=int, help="shortens each run; at least 10")
+    parser.add_argument("--max-calls", type=int, help="scales each run down; 100 calls need about 20 idle cores")
     parser.add_argument("--scenario", action="append", choices=SCENARIO_NAMES, help="repeats; default: all")
     arguments = parser.parse_args()
     if arguments.duration_s is not None and arguments.duration_s < 10:
@@ -83,7 +87,7 @@ def main() -> None:
     scenarios = {}
     with tempfile.TemporaryDirectory() as directory:
         for name in arguments.scenario or SCENARIO_NAMES:
-            scenario = write_scenario(name, arguments.duration_s, Path(directory))
+            scenario = write_scenario(name, arguments.duration_s, arguments.max_calls, Path(directory))
             ours = measure_wovenline(arguments.build_directory, scenario)
             print(name, "wovenline", json.dumps(ours), flush=True)
             peers = {}
@@ -95,6 +99,7 @@ def main() -> None:
     ratios = [scenario["missed_audio_ratio"] for scenario in scenarios.values()]
     results = {
         "duration_s": arguments.duration_s,
+        "max_calls": arguments.max_calls,
         "missed_audio_ratio": None if None in ratios else max(ratios),
         "scenarios": scenarios,
     }

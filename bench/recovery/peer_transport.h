@@ -1,4 +1,4 @@
-// The transports that Wovenline is compared with. Each carries one direction of all calls along a chain of relays.
+// The transports that Wovenline is compared with. Each carries one direction of some calls along a chain of relays.
 #pragma once
 
 #include <functional>

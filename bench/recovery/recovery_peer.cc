@@ -15,8 +15,11 @@
 namespace wovenline {
 namespace {
 
-// By direction.
-constexpr std::array<uint16_t, 2> kPorts{kLabRelayPort, kLabRelayPort + 20};
+// Each stream has one port on every relay, from this one on.
+constexpr uint16_t kFirstPort = 20'000;
+// A stream is one direction of this many calls. Sharing a connection lets a peer detect loss sooner, but one SRT
+// connection cannot keep up with 100 calls.
+constexpr size_t kCallsPerStream = 10;
 // Unbatched transports need far more of the emulator than the scenario's rate suggests.
 constexpr size_t kCallsPerEmulatorWorker = 20;
 
@@ -45,10 +48,12 @@ struct PeerPacket {
   Layer layer;
 };
 
-std::vector<PeerPacket> plan_packets(const Scenario& scenario, size_t participant) {
-  const CallPlan plan = make_call_plan(scenario, scenario.seed);
+// Even streams run from the first relay to the last, and odd ones back.
+std::vector<PeerPacket> plan_packets(const CallPlan& plan, size_t stream) {
+  const size_t participant = stream % 2;
+  const size_t first_call = stream / 2 * kCallsPerStream;
   std::vector<PeerPacket> packets;
-  for (size_t index = 0; index < plan.calls.size(); ++index) {
+  for (size_t index = first_call; index < std::min(plan.calls.size(), first_call + kCallsPerStream); ++index) {
     const PlannedCall& call = plan.calls[index];
     MediaSource source(plan.profiles[call.group_index],
                        combine_hashes(~plan.seed, get_caller_index(index, participant)), call.request_time);
@@ -79,13 +84,13 @@ Duration get_chain_delay(const Scenario& scenario) {
   return delay;
 }
 
-nlohmann::json summarize_window(const Scenario& scenario, const std::array<std::vector<PeerPacket>, 2>& directions,
+nlohmann::json summarize_window(const Scenario& scenario, const std::vector<std::vector<PeerPacket>>& streams,
                                 Duration access_delay, const EmulatorResults& results) {
   const ReportWindow& window = scenario.windows.front();
   std::array<double, kLayerCount> offered{};
   std::array<double, kLayerCount> on_time{};
   double payload_bytes = 0;
-  for (const std::vector<PeerPacket>& packets : directions) {
+  for (const std::vector<PeerPacket>& packets : streams) {
     for (const PeerPacket& packet : packets) {
       if (packet.send_time < window.start_time || packet.send_time >= window.end_time) continue;
       ++offered[to_index(packet.layer)];
@@ -118,39 +123,46 @@ void send_packets(std::vector<PeerPacket>& packets, Instant start_time, PeerTran
 nlohmann::json measure_peer(const Scenario& scenario, const TransportFactory& make_transport) {
   const Duration chain_delay = get_chain_delay(scenario);
   const Duration access_delay = scenario.groups[0].uplink.delay + scenario.groups[0].downlink.delay;
-  std::array<std::vector<PeerPacket>, 2> packets{plan_packets(scenario, 0), plan_packets(scenario, 1)};
+  const CallPlan plan = make_call_plan(scenario, scenario.seed);
+  std::vector<std::vector<PeerPacket>> packets;
+  std::vector<uint16_t> ports;
+  for (size_t stream = 0; stream / 2 * kCallsPerStream < plan.calls.size(); ++stream) {
+    packets.push_back(plan_packets(plan, stream));
+    ports.push_back(kFirstPort + stream);
+  }
   const BlockReservation reservation;
   const AddressPlan addresses = reservation.get_plan();
   Emulator emulator(scenario, {.addresses = addresses,
                                .worker_count = 1 + scenario.groups[0].count / kCallsPerEmulatorWorker,
-                               .relay_udp_ports = {kPorts.begin(), kPorts.end()}});
+                               .relay_udp_ports = ports});
   emulator.start_workers();
 
   std::atomic<Instant> start_time;
-  std::array<std::unique_ptr<PeerTransport>, 2> transports;
-  for (size_t direction = 0; direction < transports.size(); ++direction) {
+  std::vector<std::unique_ptr<PeerTransport>> transports(packets.size());
+  for (size_t stream = 0; stream < transports.size(); ++stream) {
     TransportConfig config{.slack = kDeliveryDeadline - access_delay - chain_delay};
     for (size_t relay = 0; relay < scenario.relays.size(); ++relay) {
-      config.relays.push_back({{addresses.get_listen_ip(relay), kPorts[direction]},
-                               {addresses.get_advertised_ip(relay), kPorts[direction]}});
+      config.relays.push_back(
+          {{addresses.get_listen_ip(relay), ports[stream]}, {addresses.get_advertised_ip(relay), ports[stream]}});
     }
-    if (direction == 1) std::reverse(config.relays.begin(), config.relays.end());
-    config.deliver_packet = [&, direction](Bytes payload) {
-      Duration& arrival_time = packets[direction].at(ByteReader(payload).read<uint32_t>()).arrival_time;
+    if (stream % 2 == 1) std::reverse(config.relays.begin(), config.relays.end());
+    config.deliver_packet = [&, stream](Bytes payload) {
+      Duration& arrival_time = packets[stream].at(ByteReader(payload).read<uint32_t>()).arrival_time;
       arrival_time = std::min(arrival_time, read_monotonic_clock() - start_time.load());
     };
-    transports[direction] = make_transport(config);
+    transports[stream] = make_transport(config);
   }
 
   start_time = read_monotonic_clock() + scenario.warmup;
   emulator.get_context().clock.set_start_time(start_time.load().time_since_epoch());
-  {
-    const std::jthread reverse_sender([&] { send_packets(packets[1], start_time, *transports[1]); });
-    send_packets(packets[0], start_time, *transports[0]);
+  std::vector<std::jthread> senders;
+  for (size_t stream = 0; stream < transports.size(); ++stream) {
+    senders.emplace_back([&, stream] { send_packets(packets[stream], start_time, *transports[stream]); });
   }
+  senders.clear();
   std::this_thread::sleep_for(kSenderStopMargin);
   const EmulatorResults results = emulator.stop_workers();
-  transports = {};
+  transports.clear();
   return summarize_window(scenario, packets, access_delay, results);
 }
 

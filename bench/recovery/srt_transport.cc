@@ -9,8 +9,8 @@
 namespace wovenline {
 namespace {
 
-// Two seconds of 100 calls, so that no buffer or window of SRT limits it.
-constexpr int kBufferPacketCount = 65'536;
+// Six seconds of 10 calls, so that no buffer or window of SRT limits it.
+constexpr int kBufferPacketCount = 16'384;
 constexpr int kUdpBufferSize = 4 << 20;
 // SRT delivers at the one-way delay plus its latency, and later by the jitter of its handshake and timers.
 constexpr Duration kDeliveryMargin = 20ms;
