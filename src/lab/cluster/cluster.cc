@@ -2,11 +2,13 @@
 
 #include <absl/strings/str_join.h>
 
+#include <fstream>
 #include <iostream>
 
 #include "common/input_error.h"
 #include "lab/cluster/readiness.h"
 #include "lab/network/network_state.h"
+#include "net/udp_socket.h"
 #include "runtime/support/files.h"
 
 namespace wovenline {
@@ -33,6 +35,14 @@ bool needs_old_disks(const Scenario& scenario) {
                      [](const Event& event) { return event.disk == DiskState::kOld; });
 }
 
+void warn_of_small_socket_buffers() {
+  const size_t expected_size = UdpSocketOptions{}.buffer_size;
+  if (size_t size = 0; std::ifstream("/proc/sys/net/core/rmem_max") >> size && size < expected_size) {
+    std::cerr << "note: net.core.rmem_max is " << size << "; with hundreds of calls, raise it to " << expected_size
+              << " or the lab loses packets by itself\n";
+  }
+}
+
 // Equal on machines that were given the same program, scenario, seed and machines.
 std::string describe_run(const Scenario& scenario, const ClusterOptions& options) {
   const auto hash_file = [](const std::filesystem::path& path) {
@@ -55,6 +65,7 @@ Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, Interr
     throw InputError("a cluster of processes has at most " + std::to_string(AddressPlan::kRangeSize) +
                      " nodes and regions");
   }
+  warn_of_small_socket_buffers();
   agree_on_setup(options);
   directory_.write_configuration(get_addresses(), secrets_);
   control_monitor_.emplace(get_control_urls(), secrets_.api_token);
