@@ -16,6 +16,7 @@ constexpr Duration kSettlingTime = 20ms;
 // The shortest span over which a rate is measured.
 constexpr Duration kMinSpanDuration = 50ms;
 constexpr double kMinSpanDatagramCount = 8;
+constexpr double kMinLossDatagramCount = 32;  // Measures a loss fraction to about 0.1.
 constexpr Duration kMinTestDuration = 70ms;
 constexpr Duration kMaxTestDuration = 600ms;
 // Delay changes by 15% of the test's duration, which must stand out from jitter.
@@ -26,6 +27,7 @@ constexpr Duration kMinDelayChange = 5ms;
 constexpr Duration kLongQueueDelay = 70ms;
 // A link that others crowd out of a full queue measures almost no throughput, which is not its share.
 constexpr double kMinRoundRatio = 0.6;
+
 constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
@@ -52,15 +54,15 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span,
                                      const DelayMonitor& delay) {
-  min_queue_delay_ = std::min(min_queue_delay_, delay.get_queue_delay());
-  max_queue_delay_ = std::max(max_queue_delay_, delay.get_queue_delay());
   if (delay.is_elevated() && span.lost_count > 0) overflow_delay_ = std::max(overflow_delay_, delay.get_queue_delay());
   if (send_time <= round_start_time_) return add_signal_sample(span, delay);
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
-    test_start_queue_delay_ = delay.get_queue_delay();
+    test_start_queue_delay_ = delay.get_smoothed_queue_delay();
     return Outcome::kPending;
   }
   test_span_ += span;
+  min_queue_delay_ = std::min(min_queue_delay_, delay.get_smoothed_queue_delay());
+  max_queue_delay_ = std::max(max_queue_delay_, delay.get_smoothed_queue_delay());
   return is_test_complete(delay) ? evaluate_test(now, delay) : Outcome::kPending;
 }
 
@@ -78,7 +80,7 @@ void Backoff::start_round(Instant now, const DeliverySpan& signal_span, const De
   round_start_time_ = now;
   signal_span_ = signal_span;
   recent_span_ = test_span_ = {};
-  test_start_queue_delay_ = delay.get_queue_delay();
+  test_start_queue_delay_ = delay.get_smoothed_queue_delay();
   update_throughput(delay);
 }
 
@@ -100,7 +102,7 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
     return Outcome::kTransient;
   }
   const double ratio = recent.get_throughput(0) / signal_span_.get_throughput(0);
-  if (recent.get_datagram_count() >= 4 * kMinSpanDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1)) {
+  if (recent.get_datagram_count() >= kMinLossDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1)) {
     signal_span_ = {};
   }
   signal_span_ += recent;
@@ -159,24 +161,27 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
   const bool had_loss = has_excess_loss(signal_span_);
   const bool has_loss_fallen = had_loss && test_loss < (signal_loss + predicted_loss) / 2;
   const bool has_loss = has_excess_loss(test_span_) || (had_loss && !has_loss_fallen);
-  const Duration delay_change = delay.get_queue_delay() - test_start_queue_delay_;
+  const Duration delay_change = delay.get_smoothed_queue_delay() - test_start_queue_delay_;
   const Duration min_delay_change = kMinDelayChange + delay.get_noise_margin();
   const bool has_delay_fallen = has_queue_ && (!delay.is_elevated() || delay_change < -min_delay_change);
   const bool has_delay_risen = delay.is_elevated() && delay_change > min_delay_change;
 
-  if ((has_loss_fallen && (signal_loss > kSevereLoss || has_queue_)) || (has_delay_fallen && was_reduced))
+  if ((has_loss_fallen && (signal_loss > kSevereLoss || has_queue_) &&
+       signal_span_.get_datagram_count() >= kMinLossDatagramCount) ||
+      (has_delay_fallen && was_reduced))
     confirm_round();
   if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
   // A longer path has a constant delay. A queue that other links keep filling varies, although not with this rate.
-  const bool has_shared_queue = delay.is_elevated() && (confirmed_throughput_ || known_ != Bottleneck::kNone) &&
-                                max_queue_delay_ - min_queue_delay_ > min_delay_change;
+  const bool has_shared_queue = delay.is_elevated() && (is_certain_ || known_ != Bottleneck::kNone) &&
+                                max_queue_delay_ - min_queue_delay_ > min_delay_change &&
+                                now - start_time_ < kFullQueueTestTime;
   if (has_loss_fallen || has_delay_fallen || has_delay_risen || has_shared_queue) {
     response_time_ = now;
-    min_queue_delay_ = max_queue_delay_ = delay.get_queue_delay();
+    min_queue_delay_ = max_queue_delay_ = delay.get_smoothed_queue_delay();
     if (has_delay_fallen && !has_loss) {
       // The rate is low enough; the round continues until the queue has drained.
       signal_span_ = std::exchange(test_span_, {});
-      queue_delay_ = test_start_queue_delay_ = delay.get_queue_delay();
+      queue_delay_ = test_start_queue_delay_ = delay.get_smoothed_queue_delay();
       return Outcome::kPending;
     }
   } else if (now - response_time_ >= get_test_time(has_loss, delay)) {
@@ -184,7 +189,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
     return Outcome::kIndependent;
   }
   start_round(now, DeliverySpan(test_span_), delay);
-  if (has_delay_risen || has_shared_queue) confirm_round(/*is_certain=*/has_delay_risen);
+  if (has_delay_risen || has_shared_queue) confirm_round();
   return Outcome::kPending;
 }
 
@@ -198,10 +203,10 @@ Duration Backoff::get_test_time(bool has_loss, const DelayMonitor& delay) const 
   if (has_queue && delay.get_queue_delay() < overflow_delay_ - kMinDrainedDelay - delay.get_noise_margin())
     return kQueueTestTime;
   if (is_certain_ && has_loss && has_queue) return kFullQueueTestTime;
-  if (is_policed || (has_loss && has_queue) || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
+  if (is_policed || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
   if (has_queue && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio)
     return kPolicerTestTime;
-  return has_queue && has_bottleneck ? kQueueTestTime : 0us;
+  return has_queue && (has_bottleneck || min_queue_delay_ < kLongQueueDelay) ? kQueueTestTime : 0us;
 }
 
 }  // namespace wovenline

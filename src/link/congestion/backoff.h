@@ -36,10 +36,13 @@ class Backoff {
   DataRate get_throughput() const { return throughput_; }
   // The throughput of the last round with evidence of a bottleneck. Delay with loss counts until no round responds.
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
-  // The last round ended with more congestion than audio tolerates.
-  bool is_severe() const { return has_queue_ || signal_span_.get_loss_fraction() > kSevereLoss; }
+  // More than rate was sent before this round, and less arrived.
+  bool has_failed_to_carry(DataRate rate) const {
+    return signal_span_.get_send_rate() > rate && signal_span_.get_throughput(0) < rate;
+  }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
+  bool is_certain() const { return is_certain_; }
   bool has_seen_queue() const { return has_seen_queue_; }
   // The highest queue delay at which datagrams were lost, or zero.
   Duration get_overflow_delay() const { return overflow_delay_; }

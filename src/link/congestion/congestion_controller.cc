@@ -27,6 +27,7 @@ constexpr double kDrainingAudioHeadroom = 1.1;
 // Without acknowledgements a trunk sends its usual audio with copies, but not what failover adds, and then ever less.
 constexpr double kStalledAudioHeadroom = 2.5;
 constexpr Duration kStallHalfLife = 250ms;
+constexpr Duration kBackoffStallMargin = 70ms;  // With the timeout, above two full queues of 50 ms.
 constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);
 constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // One audio flow and control messages.
@@ -135,12 +136,13 @@ class CongestionController::Implementation {
     if (probe_) probe_->update_rate(now);
     stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
     // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
-    is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kStallHalfLife : 0us);
+    is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kBackoffStallMargin : 0us);
   }
 
   std::optional<DataRate> get_pacing_rate() const {
     const std::optional<DataRate> rate = get_state_pacing_rate();
-    if (!is_stalled_ || !is_trunk_) return rate;
+    if (!is_stalled_) return rate;
+    if (!is_trunk_) return stall_duration_ > kBackoffStallMargin ? get_min_pacing_rate() : rate;
     const double decay = std::exp2(-std::max(to_seconds(stall_duration_) / to_seconds(kStallHalfLife) - 1, 0.0));
     const DataRate stalled_rate = std::max(usual_audio_cost_ * (kStalledAudioHeadroom * decay), kMinStalledRate);
     return std::min(rate.value_or(stalled_rate), stalled_rate);
@@ -238,10 +240,11 @@ class CongestionController::Implementation {
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
     const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_.has_value();
-    const std::optional<DataRate> throughput =
-        outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->has_seen_queue())
-            ? backoff_->get_throughput()
-            : backoff_->get_confirmed_throughput();
+    std::optional<DataRate> throughput = backoff_->get_confirmed_throughput();
+    // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
+    if (!backoff_->is_certain() && throughput > shedder_.get_offered_rate(kAllAudioLimit)) throughput.reset();
+    if (outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->has_seen_queue()))
+      throughput = backoff_->get_throughput();
     const Priority previous_protection = protected_limit_;
     const std::optional<DataRate> previous_capacity = capacity_;
     if (throughput) {
@@ -278,8 +281,11 @@ class CongestionController::Implementation {
   void reduce_audio_protection(Instant now) {
     const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
 
-    if (duration > kNewAudioProtectionTime) protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
-    if (duration > kEstablishedAudioProtectionTime && backoff_->is_severe()) protected_limit_ = 0;
+    if (duration > kNewAudioProtectionTime && backoff_->has_failed_to_carry(protected_rate_ * kDrainingAudioHeadroom))
+      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
+    if (duration > kEstablishedAudioProtectionTime &&
+        backoff_->has_failed_to_carry(shedder_.get_offered_rate(kEstablishedAudioLimit)))
+      protected_limit_ = 0;
   }
 
   void schedule_probe(Instant now) {

@@ -6,9 +6,14 @@ namespace {
 // The base rises by 1 ms a second until a sample lowers it, which covers five times the clocks' drift.
 constexpr int kBaseRiseDivisor = 1000;
 constexpr int kJitterSmoothing = 32;  // Samples.
+constexpr Duration kJitterPerSmoothedSample = 500us;
 // Shorter periods are bursts of the sender or stalls of a host.
 constexpr Duration kMinSignalDuration = 25ms;
 constexpr uint32_t kMinSignalSampleCount = 2;
+// More than the usual 50 ms of buffer, so the queue is a long one.
+constexpr Duration kHighDelay = 55ms;
+// Above the 40 ms of jitter that a path may have, which on a busy link is a nearly constant delay.
+constexpr Duration kMaxJitterDelay = 44ms;
 // Changes of delay, beyond jitter, that show a queue draining and growing.
 constexpr Duration kMinFall = 5ms;
 constexpr Duration kMinGrowth = 15ms;
@@ -17,12 +22,14 @@ constexpr Duration kMinGrowth = 15ms;
 
 void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance) {
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
-  if (!has_sample_) delay_ = base_delay_ = delay;
+  if (!has_sample_) delay_ = smoothed_delay_ = base_delay_ = delay;
   has_sample_ = true;
   // The limit keeps a step or a growing queue from being learned as jitter.
   const Duration change = std::min(std::chrono::abs(delay - delay_), 2 * jitter_ + 2ms);
   jitter_ += (change - jitter_) / kJitterSmoothing;
   base_delay_ = std::min(base_delay_ + span.send_duration / kBaseRiseDivisor, delay);
+
+  smoothed_delay_ += (delay - smoothed_delay_) / std::clamp<int64_t>(jitter_ / kJitterPerSmoothedSample, 2, 6);
   const Duration lower_delay = std::min(delay, delay_);
   delay_ = delay;
 
@@ -35,7 +42,8 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
   period_max_delay_ = std::max(period_max_delay_, delay);
   elevated_span_ += span;
   area_ms2_ += to_milliseconds(std::max(lower_delay - threshold_delay, 0us)) * to_milliseconds(span.arrival_duration);
-  has_signal_ = area_ms2_ >= tolerance.area_ms2 && elevated_span_.arrival_duration >= kMinSignalDuration &&
+  const bool is_high = lower_delay - base_delay_ > std::max(kHighDelay, tolerance.threshold) + get_noise_margin();
+  has_signal_ = (is_high || area_ms2_ >= tolerance.area_ms2) && elevated_span_.arrival_duration >= kMinSignalDuration &&
                 elevated_span_.feedback_count >= kMinSignalSampleCount;
 }
 
@@ -65,6 +73,8 @@ void DelayMonitor::restart_period() {
   elevated_span_ = {};
 }
 
-bool DelayMonitor::has_grown() const { return delay_ - period_start_delay_ > kMinGrowth + get_noise_margin(); }
+bool DelayMonitor::has_grown() const {
+  return get_queue_delay() > kMaxJitterDelay && delay_ - period_start_delay_ > kMinGrowth + get_noise_margin();
+}
 
 }  // namespace wovenline

@@ -8,7 +8,7 @@ namespace wovenline {
 struct DelayTolerance {
   // Raised by the measured jitter.
   Duration threshold{};
-  // The integral of the delay above the threshold over time, in square milliseconds.
+  // The integral of the delay above the threshold over time, in square milliseconds. A delay above 55 ms needs none.
   double area_ms2 = 0;
 };
 
@@ -21,6 +21,8 @@ class DelayMonitor {
   void restart_period();
 
   Duration get_queue_delay() const { return delay_ - base_delay_; }
+  // Averaged over 2 to 6 samples, the more the higher the jitter.
+  Duration get_smoothed_queue_delay() const { return smoothed_delay_ - base_delay_; }
   // The change of delay that jitter alone rarely exceeds.
   Duration get_noise_margin() const { return 3 * jitter_; }
   // The delay is where a queue that later drained once stopped growing, so that queue is probably full again.
@@ -40,6 +42,7 @@ class DelayMonitor {
   bool is_elevated_ = false;
   bool has_signal_ = false;
   Duration delay_{};
+  Duration smoothed_delay_{};
   Duration base_delay_{};
   Duration reversal_delay_ = Duration::min();
   Duration jitter_{};

@@ -3,8 +3,8 @@
 namespace wovenline {
 namespace {
 
-// Above the 40 ms of jitter that a path may have, and below the usual 50 ms of buffer.
-constexpr DelayTolerance kUnlimitedDelay{.threshold = 42ms, .area_ms2 = 50};
+// Above the stalls of a busy host, and low enough to notice a queue that limited trunks keep partly filled.
+constexpr DelayTolerance kUnlimitedDelay{.threshold = 22ms, .area_ms2 = 2500};
 // From the top of video2 to established audio, the threshold rises from 5 to 37 ms.
 constexpr double kDelayThresholdMsPerLevel = 8;
 // More than another trunk's probe for the same layer causes, and less than one for the layer below.
