@@ -24,8 +24,8 @@ build-all:
 
 # A process test runs a cluster in real time, so each gets eight cores.
 test: build-all
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L unit --parallel $(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -LE unit --parallel $$((($(JOBS) + 7) / 8))
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -LE process --parallel $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L process --parallel $$((($(JOBS) + 7) / 8))
 
 demo: build
 	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo

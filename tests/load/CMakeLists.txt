@@ -1,0 +1,1 @@
+wovenline_add_tests(load process wovenline_load wovenline_report)
