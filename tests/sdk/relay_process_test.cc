@@ -102,6 +102,15 @@ TEST(RelayProcess, WarnsOfASmallBufferAndCountsItsOverflowAsLocal) {
   EXPECT_TRUE(wait_until([&] { return mesh.fetch_status(0)["workers"][0]["receive_drops"] > 0; }));
 }
 
+TEST(RelayProcess, LogsAStallOfAWorker) {
+  TestMesh mesh({TestRelayOptions{}});
+  TestRelay& relay = mesh.get_relay(0);
+  relay.process->send_signal(SIGSTOP);
+  std::this_thread::sleep_for(600ms);
+  relay.process->send_signal(SIGCONT);
+  EXPECT_TRUE(wait_for_log_text(relay, "a worker stalled"));
+}
+
 TEST(RelayProcess, ReloadsKeysOnSighupAndKeepsThemIfTheFileIsBad) {
   TestMesh mesh({TestRelayOptions{}});
   TestRelay& relay = mesh.get_relay(0);

@@ -74,6 +74,7 @@ std::string render_status(const RelaySnapshot& snapshot) {
   for (const WorkerStatistics& worker : snapshot.workers) {
     page["workers"].push_back({{"cpu_load", worker.cpu_load},
                                {"passes", worker.passes},
+                               {"stalls", worker.stalls},
                                {"received_messages", worker.received_messages},
                                {"receive_drops", worker.receive_drops},
                                {"sent_messages", worker.sent.messages},
@@ -101,6 +102,7 @@ void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_
   const MetricLabels labels{{"worker", std::to_string(index)}};
   page.add_gauge("worker_load_ratio", "The share of time that the worker is busy.", worker.cpu_load, labels);
   page.add_counter("worker_passes_total", "Iterations of the worker's loop.", worker.passes, labels);
+  page.add_counter("worker_stalls_total", "Passes that ended over 50 ms late.", worker.stalls, labels);
   page.add_counter("udp_received_messages_total", "Kernel messages read.", worker.received_messages, labels);
   page.add_counter("udp_receive_drops_total", "Local loss: the receive buffer was full.", worker.receive_drops, labels);
   page.add_counter("udp_sent_messages_total", "Kernel messages sent.", worker.sent.messages, labels);

@@ -119,6 +119,7 @@ class RelayProcess {
       relay_->observe_wall_clock(reading.now, reading.wall_time);
       if (reading.now >= next_report_time) {
         reporter_->send_report();
+        log_stalls();
         next_report_time = reading.now + kLoadReportInterval;
       }
       const Duration timeout = is_draining ? kDrainCheckInterval : kClockObservationInterval;
@@ -178,6 +179,19 @@ class RelayProcess {
     return snapshot;
   }
 
+  // Workers never log, because standard error may block.
+  void log_stalls() {
+    logged_stall_counts_.resize(workers_.size());
+    for (size_t index = 0; index < workers_.size(); ++index) {
+      const WorkerStatistics statistics = workers_[index]->get_statistics();
+      if (std::exchange(logged_stall_counts_[index], statistics.stalls) == statistics.stalls) continue;
+      log_warning("a worker stalled; if cpu_ms is low, the machine did not run it",
+                  {{"worker", index},
+                   {"duration_ms", statistics.last_stall_duration / 1ms},
+                   {"cpu_ms", statistics.last_stall_cpu_time / 1ms}});
+    }
+  }
+
   void reload_keys() {
     try {
       const MeshKeys keys = load_key_file(config_.key_file);
@@ -194,6 +208,7 @@ class RelayProcess {
   SystemEntropy entropy_;
   std::unique_ptr<TlsListener> tls_listener_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
+  std::vector<uint64_t> logged_stall_counts_;
   std::optional<Relay> relay_;
   std::optional<LoadReporter> reporter_;
   std::optional<HttpServer> admin_server_;

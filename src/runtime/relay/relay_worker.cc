@@ -21,6 +21,8 @@ constexpr double kLowBatchingLoad = 0.7;
 constexpr double kHighBatchingLoad = 0.9;
 constexpr double kMaxDelayFactor = 3;
 constexpr double kLoadSmoothing = 0.25;
+// A neighbour suspects a relay after about 80 ms without an acknowledgement, of which 25 ms is the usual delay.
+constexpr Duration kStallDuration = 50ms;
 // Batching saves wake-ups only once more than one event arrives per batch delay.
 constexpr double kMinEventsPerBatch = 1.5;
 // A timeout at least kCoarseTimeout away is rounded up to a multiple of kTimerGranularity, so that the probe timers of
@@ -74,6 +76,7 @@ void RelayWorker::commit_datagram(const NetworkPath& path, size_t size) {
 
 void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
   const std::stop_callback wake_on_stop(stop_token, [this] { wake_event_.set_event(); });
+  Instant planned_time = kNever;
   while (!stop_token.stop_requested()) {
     const Instant start_time = read_monotonic_clock();
     if (wake_state_.exchange(WakeState::kRunning) == WakeState::kWakeRequested) ++wake_request_count_;
@@ -84,11 +87,14 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
     const Instant now = read_monotonic_clock();
     if (has_backlog) backlog_time_ += now - start_time;
     ++pass_count_;
+    max_lateness_ = std::max(max_lateness_, now - std::min(start_time, planned_time));
     if (now - interval_start_time_ >= kMeasurementInterval) publish_statistics(relay, now);
     if (!has_backlog && !is_batching_) {
+      planned_time = std::max(timeout, now);
       wait_for_work(now, timeout);
       continue;
     }
+    planned_time = now;
     // Nothing wakes a batching worker, so neither it nor the threads and interrupts that feed it pay for wake-ups.
     if (!has_backlog) std::this_thread::sleep_for(start_time + pass_interval_ - now);
     for (pollfd& entry : poll_entries_) entry.revents = POLLIN;
@@ -128,8 +134,9 @@ void RelayWorker::wait_for_work(Instant now, Instant timeout) {
 void RelayWorker::publish_statistics(Relay& relay, Instant now) {
   const double interval_seconds = to_seconds(now - std::exchange(interval_start_time_, now));
   // Time that other processes take from the worker counts only if it makes the worker fall behind.
-  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  const Duration busy_time = std::max(cpu_time - std::exchange(cpu_time_, cpu_time), std::exchange(backlog_time_, {}));
+  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_time_;
+  cpu_time_ += cpu_time;
+  const Duration busy_time = std::max(cpu_time, std::exchange(backlog_time_, {}));
   const double cpu_load = std::min(to_seconds(busy_time) / interval_seconds, 1.0);
   relay.set_cpu_load(index_, cpu_load);
   const double events_per_second = (message_count_ + std::exchange(wake_request_count_, 0)) / interval_seconds;
@@ -144,6 +151,11 @@ void RelayWorker::publish_statistics(Relay& relay, Instant now) {
   statistics_.cpu_load = cpu_load;
   statistics_.passes += std::exchange(pass_count_, 0);
   statistics_.received_messages += std::exchange(message_count_, 0);
+  if (const Duration lateness = std::exchange(max_lateness_, {}); lateness >= kStallDuration) {
+    ++statistics_.stalls;
+    statistics_.last_stall_duration = lateness;
+    statistics_.last_stall_cpu_time = cpu_time;
+  }
   statistics_.sent = send_batch_.get_counters();
 }
 

@@ -18,6 +18,11 @@ struct WorkerStatistics {
   // The busy share of the last measurement interval.
   double cpu_load = 0;
   uint64_t passes = 0;
+  // Passes that ended so late that neighbours may have failed over, and of the last one its lateness and the CPU time
+  // that the worker had in that measurement interval.
+  uint64_t stalls = 0;
+  Duration last_stall_duration{};
+  Duration last_stall_cpu_time{};
   uint64_t received_messages = 0;
   // Messages that the kernel dropped before the worker could read them.
   uint64_t receive_drops = 0;
@@ -64,6 +69,7 @@ class RelayWorker final : DatagramSink {
   Duration cpu_time_{};
   // Spent in passes that left datagrams unread.
   Duration backlog_time_{};
+  Duration max_lateness_{};
   uint64_t pass_count_ = 0;
   uint64_t message_count_ = 0;
   uint64_t wake_request_count_ = 0;
