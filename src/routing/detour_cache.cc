@@ -1,6 +1,7 @@
 #include "routing/detour_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/random.h"
 
@@ -14,6 +15,15 @@ constexpr float kFailedRelayCost = 300;
 // Detoured packets have little time left, so they are spread only over short detours that cost about the same.
 constexpr float kMaxExtraCost = 30;
 constexpr float kMaxSpreadDelayMs = kMeshBudgetMs / 3;
+// Detours that still work are replaced by those of a newer topology after this long.
+constexpr Duration kSearchInterval = 250ms;
+constexpr Duration kFailedSearchInterval = 20ms;
+
+Route get_remainder(const Route& route, const Route& crossed) {
+  Route remainder;
+  std::copy(route.begin() + crossed.size() - 1, route.end(), std::back_inserter(remainder));
+  return remainder;
+}
 
 }  // namespace
 
@@ -33,8 +43,7 @@ DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Ro
   while (detours.size() < DetourList::kCapacity) {
     const std::optional<Route> route = finder.find_route(crossed, destination, penalties);
     if (!route) break;
-    Route remainder;
-    std::copy(route->begin() + crossed.size() - 1, route->end(), std::back_inserter(remainder));
+    const Route remainder = get_remainder(*route, crossed);
     const PathMetrics metrics = finder.evaluate_route(remainder);
     const auto& pairs = metrics.region_pairs;
     const bool bypasses_bottleneck = !pairs.contains(avoided_pair) && metrics.priority_limit >= kRanksPerLayer;
@@ -47,25 +56,42 @@ DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Ro
       break;
     }
     detours.push_back({*route, from_milliseconds(metrics.delay_ms), bypasses_bottleneck});
-    if (pairs.empty()) break;
+    if (pairs.empty() || metrics.delay_ms > kMaxSpreadDelayMs) break;
     used_pairs.insert(used_pairs.end(), pairs.begin(), pairs.end());
     penalties.add_route(remainder, 0, kFailedRegionPairCost, 0);
   }
   return detours;
 }
 
-std::optional<Detour> DetourCache::find_detour(PathFinder& finder, const Route& crossed, RelayId destination,
-                                               RelayId avoided_next_hop, uint64_t flow_hash) {
+void DetourCache::refresh_entry(Instant now, PathFinder& finder, const Route& crossed, RelayId destination,
+                                RelayId avoided_next_hop, Entry& entry) const {
+  if (std::exchange(entry.checked_generation, generation_) != generation_) {
+    DetourList usable;
+    for (Detour detour : entry.detours) {
+      const PathMetrics metrics = finder.evaluate_route(get_remainder(detour.route, crossed));
+      detour.bypasses_bottleneck &= metrics.priority_limit >= kRanksPerLayer;
+      if (metrics.usable) usable.push_back(detour);
+    }
+    entry.is_damaged |= usable.size() < entry.detours.size();
+    entry.detours = usable;
+  }
+  const Duration interval = entry.is_damaged ? 0ms : entry.detours.empty() ? kFailedSearchInterval : kSearchInterval;
+  if (now - entry.search_time < interval ||
+      !finder.has_budget(now, entry.detours.empty() ? SearchNeed::kEssential : SearchNeed::kOptional))
+    return;
+  entry = {search_detours(finder, crossed, destination, avoided_next_hop), generation_, generation_, now};
+}
+
+std::optional<Detour> DetourCache::find_detour(Instant now, PathFinder& finder, const Route& crossed,
+                                               RelayId destination, RelayId avoided_next_hop, uint64_t flow_hash) {
   Key key{};
   std::copy(crossed.begin(), crossed.end(), key.begin());
   key[kMaxRouteLength] = destination;
   key[kMaxRouteLength + 1] = avoided_next_hop;
-  auto entry = entries_.find(key);
-  if (entry == entries_.end()) {
-    if (entries_.size() >= kMaxEntryCount) entries_.clear();
-    entry = entries_.emplace(key, search_detours(finder, crossed, destination, avoided_next_hop)).first;
-  }
-  const DetourList& detours = entry->second;
+  if (entries_.size() >= kMaxEntryCount) entries_.clear();
+  Entry& entry = entries_[key];
+  if (entry.search_generation != generation_) refresh_entry(now, finder, crossed, destination, avoided_next_hop, entry);
+  const DetourList& detours = entry.detours;
   if (detours.empty()) return std::nullopt;
   return detours[mix_bits(flow_hash) % detours.size()];
 }

@@ -23,7 +23,6 @@ constexpr Priority kCollapseLimit = kRanksPerLayer / 2;
 // An idle link that shows a trace of loss is taken to have up to this many times more.
 constexpr float kMaxIdleLossFactor = 5;
 constexpr float kFailedRegionPairRisk = 40;
-constexpr float kFailedRelayRisk = 100;
 
 }  // namespace
 

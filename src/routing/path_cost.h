@@ -14,6 +14,8 @@ inline constexpr float kHopCost = 3;
 inline constexpr float kMeshBudgetMs = 290;
 // The cost of transit through a draining relay: above that of any timely detour.
 inline constexpr float kDrainingCost = 500;
+// The risk of a link into a relay that another link has just lost.
+inline constexpr float kFailedRelayRisk = 100;
 // A link that sheds all video costs 150 ms more, so the search offers the ways around it.
 inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
 

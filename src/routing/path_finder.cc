@@ -4,6 +4,24 @@
 
 namespace wovenline {
 
+namespace {
+
+// Examining one link takes about 20 ns and is charged 500 ns, so searches take at most about 4% of a core.
+constexpr int kLinksPerBudgetMicrosecond = 2;
+// The depth of the bucket. The two are about 6 ms and 16 ms of work.
+constexpr Duration kOptionalBudget = 150ms;
+constexpr Duration kEssentialBudget = 400ms;
+// When every route pays a penalty, proving the optimum takes the whole graph. A search that has found a route stops
+// after this many links; a typical one examines about 600.
+constexpr size_t kMaxExaminedLinkCount = 4000;
+
+}  // namespace
+
+bool PathFinder::has_budget(Instant now, SearchNeed need) {
+  budget_full_time_ = std::max(budget_full_time_, now);
+  return budget_full_time_ - now < (need == SearchNeed::kEssential ? kEssentialBudget : kOptionalBudget);
+}
+
 void SearchPenalties::add_route(const Route& route, float link_cost, float region_pair_cost, float relay_cost) {
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
     links.push_back({route[hop], route[hop + 1], link_cost, region_pair_cost, relay_cost});
@@ -90,6 +108,8 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
     const float delay_ms = label.delay_ms + estimate.delay_ms;
     float cost = start_cost + compute_link_cost(estimate, kMeshBudgetMs - delay_ms - remainder) + scratch.penalty +
                  kCostPerShedRank * static_cast<float>(kNoPriorityLimit - estimate.priority_limit) + estimate.risk;
+    // Every route has the risk of its destination.
+    if (next == destination && regions.has_failed_incoming_link(next)) cost -= kFailedRelayRisk;
     for (const SearchPenalties::Link& penalty : region_penalties_) {
       if (penalty.from == advert.header.origin && penalty.to == link.neighbour) cost += penalty.link_cost;
       if (next_region != region && directory.find_region(penalty.to) == next_region) cost += penalty.region_pair_cost;
@@ -99,7 +119,10 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
       scratch.best_costs[length] = std::min(scratch.best_costs[length], cost);
     }
     const float total = cost + remainder + compute_lateness_cost(delay_ms + remainder);
-    if (next == destination) cost_bound_ = std::min(cost_bound_, total);
+    if (next == destination && total < cost_bound_) {
+      cost_bound_ = total;
+      bound_label_index_ = labels_.size();
+    }
     heap_.emplace_back(total, labels_.size());
     std::push_heap(heap_.begin(), heap_.end(), std::greater());
     labels_.push_back({cost, delay_ms, next, route_length, label_index});
@@ -117,22 +140,26 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
   const Directory& directory = topology_->get_directory();
   const NodeIndex destination_node = directory.find_node(destination);
   prepare_search(crossed, destination, penalties);
-  while (!heap_.empty()) {
+  size_t link_count = 0;
+  while (!heap_.empty() && (cost_bound_ == kInfiniteCost || link_count < kMaxExaminedLinkCount)) {
     std::pop_heap(heap_.begin(), heap_.end(), std::greater());
-    uint32_t index = heap_.back().second;
+    const uint32_t index = heap_.back().second;
     heap_.pop_back();
     const Label& label = labels_[index];
-    if (label.node == destination_node) {
-      Route route = crossed;
-      for (; index != 0; index = labels_[index].parent) route.push_back(directory.nodes[labels_[index].node].id);
-      std::reverse(route.begin() + crossed.size(), route.end());
-      return route;
-    }
+    if (label.node == destination_node) break;
     if (index == 0 || label.cost <= nodes_[label.node].best_costs[label.route_length]) {
+      link_count += topology_->get_advert(label.node).links.size();
       expand_label(index, destination_node, penalties);
     }
   }
-  return std::nullopt;
+  budget_full_time_ += Duration((link_count + nodes_.size() / 4) / kLinksPerBudgetMicrosecond);
+  if (cost_bound_ == kInfiniteCost) return std::nullopt;
+  Route route = crossed;
+  for (uint32_t index = bound_label_index_; index != 0; index = labels_[index].parent) {
+    route.push_back(directory.nodes[labels_[index].node].id);
+  }
+  std::reverse(route.begin() + crossed.size(), route.end());
+  return route;
 }
 
 }  // namespace wovenline

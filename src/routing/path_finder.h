@@ -28,6 +28,14 @@ struct SearchPenalties {
   RelayId excluded_next_hop = kNoRelay;
 };
 
+// How far a search may draw on the work budget.
+enum class SearchNeed : uint8_t {
+  // A working route exists, and the search might find a better one.
+  kOptional,
+  // Packets have no route without the search.
+  kEssential,
+};
+
 class PathFinder {
  public:
   void set_topology(std::shared_ptr<const Topology> topology);
@@ -35,6 +43,10 @@ class PathFinder {
   bool set_neighbour_usable(RelayId neighbour, bool usable);
   // Null before set_topology.
   const Topology* get_topology() const { return topology_.get(); }
+
+  // Searches run on the forwarding thread, and an overloaded machine makes links flap, which asks for more searches.
+  // So callers skip a search, and keep their earlier result, unless this returns true.
+  bool has_budget(Instant now, SearchNeed need);
 
   // Extends crossed, which ends with this relay, to destination. It finds a route whenever the topology has one within
   // kMaxRouteLength relays.
@@ -73,6 +85,9 @@ class PathFinder {
   std::vector<SearchPenalties::Link> region_penalties_;
   // The lowest total cost of a label at the destination.
   float cost_bound_ = kInfiniteCost;
+  uint32_t bound_label_index_ = 0;
+  // The state of the token bucket of search work: it is full again at this time.
+  Instant budget_full_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -21,6 +21,7 @@ constexpr size_t kCalmPathCount = 2;
 constexpr size_t kAlertPathCount = 5;
 constexpr Duration kCalmSearchInterval = 2s;
 constexpr Duration kAlertSearchInterval = 300ms;
+constexpr Duration kMinSearchInterval = 40ms;
 // One poll runs the routine searches of at most this many egresses, which takes well under a millisecond.
 constexpr size_t kMaxSearchesPerPoll = 16;
 // A route with no alternative is still used for this long after it fails, in case the failure is a loss burst.
@@ -47,6 +48,8 @@ struct Egress {
   Instant last_search_time = kDistantPast;
   Instant next_balance_time;
   bool was_search_wide = false;
+  // Since the last search.
+  bool has_new_failure = false;
 };
 
 struct SentProbe {
@@ -106,9 +109,9 @@ class PathSelector::Implementation {
     return &egress->candidates.get_paths()[path].choice;
   }
 
-  std::optional<Detour> find_detour(const Route& crossed, RelayId destination, RelayId avoided_next_hop,
+  std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash) {
-    return detours_.find_detour(finder_, crossed, destination, avoided_next_hop, flow_hash);
+    return detours_.find_detour(now, finder_, crossed, destination, avoided_next_hop, flow_hash);
   }
 
   std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby) {
@@ -175,7 +178,7 @@ class PathSelector::Implementation {
   // Each egress is evaluated again by its next packet or the next tick, so the work is spread out.
   void invalidate_paths() {
     ++generation_;
-    detours_.clear_entries();
+    detours_.invalidate_entries();
   }
 
   void balance_egress(Instant now, Egress& egress) {
@@ -185,23 +188,28 @@ class PathSelector::Implementation {
     egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
   }
 
-  bool is_search_due(Instant now, const Egress& egress, bool has_new_failure, bool is_tick) {
+  bool is_search_due(Instant now, const Egress& egress, bool is_tick) {
     const bool is_stale = egress.search_generation != generation_;
-    const auto is_usable = [](const CandidatePath& path) { return path.metrics.usable; };
-    if (has_new_failure || (is_stale && !has_path(egress, is_usable))) return true;
+    if (!has_path(egress, [](const CandidatePath& path) { return path.metrics.usable; })) {
+      return is_stale && finder_.has_budget(now, SearchNeed::kEssential);
+    }
     const bool is_alert = is_in_trouble(egress);
-    if (is_alert && !egress.was_search_wide) return true;
-    const Duration interval = is_alert ? kAlertSearchInterval : kCalmSearchInterval;
-    return is_tick && (is_stale || is_alert) && now - egress.last_search_time >= interval &&
-           routine_search_count_++ < kMaxSearchesPerPoll;
+    const Duration age = now - egress.last_search_time;
+    const bool is_urgent =
+        (egress.has_new_failure && age >= kMinSearchInterval) || (is_alert && !egress.was_search_wide);
+    const bool is_routine =
+        is_tick && (is_stale || is_alert) && age >= (is_alert ? kAlertSearchInterval : kCalmSearchInterval);
+    return (is_urgent || (is_routine && routine_search_count_++ < kMaxSearchesPerPoll)) &&
+           finder_.has_budget(now, SearchNeed::kOptional);
   }
 
   void update_egress(Instant now, Egress& egress, bool is_tick) {
     CandidatePaths& candidates = egress.candidates;
     if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
-    const bool has_new_failure = candidates.update_health(now);
-    if (is_search_due(now, egress, has_new_failure, is_tick)) {
-      egress.was_search_wide = is_in_trouble(egress);
+    egress.has_new_failure |= candidates.update_health(now);
+    if (is_search_due(now, egress, is_tick)) {
+      egress.has_new_failure = false;
+      egress.was_search_wide = is_in_trouble(egress) && finder_.has_budget(now, SearchNeed::kOptional);
       candidates.search_paths(now, finder_, egress.was_search_wide ? kAlertPathCount : kCalmPathCount);
       candidates.update_health(now);
       egress.search_generation = generation_;
@@ -258,9 +266,9 @@ void PathSelector::set_neighbour_usable(Instant /*now*/, RelayId neighbour, bool
 const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_t flow_hash, Layer layer, size_t size) {
   return implementation_->select_path(now, egress, flow_hash, layer, size);
 }
-std::optional<Detour> PathSelector::find_detour(Instant /*now*/, const Route& crossed, RelayId destination,
+std::optional<Detour> PathSelector::find_detour(Instant now, const Route& crossed, RelayId destination,
                                                 RelayId avoided_next_hop, uint64_t flow_hash) {
-  return implementation_->find_detour(crossed, destination, avoided_next_hop, flow_hash);
+  return implementation_->find_detour(now, crossed, destination, avoided_next_hop, flow_hash);
 }
 std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby) {
   return implementation_->find_protection_route(now, route, standby);

@@ -33,7 +33,9 @@ std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& find
   key.back() = standby;
   if (entries_.size() >= kMaxEntryCount) entries_.clear();
   Entry& entry = entries_[key];
-  if (entry.expiry_time <= now) entry = {search_route(finder, route, standby), now + kEntryLifetime};
+  if (entry.expiry_time <= now && finder.has_budget(now, SearchNeed::kOptional)) {
+    entry = {search_route(finder, route, standby), now + kEntryLifetime};
+  }
   return entry.detour;
 }
 

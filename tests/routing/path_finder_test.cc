@@ -93,6 +93,22 @@ TEST(PathFinderTest, FlappingAndDrainingRaiseTheCostButKeepTheLastPath) {
   EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 3}));
 }
 
+TEST(PathFinderTest, BudgetStopsOptionalSearchesFirstAndRefillsWithTime) {
+  TopologyBuilder builder(make_contacts({30}));
+  for (RelayId relay = 2; relay <= 30; ++relay) builder.add_link(1, relay, 1ms);
+  PathFinder finder;
+  finder.set_topology(builder.build_topology(1));
+  const auto exhaust_budget = [&](SearchNeed need) {
+    size_t search_count = 0;
+    for (; finder.has_budget({}, need) && search_count < 100'000; ++search_count) finder.find_route({1}, 2, {});
+    return search_count;
+  };
+  EXPECT_LT(exhaust_budget(SearchNeed::kOptional), 100'000);
+  EXPECT_GT(exhaust_budget(SearchNeed::kEssential), 0);
+  EXPECT_FALSE(finder.has_budget({}, SearchNeed::kEssential));
+  EXPECT_TRUE(finder.has_budget(Instant(1s), SearchNeed::kOptional));
+}
+
 TEST(TopologyTest, CandidatesComeFromTheRegionThenTheNearestRegions) {
   TopologyBuilder builder(make_contacts({4, 2, 2}));
   for (RelayId relay = 2; relay <= 8; ++relay) builder.add_link(1, relay, relay <= 4 ? 0ms : relay <= 6 ? 80ms : 20ms);

@@ -205,6 +205,17 @@ TEST_F(PathSelectorTest, AlwaysBestPathOscillates) {
   EXPECT_GT(get_max_move_count(), 20);
 }
 
+TEST_F(PathSelectorTest, CachedDetourIsReplacedAtOnceWhenItFails) {
+  cut_link(kIngress, 4);
+  cut_link(kIngress, 5);
+  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  EXPECT_EQ(selector_->find_detour(now_, {kIngress}, kEgress, kEgress)->route[1], 3);
+  builder_.add_link(kIngress, 5, 33ms);
+  cut_link(3, kEgress);
+  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  EXPECT_EQ(selector_->find_detour(now_, {kIngress}, kEgress, kEgress)->route[1], 5);
+}
+
 TEST_F(PathSelectorTest, DetourRepeatsNoRelayAndRespectsTheHopLimit) {
   selector_->set_topology(now_, builder_.build_topology(kIngress));
   const auto detour = selector_->find_detour(now_, {3, kIngress}, kEgress, kEgress);

@@ -49,10 +49,14 @@ TEST(PathSpeedTest, DISABLED_SelectionAndSearch) {
         measure_nanoseconds(relay_count - 1, [&](size_t index) { ASSERT_TRUE(finder.find_route({1}, index + 2, {})); });
     PathSelector selector({}, 1, 1);
     selector.set_topology({}, topology);
+    Instant now;
     const auto select_path = [&](RelayId egress, uint64_t flow_hash) {
-      ASSERT_NE(selector.select_path({}, egress, flow_hash, Layer::kAudio, 150), nullptr);
+      ASSERT_NE(selector.select_path(now, egress, flow_hash, Layer::kAudio, 150), nullptr);
     };
-    const double first_ns = measure_nanoseconds(relay_count - 1, [&](size_t index) { select_path(index + 2, 0); });
+    const double first_ns = measure_nanoseconds(relay_count - 1, [&](size_t index) {
+      now += 10ms;
+      select_path(index + 2, 0);
+    });
     // 10,000 flows to 46 egresses, in random order.
     const double select_ns = measure_nanoseconds(50'000'000, [&](size_t index) {
       const uint64_t flow_hash = mix_bits(mix_bits(index) % 10'000);
