@@ -8,6 +8,7 @@
 #include "common/input_error.h"
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/debug_output.h"
+#include "lab/simulator/huge_pages.h"
 #include "lab/simulator/layout.h"
 #include "runtime/support/files.h"
 
@@ -50,6 +51,7 @@ void play_scenario(Simulation& simulation, const SimulateOptions& options) {
 }
 
 int run_simulate(const SimulateOptions& options) {
+  restart_with_huge_pages();
   Scenario scenario = load_scenario(options.scenario_path, options.seed);
   const size_t thread_count = options.thread_count.value_or(suggest_thread_count(scenario));
   if (thread_count == 0 || thread_count > kMaxSimulationThreadCount) {

@@ -14,7 +14,7 @@ constexpr size_t kMaxCallersPerRegionPartition = 1500;
 // Enough partitions of callers to balance 32 threads, each with enough work per step to outweigh its scheduling.
 constexpr size_t kCallsPerPartition = 32;
 constexpr size_t kMaxCallerPartitionCount = 96;
-// Work is in datagrams per simulated second, and a thread handles about 500,000 per real second.
+// Work is in datagrams per simulated second, and a thread handles about 150,000 per real second.
 constexpr double kDatagramsPerThread = 75'000;
 constexpr double kIdleDatagramsPerRelay = 1000;
 constexpr size_t kMaxSuggestedThreadCount = 24;
