@@ -28,6 +28,7 @@ constexpr Duration kLongQueueDelay = 70ms;
 // A link that others crowd out of a full queue measures almost no throughput, which is not its share.
 constexpr double kMinRoundRatio = 0.6;
 
+constexpr double kMinClearLossFall = 0.1;
 constexpr double kMinExcessLoss = 0.03;
 constexpr double kSignificantDeviations = 2.5;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
@@ -43,10 +44,11 @@ constexpr Duration kMinDrainedDelay = 15ms;
 }  // namespace
 
 Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-                 DataRate usual_rate, Bottleneck known)
+                 DataRate usual_rate, Bottleneck known, bool has_outages)
     : random_loss_fraction_(random_loss_fraction),
       usual_rate_(usual_rate),
       known_(known),
+      has_outages_(has_outages),
       start_time_(now),
       response_time_(now) {
   start_round(now, signal_span, delay);
@@ -166,16 +168,23 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
   const bool has_delay_fallen = has_queue_ && (!delay.is_elevated() || delay_change < -min_delay_change);
   const bool has_delay_risen = delay.is_elevated() && delay_change > min_delay_change;
 
-  if ((has_loss_fallen && (signal_loss > kSevereLoss || has_queue_) &&
+  if ((has_loss_fallen && ((signal_loss > kSevereLoss && !has_outages_) || has_queue_) &&
        signal_span_.get_datagram_count() >= kMinLossDatagramCount) ||
       (has_delay_fallen && was_reduced))
     confirm_round();
   if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
   // A longer path has a constant delay. A queue that other links keep filling varies, although not with this rate.
   const bool has_shared_queue = delay.is_elevated() && (is_certain_ || known_ != Bottleneck::kNone) &&
-                                max_queue_delay_ - min_queue_delay_ > min_delay_change &&
+                                max_queue_delay_ - min_queue_delay_ > min_delay_change + delay.get_noise_margin() &&
                                 now - start_time_ < kFullQueueTestTime;
-  if (has_loss_fallen || has_delay_fallen || has_delay_risen || has_shared_queue) {
+  lowest_loss_ = std::min(lowest_loss_, signal_loss);
+  lowest_queue_delay_ = std::min(lowest_queue_delay_, std::max(queue_delay_, test_start_queue_delay_));
+  const bool has_helped =
+      (has_loss_fallen && test_loss < lowest_loss_ - kMinClearLossFall) ||
+      delay.get_smoothed_queue_delay() < lowest_queue_delay_ - kMinDrainedDelay - delay.get_noise_margin();
+  if (is_confirmed_ && (has_helped || has_delay_risen || (round_count_ == 1 && is_certain_)))
+    effective_throughput_ = throughput_;
+  if (has_helped || has_delay_fallen || has_delay_risen || has_shared_queue) {
     response_time_ = now;
     min_queue_delay_ = max_queue_delay_ = delay.get_smoothed_queue_delay();
     if (has_delay_fallen && !has_loss) {
@@ -185,7 +194,8 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
       return Outcome::kPending;
     }
   } else if (now - response_time_ >= get_test_time(has_loss, delay)) {
-    if (!is_certain_) confirmed_throughput_.reset();
+    // The later rounds were needless.
+    confirmed_throughput_ = is_certain_ ? effective_throughput_ : std::nullopt;
     return Outcome::kIndependent;
   }
   start_round(now, DeliverySpan(test_span_), delay);

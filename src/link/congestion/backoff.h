@@ -6,9 +6,6 @@
 
 namespace wovenline {
 
-// Above what is treated as random loss (30%), with a margin for small samples.
-inline constexpr double kSevereLoss = 0.4;
-
 // The experiment that follows a congestion signal: send below the measured throughput, in one or more rounds, and see
 // whether the delay or the loss falls. Random loss and a longer path do not respond.
 class Backoff {
@@ -26,9 +23,9 @@ class Backoff {
   enum class Bottleneck : uint8_t { kNone, kQueue, kPolicer };
 
   // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending, and
-  // known is what earlier backoffs have found.
+  // known is what earlier backoffs have found. has_outages tells that severe loss has recently ended by itself.
   Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-          DataRate usual_rate, Bottleneck known);
+          DataRate usual_rate, Bottleneck known, bool has_outages);
 
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
 
@@ -65,6 +62,11 @@ class Backoff {
   DataRate usual_rate_;
   std::optional<DataRate> confirmed_throughput_;
   Bottleneck known_;
+  bool has_outages_;
+  // The throughput of the last round that clearly helped, and the loss and delay that it left.
+  std::optional<DataRate> effective_throughput_;
+  double lowest_loss_ = 1;
+  Duration lowest_queue_delay_ = Duration::max();
   // Some evidence cannot be explained by a longer and lossier path.
   bool is_certain_ = false;
   bool has_seen_queue_ = false;

@@ -41,7 +41,7 @@ constexpr DataRate kProtectedAudioMargin = DataRate::from_kbit_s(250);
 
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
-constexpr Duration kSuspicionPeriod = 2s;
+constexpr Duration kSuspicionPeriod = 1s;
 constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio flow.
 // Below this many datagrams a second, a test for moderate loss would take long enough to cost video. Such a link
 // first observes the loss for some round trips instead.
@@ -121,10 +121,11 @@ class CongestionController::Implementation {
     } else if (const DeliverySpan* signal_span = get_signal_span()) {
       handle_signal(now, *signal_span);
     } else if (probe_) {
-      probe_->add_sample(
-          now, feedback.send_time, span, get_verified_loss(),
-          delay_.get_queue_delay() > kQueueOnsetDelay + delay_.get_noise_margin() + get_transmission_allowance() ||
-              loss_.is_suspect());
+      probe_->add_sample(now, feedback.send_time, span, get_verified_loss(),
+                         delay_.get_smoothed_queue_delay() > probe_start_queue_delay_ + kQueueOnsetDelay +
+                                                                 delay_.get_noise_margin() +
+                                                                 get_transmission_allowance() ||
+                             loss_.is_suspect());
       capacity_ = std::max(*capacity_, probe_->get_validated_rate());
     }
   }
@@ -229,7 +230,7 @@ class CongestionController::Implementation {
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
     backoff_.emplace(now, signal_span, delay_,
                      loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_,
-                     get_known_bottleneck());
+                     get_known_bottleneck(), loss_.has_outages());
     capacity_before_backoff_ = capacity_;
     probe_.reset();
     probe_end_time_ = kDistantPast;
@@ -338,6 +339,7 @@ class CongestionController::Implementation {
       end_probe(now, nullptr);
     } else if (!probe_ && now >= next_probe_time_ && !is_stalled_ &&
                (!delay_.is_elevated() || now >= next_probe_time_ + kMaxProbeDeferral)) {
+      probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
       probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time());
     }
   }
@@ -392,6 +394,7 @@ class CongestionController::Implementation {
 
   DataRate usual_audio_cost_;
   Duration stall_duration_{};
+  Duration probe_start_queue_delay_{};
   DataRate smoothing_rate_;
   DataRate usual_rate_;
   DataRate former_rate_;

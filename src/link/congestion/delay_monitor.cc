@@ -41,6 +41,8 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
   }
   period_max_delay_ = std::max(period_max_delay_, delay);
   elevated_span_ += span;
+  // The first sample may precede the onset of jitter.
+  if (elevated_span_.feedback_count == 1) period_start_delay_ = period_max_delay_;
   area_ms2_ += to_milliseconds(std::max(lower_delay - threshold_delay, 0us)) * to_milliseconds(span.arrival_duration);
   const bool is_high = lower_delay - base_delay_ > std::max(kHighDelay, tolerance.threshold) + get_noise_margin();
   has_signal_ = (is_high || area_ms2_ >= tolerance.area_ms2) && elevated_span_.arrival_duration >= kMinSignalDuration &&

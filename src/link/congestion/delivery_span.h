@@ -9,6 +9,9 @@ namespace wovenline {
 // More loss than this is not assumed to be harmless when estimating capacity or sizing repair.
 inline constexpr double kMaxRandomLoss = 0.35;
 
+// Above what is treated as random loss (30%), with a margin for small samples.
+inline constexpr double kSevereLoss = 0.4;
+
 // The fate of the datagrams that were sent between two acknowledged ones.
 struct DeliverySpan {
   uint32_t feedback_count = 0;

@@ -14,6 +14,7 @@ constexpr double kMaxScorePerMillisecond = 0.1;
 constexpr double kMaxScorePerInterval = 2.5;
 // An overloaded bottleneck drops in every interval, whereas outages alternate with intervals without loss.
 constexpr double kCleanIntervalWeight = 2;
+constexpr Duration kOutageMemory = 3s;
 constexpr double kMinAssumedLoss = 0.005;  // Keeps the ratio of one loss finite.
 constexpr double kMaxLoss = 0.9;           // Keeps divisions by the delivered share finite.
 // The average spans both: several outages of a bursty link, and enough datagrams on an idle one.
@@ -32,6 +33,9 @@ void LossMonitor::add_sample(const DeliverySpan& span, const LossTolerance& tole
   const DeliverySpan interval = interval_;
   interval_ = {};
 
+  outage_count_ *= std::max(1 - to_seconds(interval.send_duration) / to_seconds(kOutageMemory), 0.0);
+  if (has_severe_interval_ && interval.lost_count == 0 && !tolerance.is_policed) ++outage_count_;
+  has_severe_interval_ = interval.get_loss_fraction() > kSevereLoss;
   if (interval.lost_count > 0 || score_ > 0) {
     const double usual_loss = std::max(verified_loss_, kMinAssumedLoss);
     const double raised_loss = usual_loss + (tolerance.detected_increase + usual_loss / 2) * (1 - usual_loss);

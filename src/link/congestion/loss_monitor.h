@@ -29,6 +29,8 @@ class LossMonitor {
   double get_random_loss_fraction() const { return mean_loss_; }
   // The loss that is accepted as random. It follows get_random_loss_fraction upward only slowly.
   double get_verified_loss_fraction() const { return verified_loss_; }
+  // Severe loss has ended by itself more than once in the last seconds.
+  bool has_outages() const { return outage_count_ > 1; }
   bool is_tested() const { return is_tested_; }
   bool is_suspect() const { return score_ > 0; }
   bool has_signal() const;
@@ -42,6 +44,8 @@ class LossMonitor {
   DeliverySpan first_suspect_interval_;
   DeliverySpan suspect_span_;
   double score_ = 0;
+  double outage_count_ = 0;
+  bool has_severe_interval_ = false;
   double mean_loss_ = 0;
   double verified_loss_ = 0;
   // How much of the averaging window mean_loss_ covers, from 0 to 1.
