@@ -47,11 +47,12 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
   // Whatever is missing before this packet was sent no later, so its deadline is no later either.
   if (header.stream != Stream::kReport) {
     if (is_current_epoch)
-      monitor_.record_sent(arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
+      monitor_.record_sent(context_.now, arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
     queue_opened_packet(header, arrival.send_time);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     for (Layer layer : kAllLayers) {
-      monitor_.record_sent(arrival.local_send_time, layer, arrival.report->last_sequences[to_index(layer)]);
+      monitor_.record_sent(context_.now, arrival.local_send_time, layer,
+                           arrival.report->last_sequences[to_index(layer)]);
     }
   }
   return arrival;

@@ -205,8 +205,11 @@ void PeerTracker::request_location() {
   if (const auto standbys = attachments_.list_standbys(); !standbys.empty()) {
     standbys[attempt_ % standbys.size()]->send_message(location);
   }
+  if (relays != published_relays_) location_change_time_ = context_.now;
   published_relays_ = relays;
-  next_location_request_time_ = context_.now + std::min(get_silence_duration(), kMaxLocationRequestInterval);
+  // The interval doubles, from the start of the silence or this caller's last move.
+  const Duration interval = std::min(get_silence_duration(), context_.now - location_change_time_ + kAudioSilenceTime);
+  next_location_request_time_ = context_.now + std::min(interval, kMaxLocationRequestInterval);
 }
 
 // A standby through which the peer's packets arrive, or through which the peer hears this caller, when that is not so

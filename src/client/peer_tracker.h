@@ -65,6 +65,7 @@ class PeerTracker {
   Instant audio_copy_end_time_ = kDistantPast;
   Instant next_location_request_time_ = kDistantPast;
   AttachmentList published_relays_;
+  Instant location_change_time_ = kDistantPast;
   RelayId better_primary_ = kNoRelay;
   Instant better_primary_time_;
 };

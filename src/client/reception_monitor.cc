@@ -16,13 +16,13 @@ constexpr Duration kSetUpTime = 1s;
 
 }  // namespace
 
-void ReceptionMonitor::record_sent(Instant send_time, Layer layer, uint16_t sequence) {
+void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
   std::optional<uint16_t>& highest = highest_sequences_[to_index(layer)];
   const int advance = static_cast<int16_t>(sequence - highest.value_or(sequence));
   if (advance < 0) return;
   highest = sequence;
   counts_.expected_packets[to_index(layer)] += advance;
-  if (layer != Layer::kAudio || send_time - start_time_ < kSetUpTime) return;
+  if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
   for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
     missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time});
   }

@@ -16,7 +16,7 @@ class ReceptionMonitor {
   // The peer has restarted, so its sequence numbers start anew.
   void start_epoch() { highest_sequences_ = {}; }
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
-  void record_sent(Instant send_time, Layer layer, uint16_t sequence);
+  void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
 
   bool is_audio_degraded(Instant now);

@@ -89,7 +89,7 @@ TEST(ReceptionMonitorTest, SixLossesInFiveSecondsDegradeAndFiveDoNot) {
       const Instant now{index * 20ms};
       const auto sequence = static_cast<uint16_t>(65'400 + index);
       if (index % 45 != 10 || index / 45 >= loss_count) {
-        monitor.record_sent(now, Layer::kAudio, sequence);
+        monitor.record_sent(now, now, Layer::kAudio, sequence);
         monitor.record_delivered(now, Layer::kAudio, sequence);
       }
       was_degraded = monitor.is_audio_degraded(now) || was_degraded;
