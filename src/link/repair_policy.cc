@@ -71,9 +71,8 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + similar_hops);
   RepairPlan plan{.parity_delay = std::min(allowance * 3 / 4, kMaxParityDelay)};
   if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
-  const bool is_trunk_control = kind_ == LinkKind::kTrunk && traffic_class == TrafficClass::kControl;
-  plan.needs_tail_probe = !is_trunk_control && slack >= round && slack_rounds < kAmpleRoundCount &&
-                          conditions_.loss_fraction >= kMinTailProbeLoss;
+  plan.needs_tail_probe =
+      slack >= round && slack_rounds < kAmpleRoundCount && conditions_.loss_fraction >= kMinTailProbeLoss;
 
   LossProfile profile = traffic_class == TrafficClass::kAudio ? audio_profile_ : profile_;
   // Without the floor, the first round trip of a jump in loss would go unrepaired.
