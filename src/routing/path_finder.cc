@@ -6,11 +6,10 @@ namespace wovenline {
 
 namespace {
 
-// Examining one link takes about 20 ns and is charged 500 ns, so searches take at most about 4% of a core.
-constexpr int kLinksPerBudgetMicrosecond = 2;
-// The depth of the bucket. The two are about 6 ms and 16 ms of work.
-constexpr Duration kOptionalBudget = 150ms;
-constexpr Duration kEssentialBudget = 400ms;
+// Examining one link takes about 20 ns and is charged 2 us, so searches take about 1% of a core at most.
+constexpr Duration kChargePerLink = 2us;
+// The depth of the bucket by SearchNeed: about 3, 9 and 16 ms of work.
+constexpr std::array<Duration, 3> kBudgetDepths{300ms, 900ms, 1600ms};
 // When every route pays a penalty, proving the optimum takes the whole graph. A search that has found a route stops
 // after this many links; a typical one examines about 600.
 constexpr size_t kMaxExaminedLinkCount = 4000;
@@ -19,7 +18,7 @@ constexpr size_t kMaxExaminedLinkCount = 4000;
 
 bool PathFinder::has_budget(Instant now, SearchNeed need) {
   budget_full_time_ = std::max(budget_full_time_, now);
-  return budget_full_time_ - now < (need == SearchNeed::kEssential ? kEssentialBudget : kOptionalBudget);
+  return budget_full_time_ - now < kBudgetDepths[static_cast<size_t>(need)];
 }
 
 void SearchPenalties::add_route(const Route& route, float link_cost, float region_pair_cost, float relay_cost) {
@@ -152,7 +151,7 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
       expand_label(index, destination_node, penalties);
     }
   }
-  budget_full_time_ += Duration((link_count + nodes_.size() / 4) / kLinksPerBudgetMicrosecond);
+  budget_full_time_ += kChargePerLink * static_cast<int>(link_count + nodes_.size() / 4);
   if (cost_bound_ == kInfiniteCost) return std::nullopt;
   Route route = crossed;
   for (uint32_t index = bound_label_index_; index != 0; index = labels_[index].parent) {

@@ -30,7 +30,9 @@ struct SearchPenalties {
 
 // How far a search may draw on the work budget.
 enum class SearchNeed : uint8_t {
-  // A working route exists, and the search might find a better one.
+  // The routes work, and the search might find a better one.
+  kRoutine,
+  // A route has failed or degraded, and another one works.
   kOptional,
   // Packets have no route without the search.
   kEssential,

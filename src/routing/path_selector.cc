@@ -20,6 +20,8 @@ constexpr Duration kIdleEgressTimeout = 3s;
 constexpr size_t kCalmPathCount = 2;
 constexpr size_t kAlertPathCount = 5;
 constexpr Duration kCalmSearchInterval = 2s;
+// Keeps the routine searches of any number of egresses within half of the search budget.
+constexpr Duration kCalmSearchIntervalPerEgress = 20ms;
 constexpr Duration kAlertSearchInterval = 300ms;
 constexpr Duration kMinSearchInterval = 40ms;
 // One poll runs the routine searches of at most this many egresses, which takes well under a millisecond.
@@ -197,10 +199,12 @@ class PathSelector::Implementation {
     const Duration age = now - egress.last_search_time;
     const bool is_urgent =
         (egress.has_new_failure && age >= kMinSearchInterval) || (is_alert && !egress.was_search_wide);
+    const Duration calm_interval =
+        kCalmSearchInterval + kCalmSearchIntervalPerEgress * static_cast<int>(egresses_.size());
     const bool is_routine =
-        is_tick && (is_stale || is_alert) && age >= (is_alert ? kAlertSearchInterval : kCalmSearchInterval);
+        is_tick && (is_stale || is_alert) && age >= (is_alert ? kAlertSearchInterval : calm_interval);
     return (is_urgent || (is_routine && routine_search_count_++ < kMaxSearchesPerPoll)) &&
-           finder_.has_budget(now, SearchNeed::kOptional);
+           finder_.has_budget(now, is_alert ? SearchNeed::kOptional : SearchNeed::kRoutine);
   }
 
   void update_egress(Instant now, Egress& egress, bool is_tick) {

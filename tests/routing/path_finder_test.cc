@@ -106,7 +106,7 @@ TEST(PathFinderTest, BudgetStopsOptionalSearchesFirstAndRefillsWithTime) {
   EXPECT_LT(exhaust_budget(SearchNeed::kOptional), 100'000);
   EXPECT_GT(exhaust_budget(SearchNeed::kEssential), 0);
   EXPECT_FALSE(finder.has_budget({}, SearchNeed::kEssential));
-  EXPECT_TRUE(finder.has_budget(Instant(1s), SearchNeed::kOptional));
+  EXPECT_TRUE(finder.has_budget(Instant(2s), SearchNeed::kOptional));
 }
 
 TEST(TopologyTest, CandidatesComeFromTheRegionThenTheNearestRegions) {

@@ -54,7 +54,7 @@ TEST(PathSpeedTest, DISABLED_SelectionAndSearch) {
       ASSERT_NE(selector.select_path(now, egress, flow_hash, Layer::kAudio, 150), nullptr);
     };
     const double first_ns = measure_nanoseconds(relay_count - 1, [&](size_t index) {
-      now += 10ms;
+      now += 100ms;
       select_path(index + 2, 0);
     });
     // 10,000 flows to 46 egresses, in random order.
