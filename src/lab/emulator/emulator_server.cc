@@ -6,6 +6,7 @@
 
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/input_error.h"
 #include "lab/addressing/block_reservation.h"
@@ -25,6 +26,8 @@ using nlohmann::json;
 // About 30 MiB of plan. At 100 new calls a second it lasts 80 minutes.
 constexpr double kEndlessPlanCallCount = 500'000;
 constexpr Duration kMaxEndlessDuration = std::chrono::days{7};
+// Each worker has room for about 70 three-layer calls, and uses no CPU while it has none.
+constexpr size_t kCoresPerSpareWorker = 8;
 constexpr uint32_t kMaxEmulatorWorkerCount = 256;
 
 void append_ports(const std::vector<std::string>& ranges, std::vector<uint16_t>& ports) {
@@ -47,8 +50,10 @@ EmulatorConfig make_config(const EmulatorOptions& options, const Scenario& scena
   EmulatorConfig config{.addresses = addresses,
                         .machines = MachineLayout(options.machines, options.machine_index),
                         .plays_scenario_events = !options.is_endless};
-  config.worker_count =
-      options.worker_count.value_or(choose_worker_count(scenario, config.machines.get_machine_count()));
+  // A cluster from `up` also carries callers that the scenario does not list.
+  const size_t min_worker_count = options.is_endless ? std::thread::hardware_concurrency() / kCoresPerSpareWorker : 0;
+  config.worker_count = options.worker_count.value_or(
+      std::max(choose_worker_count(scenario, config.machines.get_machine_count()), min_worker_count));
   if (config.worker_count < 1 || config.worker_count > kMaxEmulatorWorkerCount) {
     throw InputError("--workers must be from 1 to " + std::to_string(kMaxEmulatorWorkerCount));
   }
