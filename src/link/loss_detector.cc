@@ -7,6 +7,9 @@
 namespace wovenline {
 namespace {
 
+// An acknowledgement that takes this long, with no other meanwhile, waited for a stalled process at one end. Its round
+// trip would delay the detection of a dead peer by as much. A growing queue, in contrast, keeps delivering samples.
+constexpr Duration kStallTime = 1s;
 // The window covers the largest reordering of the last 5 to 10 s with a margin for the timing of acknowledgements.
 // Beyond the maximum, waiting would cost more than a needless retransmission.
 constexpr Duration kReorderInterval = 5s;
@@ -75,7 +78,10 @@ void LossDetector::record_timing(Instant now, const SentDatagram& newest, const 
   feedback_.peer_arrival_time =
       Duration(static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_arrival.count())));
   feedback_.send_time = newest.send_time;
-  if (const Duration elapsed = now - newest.send_time; frame.hold_time <= elapsed) {
+  const Duration elapsed = now - newest.send_time;
+  const Duration silence = now - std::exchange(last_timing_time_, now);
+  if (std::min(silence, elapsed - frame.hold_time) > kStallTime) stall_end_time_ = now;
+  if (frame.hold_time <= elapsed && newest.send_time >= stall_end_time_) {
     feedback_.round_trip_time = elapsed - frame.hold_time;
     round_trip_.add_sample(now, feedback_.round_trip_time);
   } else {

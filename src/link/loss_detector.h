@@ -110,6 +110,9 @@ class LossDetector {
   uint32_t lost_count_ = 0;
   LinkFeedback feedback_{.send_time = kDistantPast};
   RoundTripEstimator round_trip_;
+  Instant last_timing_time_ = kDistantPast;
+  // Datagrams sent before this give no round trip sample.
+  Instant stall_end_time_ = kDistantPast;
   LossEstimator loss_;
   PathMtu path_mtu_;
 };

@@ -212,6 +212,36 @@ TEST(FieldFaults, AudioLeavesARelayThatAcknowledgesButDoesNotForward) {
   }
 }
 
+TEST(FieldFaults, ResumedRelayDoesNotTakeItsPauseForARoundTrip) {
+  Simulation simulation(make_scenario(kCalls + R"(duration_s = 10
+events = [{ at_s = 1, until_s = 6, action = "pause", target = "a" }, { at_s = 3, action = "kill", target = "b" }])"),
+                        1);
+  simulation.run_until(8s);
+  for (const LinkMeasurement& link : simulation.get_relay(0).get_relay()->get_status().links) {
+    EXPECT_LT(link.round_trip_time, 100ms) << link.neighbour;
+  }
+}
+
+// The only relay that a caller of b keeps outside its region is in c, which has no other link.
+TEST(FieldFaults, CallerFindsAnotherRelayWhenItsStandbyIsCutOffFromThePeer) {
+  const Scenario scenario = parse_scenario(kCalls + R"(duration_s = 12
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }, { between = ["b", "c"], delay_ms = 10 }]
+events = [{ at_s = 3, action = "kill", target = "b" }])",
+                                           "test.toml");
+  EXPECT_LE(get_field(Simulation(scenario, 1).finish_run(), "/audio/max_gap_ms"), 1000);
+}
+
+TEST(FieldFaults, CallRecoversAfterItsAccessLinksWereTooSlow) {
+  const Json report = Simulation(make_scenario(kCalls + R"(duration_s = 20
+events = [{ at_s = 2, until_s = 8, action = "set_access", group = "main", delay_ms = 320 }]
+windows = [{ name = "recovered", from_s = 13, until_s = 20 }])"),
+                                 1)
+                          .finish_run();
+  EXPECT_EQ(report["exit_status"], 0);
+  EXPECT_EQ(get_field(report, "/windows/recovered/audio/on_time_percent"), 100);
+}
+
 TEST(FieldFaults, DrainMovesCallsWithoutLossAndEndsByItsTimeout) {
   Simulation simulation(make_scenario(kCalls + R"(duration_s = 20
 events = [{ at_s = 2, action = "drain", target = "a-0" }, { at_s = 3, action = "drain", target = "b" }])"),
