@@ -36,7 +36,7 @@ constexpr double kChangeRatio = 1.35;
 // Two rounds; enough rounds for every link to shed all its video; and enough to shed audio too.
 constexpr Duration kQueueTestTime = 500ms;
 constexpr Duration kPolicerTestTime = 1200ms;
-constexpr Duration kFullQueueTestTime = 3s;
+constexpr Duration kFullQueueTestTime = 2200ms;
 // Only a path that grew by exactly the length of its queue waits this out.
 constexpr Duration kKnownQueueTestTime = 8s;
 constexpr Duration kMinDrainedDelay = 15ms;
@@ -49,6 +49,7 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
       usual_rate_(usual_rate),
       known_(known),
       has_outages_(has_outages),
+      initial_delay_(delay.get_period_start_delay()),
       start_time_(now),
       response_time_(now) {
   start_round(now, signal_span, delay);
@@ -68,7 +69,7 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   return is_test_complete(delay) ? evaluate_test(now, delay) : Outcome::kPending;
 }
 
-bool Backoff::has_long_queue() const { return is_confirmed_ && queue_delay_ >= kLongQueueDelay; }
+bool Backoff::has_long_queue() const { return round_count_ == 1 && is_certain_ && queue_delay_ >= kLongQueueDelay; }
 
 DataRate Backoff::get_pacing_rate() const {
   const double drain_gain = is_confirmed_ ? 1 - to_seconds(queue_delay_) / to_seconds(kDrainTime) : 1;
@@ -94,7 +95,8 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
   }
   const DeliverySpan recent = std::exchange(recent_span_, {});
   // A sender that was stalled or idle did not load the bottleneck.
-  if (recent.get_send_rate() < signal_span_.get_throughput(random_loss_fraction_) * kMaxPacingGain)
+  const DataRate old_rate = std::min(signal_span_.get_send_rate(), usual_rate_);
+  if (recent.get_send_rate() < std::max(signal_span_.get_throughput(random_loss_fraction_), old_rate) * kMaxPacingGain)
     return Outcome::kPending;
   if (!delay.is_elevated() &&
       (has_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= random_loss_fraction_)) {
@@ -118,7 +120,7 @@ void Backoff::update_throughput(const DelayMonitor& delay) {
   has_seen_queue_ = has_seen_queue_ || has_queue_;
   throughput_ = std::max(signal_span_.get_throughput(random_loss_fraction_), min_throughput_);
   const bool has_loss = has_excess_loss(signal_span_);
-  const bool has_grown = round_count_ == 1 && delay.is_elevated() && delay.has_grown();
+  const bool has_grown = round_count_ == 1 && delay.has_grown_from(initial_delay_);
   if (is_confirmed_ || has_grown || (delay.is_elevated() && has_loss)) {
     confirm_round(/*is_certain=*/has_grown);
   } else if (round_count_ == 1 && !has_loss && queue_delay_ < kLongQueueDelay) {
@@ -154,6 +156,7 @@ bool Backoff::is_test_complete(const DelayMonitor& delay) const {
 Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) {
   const double signal_loss = signal_span_.get_loss_fraction();
   const double test_loss = test_span_.get_loss_fraction();
+  has_seen_severe_loss_ = has_seen_severe_loss_ || signal_loss > kSevereLoss + kMinClearLossFall;
   const double rate_ratio = test_span_.get_send_rate() / signal_span_.get_send_rate();
   // The pacing rate is not binding for protected audio.
   const bool was_reduced = rate_ratio < kMaxReducedRatio;
@@ -213,7 +216,8 @@ Duration Backoff::get_test_time(bool has_loss, const DelayMonitor& delay) const 
   if (has_queue && delay.get_queue_delay() < overflow_delay_ - kMinDrainedDelay - delay.get_noise_margin())
     return kQueueTestTime;
   if (is_certain_ && has_loss && has_queue) return kFullQueueTestTime;
-  if (is_policed || test_span_.get_loss_fraction() > kSevereLoss) return kPolicerTestTime;
+  if (is_policed || test_span_.get_loss_fraction() > (has_seen_severe_loss_ ? kMaxUntestedLoss : kSevereLoss))
+    return kPolicerTestTime;
   if (has_queue && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio)
     return kPolicerTestTime;
   return has_queue && (has_bottleneck || min_queue_delay_ < kLongQueueDelay) ? kQueueTestTime : 0us;

@@ -33,9 +33,9 @@ class Backoff {
   DataRate get_throughput() const { return throughput_; }
   // The throughput of the last round with evidence of a bottleneck. Delay with loss counts until no round responds.
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
-  // More than rate was sent before this round, and less arrived.
+  // A fifth more than rate was sent before this round, and less arrived.
   bool has_failed_to_carry(DataRate rate) const {
-    return signal_span_.get_send_rate() > rate && signal_span_.get_throughput(0) < rate;
+    return signal_span_.get_send_rate() > rate * 1.2 && signal_span_.get_throughput(0) < rate;
   }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
@@ -70,7 +70,9 @@ class Backoff {
   // Some evidence cannot be explained by a longer and lossier path.
   bool is_certain_ = false;
   bool has_seen_queue_ = false;
+  bool has_seen_severe_loss_ = false;
   int round_count_ = 0;
+  Duration initial_delay_;
   Instant start_time_;
   // The start of the first round since the signal last responded.
   Instant response_time_;

@@ -1,15 +1,17 @@
 #include "link/congestion/capacity_probe.h"
 
+#include <array>
 #include <cmath>
 
 namespace wovenline {
 namespace {
 
 // Relative growth per second: slow near the known capacity, where congestion is likely, and fast far from it.
-constexpr double kMinGrowth = 0.3;
+constexpr std::array<double, 3> kMinGrowthByPace{0.17, 0.3, 0.6};
+
 constexpr double kMaxGrowth = 1.5;
 // Once a queue forms it grows slowly, which gives links with less important traffic the time to yield.
-constexpr double kSuspectedGrowth = 0.08;
+constexpr double kSuspectedGrowth = 0.06;
 constexpr double kSlowDistance = 0.1;  // Natural logarithm of the ratio to the known capacity.
 constexpr double kGrowthPerDistance = 4;
 // The rate overshoots by the growth during one round trip and the detection time.
@@ -25,13 +27,15 @@ constexpr Duration kProgressTimeout = 2s;
 
 }  // namespace
 
-CapacityProbe::CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time)
+CapacityProbe::CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time,
+                             Pace pace)
     : start_time_(now),
       update_time_(now),
       progress_time_(now),
       rate_(std::clamp(start_rate, known_capacity * 0.3, known_capacity)),
       known_capacity_(known_capacity),
-      max_growth_(std::clamp(kMaxOvershoot / to_seconds(round_trip_time + kDetectionTime), kMinGrowth, kMaxGrowth)) {}
+      min_growth_(kMinGrowthByPace[static_cast<size_t>(pace)]),
+      max_growth_(std::clamp(kMaxOvershoot / to_seconds(round_trip_time + kDetectionTime), min_growth_, kMaxGrowth)) {}
 
 void CapacityProbe::update_rate(Instant now) {
   const Duration elapsed = std::min(now - update_time_, kDetectionTime);
@@ -41,7 +45,7 @@ void CapacityProbe::update_rate(Instant now) {
   const double growth =
       is_congestion_suspected_
           ? kSuspectedGrowth
-          : std::clamp(kMinGrowth + kGrowthPerDistance * (distance - kSlowDistance), kMinGrowth, max_growth_);
+          : std::clamp(min_growth_ + kGrowthPerDistance * (distance - kSlowDistance), min_growth_, max_growth_);
   rate_ += std::max(rate_, kMinGrowthBase) * (growth * to_seconds(elapsed));
   rate_ = std::min(rate_, std::max(validated_rate_, known_capacity_) * kMaxLead);
 }

@@ -8,7 +8,11 @@ namespace wovenline {
 // congestion, so a failed probe changes no flow.
 class CapacityProbe {
  public:
-  CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time);
+  // How fast the rate grows near known_capacity: cautiously where overshoot is dropped at once, and fast where
+  // known_capacity was measured during an overload.
+  enum class Pace : uint8_t { kCautious, kNormal, kFast };
+
+  CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time, Pace pace);
 
   void update_rate(Instant now);
   void add_sample(Instant now, Instant send_time, const DeliverySpan& span, double random_loss_fraction,
@@ -25,6 +29,7 @@ class CapacityProbe {
   DataRate rate_;
   DataRate known_capacity_;
   DataRate validated_rate_;
+  double min_growth_;
   double max_growth_;
   bool is_congestion_suspected_ = false;
   DeliverySpan span_;

@@ -48,8 +48,7 @@ constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio
 constexpr double kMinTestedDatagramRate = 2000;
 constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
-// A policer above the mean rate drops up to half of each video frame, however little repair adds.
-constexpr double kMaxUntestedLoss = 0.25;
+
 constexpr double kSevereLossMargin = 0.7;   // 1.5 standard deviations of one datagram's loss.
 constexpr Duration kMaxProbeDeferral = 1s;  // A probe waits this long for a queue to drain.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
@@ -108,6 +107,7 @@ class CongestionController::Implementation {
     }
     loss_.add_sample(span, tolerance_.loss);
     // The loss that was accepted together with a longer path has ended with it, or was a full queue's.
+    if (delay_.is_elevated()) loss_.forget_outages();
     if (delay_.take_base_reversal()) loss_.bound_random_loss(0);
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
@@ -339,8 +339,12 @@ class CongestionController::Implementation {
       end_probe(now, nullptr);
     } else if (!probe_ && now >= next_probe_time_ && !is_stalled_ &&
                (!delay_.is_elevated() || now >= next_probe_time_ + kMaxProbeDeferral)) {
+      loss_.restart_run();
       probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
-      probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time());
+      probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time(),
+                     is_policed_                ? CapacityProbe::Pace::kCautious
+                     : failed_probe_count_ == 0 ? CapacityProbe::Pace::kFast
+                                                : CapacityProbe::Pace::kNormal);
     }
   }
 

@@ -16,7 +16,7 @@ constexpr Duration kHighDelay = 55ms;
 constexpr Duration kMaxJitterDelay = 44ms;
 // Changes of delay, beyond jitter, that show a queue draining and growing.
 constexpr Duration kMinFall = 5ms;
-constexpr Duration kMinGrowth = 15ms;
+constexpr Duration kMinGrowth = 25ms;
 
 }  // namespace
 
@@ -75,8 +75,8 @@ void DelayMonitor::restart_period() {
   elevated_span_ = {};
 }
 
-bool DelayMonitor::has_grown() const {
-  return get_queue_delay() > kMaxJitterDelay && delay_ - period_start_delay_ > kMinGrowth + get_noise_margin();
+bool DelayMonitor::has_grown_from(Duration start_delay) const {
+  return is_elevated_ && get_queue_delay() > kMaxJitterDelay && delay_ - start_delay > kMinGrowth + get_noise_margin();
 }
 
 }  // namespace wovenline

@@ -33,7 +33,8 @@ class DelayMonitor {
   bool is_elevated() const { return is_elevated_; }
   bool has_signal() const { return has_signal_; }
   // Unlike a longer path, a queue keeps growing after it has crossed the threshold.
-  bool has_grown() const;
+  bool has_grown_from(Duration start_delay) const;
+  Duration get_period_start_delay() const { return period_start_delay_; }
   // Without the first sample, whose gap may be a change of path.
   const DeliverySpan& get_elevated_span() const { return elevated_span_; }
 

@@ -12,6 +12,10 @@ inline constexpr double kMaxRandomLoss = 0.35;
 // Above what is treated as random loss (30%), with a margin for small samples.
 inline constexpr double kSevereLoss = 0.4;
 
+// More loss than this needs a test before it counts as random: a policer above the mean rate drops up to half of each
+// video frame, however little repair adds.
+inline constexpr double kMaxUntestedLoss = 0.25;
+
 // The fate of the datagrams that were sent between two acknowledged ones.
 struct DeliverySpan {
   uint32_t feedback_count = 0;

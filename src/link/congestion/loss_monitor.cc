@@ -78,6 +78,8 @@ void LossMonitor::restart_run() {
   score_ = 0;
 }
 
+bool LossMonitor::is_suspect() const { return score_ >= kSignalScore / 2; }
+
 bool LossMonitor::has_signal() const {
   return score_ >= kSignalScore && (suspect_span_.get_loss_fraction() > verified_loss_ + tolerance_.brief_increase ||
                                     suspect_span_.send_duration > tolerance_.brief_duration);

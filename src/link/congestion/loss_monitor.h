@@ -31,8 +31,10 @@ class LossMonitor {
   double get_verified_loss_fraction() const { return verified_loss_; }
   // Severe loss has ended by itself more than once in the last seconds.
   bool has_outages() const { return outage_count_ > 1; }
+  void forget_outages() { outage_count_ = 0; }
   bool is_tested() const { return is_tested_; }
-  bool is_suspect() const { return score_ > 0; }
+  // The evidence is halfway to a signal.
+  bool is_suspect() const;
   bool has_signal() const;
   // The suspect run without its first interval, which may predate the rise.
   const DeliverySpan& get_suspect_span() const { return suspect_span_; }

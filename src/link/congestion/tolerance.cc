@@ -17,7 +17,7 @@ constexpr double kLossIncreasePerLevel = 0.02;
 constexpr double kAudioLossIncrease = 0.25;
 constexpr double kBriefLossIncrease = 0.2;
 // A probe endures loss for this long per level, and a link that holds its rate for kBriefLossMargin longer.
-constexpr double kBriefLossMsPerLevel = 100;
+constexpr double kBriefLossMsPerLevel = 70;
 constexpr Duration kBriefLossMargin = 150ms;
 // Links with more important traffic probe sooner, and so take freed capacity first.
 constexpr Duration kMaxProbeInterval = 1600ms;
