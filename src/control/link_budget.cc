@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 // The rest is for feedback, routing, the error of the estimate, and uneven shares among the link's trunks.
-constexpr double kAudioShareOfCapacity = 0.8;
+constexpr double kAudioShareOfCapacity = 0.75;
 // A longer path leaves too little of the deadline for both access links.
 constexpr Duration kMaxPathDelay = 300ms;
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.

@@ -9,11 +9,10 @@ namespace {
 
 // Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
 constexpr double kSaturatedCpuLoad = 0.85;
-// An admission cannot be undone, so a rise of the estimate counts only after kRiseDelay. Trunks also forget a
-// bottleneck while they probe or when they restart, so it is retained for kCapacityRetention. Neither applies once the
-// link delivers kDisprovingRateFactor times as much. See journal/admission-capacity.md.
-constexpr Duration kRiseDelay = 3s;
-constexpr Duration kCapacityRetention = 10s;
+// An admission cannot be undone, and trunks overestimate or forget a bottleneck while they probe. So a capacity stands
+// for this long against a higher estimate or none, unless the link delivers kDisprovingRateFactor times as much.
+// See journal/admission-capacity.md.
+constexpr Duration kCapacityRetention = 3s;
 constexpr double kDisprovingRateFactor = 1.2;
 
 }  // namespace
@@ -128,9 +127,7 @@ void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
     if (!from || !to) continue;
     MeshLink& link = get_mutable_link(*from, *to);
     if (link.delivered_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
-    if (link.measured_capacity &&
-        (link.measured_capacity <= earlier.measured_capacity || now - earlier.capacity_time > kRiseDelay))
-      continue;
+    if (link.measured_capacity && link.measured_capacity <= earlier.measured_capacity) continue;
     link.measured_capacity = earlier.measured_capacity;
     link.capacity_time = earlier.capacity_time;
   }

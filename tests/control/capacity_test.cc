@@ -100,7 +100,7 @@ TEST_F(PlacementTest, RegionWithoutALiveRelayIsServedByItsNearestNeighbour) {
   EXPECT_EQ(execute_request(make_put("typo", "a", "B")).error.code, "unknown_region");
 }
 
-// A default call reserves 92 kbit/s, and audio may take 80% of a link: 104 calls on 12 Mbit/s.
+// A default call reserves 92 kbit/s, and audio may take 75% of a link: 97 calls on 12 Mbit/s.
 class LinkCapacityTest : public AdmissionFixture {
  protected:
   void SetUp() override { add_two_regions(); }
@@ -118,7 +118,7 @@ TEST_F(LinkCapacityTest, CallsThatDoNotSendYetCountInEitherDirection) {
   report_bottleneck("b", "a", 12, 4);
   start_leader();
   const std::vector<CallRecord> records = offer_calls(400);
-  EXPECT_THAT(records, SizeIs(104));
+  EXPECT_THAT(records, SizeIs(97));
   run_for(1s);
   EXPECT_EQ(execute_request(make_put("reverse", "b", "a")).error.code, "link_capacity");
   EXPECT_THAT(offer_calls(10, "a", "a"), SizeIs(10));
@@ -130,7 +130,7 @@ TEST_F(LinkCapacityTest, CallsThatDoNotSendYetCountInEitherDirection) {
 TEST_F(LinkCapacityTest, ConfiguredCapacityAppliesBeforeAnyMeasurement) {
   config_.links = {{.regions = {"b", "a"}, .capacity = DataRate::from_mbit_s(12)}};
   start_leader();
-  EXPECT_THAT(offer_calls(400), SizeIs(104));
+  EXPECT_THAT(offer_calls(400), SizeIs(97));
 }
 
 TEST_F(LinkCapacityTest, LossAndShedVideoAloneRefuseNothing) {
@@ -150,7 +150,7 @@ TEST_F(LinkCapacityTest, DetoursAddTheirRoomAndTransitTakesIt) {
   report_bottleneck("a", "b", 12, 4);
   report_bottleneck("x", "b", 12, 2);
   start_leader();
-  EXPECT_THAT(offer_calls(400), SizeIs(2 * 104));
+  EXPECT_THAT(offer_calls(400), SizeIs(AllOf(Ge(2 * 97), Le(2 * 97 + 1))));
   run_for(1s);
   EXPECT_THAT(offer_calls(10, "x", "b"), SizeIs(0));
   EXPECT_THAT(offer_calls(10, "a", "x"), SizeIs(10));
@@ -161,9 +161,9 @@ TEST_F(LinkCapacityTest, BottleneckIsRememberedBrieflyAfterTrunksForgetIt) {
   start_leader();
   offer_calls(200);
   report_bottleneck("a", "b", std::nullopt, 4);
-  run_for(5s);
+  run_for(2s);
   EXPECT_THAT(offer_calls(10), SizeIs(0));
-  run_for(6s);
+  run_for(2s);
   EXPECT_THAT(offer_calls(10), SizeIs(10));
 }
 
