@@ -150,9 +150,10 @@ TEST_F(LinkCapacityTest, DetoursAddTheirRoomAndTransitTakesIt) {
   report_bottleneck("a", "b", 12, 4);
   report_bottleneck("x", "b", 12, 2);
   start_leader();
-  EXPECT_THAT(offer_calls(400), SizeIs(AllOf(Ge(2 * 97), Le(2 * 97 + 1))));
+  EXPECT_THAT(offer_calls(400), SizeIs(2 * 97));
   run_for(1s);
-  EXPECT_THAT(offer_calls(10, "x", "b"), SizeIs(0));
+  // The remainders of both links add up to one more call.
+  EXPECT_THAT(offer_calls(10, "x", "b"), SizeIs(1));
   EXPECT_THAT(offer_calls(10, "a", "x"), SizeIs(10));
 }
 
