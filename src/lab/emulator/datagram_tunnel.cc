@@ -30,8 +30,9 @@ TunnelWriter::TunnelWriter(const MachineLayout& machines, MachineIndex destinati
                     "cannot connect a tunnel to " + remote.to_string());
 }
 
-void TunnelWriter::append_datagram(const TunnelHeader& header, Bytes payload) {
+void TunnelWriter::append_datagram(const TunnelHeader& header, Bytes payload, Instant flush_time) {
   if (!socket_.is_open()) return;
+  flush_time_ = std::min(flush_time_, flush_time);
   if (buffer_.size() > kMaxBacklogSize) {
     ++overflow_count_;
     return;
@@ -41,8 +42,8 @@ void TunnelWriter::append_datagram(const TunnelHeader& header, Bytes payload) {
   buffer_.insert(buffer_.end(), payload.begin(), payload.end());
 }
 
-bool TunnelWriter::flush_datagrams() {
-  if (buffer_.empty()) return false;
+bool TunnelWriter::flush_datagrams(Instant now) {
+  if (buffer_.empty() || now < flush_time_) return !buffer_.empty();
   const ssize_t size =
       send(socket_.get(), &buffer_[sent_size_], buffer_.size() - sent_size_, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) socket_ = {};
@@ -51,6 +52,7 @@ bool TunnelWriter::flush_datagrams() {
   if (2 * sent_size_ >= buffer_.size()) {
     buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(std::exchange(sent_size_, 0)));
   }
+  if (buffer_.empty()) flush_time_ = kNever;
   return !buffer_.empty();
 }
 

@@ -27,9 +27,10 @@ class TunnelWriter {
   // Blocks until connected. Throws std::system_error.
   TunnelWriter(const MachineLayout& machines, MachineIndex destination);
 
-  void append_datagram(const TunnelHeader& header, Bytes payload);
+  // The datagram waits for others until flush_time.
+  void append_datagram(const TunnelHeader& header, Bytes payload, Instant flush_time);
   // Returns whether data is still waiting.
-  bool flush_datagrams();
+  bool flush_datagrams(Instant now);
   // The datagrams discarded because the tunnel to a live machine was too slow.
   uint64_t get_overflow_count() const { return socket_.is_open() ? overflow_count_ : 0; }
 
@@ -37,6 +38,7 @@ class TunnelWriter {
   FileDescriptor socket_;
   ByteVector buffer_;
   size_t sent_size_ = 0;
+  Instant flush_time_ = kNever;
   uint64_t overflow_count_ = 0;
 };
 

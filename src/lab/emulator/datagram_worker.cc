@@ -23,6 +23,10 @@ constexpr Duration kCleanupInterval = 1s;
 constexpr size_t kQueueCapacity = 400'000;
 // Bounds the time for which input can hold up deliveries.
 constexpr Duration kMaxReceiveDuration = 1ms;
+// A datagram spends a quarter of its emulated delay, up to 16 ms, waiting to share a TCP segment with others. The rest
+// is left for the real network. See journal/several-machines.md.
+constexpr int kTunnelHoldDivisor = 4;
+constexpr Duration kMaxTunnelHoldTime = 16ms;
 // A larger age of a timestamp means that the wall clock was stepped.
 constexpr Duration kMaxTimestampAge = 10s;
 
@@ -260,16 +264,25 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
 
 void DatagramWorker::send_to_machine(MachineIndex machine, TransitStage stage, const Channel& channel, Transit transit,
                                      Bytes payload) {
+  const Peer& destination = channel.destination->peer;
+  Duration remaining_delay = clock_.to_instant(transit.arrival_time) - now_;
+  if (destination.endpoint.is_caller()) {
+    remaining_delay +=
+        shard_.get_state(transit.send_time).get_access_conditions(destination.endpoint, LinkDirection::kReverse).delay;
+  }
+  // A cap must see datagrams promptly, or it takes a held batch for a burst.
+  const Duration hold_time =
+      stage == TransitStage::kMeshLink ? 0us : std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
   shift_transit(transit, clock_.start_time);
   tunnels_[machine]->append_datagram(
-      {channel.source->peer, channel.destination->peer, transit, static_cast<uint16_t>(payload.size()), stage},
-      payload);
+      {channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), stage}, payload,
+      now_ + hold_time);
 }
 
 // Returns whether a tunnel has a backlog.
 bool DatagramWorker::deliver_due_datagrams() {
   bool has_backlog = false;
-  for (const auto& tunnel : tunnels_) has_backlog |= tunnel && tunnel->flush_datagrams();
+  for (const auto& tunnel : tunnels_) has_backlog |= tunnel && tunnel->flush_datagrams(now_);
 
   std::vector<DelayedDatagram*>& datagrams = queue_.pop_due_datagrams(read_monotonic_clock());
   if (datagrams.empty()) return has_backlog;
