@@ -1,0 +1,35 @@
+# Link-state dissemination
+
+**Problem.** Flooding sends each update over all 14,720 directed trunks. A fixed tree of plane, then region sends it 319
+times but delivers nothing in a chain of regions. The goal is 1 Mbit/s per relay in every second.
+
+**Choice.** Each relay computes its children in the shortest-hop tree of the update's origin, with bitsets. In planes
+that is the two-level tree, and in any other graph it still spans. Digests repair what inconsistent trees miss.
+
+All figures are simulated. Start-up comes from the routing-only harness (`DISABLED_StormAt320Relays`).
+
+| Step | Start-up of 40 × 8 | Full adverts sent per relay (319 needed) |
+|---|---|---|
+| First version | 4.05 s | about 750 |
+| Assume that a relay whose advert is missing reaches its own region; wait for the trunks to settle before the first advert | most relays done in 2 s, a few backlogged past 4 s | about 350 |
+| Check a backlogged advert against the current tree when it is sent | 1.95 s | 320 |
+
+Zipf regions went from 12.9 s to 7.1 s. The remaining limit there is the byte budget of the relays in the largest
+region, which forward each advert to 76 peers. Direct routes work before that, because a relay knows its own trunks.
+
+Peak rate of one relay in `probe_storm`, or in its first 8 s (marked *). The harness predicted 520 kbit/s; it does not
+model repair, and the real link layer multiplied each message on a lossy trunk by probes, copies and their replies.
+
+| Step | kbit/s |
+|---|---|
+| First version | 1,828 |
+| Idle trunks retry probes after 100 ms instead of 20 ms; idle outages under 400 ms are not advertised | 1,354 to 1,530* |
+| Urgent deltas leave out routine changes; outages under 150 ms of lossy trunks are not advertised | 1,408*: no gain. I had guessed that the origin's own updates were the load. |
+| Counting records showed that 80% of the messages were urgent updates sent by second parents. Second parents now serve only the region of the failed link. | 1,129* |
+| Moves between lossy paths damped | 1,248 |
+| No tail probes for control messages | 1,270: no gain, reverted |
+
+**Remaining limit.** The peak is on the relay that carries a call out of the lossy region, in the 3 s before the flow
+moves. Its 39 idle lossy trunks take 400 to 550 kbit/s. The rest is that one call's audio: up to five copies on the
+long lossy trunk and a copy on a second path. Relays without calls stay under 800 kbit/s. Meeting the target would mean
+protecting that audio less.

@@ -1,0 +1,26 @@
+# Path search
+
+**Problem.** Searches run on the forwarding thread, over up to 63,000 links, with a limit of 6 relays.
+
+Bellman-Ford over 5 hops examines every link five times for each set of penalties; it was not built. A* with distances
+between regions as its bound takes 12 µs at 320 relays and 24 to 36 µs at 1,000 (real, synthetic topology), and matches
+an exhaustive search on 150 random graphs.
+
+**Wrong guess: that a fast search needs no budget.** `world` on real processes, confined to 8 cores, collapsed with 65%
+of the relays' CPU in searches. Late wake-ups made trunks suspect, each change emptied the detour cache and started five
+searches per egress, and a penalty that every route pays turned A* into a search of the whole graph.
+
+| Change | Share of the profile in searches |
+|---|---|
+| None | 61% of relay CPU |
+| Stop 4,000 links after the start once a route exists; keep detours that still work; token bucket of 4% of a core | 21% of all CPU, the lab included: 120 relays each used their full budget |
+| Bucket of 1% of a core, with routine searches refused first | not profiled again |
+
+The starved run still failed after the second step, at about 690 wire bytes per payload byte, so searches were not its
+only cause.
+
+**Idle links look better than they are.** In a brownout, the loss estimate of an idle trunk lags by many seconds, and
+the lowest of many noisy estimates is always too low. Flows in `probe_storm` went from one lossy trunk to the next: 5.3
+route changes per flow. Pooling the estimates of a region pair, raising a trace of loss towards the loss that media
+measures in that region, and adding 70% of the loss cost to the stickiness gave 2.3 (simulated; most of the rest are
+audio copies that arrive first).
