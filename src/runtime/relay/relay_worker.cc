@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "net/clocks.h"
+#include "runtime/relay/huge_pages.h"
 
 namespace wovenline {
 namespace {
@@ -45,6 +46,7 @@ RelayWorker::RelayWorker(size_t index, UdpSockets sockets, Duration receive_batc
 
 void RelayWorker::start_thread(Relay& relay) {
   thread_ = std::jthread([this, &relay](const std::stop_token& stop_token) {
+    request_huge_pages_for_thread_heap();
     pthread_setname_np(pthread_self(), fmt::format("worker-{}", index_).c_str());
     run_loop(stop_token, relay);
   });
