@@ -15,8 +15,9 @@ constexpr Duration kMinReportInterval = 30ms;
 constexpr Duration kMuteTime = 70ms;
 // Over three report intervals, and under the second within which the application is told.
 constexpr Duration kUnreachableTime = 800ms;
-// When the last packet came late, that second began when it was sent. Maintenance takes up to 50 ms of it.
-constexpr Duration kMaxLatePacketAge = 950ms;
+// That second counts from a send time, which on a long path is well before the silence. Maintenance takes up to 50 ms
+// of it.
+constexpr Duration kMaxStarvationAge = 950ms;
 // A call that has not connected after this long has missed over 2% of the five seconds after its first.
 constexpr Duration kConnectTime = 1120ms;
 
@@ -171,7 +172,7 @@ class Client::Implementation final : private RelayListener {
 
   void update_status() {
     if (peer.get_silence_duration() >= (peer.has_heard_peer() ? kUnreachableTime : kConnectTime) ||
-        peer.get_late_packet_age() >= kMaxLatePacketAge) {
+        peer.get_starvation_age() >= kMaxStarvationAge) {
       reception_ = Reception::kUnreachable;
     } else {
       reception_ = receiver.get_monitor().is_audio_degraded(context.now) ? Reception::kDegraded : Reception::kGood;

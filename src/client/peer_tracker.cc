@@ -6,6 +6,8 @@ namespace {
 // Silence is suspicious sooner while the peer sends audio than while it sends only its four reports a second.
 constexpr Duration kAudioSilenceTime = 200ms;
 constexpr Duration kReportSilenceTime = 450ms;
+// Five more audio packets can be lost before a window of 5 s falls under 98%.
+constexpr Duration kStarvationDelay = 110ms;
 // A peer that mutes sends a report later than this after its last audio.
 constexpr Duration kMuteReportDelay = 45ms;
 // One round trip between the callers, which shows whether an attempt works.
@@ -49,7 +51,9 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   const Instant now = context_.now;
   if (!has_heard_peer() || get_silence_duration() > kFastSearchTime) first_arrival_time_ = now;
   last_arrival_time_ = now;
-  late_send_time_ = now - arrival.local_send_time > kDeliveryDeadline ? arrival.local_send_time : kNever;
+  const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
+  starvation_time_ = std::max(starvation_time_ == kNever ? kDistantPast : starvation_time_,
+                              arrival.local_send_time + (is_late ? 0ms : kStarvationDelay));
   if (is_video(header.stream)) return false;
   if (header.stream == Stream::kAudio) last_audio_time_ = now;
   if (!header.route.empty()) {

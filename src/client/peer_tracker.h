@@ -25,8 +25,8 @@ class PeerTracker {
   bool has_heard_peer() const { return first_arrival_time_ != kNever; }
   // Since the last packet, or since the client started.
   Duration get_silence_duration() const { return context_.now - last_arrival_time_; }
-  // Since the last packet was sent, if it came late; otherwise negative.
-  Duration get_late_packet_age() const { return context_.now - late_send_time_; }
+  // How long ago the peer may have sent the packet whose loss starved the call; negative before it is heard.
+  Duration get_starvation_age() const { return context_.now - starvation_time_; }
   bool is_peer_silent() const;
   // Whether either caller does not hear the other.
   bool is_call_interrupted() const { return attempt_start_time_ != kNever; }
@@ -51,7 +51,7 @@ class PeerTracker {
   Instant report_arrival_time_ = kDistantPast;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
-  Instant late_send_time_ = kNever;
+  Instant starvation_time_ = kNever;
   Instant last_audio_time_ = kDistantPast;
   std::array<std::pair<Instant, RelayId>, AttachmentList::kCapacity> ingress_arrivals_;
 

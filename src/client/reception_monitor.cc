@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/ticket.h"
+
 namespace wovenline {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr int kDegradedLossCount = 6;
 constexpr Duration kLossWindow = 5s + 2 * kDeliveryDeadline;
 // Above a deadline's worth of packets that may still arrive, plus those that decide the status.
 constexpr int kMaxMissingCount = 128;
+// Relays police audio to this, so each earlier packet was sent at least this much earlier.
+constexpr Duration kMinAudioInterval = Duration{1s} / kMaxAudioPacketsPerSecond;
 // Audio that is lost while the handshakes finish says nothing about the call.
 constexpr Duration kSetUpTime = 1s;
 
@@ -24,7 +28,7 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   counts_.expected_packets[to_index(layer)] += advance;
   if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
   for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time});
+    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time - age * kMinAudioInterval});
   }
   if (missing_audio_.size() > kMaxMissingCount) {
     missing_audio_.erase(missing_audio_.begin(), missing_audio_.end() - kMaxMissingCount);
