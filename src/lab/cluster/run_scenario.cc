@@ -93,7 +93,8 @@ void merge_machine_results(const std::vector<std::optional<std::string>>& shares
   }
   results.extra_fields["machines"] = {{"count", shares.size()},
                                       {"clock_error_bound_ms", clock_error_ms},
-                                      {"emulator_cpu_seconds", emulator_cpu_seconds}};
+                                      {"emulator_cpu_seconds", emulator_cpu_seconds},
+                                      {"emulator_datagram_count", results.emulator_health.packet_count}};
   if (shares.size() == 1) return;
   results.notes.push_back(
       fmt::format("{} machines, each within {:.2f} ms of machine 0's clock. Both callers of a call read one clock.",

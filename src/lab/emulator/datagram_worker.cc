@@ -10,10 +10,10 @@
 namespace wovenline {
 namespace {
 
-// While datagrams flow, a worker polls at this interval instead of blocking on its sockets. Senders then never pay
-// for waking it, and kernel timestamps keep the wait out of the emulated delay. See journal/emulator.md.
+// While datagrams flow, a worker polls at this interval instead of blocking on its sockets. That takes about a sixth
+// less CPU, and kernel timestamps keep the wait out of the emulated delay. See journal/emulator.md.
 constexpr Duration kPollInterval = 250us;
-// After this long without input it blocks, so that an idle emulator uses no CPU.
+// After this long without input it blocks, so that an idle emulator uses no CPU. Zero makes it always block.
 constexpr Duration kPollingDuration = 2ms;
 constexpr Duration kMaxBlockingDuration = 20ms;
 // The mapping timeout of a typical NAT.

@@ -1,0 +1,66 @@
+# The link emulator
+
+**Problem.** Every figure on real processes passes through the emulator, and a run is invalid if it is over 10 ms late
+at p99 or loses 0.01% by itself. It needs no root, so there is no netem and no veth. A kernel message costs about 7 µs
+here, so the cost is the count of messages, not the model.
+
+All figures are from real processes on a shared 32-core VM, with compilers running beside them and at times 13% steal.
+Lateness varied fivefold between equal runs, so only large differences mean anything.
+
+## Addresses
+
+- One wildcard socket with `IP_PKTINFO` could serve all callers and batch their reads. Not built: it would listen on
+  every interface, and two clusters could not share a port. Each caller has a socket instead. All reads together are 15%
+  of the emulator's time with 320 relays, so that is the most a wildcard could have saved there.
+- A planned caller's index is in its source IP. A registration message would race with the caller's first datagram.
+- etcd cannot bind a source address, so all its connections come from 127.0.0.1, and a partition could not tell the
+  members apart. Per-pair addresses do not work, because peer URLs are cluster-wide. The emulator asks `sock_diag` for
+  the socket's inode and looks for it among the node's processes.
+
+## Polling or blocking
+
+A worker polls every 250 µs while traffic flows, and takes each datagram's send time from `SO_TIMESTAMP`. So waiting in
+a socket buffer is part of the emulated delay and not added to it, and any excess is counted as lateness.
+`kPollingDuration = 0` gives the blocking alternative.
+
+| 300 calls of `capacity.toml`, 6 s, alternating | Emulator CPU s | Relay CPU s | Lateness p99, ms |
+|---|---|---|---|
+| Poll every 250 µs | 25, 27, 24 | 9.9, 10.0, 8.2 | 35.8, 6.0, 9.1 |
+| Block in epoll | 29, 29, 34 | 10.5, 8.8, 9.6 | 25.6, 9.6, 3.1 |
+
+Polling saves about 17% of the emulator's CPU. The guess that it would also spare the relays the cost of waking the
+emulator is not confirmed: that difference is within the noise. With 600 calls (one run each), a 1 ms interval saved
+another 10%, but raised `audio.excess_latency_p50_ms` from 6.5 to 8.5. That would distort what is measured, so it stays
+at 250 µs.
+
+## 320 relays: 3.9 s late
+
+The first `probe_storm.toml` had a lateness of 3,873 ms at p99, with the emulator using only 3 cores.
+
+1. Guess: relays outnumber the cores and starve it. Relays at nice 10: still 1,688 and 4,422 ms.
+2. Per-thread timing showed 4 ms at most until a region restarted, then passes of 300 ms in which the thread got 10% of
+   a core. Nice had no effect because the competing compilers were in other scheduler autogroups, and the whole cluster
+   had one group's weight, spread over 32 cores.
+3. With the run in a group of its own at a higher weight: 1.9 ms, and the scenario passed. That is a property of a
+   shared machine, so the product does nothing about it; `docs/lab.md` asks for an idle one.
+
+Each setting alone, under those conditions (8 s of brownout and restart, one run each):
+
+| | Lateness p99 |
+|---|---|
+| Default | 3.4 ms |
+| Relays at nice 0 | 8.0 ms |
+| No short time slice (`sched_setattr`) | 3.9 ms; with 600 calls 39.8 against 13.9 ms |
+
+## capacity.toml: 0.13% lost
+
+Lateness was fine but the emulator's sockets overflowed. Per-thread timing showed all workers blocked for up to 90 ms in
+the first second, while 1,200 callers' sockets were opened. We attribute it to the growth of the descriptor table, which
+waits for an RCU grace period in a process with threads, here under the port table's lock. The two workers that held a
+trunk then needed seconds to catch up.
+
+Three changes went in together, so their separate gains are not known: the table is grown before the threads start,
+there are 14 workers instead of 10, and own losses count only over the measured time, like lateness. Result: nothing
+lost and 3.1 ms at p99.
+
+The scenario was expected to be 1.3 million datagrams/s. It is about 0.75 million, because trunks pack small packets.
