@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxTimeout = 1s;
 // Bounds one process_io, so that a flood cannot starve the application's loop or the timers.
 constexpr int kMaxBatchesPerPass = 16;
+// Half an audio packet interval.
+constexpr Duration kFailureRetryInterval = 10ms;
 // An application that sends but never processes I/O loses the oldest events; each event carries the whole state.
 constexpr size_t kMaxPendingEventCount = 64;
 
@@ -189,7 +191,13 @@ void CallDriver::deliver_events(std::unique_lock<std::mutex>& lock) {
 
 void CallDriver::poll_client() {
   const Instant now = read_clock();
-  next_timeout_ = std::min(client_.poll(now, sockets_), now + kMaxTimeout);
+  try {
+    next_timeout_ = std::min(client_.poll(now, sockets_), now + kMaxTimeout);
+  } catch (const std::exception&) {
+    // The thread's batch must not keep a reference to this call's socket.
+    sockets_.flush_datagrams();
+    throw;
+  }
   sockets_.flush_datagrams();
   while (const std::optional<ClientEvent> event = client_.pop_event()) {
     if (options_.on_event == nullptr) continue;
@@ -215,7 +223,12 @@ void CallDriver::run_thread() {
       if (is_stopping_) return;
       wake_time_ = kNever;
     }
-    process_io();
+    try {
+      process_io();
+    } catch (const std::exception&) {
+      // The system is out of memory or descriptors. That must not end the application, and may pass.
+      std::this_thread::sleep_for(kFailureRetryInterval);
+    }
     wait_until_ready(entries, kMaxTimeout);
   }
 }

@@ -1,6 +1,11 @@
 // Callers on awkward networks.
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
+#include "net/socket_calls.h"
 #include "sdk/middlebox.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
@@ -32,6 +37,31 @@ TEST(IpFamilies, ADualStackCallerUsesTheFamilyThatWorks) {
   if (!has_ipv6_loopback()) GTEST_SKIP() << "this machine has no ::1";
   TestMesh mesh({{{"127.0.0.1"}, {"::1", "127.0.0.1"}}, {{"127.0.0.1", "::1"}}});
   expect_working_call(mesh, "", "");
+}
+
+// From now on this process and its children see a kernel without IPv6.
+void refuse_ipv6_sockets() {
+  std::array<sock_filter, 6> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 3),
+                                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_INET6, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAFNOSUPPORT),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "PR_SET_NO_NEW_PRIVS");
+  check_system_call(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), "PR_SET_SECCOMP");
+}
+
+bool carry_call_without_ipv6() {
+  refuse_ipv6_sockets();
+  TestMesh mesh({{{"::1", "127.0.0.1"}}, {{"127.0.0.1", "::1"}}});
+  expect_working_call(mesh, "", "");
+  return !has_kernel_support(AF_INET6) && !testing::Test::HasFailure();
+}
+
+TEST(IpFamilies, DualStackConfigsWorkOnAKernelWithoutIpv6) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(_exit(carry_call_without_ipv6() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(WildcardListener, AnswersFromTheAddressDialled) {
