@@ -22,8 +22,8 @@ def write_scenario(name: str, duration_s: Optional[int], max_calls: Optional[int
     if duration_s is not None:
         text = re.sub(r"^(duration_s|until_s) = \d+", rf"\1 = {duration_s}", text, flags=re.MULTILINE)
     if max_calls is not None:
-        text = re.sub(r"^count = (\d+)", lambda match: f"count = {min(int(match[1]), max_calls)}", text,
-                      flags=re.MULTILINE)
+        limit = max_calls
+        text = re.sub(r"^count = (\d+)", lambda match: f"count = {min(int(match[1]), limit)}", text, flags=re.MULTILINE)
     path = directory / f"{name}.toml"
     path.write_text(text)
     return path
