@@ -54,9 +54,6 @@ std::optional<SocketAddress> find_address_attribute(Bytes reply, uint16_t attrib
 std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_address, size_t worker_count,
                                                size_t port_count, const std::filesystem::path& directory) {
   const std::string ip = listen_address.ip.to_string();
-  // With 0 relay threads, the listener thread forwards; that is coturn's fastest single-core mode
-  // (journal/forwarding.md).
-  const size_t relay_thread_count = worker_count == 1 ? 0 : worker_count;
   return {"turnserver",
           "-n",
           "--no-auth",
@@ -73,7 +70,7 @@ std::vector<std::string> make_coturn_arguments(const SocketAddress& listen_addre
           "--listening-port=" + std::to_string(listen_address.port),
           "--min-port=" + std::to_string(kFirstAllocationPort),
           "--max-port=" + std::to_string(kFirstAllocationPort + port_count - 1),
-          "--relay-threads=" + std::to_string(relay_thread_count),
+          "--relay-threads=" + std::to_string(worker_count),
           "--pidfile=" + (directory / (ip + ".pid")).string(),
           "--userdb=" + (directory / (ip + ".sqlite")).string()};
 }
