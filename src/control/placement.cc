@@ -126,7 +126,24 @@ class Placer {
     add_live_relay(relays, regions_[serving]);
     if (!others.empty()) add_live_relay(relays, regions_[others.back()]);
     if (!others.empty()) add_live_relay(relays, regions_[others.front()]);
+    fill_spares(relays, home);
     return relays;
+  }
+
+  // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one
+  // relay of each region, nearest first.
+  void fill_spares(RelayList& relays, const MeshRegion& home) const {
+    const auto add_spare = [&](const MeshRegion& region) {
+      for (size_t offset = 0; offset < region.relays.size() && relays.size() < RelayList::kCapacity; ++offset) {
+        const RelayId relay = region.relays[(hash_ % region.relays.size() + offset) % region.relays.size()].id;
+        if (!relays.contains(relay)) return relays.push_back(relay);
+      }
+    };
+    for (size_t previous_size = 0; previous_size < relays.size() && relays.size() < RelayList::kCapacity;) {
+      previous_size = relays.size();
+      add_spare(home);
+      for (RegionIndex neighbour : home.known_neighbours) add_spare(regions_[neighbour]);
+    }
   }
 
   const RegionMap& map_;

@@ -137,17 +137,17 @@ void RegionMap::list_neighbours(RegionIndex index) {
   MeshRegion& region = regions_[index];
   std::vector<std::pair<Duration, RegionIndex>> by_delay;
   for (size_t other = 0; other < regions_.size(); ++other) {
-    if (other == index || regions_[other].live_relays.empty()) continue;
     const MeshLink& outgoing = get_link(index, other);
-    const MeshLink& incoming = get_link(other, index);
-    // Without a live relay nothing measures the region's links, so the last measurement stands.
-    if (!region.live_relays.empty() && !outgoing.usable) continue;
-    if (const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : incoming.delay) {
-      by_delay.emplace_back(*delay, other);
-    }
+    const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : get_link(other, index).delay;
+    if (other != index && delay) by_delay.emplace_back(*delay, other);
   }
   std::sort(by_delay.begin(), by_delay.end());
-  for (const auto& neighbour : by_delay) region.neighbours.push_back(neighbour.second);
+  for (const auto& [delay, other] : by_delay) {
+    region.known_neighbours.push_back(other);
+    // Without a live relay nothing measures the region's links, so the last measurement stands.
+    const bool is_reachable = region.live_relays.empty() || get_link(index, other).usable;
+    if (is_reachable && !regions_[other].live_relays.empty()) region.neighbours.push_back(other);
+  }
 }
 
 }  // namespace wovenline

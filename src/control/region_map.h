@@ -28,6 +28,8 @@ struct MeshRegion {
   std::vector<RelayId> live_relays;
   // The regions with live relays that callers of this one can reach, nearest first.
   std::vector<RegionIndex> neighbours;
+  // Also those that callers could reach earlier, or whose relays are all down.
+  std::vector<RegionIndex> known_neighbours;
 };
 
 // One direction between two regions.

@@ -22,7 +22,7 @@ class AdmissionFixture : public testing::Test {
   void run_for(Duration duration) {
     for (const Instant end_time = now_ + duration; now_ < end_time;) {
       now_ += kLoadReportInterval;
-      for (RelayId relay = 1; relay <= mesh_.get_relay_count(); ++relay) {
+      for (size_t relay = 1; relay <= mesh_.get_relay_count(); ++relay) {
         const std::optional<LoadReport> report =
             muted_relays_.contains(relay) ? std::nullopt : mesh_.build_report(relay);
         const std::optional<ControlUpdate> update =

@@ -62,7 +62,21 @@ TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
   run_for(1s);
   const std::vector<CallRecord> records = offer_calls(20);
   EXPECT_THAT(count_relays(records, 0), testing::ElementsAre(Pair(5, 20)));
-  for (const CallRecord& record : records) EXPECT_THAT(record.placement[0], Each(Ge(4)));
+  for (const CallRecord& record : records)
+    EXPECT_THAT(std::vector(record.placement[0].begin(), record.placement[0].begin() + 3), Each(Ge(4)));
+}
+
+TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
+  add_two_regions();
+  mesh_.add_region("cut", 1);
+  mesh_.add_region("never linked", 1);
+  mesh_.link_regions("a", "cut", 5ms);
+  start_leader();
+  mesh_.set_running(2, false);
+  mesh_.modify_trunks("a", "cut", [](LinkMeasurement& link) { link.usable = false; });
+  run_for(1s);
+  EXPECT_THAT(offer_calls(1).at(0).placement[0],
+              testing::ElementsAre(1, AllOf(Ge(3), Le(4)), AllOf(Ge(3), Le(4)), 2, 5));
 }
 
 TEST_F(PlacementTest, BurstOnFrozenReportsFillsTheRegionThenItsNeighbourAndNoMore) {

@@ -71,10 +71,15 @@ ControlCluster::ControlCluster(ControlClusterOptions options)
   report_thread_.emplace([this] { return send_next_report(); });
 }
 
+// The etcd members must be gone before their directories and addresses are released.
 ControlCluster::~ControlCluster() {
   report_thread_.reset();
-  for (size_t node = 0; node < get_node_count(); ++node) {
-    if (is_running(node)) kill_node(node);
+  try {
+    for (size_t node = 0; node < get_node_count(); ++node) {
+      if (is_running(node)) kill_node(node);
+    }
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
   }
 }
 
