@@ -36,22 +36,19 @@ constexpr double kChangeRatio = 1.35;
 // Two rounds; enough rounds for every link to shed all its video; and enough to shed audio too.
 constexpr Duration kQueueTestTime = 500ms;
 constexpr Duration kPolicerTestTime = 1200ms;
-constexpr Duration kFullQueueTestTime = 2200ms;
+constexpr Duration kFullQueueTestTime = 2500ms;
 // Only a path that grew by exactly the length of its queue waits this out.
 constexpr Duration kKnownQueueTestTime = 8s;
+// Outlasts the protection of established audio, on this link and on the others.
+constexpr Duration kStarvedAudioTestTime = 4s;
+constexpr double kMinCarriedAudioShare = 0.9;  // Below the noise of a repaired link.
+constexpr double kMaxQuicklyAcceptedLoss = 0.2;
 constexpr Duration kMinDrainedDelay = 15ms;
 
 }  // namespace
 
-Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-                 DataRate usual_rate, Bottleneck known, bool has_outages)
-    : random_loss_fraction_(random_loss_fraction),
-      usual_rate_(usual_rate),
-      known_(known),
-      has_outages_(has_outages),
-      initial_delay_(delay.get_period_start_delay()),
-      start_time_(now),
-      response_time_(now) {
+Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, const Context& context)
+    : context_(context), initial_delay_(delay.get_period_start_delay()), start_time_(now), response_time_(now) {
   start_round(now, signal_span, delay);
 }
 
@@ -95,11 +92,12 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
   }
   const DeliverySpan recent = std::exchange(recent_span_, {});
   // A sender that was stalled or idle did not load the bottleneck.
-  const DataRate old_rate = std::min(signal_span_.get_send_rate(), usual_rate_);
-  if (recent.get_send_rate() < std::max(signal_span_.get_throughput(random_loss_fraction_), old_rate) * kMaxPacingGain)
+  const DataRate old_rate = std::min(signal_span_.get_send_rate(), context_.usual_rate);
+  if (recent.get_send_rate() <
+      std::max(signal_span_.get_throughput(context_.random_loss_fraction), old_rate) * kMaxPacingGain)
     return Outcome::kPending;
   if (!delay.is_elevated() &&
-      (has_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= random_loss_fraction_)) {
+      (has_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= context_.random_loss_fraction)) {
     // A queue that empties at more than its throughput was a stalled host.
     if (round_count_ > 1 || (is_confirmed_ && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
     confirmed_throughput_.reset();
@@ -118,14 +116,14 @@ void Backoff::update_throughput(const DelayMonitor& delay) {
   queue_delay_ = delay.get_queue_delay();
   has_queue_ = has_queue_ || delay.is_elevated();
   has_seen_queue_ = has_seen_queue_ || has_queue_;
-  throughput_ = std::max(signal_span_.get_throughput(random_loss_fraction_), min_throughput_);
+  throughput_ = std::max(signal_span_.get_throughput(context_.random_loss_fraction), min_throughput_);
   const bool has_loss = has_excess_loss(signal_span_);
   const bool has_grown = round_count_ == 1 && delay.has_grown_from(initial_delay_);
   if (is_confirmed_ || has_grown || (delay.is_elevated() && has_loss)) {
     confirm_round(/*is_certain=*/has_grown);
   } else if (round_count_ == 1 && !has_loss && queue_delay_ < kLongQueueDelay) {
     // Without growth or loss, the span may merely lie between two video frames.
-    throughput_ = std::max(throughput_, usual_rate_);
+    throughput_ = std::max(throughput_, context_.usual_rate);
   }
 }
 
@@ -137,8 +135,8 @@ void Backoff::confirm_round(bool is_certain) {
 
 bool Backoff::has_excess_loss(const DeliverySpan& span) const {
   const double variance =
-      random_loss_fraction_ * (1 - random_loss_fraction_) / std::max(span.get_datagram_count(), 1.0);
-  return span.lost_count >= 3 && span.get_loss_fraction() > random_loss_fraction_ + kMinExcessLoss +
+      context_.random_loss_fraction * (1 - context_.random_loss_fraction) / std::max(span.get_datagram_count(), 1.0);
+  return span.lost_count >= 3 && span.get_loss_fraction() > context_.random_loss_fraction + kMinExcessLoss +
                                                                 kSignificantDeviations * std::sqrt(variance);
 }
 
@@ -149,35 +147,43 @@ bool Backoff::is_test_complete(const DelayMonitor& delay) const {
   if (!has_excess_loss(signal_span_)) return true;
   // Enough datagrams to tell on which side of the midpoint between the two hypotheses the loss lies.
   const double loss = signal_span_.get_loss_fraction();
-  const double half_distance = (loss - random_loss_fraction_) / 2;
+  const double half_distance = (loss - context_.random_loss_fraction) / 2;
   return test_span_.get_datagram_count() * half_distance * half_distance >= 4 * std::max(loss * (1 - loss), 0.1);
 }
 
 Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) {
   const double signal_loss = signal_span_.get_loss_fraction();
   const double test_loss = test_span_.get_loss_fraction();
-  has_seen_severe_loss_ = has_seen_severe_loss_ || signal_loss > kSevereLoss + kMinClearLossFall;
+  has_seen_severe_loss_ = has_seen_severe_loss_ || signal_loss > kSevereLoss;
+  has_starved_audio_ =
+      has_starved_audio_ || test_span_.has_failed_to_carry(context_.protected_rate * kMinCarriedAudioShare);
   const double rate_ratio = test_span_.get_send_rate() / signal_span_.get_send_rate();
   // The pacing rate is not binding for protected audio.
   const bool was_reduced = rate_ratio < kMaxReducedRatio;
   // What a bottleneck of unchanged throughput would drop at the new rate.
-  const double predicted_loss =
-      was_reduced ? std::max(1 - (1 - signal_loss) / rate_ratio, random_loss_fraction_) : random_loss_fraction_;
+  const double predicted_loss = was_reduced
+                                    ? std::max(1 - (1 - signal_loss) / rate_ratio, context_.random_loss_fraction)
+                                    : context_.random_loss_fraction;
   const bool had_loss = has_excess_loss(signal_span_);
   const bool has_loss_fallen = had_loss && test_loss < (signal_loss + predicted_loss) / 2;
   const bool has_loss = has_excess_loss(test_span_) || (had_loss && !has_loss_fallen);
   const Duration delay_change = delay.get_smoothed_queue_delay() - test_start_queue_delay_;
   const Duration min_delay_change = kMinDelayChange + delay.get_noise_margin();
-  const bool has_delay_fallen = has_queue_ && (!delay.is_elevated() || delay_change < -min_delay_change);
+  // Delay also stops being elevated when the jitter estimate catches up, which is no fall.
+  const bool has_drained =
+      !delay.is_elevated() && delay.get_smoothed_queue_delay() < std::max(queue_delay_, test_start_queue_delay_) / 2;
+  const bool has_delay_fallen = has_queue_ && (has_drained || delay_change < -min_delay_change);
   const bool has_delay_risen = delay.is_elevated() && delay_change > min_delay_change;
 
-  if ((has_loss_fallen && ((signal_loss > kSevereLoss && !has_outages_) || has_queue_) &&
+  if ((has_loss_fallen && ((signal_loss > kSevereLoss && !context_.has_outages) || has_queue_) &&
        signal_span_.get_datagram_count() >= kMinLossDatagramCount) ||
       (has_delay_fallen && was_reduced))
     confirm_round();
-  if (!delay.is_elevated() && !has_loss) return had_loss || has_queue_ ? Outcome::kRelieved : Outcome::kTransient;
+  if (has_delay_fallen && has_drained) confirm_round();
+  if (!delay.is_elevated() && !has_loss)
+    return had_loss || has_delay_fallen || is_certain_ ? Outcome::kRelieved : Outcome::kTransient;
   // A longer path has a constant delay. A queue that other links keep filling varies, although not with this rate.
-  const bool has_shared_queue = delay.is_elevated() && (is_certain_ || known_ != Bottleneck::kNone) &&
+  const bool has_shared_queue = delay.is_elevated() && (is_certain_ || context_.bottleneck != Bottleneck::kNone) &&
                                 max_queue_delay_ - min_queue_delay_ > min_delay_change + delay.get_noise_margin() &&
                                 now - start_time_ < kFullQueueTestTime;
   lowest_loss_ = std::min(lowest_loss_, signal_loss);
@@ -196,7 +202,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
       queue_delay_ = test_start_queue_delay_ = delay.get_smoothed_queue_delay();
       return Outcome::kPending;
     }
-  } else if (now - response_time_ >= get_test_time(has_loss, delay)) {
+  } else if (now - response_time_ >= get_test_time(delay)) {
     // The later rounds were needless.
     confirmed_throughput_ = is_certain_ ? effective_throughput_ : std::nullopt;
     return Outcome::kIndependent;
@@ -207,16 +213,19 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, const DelayMonitor& delay) 
 }
 
 // How long a signal must ignore the rate. Where a bottleneck is likely, other links that yield later may sustain it.
-Duration Backoff::get_test_time(bool has_loss, const DelayMonitor& delay) const {
+Duration Backoff::get_test_time(const DelayMonitor& delay) const {
   const bool has_queue = delay.is_elevated();
-  const bool has_bottleneck = confirmed_throughput_ || known_ != Bottleneck::kNone;
-  const bool is_policed = !has_seen_queue_ && (known_ == Bottleneck::kPolicer || is_certain_);
+  const bool has_bottleneck = confirmed_throughput_ || context_.bottleneck != Bottleneck::kNone;
+  const bool is_policed = !has_seen_queue_ && (context_.bottleneck == Bottleneck::kPolicer || is_certain_);
   if (has_queue && delay.is_at_known_queue_limit()) return kKnownQueueTestTime;
   // A queue that has drained from its limit drops nothing.
   if (has_queue && delay.get_queue_delay() < overflow_delay_ - kMinDrainedDelay - delay.get_noise_margin())
     return kQueueTestTime;
-  if (is_certain_ && has_loss && has_queue) return kFullQueueTestTime;
-  if (is_policed || test_span_.get_loss_fraction() > (has_seen_severe_loss_ ? kMaxUntestedLoss : kSevereLoss))
+  if (has_starved_audio_) return kStarvedAudioTestTime;
+  if (is_certain_ && overflow_delay_ > 0us && has_queue) return kFullQueueTestTime;
+  if (is_policed ||
+      test_span_.get_loss_fraction() >
+          (has_seen_severe_loss_ || context_.bottleneck != Bottleneck::kNone ? kMaxQuicklyAcceptedLoss : kSevereLoss))
     return kPolicerTestTime;
   if (has_queue && is_certain_ && test_span_.get_send_rate() > *confirmed_throughput_ * kMaxReducedRatio)
     return kPolicerTestTime;

@@ -22,10 +22,19 @@ class Backoff {
 
   enum class Bottleneck : uint8_t { kNone, kQueue, kPolicer };
 
-  // signal_span holds the datagrams that raised the signal. usual_rate is what the link has been sending, and
-  // known is what earlier backoffs have found. has_outages tells that severe loss has recently ended by itself.
-  Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, double random_loss_fraction,
-          DataRate usual_rate, Bottleneck known, bool has_outages);
+  // What was known before the signal.
+  struct Context {
+    double random_loss_fraction = 0;
+    // What the link has been sending, and the audio that it keeps sending.
+    DataRate usual_rate;
+    DataRate protected_rate;
+    Bottleneck bottleneck = Bottleneck::kNone;
+    // Severe loss has recently ended by itself.
+    bool has_outages = false;
+  };
+
+  // signal_span holds the datagrams that raised the signal.
+  Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonitor& delay, const Context& context);
 
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
 
@@ -33,10 +42,6 @@ class Backoff {
   DataRate get_throughput() const { return throughput_; }
   // The throughput of the last round with evidence of a bottleneck. Delay with loss counts until no round responds.
   std::optional<DataRate> get_confirmed_throughput() const { return confirmed_throughput_; }
-  // A fifth more than rate was sent before this round, and less arrived.
-  bool has_failed_to_carry(DataRate rate) const {
-    return signal_span_.get_send_rate() > rate * 1.2 && signal_span_.get_throughput(0) < rate;
-  }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
   bool is_certain() const { return is_certain_; }
@@ -45,7 +50,8 @@ class Backoff {
   Duration get_overflow_delay() const { return overflow_delay_; }
   int get_round_count() const { return round_count_; }
   Instant get_start_time() const { return start_time_; }
-  // The datagrams sent in the current round.
+  // The datagrams sent before the current round, and in it.
+  const DeliverySpan& get_signal_span() const { return signal_span_; }
   const DeliverySpan& get_test_span() const { return test_span_; }
 
  private:
@@ -55,14 +61,11 @@ class Backoff {
   void confirm_round(bool is_certain = true);
   bool is_test_complete(const DelayMonitor& delay) const;
   Outcome evaluate_test(Instant now, const DelayMonitor& delay);
-  Duration get_test_time(bool has_loss, const DelayMonitor& delay) const;
+  Duration get_test_time(const DelayMonitor& delay) const;
   bool has_excess_loss(const DeliverySpan& span) const;
 
-  double random_loss_fraction_;
-  DataRate usual_rate_;
+  Context context_;
   std::optional<DataRate> confirmed_throughput_;
-  Bottleneck known_;
-  bool has_outages_;
   // The throughput of the last round that clearly helped, and the loss and delay that it left.
   std::optional<DataRate> effective_throughput_;
   double lowest_loss_ = 1;
@@ -71,6 +74,7 @@ class Backoff {
   bool is_certain_ = false;
   bool has_seen_queue_ = false;
   bool has_seen_severe_loss_ = false;
+  bool has_starved_audio_ = false;
   int round_count_ = 0;
   Duration initial_delay_;
   Instant start_time_;

@@ -8,8 +8,8 @@ namespace wovenline {
 // congestion, so a failed probe changes no flow.
 class CapacityProbe {
  public:
-  // How fast the rate grows near known_capacity: cautiously where overshoot is dropped at once, and fast where
-  // known_capacity was measured during an overload.
+  // How fast the rate grows near known_capacity: cautiously where overshoot costs audio or is dropped at once, and fast
+  // where known_capacity was measured during an overload.
   enum class Pace : uint8_t { kCautious, kNormal, kFast };
 
   CapacityProbe(Instant now, DataRate start_rate, DataRate known_capacity, Duration round_trip_time, Pace pace);

@@ -2,43 +2,23 @@
 #include "link/congestion/congestion_controller.h"
 
 #include <cmath>
-#include <utility>
 
 #include "common/prefetch.h"
 #include "common/random.h"
-#include "link/congestion/backoff.h"
+#include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
-#include "link/congestion/load_shedder.h"
-#include "link/congestion/loss_monitor.h"
+#include "link/congestion/span_builder.h"
 #include "link/congestion/stall_detector.h"
 #include "link/congestion/tolerance.h"
 
 namespace wovenline {
 namespace {
 
-constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
+constexpr Duration kRateUpdateInterval = 100ms;   // Three video frames.
+constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
 constexpr double kHoldPacingGain = 0.96;
-// Protected audio is paced at no less than these multiples of its rate: for the headers of small datagrams, for
-// repairing what congestion dropped, and with no repair while a long queue drains.
-constexpr double kAudioHeadroom = 1.25;
-constexpr double kBackoffAudioHeadroom = 1.5;
-constexpr double kDrainingAudioHeadroom = 1.1;
-// Without acknowledgements a trunk sends its usual audio with copies, but not what failover adds, and then ever less.
-constexpr double kStalledAudioHeadroom = 2.5;
-constexpr Duration kStallHalfLife = 250ms;
-constexpr Duration kBackoffStallMargin = 70ms;  // With the timeout, above two full queues of 50 ms.
-constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);
-constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
-// One audio flow and control messages.
-constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
-// Other links get this long to shed less important traffic before new, and then established, audio is shed.
-constexpr Duration kNewAudioProtectionTime = 900ms;
-constexpr Duration kEstablishedAudioProtectionTime = 1500ms;
-// New audio beyond this multiple of the usual audio plus three flows is a burst, and is not protected.
-constexpr double kMaxProtectedAudioGrowth = 1.5;
-constexpr DataRate kProtectedAudioMargin = DataRate::from_kbit_s(250);
-
+constexpr Duration kLongStall = 70ms;       // With the stall timeout, above two full queues of 50 ms.
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
 constexpr Duration kSuspicionPeriod = 1s;
@@ -48,7 +28,6 @@ constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio
 constexpr double kMinTestedDatagramRate = 2000;
 constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
-
 constexpr double kSevereLossMargin = 0.7;   // 1.5 standard deviations of one datagram's loss.
 constexpr Duration kMaxProbeDeferral = 1s;  // A probe waits this long for a queue to drain.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
@@ -75,6 +54,7 @@ class CongestionController::Implementation {
         random_(seed),
         stall_(config.kind),
         shedder_(config.kind, now),
+        audio_(config.kind),
         rate_update_time_(now) {}
 
   void record_offered_message(Priority priority, size_t size) { shedder_.record_offered_message(priority, size); }
@@ -85,47 +65,30 @@ class CongestionController::Implementation {
   }
 
   void record_feedback(Instant now, const LinkFeedback& feedback) {
-    LinkFeedback newest = feedback;
-    if (previous_feedback_ &&
-        (feedback.delivered_datagrams == 0 || feedback.send_time < previous_feedback_->send_time)) {
-      newest.send_time = previous_feedback_->send_time;
-      newest.peer_arrival_time = previous_feedback_->peer_arrival_time;
-      pending_span_ += DeliverySpan::from_feedback(newest, newest);
-      --pending_span_.feedback_count;
-      return;
-    }
-    if (feedback.delivered_datagrams == 0) return;
-    DeliverySpan span = DeliverySpan::from_feedback(previous_feedback_.value_or(feedback), feedback);
-    span += std::exchange(pending_span_, {});
-    previous_feedback_ = feedback;
+    const std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
+    if (!span) return;
     stall_.record_feedback(now, feedback);
-    delay_.add_sample(feedback, span, tolerance_.delay);
+    delay_.add_sample(feedback, *span, tolerance_.delay);
+    if (backoff_) return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, delay_));
 
-    if (backoff_) {
-      continue_backoff(now, backoff_->add_sample(now, feedback.send_time, span, delay_));
-      return;
-    }
-    loss_.add_sample(span, tolerance_.loss);
-    // The loss that was accepted together with a longer path has ended with it, or was a full queue's.
+    loss_.add_sample(*span, tolerance_.loss);
     if (delay_.is_elevated()) loss_.forget_outages();
+    // Loss that was accepted together with a longer path has ended with it, or was a full queue's.
     if (delay_.take_base_reversal()) loss_.bound_random_loss(0);
+    const DeliverySpan* signal_span = get_signal_span();
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
-      if (get_signal_span() && is_capacity_fall(*get_signal_span()))
-        start_backoff(now, *get_signal_span());
-      else if (loss_.has_signal())
-        loss_.restart_run();
-    } else if (feedback.send_time - span.send_duration <= probe_end_time_) {
-      loss_.restart_run();
-      delay_.restart_period();
-    } else if (const DeliverySpan* signal_span = get_signal_span()) {
+      if (signal_span && is_capacity_fall(*signal_span)) return start_backoff(now, *signal_span);
+      if (loss_.has_signal()) loss_.restart_run();
+    } else if (feedback.send_time - span->send_duration <= probe_end_time_) {
+      discard_signal();
+    } else if (signal_span) {
       handle_signal(now, *signal_span);
     } else if (probe_) {
-      probe_->add_sample(now, feedback.send_time, span, get_verified_loss(),
-                         delay_.get_smoothed_queue_delay() > probe_start_queue_delay_ + kQueueOnsetDelay +
-                                                                 delay_.get_noise_margin() +
-                                                                 get_transmission_allowance() ||
-                             loss_.is_suspect());
+      const Duration onset_delay =
+          probe_start_queue_delay_ + kQueueOnsetDelay + delay_.get_noise_margin() + get_transmission_allowance();
+      const bool is_suspect = delay_.get_smoothed_queue_delay() > onset_delay || loss_.is_suspect();
+      probe_->add_sample(now, feedback.send_time, *span, get_verified_loss(), is_suspect);
       capacity_ = std::max(*capacity_, probe_->get_validated_rate());
     }
   }
@@ -137,31 +100,15 @@ class CongestionController::Implementation {
     if (probe_) probe_->update_rate(now);
     stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
     // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
-    is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kBackoffStallMargin : 0us);
+    is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kLongStall : 0us);
   }
 
   std::optional<DataRate> get_pacing_rate() const {
     const std::optional<DataRate> rate = get_state_pacing_rate();
     if (!is_stalled_) return rate;
-    if (!is_trunk_) return stall_duration_ > kBackoffStallMargin ? get_min_pacing_rate() : rate;
-    const double decay = std::exp2(-std::max(to_seconds(stall_duration_) / to_seconds(kStallHalfLife) - 1, 0.0));
-    const DataRate stalled_rate = std::max(usual_audio_cost_ * (kStalledAudioHeadroom * decay), kMinStalledRate);
+    if (!is_trunk_) return stall_duration_ > kLongStall ? get_min_pacing_rate() : rate;
+    const DataRate stalled_rate = audio_.get_stalled_trunk_rate(stall_duration_);
     return std::min(rate.value_or(stalled_rate), stalled_rate);
-  }
-
-  DataRate get_min_pacing_rate() const {
-    double headroom = kAudioHeadroom / (1 - get_random_loss_fraction());
-    if (backoff_)
-      headroom = backoff_->has_long_queue() ? kDrainingAudioHeadroom : std::max(headroom, kBackoffAudioHeadroom);
-    return std::max(protected_rate_ * headroom, kMinPacingRate);
-  }
-
-  std::optional<DataRate> get_state_pacing_rate() const {
-    if (backoff_ && is_stalled_) return get_min_pacing_rate();
-    if (backoff_) return std::max(backoff_->get_pacing_rate(), get_min_pacing_rate());
-    if (!capacity_ && !is_policed_) return std::nullopt;
-    if (!capacity_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-    return std::max({*capacity_ * kHoldPacingGain, get_min_pacing_rate(), probe_ ? probe_->get_rate() : DataRate()});
   }
 
   DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
@@ -174,25 +121,24 @@ class CongestionController::Implementation {
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
  private:
-  void update_protected_limit() {
-    if (!is_trunk_) return;
-    const Priority limit = shedder_.get_limit();
-    if (!backoff_)
-      protected_limit_ = limit >= kOriginalAudioLimit      ? kOriginalAudioLimit
-                         : limit >= kEstablishedAudioLimit ? kEstablishedAudioLimit
-                                                           : 0;
-    if (shedder_.get_offered_rate(kOriginalAudioLimit) >
-        usual_audio_cost_ * kMaxProtectedAudioGrowth + kProtectedAudioMargin) {
-      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
-    }
-  }
-
-  Backoff::Bottleneck get_known_bottleneck() const {
-    if (!capacity_) return Backoff::Bottleneck::kNone;
-    return is_policed_ ? Backoff::Bottleneck::kPolicer : Backoff::Bottleneck::kQueue;
-  }
-
+  const Backoff* get_backoff() const { return backoff_ ? &*backoff_ : nullptr; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
+  DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
+  DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
+
+  std::optional<DataRate> get_state_pacing_rate() const {
+    if (backoff_) return std::max(is_stalled_ ? DataRate() : backoff_->get_pacing_rate(), get_min_pacing_rate());
+    if (capacity_)
+      return std::max({*capacity_ * kHoldPacingGain, get_min_pacing_rate(), probe_ ? probe_->get_rate() : DataRate()});
+    if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+    return std::nullopt;
+  }
+
+  // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
+  Duration get_transmission_allowance() const {
+    const bool applies = capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit;
+    return applies ? capacity_->get_time_for(kMaxPayloadSize) : 0us;
+  }
 
   // The datagrams that show congestion, or null.
   const DeliverySpan* get_signal_span() const {
@@ -200,127 +146,142 @@ class CongestionController::Implementation {
     return loss_.has_signal() ? &loss_.get_suspect_span() : nullptr;
   }
 
-  // Tells a probe's own congestion from one that the media alone would cause.
-  bool is_capacity_fall(const DeliverySpan& signal_span) const {
-    return signal_span.get_throughput(get_verified_loss()) <
-           shedder_.get_cost(shedder_.get_limit()) * kCapacityFallRatio;
+  void discard_signal() {
+    loss_.restart_run();
+    delay_.restart_period();
   }
 
-  void handle_signal(Instant now, const DeliverySpan& signal_span) {
+  // Tells congestion that the media alone would cause from a probe's own.
+  bool is_capacity_fall(const DeliverySpan& signal_span) const {
+    return signal_span.get_throughput(get_verified_loss()) < get_carried_cost() * kCapacityFallRatio;
+  }
+
+  void handle_signal(Instant now, const DeliverySpan& span) {
+    if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
     // Without media there is no rate to lower, so a test would take any queue for a longer path.
-    if (!probe_ && shedder_.get_offered_rate(shedder_.get_limit()) < kMinTestedRate) {
-      loss_.restart_run();
-      return delay_.restart_period();
-    }
-    if (probe_) {
-      return is_capacity_fall(signal_span) ? start_backoff(now, signal_span) : end_probe(now, &signal_span);
-    }
-    const bool is_thin =
-        signal_span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(signal_span.send_duration);
-    if (capacity_ || delay_.is_elevated() || !is_thin) return start_backoff(now, signal_span);
+    if (shedder_.get_offered_rate(shedder_.get_limit()) < kMinTestedRate) return discard_signal();
+    const bool is_thin = span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(span.send_duration);
+    const bool is_severe =
+        span.get_loss_fraction() > kSevereLoss + kSevereLossMargin / std::sqrt(span.get_datagram_count());
+    if (capacity_ || delay_.is_elevated() || !is_thin || is_severe) return start_backoff(now, span);
     // Repair raises the rate, which turns a policer's loss severe and leaves random loss as it is.
-    const double margin = kSevereLossMargin / std::sqrt(signal_span.get_datagram_count());
-    if (signal_span.get_loss_fraction() > kSevereLoss + margin) return start_backoff(now, signal_span);
-    if (signal_span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime)
-      return;
-    if (signal_span.get_loss_fraction() > kMaxUntestedLoss) return start_backoff(now, signal_span);
-    loss_.accept_as_random(signal_span, /*is_tested=*/false);
+    if (span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime) return;
+    if (span.get_loss_fraction() > kMaxUntestedLoss) return start_backoff(now, span);
+    loss_.accept_as_random(span, /*is_tested=*/false);
   }
 
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
-    backoff_.emplace(now, signal_span, delay_,
-                     loss_.is_tested() || delay_.is_elevated() || capacity_ ? get_verified_loss() : 0, usual_rate_,
-                     get_known_bottleneck(), loss_.has_outages());
+    Backoff::Context context{
+        .usual_rate = usual_rate_, .protected_rate = audio_.get_protected_rate(), .has_outages = loss_.has_outages()};
+    // Untested loss may be the mild beginning of the policer that now shows itself.
+    if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
+    if (capacity_) context.bottleneck = is_policed_ ? Backoff::Bottleneck::kPolicer : Backoff::Bottleneck::kQueue;
+    backoff_.emplace(now, signal_span, delay_, context);
     capacity_before_backoff_ = capacity_;
-    probe_.reset();
-    probe_end_time_ = kDistantPast;
+    cancel_probe();
     loss_.restart_run();
-    continue_backoff(now, Backoff::Outcome::kPending);
     update_limits(now);
+    continue_backoff(now, Backoff::Outcome::kPending);
+  }
+
+  std::optional<DataRate> get_backoff_capacity(Instant now, Backoff::Outcome outcome) const {
+    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_;
+    if (outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->is_certain()))
+      return backoff_->get_throughput();
+    if (backoff_->is_certain()) return backoff_->get_confirmed_throughput();
+    // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
+    const bool must_shed_audio = audio_.get_protected_limit() < kOriginalAudioLimit &&
+                                 backoff_->get_confirmed_throughput() < shedder_.get_offered_rate(kOriginalAudioLimit);
+    return must_shed_audio && outcome == Backoff::Outcome::kPending ? backoff_->get_confirmed_throughput()
+                                                                    : std::nullopt;
   }
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
-    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_.has_value();
-    std::optional<DataRate> throughput = backoff_->get_confirmed_throughput();
-    // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
-    if (!backoff_->is_certain() && throughput > shedder_.get_offered_rate(kAllAudioLimit)) throughput.reset();
-    if (outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->has_seen_queue()))
-      throughput = backoff_->get_throughput();
-    const Priority previous_protection = protected_limit_;
-    const std::optional<DataRate> previous_capacity = capacity_;
+    const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
+    const std::optional<DataRate> throughput = get_backoff_capacity(now, outcome);
     if (throughput) {
       capacity_ = std::max(*throughput, kMinPacingRate);
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
-    } else {
-      capacity_ = capacity_before_backoff_;
     }
-    if (is_trunk_ && outcome == Backoff::Outcome::kPending) reduce_audio_protection(now);
-
-    if (outcome != Backoff::Outcome::kPending) {
-      if (outcome == Backoff::Outcome::kRelieved) {
-        suspicion_time_ = now;
-        if (backoff_->get_overflow_delay() > 0us) delay_.set_known_queue_limit(backoff_->get_overflow_delay());
-        if (!backoff_->has_seen_queue() && throughput)
-          loss_.bound_random_loss(backoff_->get_test_span().get_loss_fraction());
-      }
-      if (outcome == Backoff::Outcome::kIndependent) {
-        loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
-        if (delay_.is_elevated()) delay_.raise_base_delay();
-      }
-      backoff_.reset();
-      delay_.restart_period();
-      backoff_end_time_ = now;
-      update_limits(now);
-      failed_probe_count_ = 0;
-      schedule_probe(now);
-    } else if (capacity_ != previous_capacity || protected_limit_ != previous_protection) {
-      update_limits(now);
+    if (outcome == Backoff::Outcome::kPending) {
+      if (capacity_ != previous_capacity) update_limits(now);
+      return;
     }
-  }
-
-  void reduce_audio_protection(Instant now) {
-    const Duration duration = backoff_->get_round_count() > 1 ? now - backoff_->get_start_time() : 0us;
-
-    if (duration > kNewAudioProtectionTime && backoff_->has_failed_to_carry(protected_rate_ * kDrainingAudioHeadroom))
-      protected_limit_ = std::min(protected_limit_, kEstablishedAudioLimit);
-    if (duration > kEstablishedAudioProtectionTime &&
-        backoff_->has_failed_to_carry(shedder_.get_offered_rate(kEstablishedAudioLimit)))
-      protected_limit_ = 0;
+    if (outcome == Backoff::Outcome::kRelieved) {
+      suspicion_time_ = now;
+      if (backoff_->get_overflow_delay() > 0us) delay_.set_known_queue_limit(backoff_->get_overflow_delay());
+      if (throughput && !backoff_->has_seen_queue())
+        loss_.bound_random_loss(backoff_->get_test_span().get_loss_fraction());
+    } else if (outcome == Backoff::Outcome::kIndependent) {
+      loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
+      if (delay_.is_elevated()) delay_.raise_base_delay();
+    }
+    backoff_.reset();
+    delay_.restart_period();
+    backoff_end_time_ = now;
+    failed_probe_count_ = 0;
+    schedule_probe(now);
   }
 
   void schedule_probe(Instant now) {
+    update_limits(now);
     const Duration interval = get_probe_interval(shedder_.get_limit(), failed_probe_count_);
     next_probe_time_ = now + random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
   }
 
-  // signal_span is null if the probe ended without congestion.
-  void end_probe(Instant now, const DeliverySpan* signal_span) {
-    if (signal_span) {
-      const DataRate throughput = signal_span->get_throughput(get_verified_loss());
-      capacity_ = std::min(*capacity_, std::max({throughput, probe_->get_validated_rate(),
-                                                 shedder_.get_required_budget() * (1 / kHoldPacingGain)}));
-      if (is_policed_) policer_time_ = delay_.has_signal() ? kDistantPast : now;
-      loss_.restart_run();
-      delay_.restart_period();
-    }
+  void start_probe(Instant now) {
+    using Pace = CapacityProbe::Pace;
+    const Pace queue_pace = failed_probe_count_ == 0 ? Pace::kFast : Pace::kNormal;
+    loss_.restart_run();
+    probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
+    probe_.emplace(now, get_carried_cost(), *capacity_, stall_.get_round_trip_time(),
+                   is_policed_ || shedder_.get_limit() < kOriginalAudioLimit ? Pace::kCautious : queue_pace);
+  }
+
+  void cancel_probe() {
+    probe_.reset();
+    probe_end_time_ = kDistantPast;
+  }
+
+  // The capacity may fall to what the probe measured, but not so far that media is shed.
+  void fail_probe(Instant now, const DeliverySpan& signal_span) {
+    capacity_ =
+        std::min(*capacity_, std::max({signal_span.get_throughput(get_verified_loss()), probe_->get_validated_rate(),
+                                       shedder_.get_required_budget() * (1 / kHoldPacingGain)}));
+    if (is_policed_) policer_time_ = delay_.has_signal() ? kDistantPast : now;
+    discard_signal();
+    end_probe(now);
+  }
+
+  void end_probe(Instant now) {
     probe_.reset();
     probe_end_time_ = now;
     ++failed_probe_count_;
     schedule_probe(now);
-    update_limits(now);
+  }
+
+  void update_probing(Instant now) {
+    const DataRate goal = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, former_rate_);
+    const bool is_due = probe_ || now >= next_probe_time_;
+    if (is_due && *capacity_ >= goal && shedder_.get_limit() == kNoPriorityLimit) {
+      cancel_probe();
+      capacity_.reset();
+    } else if (probe_) {
+      if (probe_->has_timed_out(now)) end_probe(now);
+    } else if (is_due && !is_stalled_ && (!delay_.is_elevated() || now >= next_probe_time_ + kMaxProbeDeferral)) {
+      start_probe(now);
+    }
   }
 
   void update_rates(Instant now) {
-    former_rate_ =
-        former_rate_ * std::max(1 - to_seconds(now - rate_update_time_) / to_seconds(kFormerRateMemory), 0.0);
+    const double elapsed = to_seconds(now - std::exchange(rate_update_time_, now));
+    former_rate_ = former_rate_ * std::max(1 - elapsed / to_seconds(kFormerRateMemory), 0.0);
     if (!is_stalled_ && !backoff_) {
-      const double weight = std::min(to_seconds(now - rate_update_time_) / to_seconds(kUsualRateAveragingTime), 1.0);
-      usual_rate_ += (shedder_.get_cost(shedder_.get_limit()) - usual_rate_) * weight;
-      usual_audio_cost_ +=
-          (shedder_.get_cost(std::min(shedder_.get_limit(), kAllAudioLimit)) - usual_audio_cost_) * weight;
+      const double weight = std::min(elapsed / to_seconds(kUsualRateAveragingTime), 1.0);
+      usual_rate_ += (get_carried_cost() - usual_rate_) * weight;
+      audio_.average_usual_rate(shedder_, weight);
     }
-    rate_update_time_ = now;
     const bool is_congested = backoff_ || is_stalled_ || now - backoff_end_time_ < kDeliveryDeadline;
     const bool has_backlog = capacity_ && !is_congested && min_queued_bytes_ > get_tolerated_backlog(*capacity_);
     min_queued_bytes_ = queued_bytes_;
@@ -329,34 +290,14 @@ class CongestionController::Implementation {
     update_limits(now);
   }
 
-  void update_probing(Instant now) {
-    const DataRate goal = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, former_rate_);
-    if (*capacity_ >= goal && shedder_.get_limit() == kNoPriorityLimit && (probe_ || now >= next_probe_time_)) {
-      probe_.reset();
-      probe_end_time_ = kDistantPast;
-      capacity_.reset();
-    } else if (probe_ && probe_->has_timed_out(now)) {
-      end_probe(now, nullptr);
-    } else if (!probe_ && now >= next_probe_time_ && !is_stalled_ &&
-               (!delay_.is_elevated() || now >= next_probe_time_ + kMaxProbeDeferral)) {
-      loss_.restart_run();
-      probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
-      probe_.emplace(now, shedder_.get_cost(shedder_.get_limit()), *capacity_, stall_.get_round_trip_time(),
-                     is_policed_                ? CapacityProbe::Pace::kCautious
-                     : failed_probe_count_ == 0 ? CapacityProbe::Pace::kFast
-                                                : CapacityProbe::Pace::kNormal);
-    }
-  }
-
   void update_limits(Instant now) {
-    update_protected_limit();
-    shedder_.update_limit(now, capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt,
-                          protected_limit_);
+    audio_.update_protection(now, shedder_, get_backoff());
+    const std::optional<DataRate> budget = capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt;
+    shedder_.update_limit(now, budget, audio_.get_protected_limit());
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
 
-    protected_rate_ = shedder_.get_offered_rate(protected_limit_);
     if (probe_) {
       tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
     } else if (capacity_) {
@@ -367,24 +308,17 @@ class CongestionController::Implementation {
     tolerance_.delay.threshold += get_transmission_allowance();
   }
 
-  // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
-  Duration get_transmission_allowance() const {
-    return capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit ? capacity_->get_time_for(kMaxPayloadSize)
-                                                                            : 0us;
-  }
-
   const bool is_trunk_;
   bool is_stalled_ = false;
   bool is_policed_ = false;
   Random random_;
+  SpanBuilder spans_;
   DelayMonitor delay_;
   LossMonitor loss_;
   StallDetector stall_;
   LoadShedder shedder_;
+  AudioGuard audio_;
   Tolerance tolerance_ = get_unlimited_tolerance(0);
-  std::optional<LinkFeedback> previous_feedback_;
-  // Reported by acknowledgements without a newer datagram.
-  DeliverySpan pending_span_;
 
   // At most one of backoff_ and probe_ is set, and probe_ only with capacity_.
   std::optional<DataRate> capacity_;
@@ -392,11 +326,6 @@ class CongestionController::Implementation {
   std::optional<Backoff> backoff_;
   std::optional<CapacityProbe> probe_;
 
-  // Priorities below this are neither shed nor paced below their cost.
-  Priority protected_limit_ = kAllAudioLimit;
-  DataRate protected_rate_;
-
-  DataRate usual_audio_cost_;
   Duration stall_duration_{};
   Duration probe_start_queue_delay_{};
   DataRate smoothing_rate_;

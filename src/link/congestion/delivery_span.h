@@ -26,16 +26,6 @@ struct DeliverySpan {
   Duration send_duration{};
   Duration arrival_duration{};
 
-  static DeliverySpan from_feedback(const LinkFeedback& previous, const LinkFeedback& feedback) {
-    return {1,
-            static_cast<double>(feedback.delivered_datagrams),
-            static_cast<double>(feedback.lost_datagrams),
-            static_cast<double>(feedback.delivered_bytes),
-            static_cast<double>(feedback.lost_bytes),
-            std::max(feedback.send_time - previous.send_time, 0us),
-            std::max(feedback.peer_arrival_time - previous.peer_arrival_time, 0us)};
-  }
-
   DeliverySpan& operator+=(const DeliverySpan& other) {
     feedback_count += other.feedback_count;
     delivered_count += other.delivered_count;
@@ -60,7 +50,13 @@ struct DeliverySpan {
     return DataRate::from_bytes(byte_count, std::max({send_duration, arrival_duration, kMinDuration}));
   }
 
+  // Clearly more than rate was sent, and less arrived.
+  bool has_failed_to_carry(DataRate rate) const {
+    return get_send_rate() > rate * kMinSendMargin && get_throughput(0) < rate;
+  }
+
  private:
+  static constexpr double kMinSendMargin = 1.2;
   static constexpr Duration kMinDuration = 1ms;
 };
 

@@ -5,8 +5,8 @@ namespace {
 
 // Above the stalls of a busy host, and low enough to notice a queue that limited trunks keep partly filled.
 constexpr DelayTolerance kUnlimitedDelay{.threshold = 22ms, .area_ms2 = 2500};
-// From the top of video2 to established audio, the threshold rises from 5 to 37 ms.
-constexpr double kDelayThresholdMsPerLevel = 8;
+// From the top of video2 to established audio, the threshold rises from 5 to 33 ms.
+constexpr double kDelayThresholdMsPerLevel = 7;
 // More than another trunk's probe for the same layer causes, and less than one for the layer below.
 constexpr double kSharedHoldAreaMs2 = 1000;
 // An access link has nobody to yield to, and its key frames queue briefly.
