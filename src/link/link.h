@@ -55,6 +55,8 @@ struct LinkStatistics {
   // Without queueing; it follows a lasting change of the path within about a second.
   Duration min_round_trip_time{};
   double loss_fraction = 0;
+  // At least loss_fraction; on a thin link it follows a jump seconds earlier.
+  double recent_loss_fraction = 0;
   DataRate send_rate;
   DataRate audio_rate;
   std::optional<DataRate> capacity;

@@ -421,6 +421,7 @@ LinkStatistics LinkSender::get_statistics() const {
   statistics.round_trip_time = detector_.get_round_trip().get_smoothed();
   statistics.min_round_trip_time = detector_.get_round_trip().get_minimum();
   statistics.loss_fraction = detector_.get_loss().get_loss_fraction();
+  statistics.recent_loss_fraction = detector_.get_loss().get_recent_loss_fraction();
   statistics.capacity = controller_.get_capacity();
   statistics.max_datagram_size = get_max_datagram_size();
   return statistics;

@@ -28,6 +28,8 @@ constexpr Duration kSilentPathRetention = 60s;
 
 // Audio is copied when retransmission alone would leave this share late.
 constexpr float kCopyMissProbability = 0.005;
+// Above the 15% that repair is designed for; acknowledgements are then lost too often for the model to hold.
+constexpr float kSevereLossFraction = 0.19;
 
 }  // namespace
 
@@ -148,7 +150,8 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
     // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
     if (share_region_pair(path, other) && (path.metrics.headroom || other.metrics.headroom)) continue;
     const bool is_independent = shared_count == 0 || other.metrics.miss_probability < path.metrics.miss_probability / 2;
-    if (path.is_healthy() && !is_independent) continue;
+    // Under severe loss any other trunk helps, and the copies reveal whether it is really as lossy as its region pair.
+    if (path.is_healthy() && !is_independent && path.metrics.max_loss_fraction < kSevereLossFraction) continue;
     const float cost = other.get_target_cost() + kSharedRegionPairCost * static_cast<float>(shared_count);
     if (cost < best_cost && from_milliseconds(other.metrics.delay_ms) < kDeliveryDeadline) {
       best = &other;
@@ -166,7 +169,8 @@ void CandidatePaths::update_choices(Instant now) {
     if (path.is_free()) continue;
     // The relay in front of a hop that sheds audio makes its own copies.
     const bool needs_copy =
-        !path.is_shedding_audio() && (!path.is_healthy() || path.metrics.miss_probability > kCopyMissProbability);
+        !path.is_shedding_audio() && (!path.is_healthy() || path.metrics.miss_probability > kCopyMissProbability ||
+                                      path.metrics.max_loss_fraction >= kSevereLossFraction);
     const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);

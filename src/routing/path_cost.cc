@@ -113,6 +113,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   for (const LinkEstimate& link : links) {
     metrics.cost += compute_link_cost(link, slack_ms);
     metrics.risk += link.risk;
+    metrics.max_loss_fraction = std::max(metrics.max_loss_fraction, link.loss_fraction);
     metrics.miss_probability += estimate_miss_probability(link, slack_ms);
     metrics.inherited_limit = std::min(metrics.inherited_limit, link.inherited_limit);
   }

@@ -57,6 +57,7 @@ struct PathMetrics {
   float cost = 0;
   float risk = 0;
   float miss_probability = 0;
+  float max_loss_fraction = 0;
   Priority priority_limit = kNoPriorityLimit;
   Priority inherited_limit = kNoPriorityLimit;
   // Of the link with the lowest limit, if any link sheds.
