@@ -26,7 +26,8 @@ constexpr size_t kRelaysPerRegion = 8;
 // 1.5 million calls use half of this.
 constexpr uint32_t kRelayCapacity = 20'000;
 constexpr double kSustainedRate = 8000;
-constexpr double kBurstRate = 50'000;
+// Above the goal of 50,000, because the achieved rate is always a little below the offered one.
+constexpr double kBurstRate = 55'000;
 
 constexpr Duration kFailoverPhaseDuration = 5s;
 constexpr Duration kCrashTime = 1s;
