@@ -233,7 +233,7 @@ void Cluster::supervise_processes() {
   for (LabNodeIndex node = 0; node < nodes_.size(); ++node) {
     if (const std::optional<int> status = nodes_[node] ? nodes_[node]->reconcile_process() : std::nullopt) {
       warnings_.push_back(get_node_name(scenario_, node) + " exited unexpectedly with status " +
-                          std::to_string(*status) + ".");
+                          std::to_string(*status));
       std::cerr << "warning: " << warnings_.back() << read_log_tail(directory_.get_log_file(node)) << '\n';
     }
   }

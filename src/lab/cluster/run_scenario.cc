@@ -89,7 +89,7 @@ void merge_machine_results(const std::vector<std::optional<std::string>>& shares
     usage.cpu_seconds += share.at("relay_cpu_seconds").get<double>();
     usage.max_memory_mib = std::max(usage.max_memory_mib, share.at("max_relay_mib").get<double>());
     clock_error_ms = std::max(clock_error_ms, share.at("clock_error_ms").get<double>());
-    for (const json& warning : share.at("warnings")) results.notes.push_back(warning);
+    for (const json& warning : share.at("warnings")) results.notes.push_back(warning.get<std::string>() + ".");
   }
   results.extra_fields["machines"] = {{"count", shares.size()},
                                       {"clock_error_bound_ms", clock_error_ms},
