@@ -15,7 +15,10 @@ struct LinkTuning {
   // The repair mechanisms, which journal/link-repair.md compares alone and together.
   bool uses_retransmission = true;
   bool uses_copies = true;
-  bool uses_tail_probes = true;
+  // From this loss on, two probes follow each burst, so that the loss estimates of a thin link have enough samples. At
+  // lower loss they repair 10 to 15 ms sooner but up to triple the datagrams; lower it if latency matters more than
+  // CPU.
+  double min_tail_probe_loss_fraction = 0.18;
   // kBlock costs the same bytes and about the same CPU time, and misses more from 20% loss on; it is for comparisons.
   ParityMode parity_mode = ParityMode::kSlidingWindow;
   // Below this loss, messages are split so that all datagrams are full and a batch is one GSO message. A split message

@@ -180,10 +180,18 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   if (probe_pacer_.is_active()) send_padding(now, sink);
 }
 
+bool LinkSender::is_outage_likely() const {
+  // A policer that has run out of tokens looks the same, and repeats would prolong that.
+  return policy_.expects_outages() && !controller_.is_policed() &&
+         liveness_.get_timeout_count() <= kMaxOutageRepeatCount;
+}
+
 void LinkSender::update_pacing(Instant now) {
   controller_.update_state(now, paced_backlog_bytes_);
   queue_.set_priority_limit(controller_.get_priority_limit());
-  pacer_.set_rate(now, controller_.get_pacing_rate().value_or(DataRate()));
+  // A stall is paced as a collapse of capacity, unless an outage explains it. Video waits either way.
+  const bool is_in_outage = controller_.is_stalled() && !controller_.get_capacity() && is_outage_likely();
+  pacer_.set_rate(now, is_in_outage ? DataRate() : controller_.get_pacing_rate().value_or(DataRate()));
   probe_pacer_.set_rate(now, liveness_.is_suspect() ? DataRate() : controller_.get_probe_rate());
 }
 
@@ -212,7 +220,7 @@ void LinkSender::run_probe_timers(Instant now) {
   const uint32_t timeout_count = liveness_.get_timeout_count();
   if (liveness_.take_probe(now)) owes_probe_ = true;
   if (liveness_.get_timeout_count() > timeout_count && is_repairable() && tuning_.uses_retransmission) {
-    const bool is_outage = policy_.expects_outages() && timeout_count < kMaxOutageRepeatCount;
+    const bool is_outage = is_outage_likely();
     if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {
@@ -310,7 +318,9 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
     parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
   }
 
-  if (packed.needs_tail_probe && tuning_.uses_tail_probes) tail_probe_count_ = kTailProbeDelays.size();
+  if (packed.needs_tail_probe &&
+      detector_.get_loss().get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction)
+    tail_probe_count_ = kTailProbeDelays.size();
   if (tail_probe_count_ > 0) {
     tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + batch_delay_;
   }
@@ -320,7 +330,7 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   datagram.repair_size = packed.retransmitted_size + packed.copied_size;
   datagram.flags |= kAckEliciting;
   // This shortens the timeout by the peer's acknowledgement delay.
-  if (packed.audio_size > 0 && policy_.expects_outages()) datagram.flags |= kAckImmediately;
+  if (packed.audio_size > 0 && is_outage_likely()) datagram.flags |= kAckImmediately;
   commit_datagram(now, datagram, sink);
 }
 

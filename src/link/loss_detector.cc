@@ -207,6 +207,7 @@ void LossDetector::remove_old_records(Instant now) {
 std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   if (delivered_count_ == 0 && lost_count_ == 0) return std::nullopt;
   loss_.record_outcomes(now, std::exchange(delivered_count_, 0), std::exchange(lost_count_, 0));
+  feedback_.burst_duration = loss_.get_burst_duration();
   const LinkFeedback feedback = feedback_;
   feedback_.delivered_datagrams = feedback_.delivered_bytes = feedback_.lost_datagrams = feedback_.lost_bytes = 0;
   return feedback;
@@ -216,11 +217,9 @@ void LossDetector::repeat_overdue_fragments(Instant now, bool is_outage) {
   const Instant sent_before = now - round_trip_.get_upper_bound();
   const uint64_t end =
       is_outage ? get_next_number() : std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
-  repeat_round_ = repeat_round_ % UINT16_MAX + 1;
   for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
     for (size_t offset = 0; offset < sent_[number].fragment_count; ++offset) {
-      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset],
-                                    is_outage ? repeat_round_ : 0, budget_);
+      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset], is_outage, budget_);
     }
   }
 }

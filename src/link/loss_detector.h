@@ -103,7 +103,6 @@ class LossDetector {
   Duration reorder_window_{};
   Duration previous_reorder_window_{};
   Instant reorder_interval_start_;
-  uint16_t repeat_round_ = 0;
   bool retransmits_media_ = true;
   // Since the last take_feedback. These count all datagrams, and feedback_ only the ack-eliciting ones.
   uint32_t delivered_count_ = 0;

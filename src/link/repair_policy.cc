@@ -25,8 +25,8 @@ constexpr double kMinBlockBytes = 1800;
 // Parity is sized for independent loss, which holds for a block that spans many bursts.
 constexpr int kMinBurstsPerBlock = 12;
 
-// Tail probes add datagrams, so they are kept for links where a late detection is likely to matter.
-constexpr double kMinTailProbeLoss = 0.025;
+// With less loss, a missing acknowledgement is as likely to mean a queue or a failure as an outage.
+constexpr double kMinOutageLoss = 0.025;
 // Shorter bursts end before a timeout could notice them.
 constexpr Duration kMinOutageDuration = 6ms;
 // A copy of all video for less loss than this would waste 50 bytes for each that it saves.
@@ -47,7 +47,7 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
 }
 
 bool RepairPolicy::expects_outages() const {
-  return conditions_.audio_loss_fraction >= kMinTailProbeLoss && conditions_.burst_duration >= kMinOutageDuration;
+  return conditions_.audio_loss_fraction >= kMinOutageLoss && conditions_.burst_duration >= kMinOutageDuration;
 }
 
 void RepairPolicy::finish_rate_interval(Duration elapsed) {
@@ -71,8 +71,7 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + similar_hops);
   RepairPlan plan{.parity_delay = std::min(allowance * 3 / 4, kMaxParityDelay)};
   if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
-  plan.needs_tail_probe =
-      slack >= round && slack_rounds < kAmpleRoundCount && conditions_.loss_fraction >= kMinTailProbeLoss;
+  plan.needs_tail_probe = slack >= round;
 
   LossProfile profile = traffic_class == TrafficClass::kAudio ? audio_profile_ : profile_;
   // Without the floor, the first round trip of a jump in loss would go unrepaired.

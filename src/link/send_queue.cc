@@ -58,6 +58,7 @@ void SendQueue::enqueue_fragment(FragmentId id, const Message& message, Transmis
       static_cast<size_t>(message.traffic_class) + (message.priority >= kFirstNewAudioPriority ? 1 : 0);
   const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
   queues_[queue_index].push_back({id, fragments_[id].size});
+  if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;
   queued_bytes_ += fragments_[id].size;
   occupied_queues_ |= 1 << queue_index;
 }
@@ -112,6 +113,7 @@ FragmentId SendQueue::take_transmission(const Transmission& transmission, size_t
     message.number = next_message_number_++;
   }
   if (size == fragment.size) {
+    fragment.has_queued_copy = false;
     pop_entry(queue_index);
     return id;
   }
@@ -167,15 +169,14 @@ void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmit
   enqueue_fragment(id, *message, TransmissionKind::kRetransmission);
 }
 
-void SendQueue::repeat_urgent_fragment(FragmentId id, uint16_t round, RepairBudget& budget) {
+void SendQueue::repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudget& budget) {
   const Message* message = find_message(id);
   if (message == nullptr || is_video(message->traffic_class)) return;
   Fragment& fragment = fragments_[id];
-  const bool is_due = round != 0 && message->traffic_class == TrafficClass::kAudio
-                          ? fragment.repeat_round != round && fragment.pending_count < kMaxPendingCount
+  const bool is_due = is_outage && message->traffic_class == TrafficClass::kAudio
+                          ? !fragment.has_queued_copy && fragment.pending_count < kMaxPendingCount
                           : fragment.pending_count == 1;
   if (!is_due || budget.charge_copies(message->traffic_class, fragment.size, 1) == 0) return;
-  fragment.repeat_round = round;
   ++fragment.pending_count;
   enqueue_fragment(id, *message, TransmissionKind::kCopy);
 }

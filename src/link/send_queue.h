@@ -64,8 +64,8 @@ class SendQueue {
   // time and budget allow. Without retransmits_media, only control messages are.
   void record_lost_fragment(Instant now, FragmentId id, bool retransmits_media, RepairBudget& budget);
   // Queues an extra transmission of a control or audio fragment whose acknowledgement is overdue, unless it has
-  // had one. With a round other than 0, audio gets one in each round.
-  void repeat_urgent_fragment(FragmentId id, uint16_t round, RepairBudget& budget);
+  // had one. With is_outage, audio gets one whenever none is queued.
+  void repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudget& budget);
 
   void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor);
 
@@ -95,8 +95,7 @@ class SendQueue {
     // Transmissions that are scheduled, queued or in flight.
     uint8_t pending_count = 0;
     bool is_acknowledged = false;
-    // The last round of repeat_urgent_fragment that included it; 0 if none did.
-    uint16_t repeat_round = 0;
+    bool has_queued_copy = false;
   };
   struct QueueEntry {
     FragmentId id : 48;

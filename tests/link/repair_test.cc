@@ -53,6 +53,13 @@ TEST(LinkRepair, AudioLeavesAsSoonAsALongOutageEnds) {
   EXPECT_EQ(chain.count_deliveries(Layer::kAudio, 3s, 3280ms).get_on_time_percent(), 100);
 }
 
+TEST(LinkRepair, OutagesOnAThinLinkAreNotTakenForAPolicer) {
+  LinkChain chain(make_single_hop("delay_ms = 25\nloss_percent = 15\nburst_ms = 10", LinkKind::kAccess));
+  chain.add_calls(1, kThreeLayers);
+  run_and_drain(chain, 200s);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2), 98);
+}
+
 class LinkParity : public testing::TestWithParam<ParityMode> {};
 
 TEST_P(LinkParity, RepairsAHopWithNoTimeForARetransmission) {

@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
+#include "link/congestion/outage_filter.h"
 #include "link/congestion/span_builder.h"
 #include "link/congestion/stall_detector.h"
 #include "link/congestion/tolerance.h"
@@ -65,8 +66,11 @@ class CongestionController::Implementation {
   }
 
   void record_feedback(Instant now, const LinkFeedback& feedback) {
-    const std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
+    std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
     if (!span) return;
+    if (!delay_.is_elevated()) {
+      span = outages_.filter_span(now, *span, feedback.burst_duration, !is_trunk_ && is_policed_ && capacity_);
+    }
     stall_.record_feedback(now, feedback);
     delay_.add_sample(feedback, *span, tolerance_.delay);
     if (backoff_) return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, delay_));
@@ -315,6 +319,7 @@ class CongestionController::Implementation {
   SpanBuilder spans_;
   DelayMonitor delay_;
   LossMonitor loss_;
+  OutageFilter outages_;
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;

@@ -16,6 +16,8 @@ struct LinkFeedback {
   Duration peer_arrival_time{};
   // Without the time that the peer held the acknowledgement.
   Duration round_trip_time{};
+  // The mean length of recent outages; near zero for independent loss.
+  Duration burst_duration{};
 };
 
 }  // namespace wovenline

@@ -18,7 +18,8 @@ void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& p
   link.trunk_batch_delay = table.get_milliseconds("trunk_batch_delay_ms", 0ms, 50ms, link.trunk_batch_delay);
   link.uses_retransmission = table.get_boolean("retransmission", link.uses_retransmission);
   link.uses_copies = table.get_boolean("copies", link.uses_copies);
-  link.uses_tail_probes = table.get_boolean("tail_probes", link.uses_tail_probes);
+  link.min_tail_probe_loss_fraction =
+      table.get_number("min_tail_probe_loss_percent", 0, 100, 100 * link.min_tail_probe_loss_fraction) / 100;
   link.parity_mode = read_parity_mode(table, link.parity_mode);
   link.max_splitting_loss_fraction =
       table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
