@@ -1,0 +1,80 @@
+# Calls per relay core
+
+## Problem
+
+The goal is 4 times coturn's calls per core on a two-relay path, with authentication and repair on. The first version
+that carried calls managed 138 to 140, against 76 for coturn and 302 for a bare loop at the same 220 calls. So the goal
+was about equal to a loop that does nothing but kernel messages.
+
+All figures are from real processes on a 32-core virtual machine that other work kept at a load average of 20 to 120.
+The machine has no performance counters.
+
+## Measuring on a noisy machine
+
+Two runs of one binary differed by up to 25%, more than any single change. What worked: run the old binary as one relay
+and the new one as the other relay of the same run, pin both to one core, compare their CPU time per caller, and swap
+sides for a second run. The same binary against itself then differs by 0.1% and 1.3%. Without pinning, one change read
+as -15% and +5%. `perf record` itself adds 18% here.
+
+## Where the time went
+
+Per caller-second at the start: 3,570 µs for 540 packets, half of them received from the caller and half sent to it.
+
+| Part | Share | Notes |
+|---|---|---|
+| `sendmmsg` | 29% | 88 messages: 50 audio, 30 video frames with GSO, the trunk and repair. Nearly half is loopback delivery to the emulator. |
+| `recvmmsg` | 12% | About 250 messages, because an access network delivers one datagram at a time. |
+| AES-GCM | 7% | Each byte is opened once and sealed once. |
+| Copies | 6% | Reassembly, the retransmission store and packing. |
+| Our own code | 43% | Flat: no function over 3%. The top entries were trivial accessors such as `Link::is_suspect`, so they were cache misses. |
+
+The expectation had been that kernel messages dominate. They were already near their minimum; the rest was per-caller
+state that had left the cache between two packets of a caller, 10 to 20 ms apart.
+
+## Each change by itself
+
+CPU per call, in two runs with the sides swapped, at 80 to 110 calls.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Batch for 1 ms instead of waking per datagram (in the baseline; [worker_loop.md](worker_loop.md)) | -26%, -20% | yes |
+| intel-ipsec-mb instead of OpenSSL (in the baseline; `WOVENLINE_IPSEC_MB`) | -20%, -21% | yes |
+| Prefetch a connection's state at its first use in a pass (not pinned) | -7.1%, -8.6% | yes |
+| Free lists outside the pool's blocks, and prefetch of the next block (not pinned) | -2.6%, -4.0% | yes |
+| Video waits for the caller's next audio packet: 25 fewer messages per caller-second | -3.8%, -5.3% | above 60% load (`video_deferral_cpu_load`) |
+| Move an early timer without loading the link | -2.1%, -1.3%, 0.0% | yes; within the noise |
+| Huge pages under the worker's heap | -4.0%, -2.3% | yes |
+| The same for the whole process, through `GLIBC_TUNABLES` with one arena | -5.1%, -4.8% | no: it needs the environment, and workers would share an arena |
+| `glibc.malloc.hugetlb=1` alone | 0.0%, -1.1% | no |
+| Link-time optimization | +0.3%, +1.7% | no |
+
+The changes after the baseline multiply to about -19%. The first huge page test read as "no gain", and nearly ended that
+line; the gain appeared only with a larger `M_TOP_PAD`, confirmed by `AnonHugePages` in `smaps_rollup`.
+
+A mistake outside the hot path: `cli/command.cc` was compiled with `-O0` to save build time, and the linker then chose
+its unoptimized copies of shared templates for the whole binary.
+
+## One worker per trunk, or a lane per worker
+
+Three workers and 110 calls, the two clusters running at the same time. One lane cost 3,580, 3,980 and 4,030 µs per
+caller-second, and three lanes 3,720, 4,140 and 4,520 (the lab ran late in the last two pairs). One lane fills its
+batches better, 97 against 111 messages, but two thirds of the packets wait for another worker's next pass: 3.6 against
+2.6 ms at the median. It also limits a trunk to one core. The default stays at a lane per worker; `lanes_per_trunk`
+selects.
+
+## Being fair to coturn
+
+The first comparison ran coturn with `--relay-threads=0`, on the guess that one thread is cheapest. With one relay thread
+it carried 68, 73 and 72 calls per core against 64, 67 and 70, so the comparison now uses that.
+
+## What remains
+
+The goal of 4 times is not met; docs/performance.md has the present ratio. The bare loop itself reached only 4.0 to 4.6
+times coturn (302 against 76, and 378 against 82), and ciphers alone add about 15% to its cost. Of the relay's time,
+about 45% is the kernel, as in the bare loop; 8% is AES-GCM; 9% is writing each packet into the retransmission store,
+whose memory is a round trip old and so out of the cache; and the rest is the link's bookkeeping, spread over dozens of
+functions. Transit is bound by the same per-byte costs: about 0.4 million packets per CPU-second, against a goal of 1.
+
+Not built: AF_XDP. It needs privileges, so it could not be the default, and it would replace `sendmmsg` and `recvmmsg`
+only. The next step for the default path is to keep sealed datagrams, not messages, in the retransmission store, which
+would save one copy, and to prefetch one datagram ahead in a batch.
