@@ -17,6 +17,7 @@ constexpr Duration kSettlingTime = 20ms;
 constexpr Duration kMinSpanDuration = 50ms;
 constexpr double kMinSpanDatagramCount = 8;
 constexpr double kMinLossDatagramCount = 32;  // Measures a loss fraction to about 0.1.
+constexpr double kPreciseDatagramCount = 150;
 constexpr Duration kMinTestDuration = 70ms;
 constexpr Duration kMaxTestDuration = 600ms;
 // Delay changes by 15% of the test's duration, which must stand out from jitter.
@@ -102,6 +103,11 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span, const Dela
     if (round_count_ > 1 || (is_confirmed_ && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
     confirmed_throughput_.reset();
     return Outcome::kTransient;
+  }
+  // Later spans measure the shares while other links already back off or stall.
+  if (is_certain_ && round_count_ == 1 && signal_span_.get_datagram_count() >= kPreciseDatagramCount) {
+    queue_delay_ = delay.get_queue_delay();
+    return Outcome::kPending;
   }
   const double ratio = recent.get_throughput(0) / signal_span_.get_throughput(0);
   if (recent.get_datagram_count() >= kMinLossDatagramCount && (ratio > kChangeRatio || ratio * kChangeRatio < 1)) {

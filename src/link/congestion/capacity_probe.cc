@@ -12,8 +12,8 @@ constexpr std::array<double, 3> kMinGrowthByPace{0.17, 0.3, 0.6};
 constexpr double kMaxGrowth = 1.5;
 // Once a queue forms it grows slowly, which gives links with less important traffic the time to yield.
 constexpr double kSuspectedGrowth = 0.06;
-constexpr double kSlowDistance = 0.1;  // Natural logarithm of the ratio to the known capacity.
-constexpr double kGrowthPerDistance = 4;
+constexpr double kSlowDistance = 0.08;  // Natural logarithm of the ratio to the known capacity.
+constexpr double kGrowthPerDistance = 5;
 // The rate overshoots by the growth during one round trip and the detection time.
 constexpr double kMaxOvershoot = 0.25;
 constexpr Duration kDetectionTime = 80ms;

@@ -8,7 +8,7 @@ constexpr DelayTolerance kUnlimitedDelay{.threshold = 22ms, .area_ms2 = 2500};
 // From the top of video2 to established audio, the threshold rises from 5 to 33 ms.
 constexpr double kDelayThresholdMsPerLevel = 7;
 // More than another trunk's probe for the same layer causes, and less than one for the layer below.
-constexpr double kSharedHoldAreaMs2 = 1000;
+constexpr double kSharedHoldAreaMs2 = 650;
 // An access link has nobody to yield to, and its key frames queue briefly.
 constexpr double kHoldAreaMs2 = 3000;
 constexpr double kMinLossIncrease = 0.03;
