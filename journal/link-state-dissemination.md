@@ -28,6 +28,7 @@ model repair, and the real link layer multiplied each message on a lossy trunk b
 | Counting records showed that 80% of the messages were urgent updates sent by second parents. Second parents now serve only the region of the failed link. | 1,129* |
 | Moves between lossy paths damped | 1,248 |
 | No tail probes for control messages | 1,270: no gain, reverted |
+| Trunks with media report their recent loss, so the flow leaves earlier (other layers changed too) | 1,100 |
 
 **Remaining limit.** The peak is on the relay that carries a call out of the lossy region, in the 3 s before the flow
 moves. Its 39 idle lossy trunks take 400 to 550 kbit/s. The rest is that one call's audio: up to five copies on the

@@ -22,5 +22,10 @@ only cause.
 **Idle links look better than they are.** In a brownout, the loss estimate of an idle trunk lags by many seconds, and
 the lowest of many noisy estimates is always too low. Flows in `probe_storm` went from one lossy trunk to the next: 5.3
 route changes per flow. Pooling the estimates of a region pair, raising a trace of loss towards the loss that media
-measures in that region, and adding 70% of the loss cost to the stickiness gave 2.3 (simulated; most of the rest are
+measures in that region, and adding 70% of the loss cost to the stickiness gave 2.3 (simulated; the count includes
 audio copies that arrive first).
+
+The pooling has a cost. When one relay pair alone went to 40% loss, its clean sibling inherited that loss, got no traffic
+and was never measured; the fault search found flows that stayed for 4 to 6 s. Audio is now copied to any other trunk
+from 19% loss, and trunks with media report their recent loss. The flows still take about 4 to 6 s to move, but their
+audio is covered meanwhile. Route changes in `probe_storm` rose to 8.1 per flow; `world` stayed at 0.43.
