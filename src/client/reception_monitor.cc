@@ -7,9 +7,9 @@
 namespace wovenline {
 namespace {
 
-// Six of the 250 packets in 5 s are the least that leave under 98%. The window is longer by the time that a loss takes
-// to be noticed and confirmed.
-constexpr int kDegradedLossCount = 6;
+// Five packets leave a 5 s window under 98% when the sender's timing puts only 249 in it. The window here is longer by
+// the time that a loss takes to be noticed and confirmed.
+constexpr int kDegradedLossCount = 5;
 constexpr Duration kLossWindow = 5s + 2 * kDeliveryDeadline;
 // Above a deadline's worth of packets that may still arrive, plus those that decide the status.
 constexpr int kMaxMissingCount = 128;

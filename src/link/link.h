@@ -103,8 +103,9 @@ class Link {
   void set_background(bool is_background);
 
   // Visits each media message that is unacknowledged, still in time and not visited before, so that the caller can
-  // send it on another link too.
-  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor);
+  // send it on another link too. Without marks_visited, a later call visits the same messages again.
+  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
+                            bool marks_visited = true);
 
   // Media is carried if its priority is below this limit.
   Priority get_priority_limit() const;

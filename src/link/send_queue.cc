@@ -181,7 +181,8 @@ void SendQueue::repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudg
   enqueue_fragment(id, *message, TransmissionKind::kCopy);
 }
 
-void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor) {
+void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
+                                     bool marks_visited) {
   const uint64_t end_index = messages_.get_end_index();
   for (uint64_t index = messages_.get_begin_index(); index < end_index; ++index) {
     Message& message = messages_[index];
@@ -189,7 +190,7 @@ void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes
         message.latest_departure < now) {
       continue;
     }
-    message.is_visited = true;
+    message.is_visited = marks_visited;
     visitor(message.bytes.get_bytes(), {message.priority, message.latest_departure, message.hops_ahead});
   }
 }

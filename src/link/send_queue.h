@@ -67,7 +67,8 @@ class SendQueue {
   // had one. With is_outage, audio gets one whenever none is queued.
   void repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudget& budget);
 
-  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor);
+  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
+                            bool marks_visited);
 
   QueueMask get_occupied_queues() const { return occupied_queues_; }
   size_t get_queued_bytes() const { return queued_bytes_; }

@@ -74,12 +74,14 @@ void TrunkConnection::check_overload() {
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
   if (!is_onset || link_.is_suspect()) return;
-  link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
+  const auto copy_message = [this](Bytes message, const MessageOptions& /*options*/) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
     --packet->header.hop_index;
     worker_.forwarder.copy_around_bottleneck(*packet);
-  });
+  };
+  // A dead hop looks overloaded just before it is suspect, and its failover needs all of these messages.
+  link_.visit_unacknowledged(worker_.now, copy_message, /*marks_visited=*/false);
 }
 
 Instant TrunkConnection::run_maintenance() {

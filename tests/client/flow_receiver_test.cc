@@ -81,8 +81,8 @@ TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   }
 }
 
-TEST(ReceptionMonitorTest, SixLossesInFiveSecondsDegradeAndFiveDoNot) {
-  for (int loss_count : {5, 6}) {
+TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
+  for (int loss_count : {4, 5}) {
     ReceptionMonitor monitor(Instant{-10s});
     bool was_degraded = false;
     for (int index = 0; index < 1000; ++index) {
@@ -94,7 +94,7 @@ TEST(ReceptionMonitorTest, SixLossesInFiveSecondsDegradeAndFiveDoNot) {
       }
       was_degraded = monitor.is_audio_degraded(now) || was_degraded;
     }
-    EXPECT_EQ(was_degraded, loss_count == 6);
+    EXPECT_EQ(was_degraded, loss_count == 5);
     EXPECT_FALSE(monitor.is_audio_degraded(Instant{20s}));
   }
 }

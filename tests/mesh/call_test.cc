@@ -54,6 +54,18 @@ TEST(CallTest, BothCallersLearnOfAOneWayOutageWithinASecondAndRecover) {
   EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
 }
 
+TEST(CallTest, CutOfABusyTrunkLosesNeitherAudioNorVideo) {
+  MemoryMesh mesh({{}, {}, {}});
+  for (CallId call_id = 1; call_id < 4; ++call_id) mesh.add_call(call_id).first.payload_sizes = {120, 700, 1200, 1500};
+  auto [first, second] = mesh.add_call(5);
+  first.payload_sizes = {120, 700, 1200, 1500};
+  mesh.run_for(2s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != mesh.get_address(1) || datagram.destination != mesh.get_address(2);
+  };
+  EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));
+}
+
 TEST(CallTest, MutedCallStaysConnected) {
   MemoryMesh mesh({{}, {}});
   auto [first, second] = mesh.add_call(5);
