@@ -337,6 +337,10 @@ void AttachmentSet::check_primary() {
   // A relay that is still heard has not crashed. The caller's own link is probably congested, and copies would add to
   // that, so they wait until a standby proves otherwise.
   const bool is_audible = is_primary_audible();
+  // A new primary would have to measure the same bottleneck again, by overloading it.
+  if (is_audible && link->get_priority_limit() < kNoPriorityLimit &&
+      context_.now - outage_start_time_ < kFirstPromotionDelay)
+    return;
   if (is_suspect && !has_collected_ && (!is_audible || find_answering_standby() != nullptr))
     collect_unacknowledged(true);
   if (context_.now >= next_standby_probe_time_) {

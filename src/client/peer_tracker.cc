@@ -158,14 +158,16 @@ bool PeerTracker::needs_other_relays(bool is_degraded) const {
          (service.route_suspect || silence > kBlackHoleSearchDelay);
 }
 
+uint8_t PeerTracker::count_access_layers() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr) return kLayerCount;
+  return std::min({primary->get_state().service.downlink_layer_count, report_.downlink_layer_count,
+                   count_carried_layers(primary->get_link()->get_priority_limit())});
+}
+
 bool PeerTracker::is_path_congested() const {
   const RelayConnection* primary = attachments_.get_primary();
-  if (primary == nullptr) return false;
-  const ServiceState& service = primary->get_state().service;
-  // At most audio and the lowest video layer fit on one of the access links.
-  const uint8_t layer_count = std::min({service.downlink_layer_count, report_.downlink_layer_count,
-                                        count_carried_layers(primary->get_link()->get_priority_limit())});
-  return service.trunk_congested || layer_count <= 2;
+  return count_access_layers() <= 2 || (primary != nullptr && primary->get_state().service.trunk_congested);
 }
 
 void PeerTracker::search_alternates() {
@@ -184,7 +186,9 @@ void PeerTracker::search_alternates() {
     return;
   }
   report_copy_end_time_ = now + kCopyHoldTime;
-  if (is_unheard || get_silence_duration() < kFastSearchTime) audio_copy_end_time_ = report_copy_end_time_;
+  // An access link that holds only audio does not hold it twice, so reports search alone.
+  if ((is_unheard || get_silence_duration() < kFastSearchTime) && count_access_layers() > 1)
+    audio_copy_end_time_ = report_copy_end_time_;
   if (attempt_start_time_ == kNever && has_heard_peer()) attachments_.retry_failed_relays();
   attempt_start_time_ = std::min(attempt_start_time_, now);
   if (now - attempt_start_time_ >= kAttemptTime) {

@@ -38,6 +38,8 @@ class PeerTracker {
   bool is_report_fresh() const;
   bool needs_other_relays(bool is_degraded) const;
   void search_alternates();
+  // How many layers, counted from audio, all known directions of both access links carry.
+  uint8_t count_access_layers() const;
   bool is_path_congested() const;
   void request_location();
   RelayId find_better_primary() const;
