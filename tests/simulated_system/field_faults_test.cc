@@ -87,11 +87,11 @@ windows = [{ name = "outvoted", from_s = 11, until_s = 14 }])"),
 
 TEST(FieldFaults, MediaContinuesWhenLargeDatagramsVanish) {
   for (const std::string event : {R"(action = "brownout", region = "a")", R"(action = "set_access", group = "main")"}) {
-    const Json report =
-        Simulation(make_scenario(kCalls + "duration_s = 20\nevents = [{ at_s = 3, mtu = 1124, " + event +
-                                 " }]\nwindows = [{ name = \"adapted\", from_s = 8, until_s = 20 }]"),
-                   1)
-            .finish_run();
+    const std::string text = fmt::format(R"({}duration_s = 20
+events = [{{ at_s = 3, mtu = 1124, {} }}]
+windows = [{{ name = "adapted", from_s = 8, until_s = 20 }}])",
+                                         kCalls, event);
+    const Json report = Simulation(make_scenario(text), 1).finish_run();
     EXPECT_EQ(report["exit_status"], 0) << event;
     EXPECT_GE(get_field(report, "/audio/min_flow_on_time_percent"), 98) << event;
     EXPECT_GE(get_field(report, "/windows/adapted/video1/on_time_percent"), 98) << event;
@@ -202,11 +202,10 @@ windows = [{ name = "joined", from_s = 26, until_s = 40 }])",
 TEST(FieldFaults, AudioLeavesARelayThatAcknowledgesButDoesNotForward) {
   const std::string cut = R"({ at_s = 0, action = "cut_link", between = ["a", "b"] })";
   for (const std::string target : {"a-0", "c-0", "c-1", "b-1"}) {
-    const Json report =
-        Simulation(make_scenario(kCalls + "duration_s = 15\nevents = [" + cut +
-                                 ", { at_s = 6, action = \"black_hole\", target = \"" + target + "\" }]"),
-                   1)
-            .finish_run();
+    const std::string text = fmt::format(R"({}duration_s = 15
+events = [{}, {{ at_s = 6, action = "black_hole", target = "{}" }}])",
+                                         kCalls, cut, target);
+    const Json report = Simulation(make_scenario(text), 1).finish_run();
     EXPECT_EQ(report["exit_status"], 0) << target;
     EXPECT_LE(get_field(report, "/audio/max_gap_ms"), 1000) << target;
   }

@@ -17,7 +17,8 @@ constexpr size_t kMaxCallerPartitionCount = 96;
 // Work is in datagrams per simulated second, and a thread handles about 150,000 per real second.
 constexpr double kDatagramsPerThread = 75'000;
 constexpr double kIdleDatagramsPerRelay = 1000;
-constexpr size_t kMaxSuggestedThreadCount = 24;
+// In the largest scenarios one relay is about this share of the work, so more threads gain nothing.
+constexpr size_t kMaxSuggestedThreadCount = 30;
 
 Duration find_least_delay(const Scenario& scenario) {
   Duration delay = kMaxLookahead;

@@ -1,0 +1,37 @@
+# The simulator's engine
+
+**Problem.** `herding.toml` has 64,000 callers and about 14 million datagrams per simulated second. It must play in 10
+minutes, and one seed must give one result, also on a shared machine.
+
+**Options for parallelism.** Only the last was built.
+
+- One event queue: at the measured 11 to 19 µs per datagram, over an hour.
+- Optimistic simulation with rollback: the real `Relay` and `Client` cannot be copied or undone.
+- Conservative steps with one partition per region: long steps (up to 5 ms), but in `herding` two regions hold every caller.
+- Chosen: conservative steps, with partitions that depend on the scenario alone. Regions, unless one has over 1,500
+  callers; then single relays and steps of 0.25 ms. Shared caps run in a second phase of each step, on sorted input.
+
+A round ends when its tasks are done, not when all threads have arrived, and a waiting thread spins for only 60 µs.
+
+**Where the time goes** (perf, shared 32-core VM). The profile is flat: no function has over 7.5% with thousands of
+callers, the engine's own functions about 15%, and AES-GCM 5%. Time is cache misses in each caller's state:
+
+| Scenario | Callers | CPU µs per datagram |
+|---|---|---|
+| `first_call` | 80 | 5.5 |
+| `world_320` | 10,500 | 11 (3 threads) to 23 (24 threads on a loaded machine) |
+| `herding` | 64,000 | 16 to 19 |
+
+| Change | Result |
+|---|---|
+| Skip payloads and ciphers, as first planned | Not built: the profile bounds its gain near 10%, and the result would no longer check them. |
+| Huge pages for malloc, 5,080 callers, one thread, four runs at once | 12.3 and 14.4 s against 15.9 and 17.9 s. Kept. A first comparison with 24 threads under a changing load showed nothing (16.8 against 19.4 µs of CPU per datagram, but less progress). |
+| Prefetch of the next datagram and of each receiver | Kept, but not measured by itself. |
+| Split regions from 1,500 callers instead of 6,000, so that `world_320` is split | By estimate: its largest region has 23% of the callers and would bound the speed-up near 8. |
+
+**What went wrong.** Short steps do collapse on a busy machine, despite the task pool: a thread that is descheduled inside
+a task stalls the step. At a load average of 50 to 70, split `world_320` on 6 threads used 1.3 cores and made 0.06 million
+datagrams a second; unsplit on 4 threads it had made about 0.2 million. The split is for idle machines.
+
+**Not tried.** A caller's input is known 10 ms ahead, so all of one caller's events of that span could run together, with
+its state in the cache once. The estimate is 25 to 30% of the total.
