@@ -44,7 +44,10 @@ The first `probe_storm.toml` had a lateness of 3,873 ms at p99, with the emulato
 3. With the run in a group of its own at a higher weight: 1.9 ms, and the scenario passed. That is a property of a
    shared machine, so the product does nothing about it; `docs/lab.md` asks for an idle one.
 
-Each setting alone, under those conditions (8 s of brownout and restart, one run each):
+Later, `probe_storm_uneven.toml` was 4.9 and 5.9 s late in two runs. During the second, `vmstat` showed 30 to 50%
+steal. The report now has a note when the hypervisor withholds 5% or more, so that this is not taken for the emulator.
+
+Each setting alone, in a group of its own (8 s of brownout and restart, one run each):
 
 | | Lateness p99 |
 |---|---|
@@ -64,3 +67,4 @@ there are 14 workers instead of 10, and own losses count only over the measured 
 lost and 3.1 ms at p99.
 
 The scenario was expected to be 1.3 million datagrams/s. It is about 0.75 million, because trunks pack small packets.
+A run of 1,100 calls, to reach that rate anyway, was invalid on the saturated machine (106 ms), so it is not shown.

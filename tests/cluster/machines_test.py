@@ -69,7 +69,7 @@ class MachinesTest(ProcessTestCase):
 
     def test_a_run_survives_the_loss_of_a_machine_without_callers(self):
         report = self.run_on_machines(MESH, "10.0.0.1,10.0.0.2,10.0.0.3/relays+control", "2")
-        self.assertIn("Machine 2 was lost", report["notes"][0])
+        self.assertIn("Machine 2 was lost", str(report["notes"]))
         self.assertIsNone(report["wire"]["relay_pairs"])
 
     def test_a_bad_machine_list_names_the_cause(self):

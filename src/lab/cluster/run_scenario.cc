@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <fstream>
 #include <iostream>
 
 #include "lab/checker/record_file.h"
@@ -15,6 +16,18 @@ using nlohmann::json;
 
 // The shell's exit status after signal N is this plus N.
 constexpr int kSignalStatusBase = 128;
+// From here on, the hypervisor is a likely cause of lateness.
+constexpr double kNotableStealPercent = 5;
+
+// The CPU time that the hypervisor has withheld since boot, per core: the eighth number of /proc/stat.
+Duration read_steal_time() {
+  std::ifstream statistics("/proc/stat");
+  std::string label;
+  std::array<double, 8> ticks{};
+  statistics >> label;
+  for (double& value : ticks) statistics >> value;
+  return from_seconds(ticks.back() / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN));
+}
 
 // Adds up the local relays.
 RelayResourceUsage read_relay_usage(Cluster& cluster) {
@@ -38,8 +51,15 @@ std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
   };
   while (cluster.get_scenario_time() < 0us) run_once(0us);
   const RelayResourceUsage start_usage = read_relay_usage(cluster);
+  const Duration start_steal_time = read_steal_time();
   while (cluster.get_scenario_time() < cluster.get_scenario().duration) run_once(cluster.get_scenario().duration);
   const RelayResourceUsage end_usage = read_relay_usage(cluster);
+  std::vector<std::string> warnings = cluster.get_warnings();
+  const double steal_percent = 100.0 * (read_steal_time() - start_steal_time) / cluster.get_scenario().duration;
+  if (steal_percent >= kNotableStealPercent) {
+    warnings.push_back(fmt::format("The hypervisor withheld {:.0f}% of machine {}'s CPU time", steal_percent,
+                                   cluster.get_layout().get_local_index()));
+  }
   while (!record) run_once(Duration::max());
   // The other machines' callers need this machine's nodes until they have checked their admissions.
   cluster.get_machines().gather_values("load", "");
@@ -48,7 +68,7 @@ std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
                                    {"relay_cpu_seconds", end_usage.cpu_seconds - start_usage.cpu_seconds},
                                    {"max_relay_mib", end_usage.max_memory_mib},
                                    {"clock_error_ms", to_milliseconds(cluster.get_machines().get_max_clock_error())},
-                                   {"warnings", cluster.get_warnings()}}};
+                                   {"warnings", warnings}}};
 }
 
 // Machine 0 ends up with the records of all machines in record.
