@@ -11,9 +11,10 @@ namespace {
 
 // All costs are in transmissions of the message. These are the costs of missing the deadline, by traffic class: one
 // more copy is sent while it lowers the chance of a miss by more than their inverse.
-constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 20'000, 200, 120, 80};
-// An independent loss ruins the two or three other packets of its frame too, whereas an outage takes them anyway.
-constexpr double kBurstMissCostFactor = 0.5;
+constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 3000, 160, 100, 70};
+// An independent loss of video ruins the other packets of its frame too, whereas an outage takes them anyway. For
+// audio the reverse holds: isolated misses are concealed, and those of an outage are heard.
+constexpr std::array<double, kTrafficClassCount> kBurstMissCosts{200, 20'000, 100, 60, 40};
 // The cost of delaying audio by one round. It makes audio travel twice from about 6% loss on.
 constexpr double kAudioRoundCost = 16;
 constexpr int kMaxCopyCount = 4;
@@ -37,6 +38,36 @@ struct RetryDelay {
 };
 constexpr std::array<RetryDelay, 3> kRetryDelays{{{1, 0, 0.7}, {1.1, 0.8, 0.22}, {1.3, 2.5, 0.08}}};
 
+// What the table assumes of cheap parity: its block size, and the slack that collecting a block takes.
+constexpr size_t kAssumedBlockSize = 12;
+constexpr double kMinParitySlack = 0.25;
+
+struct ParityChoice {
+  size_t count;
+  // Of the parity and of the symbols that it fails to recover.
+  double cost;
+};
+
+ParityChoice solve_parity(size_t source_count, double loss_fraction, double mean_penalty) {
+  const double loss = std::min(loss_fraction, kLossLevels.back());
+  // A lost symbol stays lost if parity_count or more of the others are lost too. That is the chance that fewer than
+  // source_count of them arrive, so each added symbol subtracts one term of a negative binomial distribution.
+  const double unprotected_cost = static_cast<double>(source_count) * loss * mean_penalty;
+  double unrecovered = 1;
+  double term = std::pow(1 - loss, source_count);
+  double best_cost = unprotected_cost;
+  size_t best_count = 0;
+  for (size_t count = 1; static_cast<double>(count) < best_cost && count <= source_count + kMaxCopyCount; ++count) {
+    unrecovered -= term;
+    term *= loss * static_cast<double>(source_count + count - 1) / static_cast<double>(count);
+    if (const double cost = static_cast<double>(count) + unrecovered * unprotected_cost; cost < best_cost) {
+      best_cost = cost;
+      best_count = count;
+    }
+  }
+  return {best_count, best_cost};
+}
+
 template <typename Value>
 using Grid = std::array<std::array<Value, kMaxSlackStep + 1>, kMaxHopCount + 1>;
 
@@ -47,8 +78,8 @@ class TableSolver {
   TableSolver(LossProfile profile, TrafficClass traffic_class)
       : loss_(kLossLevels[profile.loss_level]),
         burst_(kBurstLevels[profile.burst_level]),
-        miss_cost_(kMissCosts[static_cast<size_t>(traffic_class)] *
-                   (is_video(traffic_class) && burst_ > 0 ? kBurstMissCostFactor : 1)),
+        miss_cost_((burst_ > 0 ? kBurstMissCosts : kMissCosts)[static_cast<size_t>(traffic_class)]),
+        has_cheap_parity_(profile.has_cheap_parity),
         round_cost_(traffic_class == TrafficClass::kAudio ? kAudioRoundCost : 0) {}
 
   std::unique_ptr<Grid<RedundancyChoice>> solve_table() {
@@ -82,6 +113,10 @@ class TableSolver {
         best.copy_spacing = burst_ > 0 ? spacing : 0;
       }
     }
+    if (has_cheap_parity_ && best.copy_count > 0 && slack >= kMinParitySlack) {
+      const double parity_cost = solve_parity(kAssumedBlockSize, loss_, penalty).cost / kAssumedBlockSize;
+      best_cost = std::min(best_cost, 1 + get_cost(hops - 1, slack) + parity_cost);
+    }
     costs_[hops][step] = best_cost;
     return best;
   }
@@ -107,6 +142,7 @@ class TableSolver {
   double loss_;
   double burst_;
   double miss_cost_;
+  bool has_cheap_parity_;
   double round_cost_;
   Grid<double> costs_{};
 };
@@ -127,35 +163,22 @@ RedundancyChoice choose_redundancy(LossProfile profile, TrafficClass traffic_cla
                                    uint8_t hops_ahead) {
   struct Table {
     std::once_flag solved;
-    // Never freed, so that a link on another thread can outlive the destruction of static objects. At most 2.5 MiB.
+    // Never freed, so that a link on another thread can outlive the destruction of static objects. At most 3 MiB.
     const Grid<RedundancyChoice>* choices = nullptr;
   };
-  static std::array<std::array<std::array<Table, kTrafficClassCount>, kBurstLevels.size()>, kLossLevels.size()> tables;
+  static std::array<std::array<std::array<Table, kTrafficClassCount>, kBurstLevels.size() + 1>, kLossLevels.size()>
+      tables;
 
-  Table& table = tables[profile.loss_level][profile.burst_level][static_cast<size_t>(traffic_class)];
+  // Cheap parity needs independent loss, so it takes the place of one more burst level.
+  const size_t variant = profile.has_cheap_parity ? kBurstLevels.size() : profile.burst_level;
+  Table& table = tables[profile.loss_level][variant][static_cast<size_t>(traffic_class)];
   std::call_once(table.solved, [&] { table.choices = TableSolver(profile, traffic_class).solve_table().release(); });
   const auto step = static_cast<size_t>(std::clamp<double>(slack_rounds * kStepsPerRound, 0, kMaxSlackStep));
   return (*table.choices)[std::min<int>(hops_ahead, kMaxHopCount)][step];
 }
 
 size_t choose_parity_count(size_t source_count, double loss_fraction, double mean_penalty) {
-  const double loss = std::min(loss_fraction, kLossLevels.back());
-  // A lost symbol stays lost if parity_count or more of the others are lost too. That is the chance that fewer than
-  // source_count of them arrive, so each added symbol subtracts one term of a negative binomial distribution.
-  const double unprotected_cost = static_cast<double>(source_count) * loss * mean_penalty;
-  double unrecovered = 1;
-  double term = std::pow(1 - loss, source_count);
-  double best_cost = unprotected_cost;
-  size_t best_count = 0;
-  for (size_t count = 1; static_cast<double>(count) < best_cost && count <= source_count + kMaxCopyCount; ++count) {
-    unrecovered -= term;
-    term *= loss * static_cast<double>(source_count + count - 1) / static_cast<double>(count);
-    if (const double cost = static_cast<double>(count) + unrecovered * unprotected_cost; cost < best_cost) {
-      best_cost = cost;
-      best_count = count;
-    }
-  }
-  return best_count;
+  return solve_parity(source_count, loss_fraction, mean_penalty).count;
 }
 
 }  // namespace wovenline

@@ -18,6 +18,8 @@ struct RedundancyChoice {
 struct LossProfile {
   uint8_t loss_level = 0;
   uint8_t burst_level = 0;
+  // The link is busy enough for parity to replace the copies of video, which makes running out of rounds cheaper.
+  bool has_cheap_parity = false;
 
   static LossProfile from_measurements(double loss_fraction, double burst_rounds);
 };

@@ -22,6 +22,8 @@ constexpr Duration kMaxCopyGrace = 20ms;
 constexpr Duration kMaxParityDelay = 70ms;
 // For a single datagram, parity costs as much as copies and arrives later.
 constexpr double kMinBlockBytes = 1800;
+// Per round: a block of a dozen datagrams then takes half a round.
+constexpr double kMinCheapParityBytes = 30'000;
 // Parity is sized for independent loss, which holds for a block that spans many bursts.
 constexpr int kMinBurstsPerBlock = 12;
 
@@ -43,6 +45,8 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   conditions_ = conditions;
   const double burst_rounds = to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration);
   profile_ = LossProfile::from_measurements(conditions.loss_fraction, burst_rounds);
+  profile_.has_cheap_parity =
+      profile_.burst_level == 0 && candidate_rate_.get_bytes_in(conditions.round_duration) >= kMinCheapParityBytes;
   audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
 }
 

@@ -102,7 +102,7 @@ TEST(RedundancyTable, CopiesGrowAsRoundsRunOut) {
   EXPECT_EQ(choose_redundancy(profile, TrafficClass::kVideo2, 4, 0).copy_count, 0);
   EXPECT_EQ(choose_redundancy(profile, TrafficClass::kVideo2, 0.5, 0).copy_count, 2);
   EXPECT_EQ(choose_redundancy(profile, TrafficClass::kAudio, 4, 0).copy_count, 1);
-  EXPECT_EQ(choose_redundancy(profile, TrafficClass::kAudio, 0.5, 0).copy_count, 4);
+  EXPECT_EQ(choose_redundancy(profile, TrafficClass::kAudio, 0.5, 0).copy_count, 3);
 }
 
 TEST(RedundancyTable, ParityForOneSymbolEqualsItsCopies) {
