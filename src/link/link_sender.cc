@@ -1,3 +1,4 @@
+// When the sending direction sends. link_sender_datagrams.cc builds the datagrams.
 #include "link/link_sender.h"
 
 #include <algorithm>
@@ -5,28 +6,16 @@
 namespace wovenline {
 namespace {
 
-constexpr size_t kDatagramOverhead = kDataHeaderSize + kDataTagSize;
 // One GSO message holds 64 KiB, so waiting for more gains nothing.
 constexpr size_t kMaxBatchBytes = 60'000;
-// Room that a datagram keeps free so that parity for it fits the same MTU, and room for a usual acknowledgement.
-constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
-constexpr size_t kUsualAckSize = 32;
-// A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
-constexpr size_t kMaxAlignmentPadding = 40;
-// From this rate on, datagrams of unequal sizes would cost a quarter of a core in kernel messages.
-constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
 // Copies included. With one video layer, audio sent twice is 28% of a call.
 constexpr double kMaxCheapAudioShare = 0.35;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
 // The pacer wakes the link at most this often.
 constexpr Duration kPacingQuantum = 1ms;
-// On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
-constexpr Duration kMaxPaddingDuration = 10ms;
 // Repair covers this much loss beyond what the congestion controller has accepted as random. More is likely overload.
 constexpr double kMaxUnverifiedLoss = 0.17;
-// Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
-constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr uint32_t kMaxOutageRepeatCount = 12;
 // Long enough to average several video frames.
@@ -281,149 +270,6 @@ void LinkSender::update_parity_encoder() {
   } else if (!is_useful && parity_ && parity_->get_settled_number() == UINT64_MAX) {
     parity_.reset();
   }
-}
-
-size_t LinkSender::get_max_datagram_size() const {
-  const size_t packet_size = is_repairable() ? detector_.get_path_mtu().get_packet_size() : PathMtu::kMaxPacketSize;
-  return packet_size - path_.remote.ip.get_header_size();
-}
-
-bool LinkSender::is_splitting_preferred() const {
-  return policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
-         statistics_.send_rate > kMinForcedSplittingRate || policy_.is_parity_dominant(statistics_.send_rate);
-}
-
-void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
-  const size_t max_size = get_max_datagram_size();
-  OpenDatagram datagram = open_datagram(sink, max_size);
-  append_ack(now, datagram);
-  const PackingRules rules{
-      .queues = queues,
-      .splits_messages = is_splitting_preferred(),
-      .allows_parity = parity_ != nullptr,
-      .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
-  const MutableBytes space =
-      datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(),
-                              datagram.writer.get_remaining_size() - (parity_ ? kParityReserve : 0));
-  const PackedChunks packed = ChunkPacker(queue_, detector_, policy_, budget_).pack_chunks(now, rules, space);
-  const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
-
-  const bool is_protected = packed.parity_penalty > 0;
-  const size_t unused_size = datagram.writer.get_remaining_size() - (is_protected ? kSymbolNumberSize : 0);
-  if (packed.is_full && unused_size <= kMaxAlignmentPadding) append_zeros(datagram, unused_size);
-  if (is_protected) {
-    datagram.flags |= kProtected;
-    datagram.writer.write<uint16_t>(next_symbol_number_++);
-    parity_->add_symbol(detector_.get_next_number(), chunks, packed.parity_penalty, packed.parity_due_time);
-    parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
-  }
-
-  if (packed.needs_tail_probe &&
-      detector_.get_loss().get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction)
-    tail_probe_count_ = kTailProbeDelays.size();
-  if (tail_probe_count_ > 0) {
-    tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + batch_delay_;
-  }
-  statistics_.retransmitted_bytes += packed.retransmitted_size;
-  statistics_.redundant_bytes += packed.copied_size;
-  rate_interval_audio_bytes_ += packed.audio_size;
-  datagram.repair_size = packed.retransmitted_size + packed.copied_size;
-  datagram.flags |= kAckEliciting;
-  // This shortens the timeout by the peer's acknowledgement delay.
-  if (packed.audio_size > 0 && is_outage_likely()) datagram.flags |= kAckImmediately;
-  commit_datagram(now, datagram, sink);
-}
-
-void LinkSender::send_parity(Instant now, DatagramSink& sink) {
-  OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
-  datagram.repair_size = parity_->get_parity_size();
-  // The MTU fell after the sources were sent.
-  if (datagram.repair_size > datagram.writer.get_remaining_size()) return parity_->discard_parity();
-  parity_->write_parity(datagram.writer);
-  // The sender holds retransmissions until it hears what the last parity achieved.
-  const bool ends_block = !parity_->has_parity() && tuning_.parity_mode == ParityMode::kBlock;
-  datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
-  statistics_.redundant_bytes += datagram.repair_size;
-  commit_datagram(now, datagram, sink);
-}
-
-void LinkSender::send_padding(Instant now, DatagramSink& sink) {
-  while (std::max(probe_pacer_.get_ready_time(), pacer_.get_ready_time()) <= now) {
-    if (queue_.peek_transmission(now, kAllQueues)) {
-      send_chunks(now, kAllQueues, sink);
-      continue;
-    }
-    OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
-    datagram.flags |= kAckEliciting;
-    datagram.padding_size = std::min(datagram.writer.get_remaining_size(),
-                                     static_cast<size_t>(probe_pacer_.get_rate().get_bytes_in(kMaxPaddingDuration)));
-    append_zeros(datagram, datagram.padding_size);
-    commit_datagram(now, datagram, sink);
-  }
-}
-
-void LinkSender::send_mtu_probe(Instant now, DatagramSink& sink) {
-  const size_t packet_size = detector_.get_path_mtu().take_probe_size(now);
-  OpenDatagram datagram = open_datagram(sink, packet_size - path_.remote.ip.get_header_size());
-  datagram.is_mtu_probe = true;
-  datagram.padding_size = datagram.writer.get_remaining_size();
-  append_zeros(datagram, datagram.padding_size);
-  commit_datagram(now, datagram, sink);
-}
-
-LinkSender::OpenDatagram LinkSender::open_datagram(DatagramSink& sink, size_t max_size) {
-  const MutableBytes buffer = sink.begin_datagram();
-  OpenDatagram datagram{buffer, ByteWriter(buffer.subspan(kDataHeaderSize, max_size - kDatagramOverhead))};
-  // commit_datagram stores the flags here.
-  datagram.writer.write<uint8_t>(0);
-  return datagram;
-}
-
-void LinkSender::append_ack(Instant now, OpenDatagram& datagram) {
-  if (!std::exchange(owes_ack_, false)) return;
-  datagram.flags |= acks_.write_ack(now, detector_.get_loss().get_recent_loss_fraction(), datagram.writer);
-}
-
-void LinkSender::append_zeros(OpenDatagram& datagram, size_t size) {
-  const MutableBytes padding = datagram.writer.reserve_bytes(size);
-  std::fill(padding.begin(), padding.end(), 0);
-}
-
-void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink) {
-  const size_t size = datagram.writer.get_size() + kDatagramOverhead;
-  const size_t ip_size = size + path_.remote.ip.get_header_size();
-  // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
-  if (owes_probe_ && ip_size <= PathMtu::kMinPacketSize) {
-    datagram.flags |= kAckEliciting | kAckImmediately;
-    owes_probe_ = false;
-  }
-  const uint64_t number = detector_.get_next_number();
-  datagram.buffer[kDataHeaderSize] = datagram.flags;
-  cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
-  sink.commit_datagram(path_, size);
-
-  const uint64_t settled_number = std::min(parity_ ? parity_->get_settled_number() : UINT64_MAX, number + 1);
-  detector_.record_datagram(
-      {.send_time = now,
-       .unsettled_count = static_cast<uint16_t>(std::min<uint64_t>(number + 1 - settled_number, UINT16_MAX)),
-       .ip_size = static_cast<uint16_t>(ip_size),
-       .flags = datagram.flags,
-       .is_mtu_probe = datagram.is_mtu_probe});
-  ++statistics_.sent_datagrams;
-  statistics_.sent_bytes += ip_size;
-  if ((datagram.flags & kAckEliciting) != 0) {
-    controller_.record_sent_datagram(now, ip_size, datagram.repair_size, datagram.padding_size);
-    pacer_.record_sent_bytes(ip_size);
-    probe_pacer_.record_sent_bytes(ip_size);
-    liveness_.record_eliciting_send(now);
-    liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
-  }
-}
-
-void LinkSender::prefetch_storage() const {
-  controller_.prefetch_state();
-  queue_.prefetch_storage();
-  detector_.prefetch_storage();
 }
 
 LinkStatistics LinkSender::get_statistics() const {

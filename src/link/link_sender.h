@@ -31,6 +31,9 @@ class LinkSender {
   void prefetch_key() const { cipher_.prefetch_key(); }
 
  private:
+  // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
+  static constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
+
   // A datagram in the sink's buffer. writer appends to its plaintext.
   struct OpenDatagram {
     MutableBytes buffer;
