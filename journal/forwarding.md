@@ -67,6 +67,9 @@ selects.
 The first comparison ran coturn with `--relay-threads=0`, on the guess that one thread is cheapest. With one relay thread
 it carried 68, 73 and 72 calls per core against 64, 67 and 70, so the comparison now uses that.
 
+The first search for the highest load also halved the number of calls after an invalid run. On a busy machine it
+took coturn down to one call, where wake-ups dominate, which would have inflated our ratio. It now stays at 30 or more.
+
 ## What remains
 
 The goal of 4 times is not met; docs/performance.md has the present ratio. The bare loop itself reached only 4.0 to 4.6

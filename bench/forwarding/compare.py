@@ -113,10 +113,13 @@ class Comparison:
             if run.keeps_quality and run.valid:
                 highest_passed = call_count
                 call_count = int(call_count * TARGET_CPU_LOAD / run.cpu_load)
-            else:
+            elif run.valid or highest_passed:
                 lowest_failed = call_count
+            else:
+                # The machine is busy. Fewer calls would not help, and would understate the contender.
+                continue
             call_count = min(call_count, (highest_passed + lowest_failed) // 2)
-            if call_count < max(highest_passed * MIN_STEP_FACTOR, 1):
+            if call_count < max(highest_passed * MIN_STEP_FACTOR, FIRST_CALL_COUNT / 2):
                 break
         return highest_passed or FIRST_CALL_COUNT
 
