@@ -47,6 +47,7 @@ The oracle was wrong once: a drained relay whose callers cannot leave exits at i
 | 1 to 1,000 | First version | 19 (1.9%) |
 | 1,001 to 3,000 | With the relay search | 27 (1.35%) |
 | 10,001 to 20,000 | With all but the last two rows of the first table | 85 (0.85%), 4 of them silent starvation |
+| 20,001 to 30,000 | With all of them, and the same hour's fixes to congestion control and routing | 53 (0.53%), none of them a violation |
 
 **What remains.** Caps so small that probes, standbys and copies are most of the traffic; a black hole together with a
 second fault; one relay pair at 40% loss that flows leave only after 4 to 6 s (seed 13982); and a ticket that lists only
