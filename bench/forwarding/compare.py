@@ -25,6 +25,9 @@ FIRST_CALL_COUNT = 60
 TARGET_CPU_LOAD = 0.9
 MIN_STEP_FACTOR = 1.1
 MAX_SEARCH_RUN_COUNT = 6
+# A search run is short, so its highest count can fail in a final run. That is repeated at a lower count.
+MAX_FINAL_ATTEMPT_COUNT = 3
+RETRY_CALL_FACTOR = 0.85
 
 
 @dataclass
@@ -62,6 +65,8 @@ class Comparison:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
         self.runs: list[Run] = []
+        self.call_counts: dict[str, dict[str, int]] = (
+            json.loads(arguments.calls_from.read_text())["call_counts"] if arguments.calls_from else {})
 
     def measure_run(self, topology: str, contender: str, phase: str, call_count: int, seed: int) -> Run:
         build_directory: Path = self.arguments.build_directory
@@ -79,7 +84,10 @@ class Comparison:
             command = [build_directory / "bench/forwarding/forwarding_peers", contender, scenario_file, directory]
         result = subprocess.run([*shlex.split(self.arguments.prefix), *command], capture_output=True, text=True)
         if not report_file.exists():
-            raise SystemExit(f"{contender} wrote no report:\n{result.stderr}")
+            # Under overload a contender can fail to start its calls.
+            print(f"{topology} {contender} wrote no report for {call_count} calls: {result.stderr}", flush=True)
+            self.runs.append(Run(topology, contender, phase, seed, call_count, 0, 0, 0, {}, 0, False, False))
+            return self.runs[-1]
         report = json.loads(report_file.read_text())
 
         links = [CAPACITY_SCENARIO["calls"][0]["access"]] * 2 + CAPACITY_SCENARIO["links"][:relay_count - 1]
@@ -123,20 +131,28 @@ class Comparison:
                 break
         return highest_passed or FIRST_CALL_COUNT
 
+    def measure_final_run(self, topology: str, contender: str, seed: int) -> float | None:
+        """Returns the calls per core of a valid run that kept quality. Any other run stays in the record, and is
+        followed by one at a lower load unless --calls is given."""
+        call_counts = self.call_counts[topology]
+        for _ in range(1 if self.arguments.calls else MAX_FINAL_ATTEMPT_COUNT):
+            run = self.measure_run(topology, contender, "final", call_counts[contender], seed)
+            if run.keeps_quality and run.valid:
+                return run.calls_per_core
+            call_counts[contender] = self.arguments.calls or max(int(RETRY_CALL_FACTOR * run.calls), 1)
+        return None
+
     def compare_contenders(self, topology: str) -> dict[str, float | None]:
-        """Returns each contender's median calls per core, over its final runs that kept quality. A final run that
-        does not stays in the record, and is followed by one at a lower load."""
-        contenders = [contender for contender in CONTENDERS if contender != "bare" or not self.arguments.skip_bare]
-        call_counts = {contender: self.find_highest_call_count(topology, contender) for contender in contenders}
-        results: dict[str, list[float]] = {contender: [] for contender in contenders}
+        """Returns each contender's median calls per core."""
+        call_counts = self.call_counts.setdefault(topology, {})
+        results: dict[str, list[float]] = {contender: [] for contender in self.arguments.contenders}
+        for contender in results:
+            call_counts[contender] = (self.arguments.calls or call_counts.get(contender)
+                                      or self.find_highest_call_count(topology, contender))
         for repeat_index in range(self.arguments.repeats):
-            for contender in contenders:
-                run = self.measure_run(topology, contender, "final", call_counts[contender], seed=2 + repeat_index)
-                if not (run.keeps_quality and run.valid):
-                    call_counts[contender] = max(int(0.85 * call_counts[contender]), 1)
-                    run = self.measure_run(topology, contender, "final", call_counts[contender], 2 + repeat_index)
-                if run.keeps_quality and run.valid:
-                    results[contender].append(run.calls_per_core)
+            for contender, values in results.items():
+                if value := self.measure_final_run(topology, contender, self.arguments.first_seed + repeat_index):
+                    values.append(value)
         return {contender: statistics.median(values) if values else None for contender, values in results.items()}
 
 
@@ -146,19 +162,26 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=12, help="measured time of a final run; a search run has half")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--prefix", default="", help="a command to put before each run, such as 'taskset -c 0-15'")
-    parser.add_argument("--skip-bare", action="store_true", help="leave out the bare loop")
+    parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=CONTENDERS)
+    parser.add_argument("--topologies", nargs="+", choices=TOPOLOGIES, default=list(TOPOLOGIES))
+    parser.add_argument("--calls", type=int, help="run this number of calls instead of searching")
+    parser.add_argument("--calls-from", type=Path, help="use an earlier result's call counts instead of searching")
+    parser.add_argument("--first-seed", type=int, default=2, help="of the final runs; the search uses seed 1")
     arguments = parser.parse_args()
     comparison = Comparison(arguments)
     result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count()}
-    for topology in TOPOLOGIES:
+    is_complete = True
+    for topology in arguments.topologies:
         medians = comparison.compare_contenders(topology)
-        ours, coturn = medians["wovenline"], medians["coturn"]
+        is_complete = is_complete and all(medians.values())
+        ours, coturn = medians.get("wovenline"), medians.get("coturn")
         result[f"{topology}_calls_per_core"] = medians
         result[f"{topology}_ratio"] = ours / coturn if ours and coturn else None
     print(json.dumps(result))
+    result["call_counts"] = comparison.call_counts
     result["runs"] = [asdict(run) for run in comparison.runs]
     (arguments.build_directory / "bench/forwarding.json").write_text(json.dumps(result, indent=2) + "\n")
-    return 0 if all(result[f"{topology}_ratio"] for topology in TOPOLOGIES) else 1
+    return 0 if is_complete else 1
 
 
 if __name__ == "__main__":
