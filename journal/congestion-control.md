@@ -27,6 +27,7 @@ evidence. Capacity is sought with padding, so that a failed probe changes no flo
 | New flows stay on the used trunk of a bottleneck | overload, seeds 1 and 2: 43% and 45% | 99.97% and 99.8% |
 | Unlimited threshold from 42 to 22 ms, with an area | overload failed on 3 of 4 seeds | 0 of 6 |
 | No failover on a caller's own full link | tiny_cell: 10.6 s gap, worst flow 48% | 1.0 to 1.3 s, 94% |
+| A backoff that sheds new audio fills 60% of its estimate | overload_burst, 12 seeds: 2 fail, 6 have bad windows | 1 and 2 |
 
 ## Wrong guesses
 
@@ -49,11 +50,14 @@ A starvation timer that outlasts single backoffs, for `audio_overload.toml`: 64,
 60, 64 and 59% without. The cause lies elsewhere: the audio floor of 1.5 times keeps the queue overflowing for 1.5 s, and
 failover starts meanwhile. A floor that falls as soon as audio fails to arrive is the next thing to try.
 
+Protecting established audio for 2.5 s instead of 1.5 s: overload_burst still failed on the same two seeds.
+
 ## Remaining limits
 
 - `long_queue.toml` cannot reach 98% for its flows by much: the queue holds 500 ms before the first feedback (about 200 ms),
   and must drain to 230 ms. A sender that then stopped entirely would lose about 25 packets of the 28 allowed; ours loses 42,
   because it keeps sending audio.
-- In capacity_fall, drops at the policer in the worst second are near the 10% target, on either side. They are the probes,
-  which must overshoot to see loss. Cautious growth took them from 19 to 28% to this level.
+- In capacity_fall, drops at the policer in the worst second miss the 10% target on most seeds. They are the probes,
+  which must overshoot to see loss. Cautious growth took them from 19 to 28% down to 12.5% or less; after the outage
+  filter and other changes were merged, three of six seeds were at 18 to 21% again. The cause was not isolated.
 - The layers of two trunks converge in one to three probes, so a very uneven first split shows in video0 for 2 to 3 s.

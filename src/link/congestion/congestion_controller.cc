@@ -19,6 +19,9 @@ constexpr Duration kRateUpdateInterval = 100ms;   // Three video frames.
 constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
 constexpr double kHoldPacingGain = 0.96;
+// While a backoff sheds new audio, only this share of the capacity is filled. The first estimates of several trunks
+// add up to more than the link, and established audio is lost for as long as the queue overflows.
+constexpr double kAudioBurstGain = 0.6;
 constexpr Duration kLongStall = 70ms;       // With the stall timeout, above two full queues of 50 ms.
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -296,7 +299,10 @@ class CongestionController::Implementation {
 
   void update_limits(Instant now) {
     audio_.update_protection(now, shedder_, get_backoff());
-    const std::optional<DataRate> budget = capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt;
+    const bool is_audio_burst =
+        backoff_ && audio_.get_protected_limit() == kEstablishedAudioLimit && shedder_.get_limit() < kAllAudioLimit;
+    const double gain = is_audio_burst ? kAudioBurstGain : kHoldPacingGain;
+    const std::optional<DataRate> budget = capacity_ ? std::optional(*capacity_ * gain) : std::nullopt;
     shedder_.update_limit(now, budget, audio_.get_protected_limit());
     is_policed_ = now - policer_time_ < kPolicerMemory;
     if (is_policed_)
