@@ -36,6 +36,9 @@ constexpr Duration kSettlingTime = 1200ms;
 constexpr Duration kOverloadHoldTime = 2s;
 // On a congested path a short interruption is a full queue, and copies would prolong it.
 constexpr Duration kCongestedSearchDelay = 400ms;
+// A one-way cut soon stops the peer's reports too, because their trunk gets no acknowledgements. So its first report of
+// silence decides, unless another one revokes it within this time.
+constexpr Duration kUnheardTime = 500ms;
 
 }  // namespace
 
@@ -64,6 +67,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   }
   if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
   report_ = *arrival.report;
+  unheard_since_ = report_.peer_silent ? std::min(unheard_since_, now) : kNever;
   attachments_.set_peer_access_round_trip_time(report_.access_round_trip_time);
   report_epoch_ = header.epoch;
   report_send_time_ = arrival.send_time;
@@ -99,7 +103,9 @@ bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival
 
 Reception PeerTracker::get_peer_reception() const {
   const bool is_settled = report_arrival_time_ - first_arrival_time_ >= kSettlingTime;
-  return is_settled ? std::min(report_.reception, Reception::kUnreachable) : Reception::kGood;
+  if (!is_settled) return Reception::kGood;
+  if (context_.now - unheard_since_ >= kUnheardTime) return Reception::kUnreachable;
+  return std::min(report_.reception, Reception::kUnreachable);
 }
 
 AttachmentList PeerTracker::list_heard_ingress_relays() const {

@@ -52,6 +52,8 @@ class PeerTracker {
   MeshTime report_send_time_;
   Instant report_arrival_time_ = kDistantPast;
   Instant first_arrival_time_ = kNever;
+  // Since when the peer has reported that it does not hear this caller.
+  Instant unheard_since_ = kNever;
   Instant last_arrival_time_;
   Instant starvation_time_ = kNever;
   Instant last_audio_time_ = kDistantPast;

@@ -66,6 +66,24 @@ TEST(CallTest, CutOfABusyTrunkLosesNeitherAudioNorVideo) {
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));
 }
 
+TEST(CallTest, SenderLearnsOfAOneWayTrunkCutWithinASecond) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  const SocketAddress first_address = first.address;
+  const SocketAddress second_address = second.address;
+  const auto is_first_side = [&](const SocketAddress& address) {
+    return address == first_address || address == mesh.get_address(1);
+  };
+  mesh.run_for(3s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return !is_first_side(datagram.source) ||
+           (datagram.destination != second_address && datagram.destination != mesh.get_address(2));
+  };
+  mesh.run_for(1s);
+  EXPECT_EQ(first.client->get_status(), CallStatus::kUnreachable);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kUnreachable);
+}
+
 TEST(CallTest, MutedCallStaysConnected) {
   MemoryMesh mesh({{}, {}});
   auto [first, second] = mesh.add_call(5);
