@@ -36,3 +36,28 @@ carries about one datagram in 10 ms.
 
 **Remaining limit.** A path whose emulated delay is below the real network's, such as 0.25 ms inside a region, is late
 by the difference.
+
+## Runs on real machines
+
+Virtual machines of 8 AMD EPYC cores each, 2 to 4 ms apart, with a limit of 20,000 open files. One run each.
+
+| Scenario | Machines | Result | Emulator lateness p99 |
+|---|---|---|---|
+| first_call | 4 | Passed, but video2 was 83.7%, against 99.5% on one machine | Valid |
+| extra/power_loss | 10 | Passed | 2.1 ms |
+| world | 10 | Every target met, 0% bad windows | 11.8 ms, invalid |
+| world_320 with a fifth of its calls | 40 | Audio 99.995%, 0.04% bad windows | 14.6 ms, invalid |
+| world_320 | 60 | Collapse: audio 10.6%, 18.9 wire bytes per payload byte, every machine saturated | 69 ms, invalid |
+| world_320, with the budget on path searches and the tunnels' hold | 110 | Audio 99.72%, 3.4% bad windows, longest gap 2.6 s | 36 ms, invalid |
+| extra/herding_audio | 110 | Collapse: audio 3.5% | 2,423 ms, invalid |
+
+In the last world_320 run the hypervisor withheld 5 to 38% of the CPU time of 43 machines.
+
+In herding_audio, machine 0's emulator ran out of file descriptors during the 32,000 simultaneous admissions, and the
+control nodes, whose traffic crosses the emulators, lost their quorum repeatedly. One machine also applies each cap, here
+to about 2 Gbit/s each way. Not tried: control nodes on machines of their own, ramped admissions, and larger machines.
+
+The 60-machine collapse suggested that copies of copies multiply when every hop is suspect. Letting only a flow's own audio
+branch changed nothing in a simulation of 24 relays that each pause for 80 to 250 ms in turn (3.442 against 3.440 wire
+bytes per payload byte, audio 99.32% against 99.26%), so it was not kept. The cause of the collapse under CPU starvation is
+not known beyond the path searches.
