@@ -49,9 +49,9 @@ TEST(PathOracle, CountsAReturningPathOnlyAfterTheSettlingTime) {
 }
 
 TEST(PathOracle, RejectsPathsThatAreTooSlowLossyOrNarrow) {
-  for (const std::string condition : {"delay_ms = 170", "loss_percent = 16", "capacity_mbit_s = 0.1"}) {
-    EXPECT_THAT(list_spans(kCutDirectLink + R"({ at_s = 2, action = "brownout", region = "c", )" + condition + " }"),
-                ElementsAre(Pair(0s, 2s)));
+  const std::string brownout = kCutDirectLink + R"({ at_s = 2, action = "brownout", region = "c", )";
+  for (const char* condition : {"delay_ms = 170", "loss_percent = 16", "capacity_mbit_s = 0.1"}) {
+    EXPECT_THAT(list_spans(brownout + condition + " }"), ElementsAre(Pair(0s, 2s)));
   }
 }
 
