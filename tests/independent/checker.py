@@ -50,7 +50,7 @@ class Flow:
         self.call, self.group, self.sender, self.receiver = call, group, sender, receiver
         self.name = f"{call['name']} {sender['instance_id']}->{receiver['instance_id']}"
         self.join_s = max(sender["start_s"], receiver["start_s"])
-        self.start_s = max(self.join_s + START_GRACE_S, 0)
+        self.start_s = self.join_s + START_GRACE_S
         self.end_s = min(sender["end_s"], receiver["end_s"], call.get("delete_start_s", math.inf))
         if "killed_s" in sender or "killed_s" in receiver or "delete_start_s" in call:
             self.end_s -= DEADLINE_S
@@ -185,6 +185,9 @@ class Checker:
             return
         bad_starts = [start for direction in (flow, reverse_flow) for start, percent in direction.list_windows(0.1)
                       if percent < 99]
+        if abs(flow.sender["start_s"] - flow.receiver["start_s"]) > START_GRACE_S:
+            # One caller was absent until join_s, so the window that ends then was not healthy.
+            bad_starts.append(flow.join_s - WINDOW_S)
         for start_s, end_s, status, reason in list_alarm_spans(flow.receiver):
             # Loss in the second before the flow counts is not in its windows, and neither is loss after its end.
             from_s, until_s = max(start_s, flow.start_s + STATUS_LIMIT_S), min(end_s, flow.end_s)

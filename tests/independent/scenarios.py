@@ -225,6 +225,30 @@ SCENARIOS = [
          make_event(28, 30, "kill", target="control-leader", disk="empty"),
          make_event(33, 35, "kill", target="a-0"), make_event(36, 37, "kill", target="b-0")],
         PAIR_BACKGROUND),
+    Scenario(
+        "ring_at_relay_limit", 40, dict.fromkeys("abcdefghij", 1),
+        [make_link(first, second, 12) for first, second in zip("abcdefghij", "bcdefghija")],
+        [Group("six_relays", 4, ("a", "f"), (150,)), Group("nine_relays", 3, ("a", "c"), outages=((3, 12), (26, 33)))],
+        [make_event(3, 12, "cut_link", between=["b", "c"]), make_event(18, 23, "cut_link", between=["h", "i"]),
+         make_event(26, 33, "black_hole", target="b-0")],
+        [make_background("a", "d", 5)]),
+    Scenario(
+        "silent_relays", 44, UNEVEN_REGIONS, UNEVEN_LINKS,
+        [Group("ab", 8, ("a", "b"), (150,)), Group("local", 3, ("a", "a")), Group("cd", 3, ("c", "d")),
+         Group("restart", 3, ("d", "a"), restarts=((5, 5.01), (15, 15.01), (24, 27)))],
+        [make_event(3, 9, "black_hole", target="a-0"), make_event(3, 9, "black_hole", target="b-0"),
+         make_event(13, 19, "black_hole", target="a"),
+         make_event(23, 29, "pause", target="a"), make_event(23, 29, "pause", target="d"),
+         make_event(33, 40, "black_hole", target="b-1"), make_event(33.1, 40, "kill", target="b-0"),
+         make_event(35, 40, "black_hole", target="c-0")],
+        ZIPF_CHURN),
+    Scenario(
+        "greedy_neighbours", 36, {"a": 2, "b": 2}, [make_link("a", "b", 30, capacity_mbit_s=7, queue_ms=40)],
+        [Group("video", 6, ("a", "b"), THREE_LAYERS), Group("arriving", 8, ("b", "a"), (150,), start_s=4, ramp_s=16)],
+        [make_event(10, 28, "set_link", between=["a", "b"], loss_percent=8, burst_ms=10),
+         make_event(22, 30, "drain", target="a-0")],
+        [make_background("a", "b", 4, [300, 500], rate_multiplier=6, start_s=2)],
+        audio_spans=((0, 10), (10, 22), (22, 34)), checks_layer_order=True),
 ]
 
 # Negative control: with repair off and the only path cut without a declared outage, the check must fail.
