@@ -312,6 +312,21 @@ TEST_F(SupervisionTest, NodesWorkOverTlsAndExitCleanly) {
   expect_all_calls_present();
 }
 
+TEST_F(SupervisionTest, SecondProcessOfARunningNodeExitsWithoutRemovingItsMember) {
+  create_cluster();
+  const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(follower) + ".toml");
+  // With the same data_directory, the directory's lock would stop the second process.
+  std::string config = read_file(path);
+  config.insert(config.find(".disk'"), ".copy");
+  write_file_atomically(path, config);
+  const CommandResult result = cluster_->run_command({}, follower);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, HasSubstr("cannot bind"));
+  EXPECT_THAT(result.output, testing::Not(HasSubstr("etcd")));
+  EXPECT_THAT(cluster_->read_logs(), testing::Not(HasSubstr("removing etcd member")));
+}
+
 TEST_F(SupervisionTest, LowDiskSpaceRefusesAdmissionsAndLosesNone) {
   create_cluster();
   admit_call("kept");

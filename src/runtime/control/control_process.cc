@@ -81,6 +81,7 @@ class ControlNode {
           [this](const HttpRequest& request, const HttpResponder& respond) { respond(handle_admin_request(request)); });
     }
     log_info("control node is listening", {{"name", settings->name}, {"address", settings->listen.to_string()}});
+    supervisor_.start_repair_thread();
   }
 
   ~ControlNode() {

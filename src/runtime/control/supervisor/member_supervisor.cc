@@ -43,6 +43,9 @@ MemberSupervisor::MemberSupervisor(const LiveConfig& config)
       editor_(config, etcd_, peers_) {
   status_.has_data = has_etcd_data(*config.get_config());
   monitor_thread_.emplace([this] { return monitor_member(); });
+}
+
+void MemberSupervisor::start_repair_thread() {
   repair_thread_.emplace([this] { return repair_member(); });
 }
 

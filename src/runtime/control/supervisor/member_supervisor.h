@@ -18,6 +18,10 @@ class MemberSupervisor {
   // Stops etcd, which first hands over its leadership.
   ~MemberSupervisor();
 
+  // Call it once the node has bound its ports. Joining removes this node's previous member, which must not happen
+  // while another process with the same configuration runs that member.
+  void start_repair_thread();
+
   MemberStatus get_status() const;
   // Executes a request of PeerClient::send_command. It may block for seconds. Throws ClusterError.
   nlohmann::json execute_command(std::string_view command, const nlohmann::json& arguments);
