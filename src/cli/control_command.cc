@@ -8,6 +8,7 @@
 #include "runtime/control/control_process.h"
 #include "runtime/control/supervisor/operator_commands.h"
 #include "runtime/control/supervisor/peer_client.h"
+#include "runtime/operator/certificates.h"
 
 namespace wovenline {
 namespace {
@@ -49,6 +50,9 @@ void register_control_command(Command root) {
     }
     // The constructor loads the TLS files.
     const HttpClient client(make_peer_client_config(config));
+    if (const auto url = HttpUrl::parse_text(config.get_own_node().url); url && config.tls) {
+      check_certificate(config.tls->certificate_file, url->host);
+    }
     fmt::print("{} is valid\n", arguments->config_file);
     return 0;
   });

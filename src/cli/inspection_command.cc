@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "common/input_error.h"
 #include "runtime/operator/mesh_views.h"
 
 namespace wovenline {
@@ -30,6 +31,10 @@ std::shared_ptr<ViewArguments> register_view(Command& command, const ViewFetcher
                      "Instead of --config: the directory of a cluster from `up`");
   command.add_flag("--json", arguments->prints_json, "Print JSON instead of tables");
   command.set_action([arguments, fetch_view, print_view] {
+    if (arguments->state_directory.empty() && !std::filesystem::exists(arguments->config_file)) {
+      throw InputError(arguments->config_file +
+                       " does not exist; pass --config with the operator.toml that `init` wrote, or --state-dir");
+    }
     ControlClient client(arguments->state_directory.empty() ? load_operator_config(arguments->config_file)
                                                             : load_lab_operator_config(arguments->state_directory));
     const json view = fetch_view(client, *arguments);

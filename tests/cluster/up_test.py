@@ -114,6 +114,11 @@ class UpTest(ProcessTestCase):
         for url in [self.cluster["launcher_url"], self.cluster["control_urls"][0] + "/v1/mesh"]:
             with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
                 send_request(url, "another-token")
+        self.assertIn("pass --config", self.run_wovenline("status", "--config", "o.toml", expected_status=2).stderr)
+        (self.directory / "old.token").write_text("another-token")
+        (self.directory / "o.toml").write_text(
+            f"control_urls = {self.cluster['control_urls']}\napi_token_file = 'old.token'")
+        self.assertIn("old.token", self.run_wovenline("status", "--config", "o.toml", expected_status=2).stderr)
 
     def test_views_and_dashboard_show_an_injected_fault(self):
         self.start_cluster()

@@ -29,6 +29,15 @@ class InitTest(ProcessTestCase):
             for path in [*paths, sample]:
                 self.run_wovenline(role, "--config", path, "--check")
 
+    def test_the_check_refuses_the_certificate_of_another_node(self):
+        self.initialize_mesh()
+        nodes = self.directory / "mesh/nodes"
+        for name in ["control.pem", "control.key"]:
+            shutil.copy(nodes / "control-1" / name, nodes / "control-0")
+        refusal = self.run_wovenline("control", "--config", nodes / "control-0/control.toml", "--check",
+                                     expected_status=2)
+        self.assertIn("control.pem does not name 192.0.2.10", refusal.stderr)
+
     def test_secrets_are_random_private_and_only_where_needed(self):
         output = self.initialize_mesh().stdout
         self.initialize_mesh(name="other")
@@ -59,8 +68,8 @@ class InitTest(ProcessTestCase):
         for old, new, cause in [('"fra-1"', '"../x"', "name"), ('"fra-1"', '"fra-0"', "another node"),
                                 ('"192.0.2.2"', '"192.0.2.1"', "also the address of fra-0"),
                                 ('"192.0.2.2"', '"0.0.0.0"', "wildcard"), ('"10.0.0.2"', '"::1"', "same family"),
-                                ("workers", "threads", "threads")]:
-            error = self.initialize_mesh(HOSTS.replace(old, new), expected_status=2).stderr
+                                ("workers", "threads", "threads"), ('"frankfurt"', '"Frankfurt"', "letter case")]:
+            error = self.initialize_mesh(HOSTS.replace(old, new, 1), expected_status=2).stderr
             self.assertRegex(error, rf"hosts.toml:\d+: .*{cause}")
             self.assertFalse((self.directory / "mesh").exists())
 

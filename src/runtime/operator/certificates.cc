@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "common/input_error.h"
+#include "runtime/support/files.h"
 #include "wire/crypto.h"
 
 namespace wovenline {
@@ -95,6 +96,19 @@ CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string&
                              {NID_authority_key_identifier, "keyid"},
                              {NID_subject_alt_name, alternative_names}},
                             issuer.get(), issuer_key.get());
+}
+
+void check_certificate(const std::filesystem::path& path, const std::string& host) {
+  const std::string text = read_file(path);
+  const OpenSslPointer<X509> certificate(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr),
+                                         X509_free);
+  if (!certificate) throw InputError(path.string() + " is not a PEM certificate");
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0)
+    throw InputError(path.string() + " has expired");
+  if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) != 1 &&
+      X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) != 1) {
+    throw InputError(path.string() + " does not name " + host + ", the host of this node's URL");
+  }
 }
 
 }  // namespace wovenline

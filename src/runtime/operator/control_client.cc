@@ -37,9 +37,9 @@ OperatorConfig load_operator_config(const std::filesystem::path& path) {
   for (const std::string& url : config.control_urls) {
     if (!HttpUrl::parse_text(url)) root.reject_value("control_urls", "must have the form https://HOST:PORT");
   }
-  const std::filesystem::path token_file = root.get_path("api_token_file");
+  config.token_file = root.get_path("api_token_file");
   root.reject_unknown_keys();
-  const std::string tokens = read_trimmed_file(token_file);
+  const std::string tokens = read_trimmed_file(config.token_file);
   config.api_token = tokens.substr(0, tokens.find_first_of(" \t\r\n"));
   return config;
 }
@@ -48,7 +48,7 @@ OperatorConfig load_lab_operator_config(const std::filesystem::path& state_direc
   const std::filesystem::path path = state_directory / "cluster.json";
   try {
     const json cluster = json::parse(read_file(path));
-    return {.control_urls = cluster.at("control_urls"), .api_token = cluster.at("api_token")};
+    return {.control_urls = cluster.at("control_urls"), .api_token = cluster.at("api_token"), .token_file = path};
   } catch (const json::exception&) {
     throw InputError(path.string() + " was not written by `wovenline up`");
   }
@@ -67,6 +67,7 @@ json ControlClient::fetch_json(const std::string& target) {
   for (const std::string& url : config_.control_urls) {
     const HttpResult result = fetch_response(url, target);
     if (json body = parse_body(result); result.has_status(200) && body.is_object()) return body;
+    if (result.has_status(401)) throw InputError(url + " refuses the API token in " + config_.token_file.string());
     if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
     failures += "\n  " + url + ": " + describe_failure(result);
   }

@@ -11,6 +11,8 @@ struct OperatorConfig {
   std::vector<std::string> control_urls;
   std::string api_token;
   std::filesystem::path ca_file;
+  // The file that api_token was read from, for error messages.
+  std::filesystem::path token_file;
 };
 
 // Both throw InputError. The first reads the operator.toml of `init`, and the second the cluster.json of `up`.

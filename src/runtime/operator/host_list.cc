@@ -1,6 +1,7 @@
 #include "runtime/operator/host_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <set>
@@ -70,6 +71,9 @@ HostList load_host_list(const std::filesystem::path& path) {
     for (const HostEntry& other : list) {
       if (std::find_first_of(host.ips.begin(), host.ips.end(), other.ips.begin(), other.ips.end()) != host.ips.end()) {
         table.reject_value("ip", "is also the address of " + other.name + "; a host runs one node of each kind");
+      }
+      if (host.region != other.region && absl::EqualsIgnoreCase(host.region, other.region)) {
+        table.reject_value("region", "differs only in letter case from the region of " + other.name);
       }
     }
     list.push_back(host);
