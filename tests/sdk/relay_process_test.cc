@@ -85,6 +85,28 @@ TEST(RelayProcess, StaysLiveAndCarriesCallsWhileNoControlNodeAnswers) {
   EXPECT_TRUE(mesh.fetch_admin_page(0, "/calls/name").has_status(400));
 }
 
+TEST(RelayProcess, CallsAddNoMetricSeries) {
+  TestMesh mesh({TestRelayOptions{}});
+  const auto count_metric_lines = [&] {
+    const std::string page = mesh.fetch_admin_page(0, "/metrics").response.value().body;
+    return std::count(page.begin(), page.end(), '\n');
+  };
+  std::deque<RecordingCaller> callers;
+  const auto add_call = [&] {
+    const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
+    RecordingCaller& first = callers.emplace_back(tickets[0]);
+    EXPECT_TRUE(first.exchange_audio(callers.emplace_back(tickets[1])));
+    // The page shows a periodic snapshot of the workers.
+    const std::string sample = fmt::format("wovenline_relay_callers{{role=\"primary\"}} {}\n", callers.size());
+    EXPECT_TRUE(wait_until(
+        [&] { return mesh.fetch_admin_page(0, "/metrics").response.value().body.find(sample) != std::string::npos; }));
+  };
+  add_call();
+  const auto line_count = count_metric_lines();
+  for (int index = 0; index < 4; ++index) add_call();
+  EXPECT_EQ(count_metric_lines(), line_count);
+}
+
 TEST(RelayProcess, CountsMalformedDatagramsAndGoesOn) {
   TestMesh mesh({{.extra_config = "workers = 2"}});
   send_random_datagrams(mesh.get_relay(0).contact.addresses[0], 100);
