@@ -44,3 +44,16 @@ the interval is as narrow as a healthy one.
 
 The delay before a correction is a trade-off. Ten minutes would outlast more false steps, but if all wall clocks step,
 intervals grow by 60 ms on each side meanwhile. With 120 s they grow by 12 ms.
+
+## A restarted relay whose error is too small to see
+
+The independent check got 1,981 late packets, up to 473 ms old, on real processes. A relay alone in its region restarted
+with its wall clock 120 ms slow behind a 330 ms link. The neighbour's interval contained that time, so it counted as
+confirmed (`scenarios/extra/restart_with_slow_clock.toml`; 783 late packets when simulated).
+
+| Option | Verdict |
+|---|---|
+| State it as a limit | That was the state before. A wrong answer under defaults is not acceptable where a proof exists. |
+| Keep the offset in a file, with the boot ID | Not built. It costs no budget, but does not cover a reboot or an empty disk. |
+| Cover the neighbour's interval for ever | Not built. A remote region would lose up to 60 ms of deadline for good after one outage. |
+| Cover it for 10 minutes | Chosen. With a running relay in the same region it costs 0.25 ms. |
