@@ -36,7 +36,8 @@ void play_scenario(Simulation& simulation, const SimulateOptions& options) {
   auto progress_time = start_time + kProgressInterval;
   Duration debug_time = options.debug_interval_seconds ? 0s : kEndOfTime;
   while (simulation.get_time() < duration) {
-    simulation.run_until(simulation.get_time() + kOutputResolution);
+    const Duration output_time = std::min(simulation.get_time() + kOutputResolution, duration);
+    while (simulation.get_time() < output_time) simulation.run_step(duration);
     if (simulation.get_time() >= debug_time) {
       print_relay_states(simulation, options.debug_relay_prefix, std::cout);
       debug_time += from_seconds(options.debug_interval_seconds.value_or(0));

@@ -125,13 +125,15 @@ void Simulation::deliver_load_reports() {
 // In each step the scheduler runs first, so that it can start things on the nodes at their exact times.
 void Simulation::run_until(Duration end_time) {
   end_time = std::min(end_time, scenario_.duration);
-  while (get_time() < end_time) {
-    const Duration next_time = std::min(engine_.get_next_event_time(), scheduler_.get_next_time());
-    const Duration step_end_time = std::min(next_time + engine_.get_lookahead(), end_time);
-    scheduler_.run_until(step_end_time);
-    engine_.run_step(step_end_time);
-    deliver_load_reports();
-  }
+  while (get_time() < end_time) run_step(end_time);
+}
+
+void Simulation::run_step(Duration max_end_time) {
+  const Duration next_time = std::min(engine_.get_next_event_time(), scheduler_.get_next_time());
+  const Duration step_end_time = std::min(next_time + engine_.get_lookahead(), max_end_time);
+  scheduler_.run_until(step_end_time);
+  engine_.run_step(step_end_time);
+  deliver_load_reports();
 }
 
 Json Simulation::finish_run() {

@@ -17,6 +17,8 @@ class Simulation {
 
   // Plays everything before end_time, or to the end of the scenario.
   void run_until(Duration end_time);
+  // A step that max_end_time shortens moves the later steps, and so changes the result.
+  void run_step(Duration max_end_time);
   // Plays the rest, checks the admissions, and returns the report.
   Json finish_run();
 
