@@ -108,6 +108,29 @@ ConnectionList AttachmentSet::list_standbys() const {
   return standbys;
 }
 
+ConnectionList AttachmentSet::list_linked_standbys() const {
+  ConnectionList standbys = list_standbys();
+  for (size_t index = 1; index < connections_.size() && !must_stay_home(); ++index) {
+    const Link* link = connections_[index]->get_link();
+    if (link != nullptr && !link->is_suspect() && !connections_[index]->is_healthy())
+      standbys.push_back(connections_[index].get());
+  }
+  return standbys;
+}
+
+ConnectionList AttachmentSet::list_return_candidates() const {
+  ConnectionList candidates;
+  const RelayConnection* primary = get_primary();
+  if (primary == nullptr || is_home(primary->get_contact()) || context_.now < return_home_time_) return candidates;
+  for (RelayConnection* standby : list_standbys()) {
+    if (is_home(standby->get_contact()) && standby->get_state().service.has_route &&
+        context_.now - standby->get_health_change_time() >= kReturnHomeDelay) {
+      candidates.push_back(standby);
+    }
+  }
+  return candidates;
+}
+
 const RelayConnection* AttachmentSet::find_delivering_standby() const {
   const ConnectionList standbys = list_standbys();
   const auto* latest = std::max_element(standbys.begin(), standbys.end(), [](const auto* first, const auto* second) {
@@ -135,7 +158,7 @@ RelayConnection* AttachmentSet::find_better_standby() const {
     if (!state.service.has_route || state.service.draining) continue;
     if (!primary->get_state().service.has_route && context_.now - standby->last_delivery_time <= kDeliveryWindow)
       return standby;
-    if (compares_costs && state.route_length > 0 &&
+    if (compares_costs && state.route_length > 0 && is_confirmed(*standby) &&
         get_path_cost(*standby) + kMinPathCostGain < get_path_cost(*primary)) {
       return standby;
     }
@@ -200,13 +223,11 @@ void AttachmentSet::leave_unneeded_connections() {
   standbys = list_standbys();
   if (standbys.empty()) return;
   const RelayConnection& primary = *connections_.front();
-  RelayConnection& best = *standbys.front();
   if (RelayConnection* better = find_better_standby()) return replace_primary(better->get_contact().id);
-  if (is_searching() && !primary.get_state().service.draining) return;
-  if (primary.get_state().service.draining ||
-      (best.get_state().service.has_route && !is_home(primary.get_contact()) && is_home(best.get_contact()) &&
-       context_.now >= return_home_time_ && context_.now - best.get_health_change_time() >= kReturnHomeDelay)) {
-    return promote_standby(best);
+  if (primary.get_state().service.draining) return promote_standby(*standbys.front());
+  if (is_searching()) return;
+  for (RelayConnection* candidate : list_return_candidates()) {
+    if (is_confirmed(*candidate)) return promote_standby(*candidate);
   }
   if (standbys.size() < kAttachmentCount) return;
   // The last standby is kept if it is the only relay outside the home region.
@@ -291,7 +312,8 @@ const RelayContact* AttachmentSet::choose_search_contact(const AttachmentList& p
       const bool has_failed = connection->get_link() != nullptr && !connection->is_healthy();
       return connection->get_contact().region == contact.region && !has_failed;
     };
-    return !is_attached_to(contact) && std::none_of(connections_.begin(), connections_.end(), covers_region);
+    const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
+    return !is_attached_to(contact) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);
   });
 }
 

@@ -42,6 +42,12 @@ class AttachmentSet {
   }
   // The healthy standbys: those with a route to the peer first, and among them those of the home region.
   ConnectionList list_standbys() const;
+  // The healthy standbys, then those that have a link and wait for the answer to their first heartbeat.
+  ConnectionList list_linked_standbys() const;
+  // The home relays that would replace a primary in another region, once the peer receives a report through them.
+  ConnectionList list_return_candidates() const;
+  // The ingress relays through which the peer currently receives this caller's packets on time.
+  void set_confirmed_relays(const AttachmentList& relays) { confirmed_relays_ = relays; }
   // The standby through which the peer was heard last, if that is recent.
   const RelayConnection* find_delivering_standby() const;
   // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
@@ -65,6 +71,9 @@ class AttachmentSet {
   bool is_primary_audible() const;
   bool is_background(const RelayConnection& connection) const;
   bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
+  bool is_confirmed(const RelayConnection& connection) const {
+    return confirmed_relays_.contains(connection.get_contact().id);
+  }
   void remove_failed_connections();
   void leave_unneeded_connections();
   RelayConnection* find_better_standby() const;
@@ -92,6 +101,7 @@ class AttachmentSet {
   Instant return_home_time_ = kDistantPast;
   Instant next_list_request_time_;
   Duration peer_access_round_trip_time_{};
+  AttachmentList confirmed_relays_;
   bool has_requested_list_ = false;
   Instant search_end_time_ = kDistantPast;
 

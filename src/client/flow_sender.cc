@@ -80,10 +80,14 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1)};
   PacketHeaderBuffer header_buffer;
-  attachments_.send_packet(encode_packet_header(header, header_buffer), body, options);
+  const Bytes encoded_header = encode_packet_header(header, header_buffer);
+  attachments_.send_packet(encoded_header, body, options);
   const bool is_shed = relay_state.service.route_layer_count == 0;
   if (const std::optional<size_t> attempt = peer_.get_alternate_attempt(stream, sequence); attempt && !is_shed) {
     send_alternate_copy(header, body, options, *attempt);
+  } else if (stream == Stream::kReport && !is_shed) {
+    for (const RelayConnection* candidate : attachments_.list_return_candidates())
+      candidate->get_link()->send_message(context_.now, encoded_header, body, options);
   }
   return true;
 }
@@ -91,7 +95,8 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
 // The copy avoids both callers' primaries. Successive attempts try each pair of standbys; a search uses all of this
 // caller's at once. Once the callers hear each other again, it takes the relays through which they do.
 void FlowSender::send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt) {
-  const ConnectionList standbys = attachments_.list_standbys();
+  const ConnectionList standbys =
+      attachments_.is_searching() ? attachments_.list_linked_standbys() : attachments_.list_standbys();
   AttachmentList& targets = header.alternates;
   if (standbys.empty() && targets.size() < 2) return;
   const RelayConnection* proven = peer_.is_call_interrupted() ? nullptr : attachments_.find_delivering_standby();

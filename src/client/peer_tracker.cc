@@ -17,6 +17,8 @@ constexpr Duration kCopyHoldTime = 1s;
 // After this much silence the peer has probably left, and only one report in kSlowSearchDivisor is copied.
 constexpr Duration kFastSearchTime = 2s;
 constexpr uint16_t kSlowSearchDivisor = 3;
+// After kFastSearchTime a search starts this often, because a path may have appeared that needs another relay.
+constexpr Duration kSlowSearchInterval = 4s;
 // A failover to a standby ends a silence before this, so the crash of one relay starts no search.
 constexpr Duration kSearchDelay = 300ms;
 // Copies through the first pair of standbys have had a round trip by then.
@@ -59,7 +61,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
                               arrival.local_send_time + (is_late ? 0ms : kStarvationDelay));
   if (is_video(header.stream)) return false;
   if (header.stream == Stream::kAudio) last_audio_time_ = now;
-  if (!header.route.empty()) {
+  if (!header.route.empty() && !is_late) {
     auto* entry = std::find_if(ingress_arrivals_.begin(), ingress_arrivals_.end(),
                                [&](const auto& known) { return known.second == header.route.front(); });
     if (entry == ingress_arrivals_.end()) entry = std::min_element(ingress_arrivals_.begin(), ingress_arrivals_.end());
@@ -73,11 +75,6 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   report_send_time_ = arrival.send_time;
   report_arrival_time_ = now;
   if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};
-  // A peer that searches has more relays than its report lists, and this one is known to work.
-  if (!report_.relays.empty() && !header.route.empty() && !report_.relays.contains(header.route.front())) {
-    location_.relays = {report_.relays.front(), header.route.front()};
-    if (report_.relays.size() > 1) location_.relays.push_back(report_.relays[1]);
-  }
   return true;
 }
 
@@ -89,8 +86,18 @@ AttachmentList PeerTracker::get_relays() const {
   AttachmentList relays = location_.relays;
   if (context_.now >= report_copy_end_time_) return relays;
   const AttachmentList heard = list_heard_ingress_relays();
-  auto* first_heard = std::find_first_of(relays.begin(), relays.end(), heard.begin(), heard.end());
-  if (first_heard != relays.end()) std::rotate(relays.begin(), first_heard, first_heard + 1);
+  if (heard.empty()) return relays;
+  auto* preferred = std::find_first_of(relays.begin(), relays.end(), heard.begin(), heard.end());
+  if (preferred == relays.end() || is_unheard_by_peer()) {
+    // A peer that searches has more relays than its report lists, and its newest ingress is the most likely to work.
+    const RelayId newest = std::max_element(ingress_arrivals_.begin(), ingress_arrivals_.end())->second;
+    if (!relays.contains(newest)) {
+      relays.truncate(AttachmentList::kCapacity - 1);
+      relays.push_back(newest);
+    }
+    preferred = std::find(relays.begin(), relays.end(), newest);
+  }
+  std::rotate(relays.begin(), preferred, preferred + 1);
   return relays;
 }
 
@@ -126,6 +133,7 @@ std::optional<size_t> PeerTracker::get_alternate_attempt(Stream stream, uint16_t
 }
 
 void PeerTracker::run_maintenance(bool is_degraded) {
+  attachments_.set_confirmed_relays(is_report_fresh() ? report_.heard_ingress_relays : AttachmentList{});
   const RelayConnection* primary = attachments_.get_primary();
   if (primary != nullptr && primary->get_state().service.route_overloaded) overload_time_ = context_.now;
   if (primary != nullptr && primary->is_healthy() && context_.now - overload_time_ < kOverloadHoldTime) {
@@ -151,17 +159,39 @@ void PeerTracker::run_maintenance(bool is_degraded) {
 // (journal/relay-search.md).
 bool PeerTracker::needs_other_relays(bool is_degraded) const {
   if (is_degraded && !report_.closed && attachments_.is_primary_too_distant()) return true;
-  if (!is_peer_silent() || get_silence_duration() < kSearchDelay || report_.closed) return false;
+  const Duration silence = get_silence_duration();
+  const bool is_silent = is_peer_silent() && silence >= kSearchDelay;
+  const bool is_unheard = is_unheard_by_peer() && context_.now - interruption_start_time_ >= kSearchDelay;
+  if ((!is_silent && !is_unheard) || report_.closed) return false;
   const RelayConnection* primary = attachments_.get_primary();
-  if (primary == nullptr) return get_silence_duration() > kFirstSearchDelay;
+  if (primary == nullptr) return silence > kFirstSearchDelay;
   const ServiceState& service = primary->get_state().service;
   if (!primary->is_healthy()) return true;
   if (context_.now - overload_time_ < kOverloadSearchHoldTime) return false;
   if (!service.has_route) return true;
-  const Duration silence = get_silence_duration();
+  if (!has_heard_peer()) {
+    // The primary has had this caller's first reports, and has routed none of them.
+    const Instant start_time = std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
+    return primary->get_state().route_length == 0 && context_.now - start_time > kFirstSearchDelay;
+  }
   const bool is_settled = last_arrival_time_ - first_arrival_time_ >= kSettlingTime;
-  return is_settled && service.route_layer_count == kLayerCount && silence < kFastSearchTime &&
-         (service.route_suspect || silence > kBlackHoleSearchDelay);
+  if (!is_settled || service.route_layer_count < kLayerCount) return false;
+  if (!is_silent) return !is_path_congested();
+  if (silence >= kFastSearchTime) return silence % kSlowSearchInterval < kSearchDelay;
+  return service.route_suspect || silence > kBlackHoleSearchDelay;
+}
+
+bool PeerTracker::is_unheard_by_peer() const { return report_.peer_silent && is_report_fresh(); }
+
+// Whether either caller receives the other only through a standby, so that audio depends on the copies.
+bool PeerTracker::is_primary_bypassed() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr || !is_report_fresh() || report_.relays.empty()) return false;
+  const auto lacks_relay = [](const AttachmentList& heard, RelayId relay) {
+    return !heard.empty() && !heard.contains(relay);
+  };
+  return lacks_relay(report_.heard_ingress_relays, primary->get_contact().id) ||
+         lacks_relay(list_heard_ingress_relays(), report_.relays.front());
 }
 
 uint8_t PeerTracker::count_access_layers() const {
@@ -178,7 +208,7 @@ bool PeerTracker::is_path_congested() const {
 
 void PeerTracker::search_alternates() {
   const Instant now = context_.now;
-  const bool is_unheard = report_.peer_silent && is_report_fresh();
+  const bool is_unheard = is_unheard_by_peer();
   interruption_start_time_ = is_peer_silent() || is_unheard ? std::min(interruption_start_time_, now) : kNever;
   if (now - interruption_start_time_ >= kCongestedSearchDelay) long_interruption_time_ = now;
   if (now - long_interruption_time_ > kCopyHoldTime && is_path_congested()) {
@@ -188,6 +218,10 @@ void PeerTracker::search_alternates() {
   }
   if (!is_peer_silent() && !is_unheard) {
     attempt_start_time_ = kNever;
+    if ((now < report_copy_end_time_ || attachments_.is_searching()) && is_primary_bypassed()) {
+      report_copy_end_time_ = std::max(report_copy_end_time_, now + kEvidenceWindow);
+      if (count_access_layers() > 1) audio_copy_end_time_ = report_copy_end_time_;
+    }
     if (now >= report_copy_end_time_) attempt_ = 0;
     return;
   }
@@ -234,14 +268,15 @@ RelayId PeerTracker::find_better_primary() const {
   const AttachmentList& heard = report_.heard_ingress_relays;
   const bool is_primary_unheard = is_report_fresh() && !heard.contains(primary->get_contact().id);
   if (!is_primary_unheard && context_.now - primary->last_delivery_time <= kEvidenceWindow) return kNoRelay;
+  RelayId delivering_relay = kNoRelay;
   for (const RelayConnection* standby : attachments_.list_standbys()) {
+    const RelayId relay = standby->get_contact().id;
+    if (is_primary_unheard && heard.contains(relay)) return relay;
     const bool delivers_alone = context_.now - standby->last_delivery_time <= kEvidenceWindow &&
                                 standby->last_delivery_time - primary->last_delivery_time > kEvidenceWindow;
-    if (delivers_alone || (is_primary_unheard && heard.contains(standby->get_contact().id))) {
-      return standby->get_contact().id;
-    }
+    if (delivers_alone && delivering_relay == kNoRelay) delivering_relay = relay;
   }
-  return kNoRelay;
+  return delivering_relay;
 }
 
 }  // namespace wovenline

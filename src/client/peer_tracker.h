@@ -36,6 +36,8 @@ class PeerTracker {
 
  private:
   bool is_report_fresh() const;
+  bool is_unheard_by_peer() const;
+  bool is_primary_bypassed() const;
   bool needs_other_relays(bool is_degraded) const;
   void search_alternates();
   // How many layers, counted from audio, all known directions of both access links carry.

@@ -1,0 +1,36 @@
+// Scenarios of the random-fault search that broke promise 3 or 4, one per cause; see journal/relay-search.md.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/search/fault_search.h"
+#include "lab/simulator/search/scenario_generator.h"
+
+namespace wovenline {
+namespace {
+
+void expect_no_breach(uint64_t seed) {
+  for (const BrokenPromise& breach : check_scenario(parse_scenario(generate_scenario(seed), "test.toml"))) {
+    ADD_FAILURE() << "seed " << seed << ": " << breach.kind << ": " << breach.details;
+  }
+}
+
+TEST(FailoverRegression, CallerDoesNotReturnToAHomeRelayThatIsABlackHole) { expect_no_breach(22022); }
+
+TEST(FailoverRegression, CallerDoesNotReturnToAHomeRelayThatDeliversLate) { expect_no_breach(21084); }
+
+TEST(FailoverRegression, DistantPrimaryIsNotReplacedByABlackHole) { expect_no_breach(24277); }
+
+TEST(FailoverRegression, AudioCopiesContinueUntilThePrimaryIsReplaced) { expect_no_breach(28304); }
+
+TEST(FailoverRegression, SearchDialsASecondHomeRelay) { expect_no_breach(24629); }
+
+TEST(FailoverRegression, CallThatStartsOnABlackHoleSearches) { expect_no_breach(25077); }
+
+TEST(FailoverRegression, SearchRepeatsDuringALongSilence) { expect_no_breach(29809); }
+
+TEST(FailoverRegression, CallerThatThePeerDoesNotHearSearches) { expect_no_breach(21792); }
+
+TEST(FailoverRegression, SearchUsesANewRelayAfterOneRoundTrip) { expect_no_breach(25615); }
+
+}  // namespace
+}  // namespace wovenline
