@@ -3,21 +3,14 @@
 namespace wovenline {
 namespace {
 
-constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
-constexpr size_t kHomeAttachmentCount = 2;
 // A relay that has not been healthy for this long is given up for another.
 constexpr Duration kConnectionTimeout = 1500ms;
 // Allows for four of the slow hellos, so that a lossy link does not trade the nearest region for a distant one.
 constexpr Duration kBackgroundConnectionTimeout = 7500ms;
-constexpr Duration kMaxHomeRetryDelay = 4s;
-constexpr Duration kMaxOutsideRetryDelay = 30s;
 // Long enough for the peer to learn of the move, so that nothing under way is lost.
 constexpr Duration kLeaveDelay = 1s;
 // Detach is repeated for this long.
 constexpr Duration kDetachTime = 100ms;
-// The first list of relays is requested after the call's set-up, so that a search can start without any relay.
-constexpr Duration kFirstListRequestDelay = 1s;
-constexpr Duration kListRequestInterval = 10s;
 // Exceeds the time in which PeerTracker finds a better primary.
 constexpr Duration kSearchHoldTime = 2s;
 // A relay that delivered a packet this recently reaches the peer. It exceeds the report interval.
@@ -51,13 +44,8 @@ bool is_audio_priority(const MessageOptions& options) { return options.priority 
 }  // namespace
 
 AttachmentSet::AttachmentSet(CallContext& context, RelayListener& listener)
-    : context_(context),
-      listener_(listener),
-      home_region_(context.ticket.relays.empty() ? context.ticket.region : context.ticket.relays.front().region),
-      primary_change_time_(context.now),
-      next_list_request_time_(context.now + kFirstListRequestDelay) {
-  candidates_.add_contacts(context.ticket.relays);
-  add_connections();
+    : context_(context), dialler_(context, listener, connections_), primary_change_time_(context.now) {
+  dialler_.add_connections();
 }
 
 bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes datagram) {
@@ -178,16 +166,10 @@ AttachmentList AttachmentSet::list_relays() const {
   return relays;
 }
 
-bool AttachmentSet::has_healthy_relay() const {
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [](const auto& connection) { return connection->is_healthy(); });
-}
-
 void AttachmentSet::run_maintenance() {
   remove_failed_connections();
   leave_unneeded_connections();
-  add_connections();
-  if (!has_requested_list_) request_relay_list(context_.ticket.peer_relays);
+  dialler_.add_connections();
   for (const auto& connection : connections_) connection->send_due_heartbeat();
 }
 
@@ -199,7 +181,7 @@ void AttachmentSet::remove_failed_connections() {
     if (rejection && rejection != RejectReason::kUnavailable) ticket_rejection_ = rejection;
     if (connection->is_healthy() && connection->close_time == kNever) {
       if (ticket_rejection_ != RejectReason::kCallEnded) ticket_rejection_.reset();
-      candidates_.record_success(contact.id);
+      dialler_.record_success(contact);
       return false;
     }
     const Duration timeout = connection->is_background() ? kBackgroundConnectionTimeout : kConnectionTimeout;
@@ -209,7 +191,7 @@ void AttachmentSet::remove_failed_connections() {
       connection->send_message(Detach{context_.heartbeat.quality});
     }
     if (!has_failed && !has_left) return false;
-    candidates_.record_failure(context_.now, contact.id, is_home(contact) ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
+    dialler_.record_failure(contact);
     return true;
   });
   if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
@@ -235,86 +217,13 @@ void AttachmentSet::leave_unneeded_connections() {
   standbys[keeps_last ? 1 : 2]->close_time = context_.now + kLeaveDelay;
 }
 
-void AttachmentSet::add_connections() {
-  size_t home_count = 0;
-  size_t outside_count = 0;
-  // A caller whose region is down needs a standby outside it as well as a primary.
-  size_t min_outside_count = connections_.empty() || is_home(connections_.front()->get_contact()) ? 1 : 2;
-  for (const auto& connection : connections_) {
-    if (connection->close_time != kNever || connection->get_state().service.draining) continue;
-    ++(is_home(connection->get_contact()) ? home_count : outside_count);
-    if (is_home(connection->get_contact()) && connection->is_healthy()) min_outside_count = 1;
-  }
-  const bool is_attached = has_healthy_relay();
-  while (connections_.size() < kMaxConnectionCount) {
-    const bool lacks_any = home_count + outside_count < kAttachmentCount;
-    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count >= min_outside_count) return;
-    const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
-      return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
-        return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
-      });
-    };
-    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count < min_outside_count);
-    if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
-    if (contact == nullptr) break;
-    ++(is_home(*contact) ? home_count : outside_count);
-    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
-    if (connections_.size() == 1) connections_.front()->set_primary(true);
-  }
-  request_relay_list(context_.ticket.peer_relays);
-}
-
-bool AttachmentSet::is_attached_to(const RelayContact& contact) const {
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [&](const auto& connection) { return connection->get_contact().id == contact.id; });
-}
-
-void AttachmentSet::request_relay_list(const AttachmentList& peer_relays) {
-  if (context_.now < next_list_request_time_) return;
-  for (const auto& connection : connections_) {
-    if (!connection->is_healthy()) continue;
-    connection->send_message(RelayListRequest{home_region_, peer_relays});
-    next_list_request_time_ = context_.now + kListRequestInterval;
-    has_requested_list_ = true;
-    return;
-  }
-}
-
-void AttachmentSet::retry_failed_relays() {
-  candidates_.clear_retry_delays(context_.now);
-  next_list_request_time_ = std::min(next_list_request_time_, context_.now);
-}
-
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
   if (must_stay_home()) return;
-  if (!is_searching()) next_list_request_time_ = context_.now;
+  if (!is_searching()) dialler_.expire_relay_list();
   search_end_time_ = context_.now + kSearchHoldTime;
-  request_relay_list(peer_relays);
-  while (const RelayContact* contact = choose_search_contact(peer_relays)) {
-    if (connections_.size() < kMaxConnectionCount) {
-      connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
-      continue;
-    }
-    const ConnectionList standbys = list_standbys();
-    if (!standbys.empty() && !standbys.back()->get_state().service.has_route)
-      standbys.back()->close_time = context_.now;
-    return;
-  }
-}
-
-const RelayContact* AttachmentSet::choose_search_contact(const AttachmentList& peer_relays) const {
-  const RelayContact* peer_relay = candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
-    return peer_relays.contains(contact.id) && !is_attached_to(contact);
-  });
-  if (peer_relay != nullptr) return peer_relay;
-  return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
-    const auto covers_region = [&](const auto& connection) {
-      const bool has_failed = connection->get_link() != nullptr && !connection->is_healthy();
-      return connection->get_contact().region == contact.region && !has_failed;
-    };
-    const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
-    return !is_attached_to(contact) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);
-  });
+  if (dialler_.add_search_connections(peer_relays)) return;
+  const ConnectionList standbys = list_standbys();
+  if (!standbys.empty() && !standbys.back()->get_state().service.has_route) standbys.back()->close_time = context_.now;
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {

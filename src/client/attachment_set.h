@@ -1,13 +1,10 @@
-// A caller's primary relay and standbys: it replaces those that fail, and moves the call between them.
+// A caller's primary relay and standbys: it leaves those that fail, and moves the call between them.
 #pragma once
 
-#include "client/relay_candidates.h"
-#include "client/relay_connection.h"
+#include "client/relay_dialler.h"
 
 namespace wovenline {
 
-// Room for replacements, for a search, and for connections that are being left.
-inline constexpr size_t kMaxConnectionCount = 9;
 using ConnectionList = InlineVector<RelayConnection*, kMaxConnectionCount>;
 
 class AttachmentSet {
@@ -24,16 +21,15 @@ class AttachmentSet {
   // Sends a packet to the primary and, if it is audio and the primary is suspect, to the standbys too.
   void send_packet(Bytes header, Bytes body, const MessageOptions& options);
   void send_to_all(const UplinkMessage& message);
-  void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
+  void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_candidates(contacts); }
   // Leaves a primary that answers but does not carry the call.
   void replace_primary(RelayId standby);
-  // Called at each maintenance while none of the attached relays may have a path to the peer. It dials further relays:
-  // the peer's own, and one in each other region that is known.
+  // Called at each maintenance while none of the attached relays may have a path to the peer. It dials further relays.
   void search_relays(const AttachmentList& peer_relays);
   // True during a search, and after it until a relay that it found has had time to become the primary.
   bool is_searching() const { return context_.now < search_end_time_; }
   // Lets missing standbys be dialled at once.
-  void retry_failed_relays();
+  void retry_failed_relays() { dialler_.retry_failed_relays(); }
   void remove_all() { connections_.clear(); }
 
   // Null while the primary has no link.
@@ -54,7 +50,7 @@ class AttachmentSet {
   bool is_primary_too_distant() const;
   void set_peer_access_round_trip_time(Duration time) { peer_access_round_trip_time_ = time; }
   AttachmentList list_relays() const;
-  bool has_healthy_relay() const;
+  bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
   Instant get_primary_change_time() const { return primary_change_time_; }
   uint32_t get_failover_count() const { return failover_count_; }
   // The last reason for which a relay refused the ticket itself, since any relay accepted it.
@@ -70,17 +66,13 @@ class AttachmentSet {
   bool must_stay_home() const;
   bool is_primary_audible() const;
   bool is_background(const RelayConnection& connection) const;
-  bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
+  bool is_home(const RelayContact& contact) const { return dialler_.is_home(contact); }
   bool is_confirmed(const RelayConnection& connection) const {
     return confirmed_relays_.contains(connection.get_contact().id);
   }
   void remove_failed_connections();
   void leave_unneeded_connections();
   RelayConnection* find_better_standby() const;
-  void add_connections();
-  bool is_attached_to(const RelayContact& contact) const;
-  const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
-  void request_relay_list(const AttachmentList& peer_relays);
   void check_primary();
   RelayConnection* find_answering_standby() const;
   void promote_answering_standby();
@@ -89,20 +81,14 @@ class AttachmentSet {
   void promote_standby(RelayConnection& standby);
 
   CallContext& context_;
-  RelayListener& listener_;
-  // The region of the ticket's first relay.
-  const std::string home_region_;
-  RelayCandidates candidates_;
-  // The first is the primary.
-  std::vector<std::unique_ptr<RelayConnection>> connections_;
+  OwnedConnections connections_;
+  RelayDialler dialler_;
   std::optional<RejectReason> ticket_rejection_;
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant return_home_time_ = kDistantPast;
-  Instant next_list_request_time_;
   Duration peer_access_round_trip_time_{};
   AttachmentList confirmed_relays_;
-  bool has_requested_list_ = false;
   Instant search_end_time_ = kDistantPast;
 
   // Set while the primary is not healthy.

@@ -1,0 +1,112 @@
+#include "client/relay_dialler.h"
+
+namespace wovenline {
+namespace {
+
+constexpr size_t kHomeAttachmentCount = 2;
+constexpr Duration kMaxHomeRetryDelay = 4s;
+constexpr Duration kMaxOutsideRetryDelay = 30s;
+// The first list of relays is requested after the call's set-up, so that a search can start without any relay.
+constexpr Duration kFirstListRequestDelay = 1s;
+constexpr Duration kListRequestInterval = 10s;
+
+}  // namespace
+
+RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections)
+    : context_(context),
+      listener_(listener),
+      connections_(connections),
+      home_region_(context.ticket.relays.empty() ? context.ticket.region : context.ticket.relays.front().region),
+      next_list_request_time_(context.now + kFirstListRequestDelay) {
+  candidates_.add_contacts(context.ticket.relays);
+}
+
+void RelayDialler::add_connections() {
+  if (!add_missing_connections() || !has_requested_list_) request_relay_list(context_.ticket.peer_relays);
+}
+
+// Returns false if the known relays are too few.
+bool RelayDialler::add_missing_connections() {
+  size_t home_count = 0;
+  size_t outside_count = 0;
+  // A caller whose region is down needs a standby outside it as well as a primary.
+  size_t min_outside_count = connections_.empty() || is_home(connections_.front()->get_contact()) ? 1 : 2;
+  for (const auto& connection : connections_) {
+    if (connection->close_time != kNever || connection->get_state().service.draining) continue;
+    ++(is_home(connection->get_contact()) ? home_count : outside_count);
+    if (is_home(connection->get_contact()) && connection->is_healthy()) min_outside_count = 1;
+  }
+  const bool is_attached = has_healthy_relay();
+  while (connections_.size() < kMaxConnectionCount) {
+    const bool lacks_any = home_count + outside_count < kAttachmentCount;
+    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count >= min_outside_count) return true;
+    const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
+      return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
+        return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
+      });
+    };
+    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count < min_outside_count);
+    if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
+    if (contact == nullptr) break;
+    ++(is_home(*contact) ? home_count : outside_count);
+    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
+    if (connections_.size() == 1) connections_.front()->set_primary(true);
+  }
+  return false;
+}
+
+bool RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
+  request_relay_list(peer_relays);
+  while (const RelayContact* contact = choose_search_contact(peer_relays)) {
+    if (connections_.size() >= kMaxConnectionCount) return false;
+    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
+  }
+  return true;
+}
+
+const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& peer_relays) const {
+  const RelayContact* peer_relay = candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
+    return peer_relays.contains(contact.id) && !is_attached_to(contact);
+  });
+  if (peer_relay != nullptr) return peer_relay;
+  return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
+    const auto covers_region = [&](const auto& connection) {
+      const bool has_failed = connection->get_link() != nullptr && !connection->is_healthy();
+      return connection->get_contact().region == contact.region && !has_failed;
+    };
+    const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
+    return !is_attached_to(contact) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);
+  });
+}
+
+bool RelayDialler::is_attached_to(const RelayContact& contact) const {
+  return std::any_of(connections_.begin(), connections_.end(),
+                     [&](const auto& connection) { return connection->get_contact().id == contact.id; });
+}
+
+bool RelayDialler::has_healthy_relay() const {
+  return std::any_of(connections_.begin(), connections_.end(),
+                     [](const auto& connection) { return connection->is_healthy(); });
+}
+
+void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
+  if (context_.now < next_list_request_time_) return;
+  for (const auto& connection : connections_) {
+    if (!connection->is_healthy()) continue;
+    connection->send_message(RelayListRequest{home_region_, peer_relays});
+    next_list_request_time_ = context_.now + kListRequestInterval;
+    has_requested_list_ = true;
+    return;
+  }
+}
+
+void RelayDialler::record_failure(const RelayContact& contact) {
+  candidates_.record_failure(context_.now, contact.id, is_home(contact) ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
+}
+
+void RelayDialler::retry_failed_relays() {
+  candidates_.clear_retry_delays(context_.now);
+  expire_relay_list();
+}
+
+}  // namespace wovenline

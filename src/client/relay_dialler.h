@@ -1,0 +1,54 @@
+// Chooses the relays that a caller dials, and requests further candidates from its relays.
+#pragma once
+
+#include "client/relay_candidates.h"
+#include "client/relay_connection.h"
+
+namespace wovenline {
+
+// The primary and two standbys.
+inline constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
+// Room for replacements, for a search, and for connections that are being left.
+inline constexpr size_t kMaxConnectionCount = 9;
+// The first is the primary.
+using OwnedConnections = std::vector<std::unique_ptr<RelayConnection>>;
+
+class RelayDialler {
+ public:
+  // The dialler only appends to connections; their owner reorders and removes them.
+  RelayDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections);
+
+  // Dials until there are two relays in the home region and one outside it, as far as candidates are known.
+  void add_connections();
+  // Dials peer_relays, a second home relay and one relay in each other known region. Returns false if
+  // kMaxConnectionCount prevented a dial.
+  bool add_search_connections(const AttachmentList& peer_relays);
+
+  void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
+  void record_success(const RelayContact& contact) { candidates_.record_success(contact.id); }
+  void record_failure(const RelayContact& contact);
+  // Lets failed relays be dialled at once.
+  void retry_failed_relays();
+  // Lets a new list of relays be requested at once.
+  void expire_relay_list() { next_list_request_time_ = std::min(next_list_request_time_, context_.now); }
+
+  bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
+  bool has_healthy_relay() const;
+
+ private:
+  bool add_missing_connections();
+  const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
+  bool is_attached_to(const RelayContact& contact) const;
+  void request_relay_list(const AttachmentList& peer_relays);
+
+  CallContext& context_;
+  RelayListener& listener_;
+  OwnedConnections& connections_;
+  // The region of the ticket's first relay.
+  const std::string home_region_;
+  RelayCandidates candidates_;
+  Instant next_list_request_time_;
+  bool has_requested_list_ = false;
+};
+
+}  // namespace wovenline
