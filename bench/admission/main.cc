@@ -16,6 +16,7 @@ ABSL_FLAG(std::vector<std::string>, nodes, (std::vector<std::string>{"3", "5"}),
 ABSL_FLAG(uint32_t, calls, 1'500'000, "The calls to hold");
 ABSL_FLAG(uint32_t, sustained_seconds, 60, "The length of the sustained phase; etcd compacts every 10 s");
 ABSL_FLAG(uint32_t, burst_seconds, 10, "The length of the burst");
+ABSL_FLAG(std::string, settings, "", "Top-level TOML lines for each control node, such as 'threads = 8'");
 
 namespace wovenline {
 namespace {
@@ -106,6 +107,7 @@ json measure_cluster(size_t node_count) {
   fmt::print("{} nodes\n", node_count);
   CallPopulation population(kBenchRegionCount * kRelaysPerRegion);
   ControlCluster cluster({.node_count = node_count,
+                          .settings = absl::GetFlag(FLAGS_settings),
                           .admission_settings = "idle_timeout_s = 20",
                           .mesh = build_mesh(),
                           .complete_report = [&](LoadReport& report) { population.complete_report(report); }});

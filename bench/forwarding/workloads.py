@@ -20,9 +20,10 @@ def format_mesh(regions: str, worker_count: int = 1, relay_count: int = 1, loss_
     return text
 
 
-def format_calls(count: int, destination: str, video: str = VIDEO, extra_keys: str = "", source: str = "a") -> str:
+def format_calls(count: int, destination: str, video: str = VIDEO, extra_keys: str = "", source: str = "a",
+                 loss_percent: int = 1) -> str:
     return (f"[[calls]]\nname = 'main'\ncount = {count}\nfrom = '{source}'\nto = '{destination}'\nramp_s = 3\n"
-            f"video_kbit_s = {video}\naccess = {{ delay_ms = 20, loss_percent = 1 }}\n{extra_keys}\n")
+            f"video_kbit_s = {video}\naccess = {{ delay_ms = 20, loss_percent = {loss_percent} }}\n{extra_keys}\n")
 
 
 def format_zipf_mesh() -> str:
@@ -34,12 +35,15 @@ def format_zipf_mesh() -> str:
 WORKLOADS = {
     "few_calls": format_mesh("ab") + format_calls(5, "b"),
     "video": format_mesh("ab") + format_calls(200, "b"),
+    # About 70% load. Without loss, no repair adds to the latency.
+    "lossless": format_mesh("ab", loss_percent=0) + format_calls(320, "b", loss_percent=0),
     "audio_only": format_mesh("ab") + format_calls(600, "b", "[]"),
     "loss_15_percent": format_mesh("ab", loss_percent=15) + format_calls(150, "b"),
     "transit": format_mesh("abc") + format_calls(200, "c"),
     "zipf_trunks": format_zipf_mesh() + format_calls(300, "*", source="*"),
     "workers_2": format_mesh("ab", 2) + format_calls(400, "b"),
     "workers_4": format_mesh("ab", 4) + format_calls(800, "b"),
+    "workers_8": format_mesh("ab", 8) + format_calls(1600, "b"),
     "callers_10000": format_mesh("a", 12) + format_calls(5000, "a", "[]"),
     "churn": format_mesh("ab") + format_calls(200, "b", "[]", "mean_duration_s = 5"),
     "twice_the_load": format_mesh("ab") + format_calls(700, "b"),
@@ -47,7 +51,8 @@ WORKLOADS = {
     + "[[events]]\nat_s = 3\naction = 'kill'\ntarget = 'a-0'\n",
 }
 FIELDS = ["cpu.calls_per_core", "cpu.relay_seconds", "memory.max_relay_mib", "calls.admitted", "audio.on_time_percent",
-          "audio.max_gap_ms", "audio.excess_latency_p50_ms", "video0.on_time_percent", "video2.on_time_percent"]
+          "audio.max_gap_ms", "audio.excess_latency_p50_ms", "audio.excess_latency_p99_ms",
+          "video0.on_time_percent", "video2.on_time_percent"]
 
 
 def main() -> None:
