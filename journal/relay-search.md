@@ -48,7 +48,39 @@ The oracle was wrong once: a drained relay whose callers cannot leave exits at i
 | 1,001 to 3,000 | With the relay search | 27 (1.35%) |
 | 10,001 to 20,000 | With all but the last two rows of the first table | 85 (0.85%), 4 of them silent starvation |
 | 20,001 to 30,000 | With all of them, and the same hour's fixes to congestion control and routing | 53 (0.53%), none of them a violation |
+| 30,001 to 32,000 | Before the section below | 11 (0.55%) |
+| 30,001 to 32,000 | With it, and a change to the shedding of bursts | 8 (0.40%), 5 of them with a small cap |
 
-**What remains.** Caps so small that probes, standbys and copies are most of the traffic; a black hole together with a
-second fault; one relay pair at 40% loss that flows leave only after 4 to 6 s (seed 13982); and a ticket that lists only
-relays which then die (seeds 10096 and 12838).
+## Black holes and second faults
+
+25 of those 53 seeds have no cap of 3 Mbit/s or less. Other changes had already fixed 4, and spare relays in
+the ticket had fixed 10096 and 12838. A trace of each caller's relays showed these causes in the other 21. The fixes were
+measured together, so the assignment of seeds comes from the traces.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 22022, 22785, 26902, 21084, 29165, 24277, 28480 | A caller left a working primary, for its home region or a lower path cost. The new relay answered heartbeats but was a black hole, routed into one, or delivered late. | Reports go through the candidate first, and the move waits until the peer lists it as heard. Late packets no longer count as heard. |
+| 23196, 26084, 28304 | Copies ended after 1 s, but replacing a primary can take 1.55 s. Reports through standbys hid the silence. | Copies continue while either primary is unheard. A standby that the peer hears is preferred to one that only delivers. |
+| 22102, 25615, 27774, 22988 | Gaps of 1.02 to 1.2 s. A search waited for a heartbeat's answer after the handshake, and the peer learned of the new relay only from a report. | Send after the handshake; send to the newest heard ingress of any audio packet. |
+| 25077, 27806 | A call that began on a black hole never searched, because a peer that has not joined is silent too. | Search if the primary has routed none of the caller's reports for 550 ms. |
+| 29809 | Searches ended after 2 s of silence, and the path appeared later. | Search again every 4 s. |
+| 24629 | A black hole counted as covering the home region. | A search dials a second home relay. |
+| 21792 | Only the caller that heard nothing searched, and it could reach no other relay. | The unheard caller searches too, on an uncongested path. |
+| 23519, 24440 | 40% loss; see below | None |
+
+Of all 53 seeds, 40 failed before these fixes and 18 after them and the change to shedding, 16 of them with a
+small cap. `overload_burst` stayed at 99.7
+to 99.9% on two seeds. Seeds 314, 495 and 30531, all with a small cap, fail only after the fixes. The likely cost in 314 is that
+a caller now returns home only once its reports get through.
+
+**Failed:** in seed 13982 congestion control takes 40% random loss for a policer, and routing then takes the clean sibling
+trunk for the same bottleneck. Treating a path with at least 10% loss, and five times its sibling's, as having its own
+fault raised the worst window from 202 to 229 of 250 packets. It fixed no seed, so it was not kept.
+
+`simulate` did not replay a search seed exactly (seed 23519: 4 missed packets against 36), because its output loop
+shortened a step every 100 ms. It now takes the same steps.
+
+**What remains.** Caps so small that probes, standbys and copies are most of the traffic. A trunk at 40% loss whose flows
+stay on it (13982, 23519, 24440): loss moves no caller to a standby. A black hole that starts between a call's first
+report and its first contact (30749). Late audio while reports still arrive, so that nothing is silent (30554). A search
+whose nine connections all go to unreachable relays first (30542, 1.06 s).
