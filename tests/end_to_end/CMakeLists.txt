@@ -1,7 +1,8 @@
 set(binary ${PROJECT_BINARY_DIR}/wovenline)
 foreach(scenario IN ITEMS first_call hop_limit extra/demo)
   add_test(NAME EndToEndTest.RunPasses/${scenario}
-           COMMAND ${binary} run ${PROJECT_SOURCE_DIR}/scenarios/${scenario}.toml --out ${CMAKE_CURRENT_BINARY_DIR}/${scenario})
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh ${binary} ${PROJECT_SOURCE_DIR}/scenarios/${scenario}.toml
+                   ${CMAKE_CURRENT_BINARY_DIR}/${scenario})
   # A run is invalid if other tests take its cores.
   set_tests_properties(EndToEndTest.RunPasses/${scenario} PROPERTIES LABELS process TIMEOUT 300 RUN_SERIAL ON)
 endforeach()
