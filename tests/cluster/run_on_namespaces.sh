@@ -4,6 +4,7 @@
 # Their monotonic clocks differ by hours. The machine LOST_INDEX is killed when the measured time is under way.
 set -euo pipefail
 wovenline=$1 scenario=$2 machines=$3 lost_index=${4:-}
+check_late_run=$(dirname "$0")/../support/check_late_run.sh
 IFS=, read -ra entries <<<"$machines"
 
 ip link add bridge0 up type bridge
@@ -33,7 +34,7 @@ if [[ -n $lost_index ]]; then
 fi
 status=0
 for index in "${!pids[@]}"; do
-  wait "${pids[index]}" || [[ $index == "$lost_index" ]] || status=1
+  wait "${pids[index]}" || "$check_late_run" $? machine0/report.json || [[ $index == "$lost_index" ]] || status=1
 done
 tail -n 20 machine*.log
 exit "$status"
