@@ -54,8 +54,10 @@ SendQueue::Message* SendQueue::find_message(FragmentId id) {
 }
 
 void SendQueue::enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind) {
-  const size_t level =
-      static_cast<size_t>(message.traffic_class) + (message.priority >= kFirstNewAudioPriority ? 1 : 0);
+  // Copies of established audio can fill the whole pacing rate, so they must not precede the originals of new audio.
+  const bool is_audio_copy = message.traffic_class == TrafficClass::kAudio && kind == TransmissionKind::kCopy;
+  const size_t level = static_cast<size_t>(message.traffic_class) +
+                       (message.priority >= kFirstNewAudioPriority || is_audio_copy ? 1 : 0);
   const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
   queues_[queue_index].push_back({id, fragments_[id].size});
   if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;

@@ -18,7 +18,8 @@ using FragmentId = uint64_t;
 enum class TransmissionKind : uint8_t { kOriginal, kRetransmission, kCopy };
 inline constexpr size_t kTransmissionKindCount = 3;
 
-// Each traffic class has a queue per transmission kind. Audio has two sets: established flows precede new ones.
+// Each traffic class has a queue per transmission kind. Audio has two sets: established flows precede new ones,
+// but all copies of audio share the last queue of the second set.
 inline constexpr size_t kQueueCount = (kTrafficClassCount + 1) * kTransmissionKindCount;
 
 // A set of queues; the lowest bit is served first.
