@@ -38,7 +38,7 @@ constexpr double kChangeRatio = 1.35;
 constexpr Duration kQueueTestTime = 500ms;
 constexpr Duration kPolicerTestTime = 1200ms;
 constexpr Duration kFullQueueTestTime = 2500ms;
-// Only a path that grew by exactly the length of its queue waits this out.
+// For a queue that is known to be full. Only a path that grew by exactly the length of its queue waits this out.
 constexpr Duration kKnownQueueTestTime = 8s;
 // Outlasts the protection of established audio, on this link and on the others.
 constexpr Duration kStarvedAudioTestTime = 4s;
@@ -65,6 +65,11 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   min_queue_delay_ = std::min(min_queue_delay_, delay.get_smoothed_queue_delay());
   max_queue_delay_ = std::max(max_queue_delay_, delay.get_smoothed_queue_delay());
   return is_test_complete(delay) ? evaluate_test(now, delay) : Outcome::kPending;
+}
+
+void Backoff::record_full_queue() {
+  has_full_queue_ = true;
+  confirm_round();
 }
 
 bool Backoff::has_long_queue() const { return round_count_ == 1 && is_certain_ && queue_delay_ >= kLongQueueDelay; }
@@ -223,7 +228,7 @@ Duration Backoff::get_test_time(const DelayMonitor& delay) const {
   const bool has_queue = delay.is_elevated();
   const bool has_bottleneck = confirmed_throughput_ || context_.bottleneck != Bottleneck::kNone;
   const bool is_policed = !has_seen_queue_ && (context_.bottleneck == Bottleneck::kPolicer || is_certain_);
-  if (has_queue && delay.is_at_known_queue_limit()) return kKnownQueueTestTime;
+  if (has_queue && (has_full_queue_ || delay.is_at_known_queue_limit())) return kKnownQueueTestTime;
   // A queue that has drained from its limit drops nothing.
   if (has_queue && delay.get_queue_delay() < overflow_delay_ - kMinDrainedDelay - delay.get_noise_margin())
     return kQueueTestTime;

@@ -38,6 +38,9 @@ class Backoff {
 
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, const DelayMonitor& delay);
 
+  // Evidence from outside the experiment shows that the delay and the loss are a full queue's.
+  void record_full_queue();
+
   DataRate get_pacing_rate() const;
   DataRate get_throughput() const { return throughput_; }
   // The throughput of the last round with evidence of a bottleneck. Delay with loss counts until no round responds.
@@ -75,6 +78,7 @@ class Backoff {
   bool has_seen_queue_ = false;
   bool has_seen_severe_loss_ = false;
   bool has_starved_audio_ = false;
+  bool has_full_queue_ = false;
   int round_count_ = 0;
   Duration initial_delay_;
   Instant start_time_;

@@ -8,6 +8,7 @@
 #include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
 #include "link/congestion/outage_filter.h"
+#include "link/congestion/overflow_monitor.h"
 #include "link/congestion/span_builder.h"
 #include "link/congestion/stall_detector.h"
 #include "link/congestion/tolerance.h"
@@ -76,6 +77,7 @@ class CongestionController::Implementation {
     }
     stall_.record_feedback(now, feedback);
     delay_.add_sample(feedback, *span, tolerance_.delay);
+    if (is_trunk_) check_overflow(now, *span);
     if (backoff_) return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, delay_));
 
     loss_.add_sample(*span, tolerance_.loss);
@@ -145,6 +147,13 @@ class CongestionController::Implementation {
   Duration get_transmission_allowance() const {
     const bool applies = capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit;
     return applies ? capacity_->get_time_for(kMaxPayloadSize) : 0us;
+  }
+
+  void check_overflow(Instant now, const DeliverySpan& span) {
+    overflow_.add_sample(span);
+    const bool has_size_bias = overflow_.has_size_bias();
+    if (capacity_ || backoff_ || has_size_bias) overflow_.update_queue_length(now, delay_, get_verified_loss());
+    if (backoff_ && has_size_bias && delay_.is_elevated()) backoff_->record_full_queue();
   }
 
   // The datagrams that show congestion, or null.
@@ -315,7 +324,8 @@ class CongestionController::Implementation {
     } else {
       tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
     }
-    tolerance_.delay.threshold += get_transmission_allowance();
+    tolerance_.delay.threshold =
+        overflow_.scale_threshold(now, tolerance_.delay.threshold) + get_transmission_allowance();
   }
 
   const bool is_trunk_;
@@ -326,6 +336,7 @@ class CongestionController::Implementation {
   DelayMonitor delay_;
   LossMonitor loss_;
   OutageFilter outages_;
+  OverflowMonitor overflow_;
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
