@@ -27,8 +27,8 @@ constexpr Duration kIdleRetryInterval = 100ms;
 // A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kBackgroundRetryInterval = 700ms;  // About the rate of its heartbeats.
-// About two rounds of a congestion backoff; failover still ends well within a second.
-constexpr Duration kCongestedSuspicionDelay = 300ms;
+// Over one round of a congestion backoff. Each further 100 ms costs five audio packets per flow when a relay crashes.
+constexpr Duration kCongestedSuspicionDelay = 200ms;
 // After about 10 s the peer is probably gone, and the idle interval applies.
 constexpr uint32_t kMaxRetryCount = 65;
 
