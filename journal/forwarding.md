@@ -6,7 +6,8 @@ The goal is 4 times coturn's calls per core on a two-relay path, with authentica
 that carried calls managed 138 to 140, against 76 for coturn and 302 for a bare loop at the same 220 calls. So the goal
 was about equal to a loop that does nothing but kernel messages.
 
-All figures are from real processes on a 32-core virtual machine that other work kept at a load average of 20 to 120.
+All figures are from real processes on a 32-core virtual machine that other work kept at a load average of 20 to 120,
+except under "The comparison on an idle machine".
 The machine has no performance counters.
 
 ## Measuring on a noisy machine
@@ -70,13 +71,60 @@ it carried 68, 73 and 72 calls per core against 64, 67 and 70, so the comparison
 The first search for the highest load also halved the number of calls after an invalid run. On a busy machine it
 took coturn down to one call, where wake-ups dominate, which would have inflated our ratio. It now stays at 30 or more.
 
+## The comparison on an idle machine
+
+Commit 2b1ecfb, real processes, 32-core AMD EPYC VM, Linux 6.18, `--seconds 6`, seeds 2 to 4, contenders alternating.
+Every run below was valid. Cells are calls per core, with the number of calls in parentheses.
+
+| Path | Contender | Seed 2 | Seed 3 | Seed 4 | Lost quality, so repeated with fewer calls |
+|---|---|---|---|---|---|
+| Two relays | Wovenline | 208.7 (347) | 226.9 (347) | 237.3 (347) | |
+| | coturn | 93.9 (162) | 95.3 (137) | 96.1 (137) | 99.9 (162), worst layer 92.1% of a possible 97.0% |
+| | Bare loop | 393.0 (546) | 385.1 (546) | 385.0 (546) | 368.2 (643), 96.1% |
+| One relay | Wovenline | 346.9 (241) | 319.4 (241) | 333.0 (241) | 342.7 (284), 86.4% at a mean load of 0.83 |
+| | coturn | 200.6 (151) | 198.5 (151) | 190.9 (151) | |
+| | Bare loop | 500.6 (362) | 494.1 (362) | 485.1 (362) | |
+
+The ratios of the medians are 2.38 and 1.68; our worst run over coturn's best gives 2.17 and 1.59. The busy machine had
+cost coturn more than us: it read 64 to 82 there.
+
+Against the `baseline` commit, on two relays, alternating, with all layers 100% on time in every run:
+
+| Calls | Baseline | Commit 2b1ecfb | Gain of the median |
+|---|---|---|---|
+| 150 | 208.8, 183.6, 183.6 | 208.2, 195.9, 207.9 | 13% |
+| 250 | 206.4, 191.6, 202.2 | 228.9, 204.9, 207.4 | 3% |
+
+The ranges overlap, so three runs do not establish a total gain, and it is below the 19% less CPU that the single
+changes multiply to. Two untested explanations: most of the changes avoid cache misses, which a busy machine makes more
+frequent, and the repair and congestion code added since the baseline has its own cost.
+
 ## What remains
 
-The goal of 4 times is not met; docs/performance.md has the present ratio. The bare loop itself reached only 4.0 to 4.6
-times coturn (302 against 76, and 378 against 82), and ciphers alone add about 15% to its cost. Of the relay's time,
-about 45% is the kernel, as in the bare loop; 8% is AES-GCM; 9% is writing each packet into the retransmission store,
-whose memory is a round trip old and so out of the cache; and the rest is the link's bookkeeping, spread over dozens of
-functions. Transit is bound by the same per-byte costs: about 0.4 million packets per CPU-second, against a goal of 1.
+Both goals are missed. In µs of relay CPU per call-second, from the medians above:
+
+| | Two relays | One relay |
+|---|---|---|
+| coturn | 10,490 | 5,040 |
+| Wovenline | 4,410 | 3,000 |
+| The goal | 2,620 | 2,520 |
+| The bare loop (roofline) | 2,600 | 2,020 |
+
+On two relays the goal equals the roofline, so with sockets it leaves 20 µs for ciphers, acknowledgements and repair. On
+one relay it leaves 500 µs, and we use 980. The next table applies the profile's shares, taken on the busy machine, to the
+4,410 µs, so it is an estimate. A call passes 1,080 packets a second through its two relays.
+
+| Part | Share | µs per call-second | µs per packet and relay |
+|---|---|---|---|
+| Kernel | 45% | 1,980 | 1.83 |
+| AES-GCM | 8% | 350 | 0.32 |
+| Writing to the retransmission store, whose memory is a round trip old and out of the cache | 9% | 400 | 0.37 |
+| The link's bookkeeping and the rest, spread over dozens of functions | 38% | 1,680 | 1.56 |
+| Total | | 4,410 | 4.08 |
+| The bare loop, kernel and user space | | 2,600 | 2.41 |
+
+Removing all of the bookkeeping would give 2,730 µs, or 3.8 times coturn. Transit is bound by the same per-byte costs:
+about 0.4 million packets per CPU-second, against a goal of 1.
 
 Not built: AF_XDP. It needs privileges, so it could not be the default, and it would replace `sendmmsg` and `recvmmsg`
 only. The next step for the default path is to keep sealed datagrams, not messages, in the retransmission store, which

@@ -85,3 +85,10 @@ switch. Copies on two disjoint paths belong to the relay and are not in this com
 - One real `four_hop_loss` run of an early version, on a busy machine, had 99.97% of audio but 95.7% of video2, with
   video1 at 99.8%. That pattern suggests shedding after scheduling stalls; it was not confirmed.
 - Parity is not interleaved, so a long hop with bursts relies on copies.
+
+## The peer comparison on an idle machine
+
+Commit ca5537a, real processes, `--max-calls 10 --duration-s 20`, the three scenarios at the same time, one run each. All
+runs of four_hop_bursts and four_hop_single_call were valid, and docs/link.md has their audio figures. The ratios were
+0.059 and 0; the busy machine had given 0.03 in bursts. four_hop_loss also gave 0, but its rows and their validity were
+not retained. Video is where we lose: we missed 3.2% and 3.0% of video2, and libsrt per hop 1.5% and 0.3%.

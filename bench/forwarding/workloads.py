@@ -61,7 +61,7 @@ def main() -> None:
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(WORKLOADS)}")
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--prefix", default="", help="a command to put before each run")
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
     if unknown_names := set(arguments.names) - set(WORKLOADS):
         parser.error(f"unknown workloads: {', '.join(sorted(unknown_names))}")
     results = {}
