@@ -46,3 +46,7 @@ Overload's seeds 101 to 148 went from 5 failures to none.
 A costs audio in capacity_fall: the mean falls from 99.987% to 99.968%, and 2 of 16 seeds exceed 1% bad windows, against
 none before. B alone leaves that scenario unchanged. In audio_overload, the worst flow falls from 34% to 28%.
 long_queue, tiny_cell and deep_queue are unchanged.
+
+Calling `update_queue_length` only while `has_size_bias` holds removes the bad windows of capacity_fall's seeds 5 and 19,
+keeps the short queue at 0 failures of 16, and leaves the crash at 5 of 16. It has not been run on more seeds. Exempting
+audio-only trunks from A changed nothing.
