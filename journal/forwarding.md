@@ -99,6 +99,13 @@ The ranges overlap, so three runs do not establish a total gain, and it is below
 changes multiply to. Two untested explanations: most of the changes avoid cache misses, which a busy machine makes more
 frequent, and the repair and congestion code added since the baseline has its own cost.
 
+The workloads in docs/performance.md without an asterisk are from commit e6457a7, one valid run each, with no violations.
+Their 8 s include the 3 s in which the calls start, as the comparison's 6 s include 1 s, so Wovenline's CPU time includes
+its handshakes. On the busy machine the same workloads had given 175 and 204 calls per core for video, 172 for transit, and
+at twice the capacity 160 refusals and 17% of video0. `callers_10000` was invalid: it admitted all 5,000 calls in 192 MiB,
+but only 57% of audio was on time, with the relay's 12 workers about 60% loaded. Whether the lab or the relay caused that is
+not known.
+
 ## What remains
 
 Both goals are missed. In µs of relay CPU per call-second, from the medians above:
@@ -124,7 +131,8 @@ one relay it leaves 500 µs, and we use 980. The next table applies the profile'
 | The bare loop, kernel and user space | | 2,600 | 2.41 |
 
 Removing all of the bookkeeping would give 2,730 µs, or 3.8 times coturn. Transit is bound by the same per-byte costs:
-about 0.4 million packets per CPU-second, against a goal of 1.
+0.27 million packets per CPU-second (540 packets in the 2,000 µs that a third relay adds; the busy machine had suggested
+0.4), against a goal of 1.
 
 Not built: AF_XDP. It needs privileges, so it could not be the default, and it would replace `sendmmsg` and `recvmmsg`
 only. The next step for the default path is to keep sealed datagrams, not messages, in the retransmission store, which
