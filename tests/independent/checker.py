@@ -151,7 +151,7 @@ class Checker:
 
     def check_gaps(self, flow):
         """Promise 3."""
-        holes = [(start, end + RECOVERY_LIMIT_S) for start, end in flow.group.outages]
+        holes = [(start, min(flow.find_next_arrival(end), end + RECOVERY_LIMIT_S)) for start, end in flow.group.outages]
         holes += [(start, end + MAX_GAP_S) for start, end in flow.pauses]
         for start_s, end_s in subtract_spans((flow.start_s, flow.end_s), holes):
             times = [start_s, *(time_s for time_s in flow.audio_arrivals if start_s < time_s < end_s), end_s]
