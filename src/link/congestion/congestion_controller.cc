@@ -151,9 +151,9 @@ class CongestionController::Implementation {
 
   void check_overflow(Instant now, const DeliverySpan& span) {
     overflow_.add_sample(span);
-    const bool has_size_bias = overflow_.has_size_bias();
-    if (capacity_ || backoff_ || has_size_bias) overflow_.update_queue_length(now, delay_, get_verified_loss());
-    if (backoff_ && has_size_bias && delay_.is_elevated()) backoff_->record_full_queue();
+    if (!overflow_.has_size_bias()) return;
+    overflow_.update_queue_length(now, delay_, get_verified_loss());
+    if (backoff_ && delay_.is_elevated()) backoff_->record_full_queue();
   }
 
   // The datagrams that show congestion, or null.
