@@ -49,11 +49,17 @@ intervals grow by 60 ms on each side meanwhile. With 120 s they grow by 12 ms.
 
 The independent check got 1,981 late packets, up to 473 ms old, on real processes. A relay alone in its region restarted
 with its wall clock 120 ms slow behind a 330 ms link. The neighbour's interval contained that time, so it counted as
-confirmed (`scenarios/extra/restart_with_slow_clock.toml`; 783 late packets when simulated).
+confirmed (`tests/independent/reproductions/restart_after_clock_step.toml`; 783 late packets when simulated).
 
 | Option | Verdict |
 |---|---|
-| State it as a limit | That was the state before. A wrong answer under defaults is not acceptable where a proof exists. |
-| Keep the offset in a file, with the boot ID | Not built. It costs no budget, but does not cover a reboot or an empty disk. |
+| State it as a limit | The present state. It breaks promise 1 in this case, so it is still to be fixed. |
+| Keep the offset in a file, with the boot ID | Not built. It costs no budget, but does not cover a reboot or an empty disk. It is the next thing to try. |
 | Cover the neighbour's interval for ever | Not built. A remote region would lose up to 60 ms of deadline for good after one outage. |
-| Cover it for 10 minutes | Chosen. With a running relay in the same region it costs 0.25 ms. |
+| Cover it for 10 minutes (commit 15e73b5) | Built and reverted; see below. |
+
+The second round of the independent check showed that covering the interval was both incomplete and harmful. Late packets
+remained on 3 of 20 seeds, and on 12 of 12 when both relays of a region restarted. And when two regions 90 ms or more apart
+restarted one after the other, the second covered the first one's already widened interval. The two widths used up the
+deadline, and audio stopped on a clean link with correct clocks: 33% on time in `two_distant_restarts.toml`. It had been
+checked on one seed and with one restart only.

@@ -193,19 +193,6 @@ TEST_F(MeshClockTest, RestartedRelayWithWrongWallClockIsReadyAfterOneRoundTrip) 
   }
 }
 
-TEST_F(MeshClockTest, RestartedRelayCoversAnErrorThatItsDistantNeighbourCannotSee) {
-  start_mesh({{0ms}, {0ms}});
-  run_for(5s);
-  nodes_[1].wall_error = -30ms;
-  restart_node(1);
-  run_for(400ms);
-  run_for(60s, [&] { expect_bounds(200ms); });
-  nodes_[1].wall_error = 0ms;
-  restart_node(1);
-  run_for(10min + 1s);
-  expect_bounds(13ms);
-}
-
 TEST_F(MeshClockTest, TieWidensThenResolves) {
   start_mesh({{0ms, 80ms}});
   run_for(1010ms);

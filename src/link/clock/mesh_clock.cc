@@ -26,10 +26,6 @@ constexpr Duration kCorrectionDelay = 120s;
 constexpr Duration kTransitionDuration = 2 * OffsetFilter::kWindow + 10s;
 // Past this change, a packet stamped on the other scale appears late or from the future, and is dropped either way.
 constexpr Duration kMaxTransitionDistance = 2s;
-// A wall clock's error is invisible while it is below the delay to the nearest neighbour. So a relay that joins a
-// running mesh also covers that neighbour's whole interval, for as long as NTP can take to correct a clock after a
-// boot.
-constexpr Duration kProbationDuration = 10min;
 
 int get_vote_weight(const ClockClaim& claim) { return claim.is_established ? kEstablishedWeight : 1; }
 bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<int16_t>(first - second) > 0; }
@@ -40,7 +36,6 @@ class MeshClock::Implementation {
  public:
   Implementation(const MeshClockConfig& config, Instant now, MeshTime wall_time)
       : max_wall_clock_error_(config.max_wall_clock_error),
-        join_end_time_(now + 2 * kStartupTimeout),
         ready_time_(config.expects_neighbours ? now + kStartupTimeout : kDistantPast),
         update_time_(now),
         observation_time_(now),
@@ -73,10 +68,7 @@ class MeshClock::Implementation {
   void write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
     advance_time(now);
     local_.wall_clock_deviation = wall_offset_ - local_.estimate;
-    // Relays on probation must not vouch for each other.
-    ClockClaim claim = local_;
-    claim.interval = get_proven_interval(now);
-    write_clock_probe(writer, neighbours_[neighbour].create_probe(now, claim));
+    write_clock_probe(writer, neighbours_[neighbour].create_probe(now, local_));
   }
 
   bool receive_probe(Instant now, RelayId neighbour, Bytes bytes) {
@@ -91,7 +83,7 @@ class MeshClock::Implementation {
 
   std::optional<MeshClockReading> get_reading(Instant now) const {
     if (now < ready_time_) return std::nullopt;
-    OffsetInterval interval = get_proven_interval(now);
+    OffsetInterval interval = local_.interval;
     if (trusts_wall_clock_) interval = interval.extend_to(get_wall_clock_interval());
     if (tied_interval_) interval = interval.extend_to(*tied_interval_);
     if (now < transition_end_time_) interval = interval.extend_to(previous_interval_);
@@ -105,10 +97,6 @@ class MeshClock::Implementation {
   }
 
  private:
-  OffsetInterval get_proven_interval(Instant now) const {
-    return now < probation_end_time_ ? local_.interval.extend_to(witness_interval_) : local_.interval;
-  }
-
   OffsetInterval get_wall_clock_interval() const {
     return OffsetInterval::from_point(wall_offset_).widen_by(max_wall_clock_error_);
   }
@@ -122,7 +110,7 @@ class MeshClock::Implementation {
   void adopt_claim(const ClockClaim& claim) {
     trusts_wall_clock_ = false;
     local_.estimate = claim.estimate;
-    local_.interval = witness_interval_ = claim.interval;
+    local_.interval = claim.interval;
   }
 
   void advance_time(Instant now) {
@@ -130,7 +118,6 @@ class MeshClock::Implementation {
     const Duration drift = get_max_drift(now - update_time_);
     local_.interval = local_.interval.widen_by(drift);
     previous_interval_ = previous_interval_.widen_by(drift);
-    witness_interval_ = witness_interval_.widen_by(drift);
     update_time_ = now;
   }
 
@@ -140,7 +127,6 @@ class MeshClock::Implementation {
     resolve_lasting_dispute(now);
     if (!trusts_wall_clock_) narrow_interval();
     follow_wall_clock_correction(now);
-    update_witness(now);
 
     const auto supporter_count = std::count_if(claims_.begin(), claims_.end(), [&](const ClockClaim& claim) {
       return claim.interval.contains(local_.estimate);
@@ -151,23 +137,6 @@ class MeshClock::Implementation {
       confirmation_time_ = std::min(confirmation_time_, now);
     }
     local_.is_established = now - confirmation_time_ >= kEstablishmentDelay;
-  }
-
-  // The witness is the narrowest established claim. Relays that start together see none while they join.
-  void update_witness(Instant now) {
-    const ClockClaim* witness = nullptr;
-    for (const ClockClaim& claim : claims_) {
-      if (claim.is_established && claim.interval.contains(local_.estimate) &&
-          (!witness || claim.interval.get_width() < witness->interval.get_width())) {
-        witness = &claim;
-      }
-    }
-    if (!witness) return;
-    const bool is_joining = probation_end_time_ == kDistantPast && now < join_end_time_;
-    if (is_joining) probation_end_time_ = now + kProbationDuration;
-    if (is_joining || witness->interval.get_width() < witness_interval_.get_width()) {
-      witness_interval_ = witness->interval;
-    }
   }
 
   // Joins the newest generation, and fills claims_ with the claims of that generation.
@@ -190,7 +159,6 @@ class MeshClock::Implementation {
 
   void start_generation(Instant now, uint16_t generation, Duration new_estimate) {
     local_.generation = generation;
-    probation_end_time_ = std::min(probation_end_time_, now);
     claims_.clear();
     dispute_start_time_ = correction_start_time_ = kNever;
     if (now < ready_time_ || std::chrono::abs(new_estimate - local_.estimate) > kMaxTransitionDistance) {
@@ -270,7 +238,6 @@ class MeshClock::Implementation {
   }
 
   const Duration max_wall_clock_error_;
-  const Instant join_end_time_;
   Instant ready_time_;
   Instant confirmation_time_ = kNever;
   // local_.interval and previous_interval_ hold at this time.
@@ -286,8 +253,6 @@ class MeshClock::Implementation {
   std::optional<OffsetInterval> tied_interval_;
   Instant dispute_start_time_ = kNever;
   Instant correction_start_time_ = kNever;
-  OffsetInterval witness_interval_;
-  Instant probation_end_time_ = kDistantPast;
   OffsetInterval previous_interval_;
   Instant transition_end_time_ = kDistantPast;
 };
