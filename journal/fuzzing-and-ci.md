@@ -46,3 +46,10 @@ targets are still to be done.
 **A collapse that only real runs show.** On a starved machine `world.toml` fell to 20% of audio on time, with 65% of
 the relays' CPU in path searches: delay made trunks suspect, each change restarted the searches, and they added delay.
 The simulator cannot show this, because processing takes no time there. Searches now have a budget.
+
+## Runs that are invalid on a busy host
+
+With 9 to 40% of the CPU time withheld by the hypervisor, even the demo was invalid (emulator 18 ms late) while it met every
+bound. The end-to-end tests therefore accept such a run if it has no violation, meets every expectation, loses nothing in
+the lab and is at most 100 ms late. A review with mutated reports found that the first version also passed an empty report
+and any lateness; both are now rejected. `wovenline run` itself still exits with status 3.

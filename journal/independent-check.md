@@ -65,6 +65,9 @@ The files are in `tests/independent/reproductions/`, for `wovenline simulate`. S
 | F7 | Two black holes at once (`two_black_holes.toml`) | Gaps of 1.10 s on 2 flows, with callers 64 ms late. Simulated: 0.52 s, so probably the machine. | 0.63 s. |
 | F8 | Distant relays restart in turn (`two_distant_restarts.toml`, `silence_after_clock_dispute.toml`) | Not present. | **Regression:** 10 of 12 flows lost all audio on a clean link. Simulated, with right clocks and 110 ms: 33% on time and a gap of 12 s. The likely cause is the fix of F6, `15e73b5`. |
 
+After round 2, `15e73b5` was reverted. `two_distant_restarts.toml` then delivers 100% of the audio in its clean window
+(simulated), and F6 is as in round 1. The whole check has not been repeated since.
+
 ## Errors in the check itself
 
 Each correction was applied to the stored recordings, without a new run.

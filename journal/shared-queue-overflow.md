@@ -50,3 +50,9 @@ long_queue, tiny_cell and deep_queue are unchanged.
 Calling `update_queue_length` only while `has_size_bias` holds removes the bad windows of capacity_fall's seeds 5 and 19,
 keeps the short queue at 0 failures of 16, and leaves the crash at 5 of 16. It has not been run on more seeds. Exempting
 audio-only trunks from A changed nothing.
+
+## Learning a queue's length only from size-biased loss
+
+Random loss during a probe was taken for a short queue. With that removed, capacity_fall fails on 2 of seeds 1 to 48 (3 and
+48), against 2 of 16 before; overload on 0 of 48; and shared_bottleneck on 1 of 12, against 0 of 16. It was kept, though
+samples this small do not establish the gain.
