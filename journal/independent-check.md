@@ -66,7 +66,16 @@ The files are in `tests/independent/reproductions/`, for `wovenline simulate`. S
 | F8 | Distant relays restart in turn (`two_distant_restarts.toml`, `silence_after_clock_dispute.toml`) | Not present. | **Regression:** 10 of 12 flows lost all audio on a clean link. Simulated, with right clocks and 110 ms: 33% on time and a gap of 12 s. The likely cause is the fix of F6, `15e73b5`. |
 
 After round 2, `15e73b5` was reverted. `two_distant_restarts.toml` then delivers 100% of the audio in its clean window
-(simulated), and F6 is as in round 1. The whole check has not been repeated since.
+(simulated), and F6 is as in round 1.
+
+A third round ran the same check on the code after that revert, seven clusters at once, and passed 14 of 19 scenarios:
+
+| Scenario | Failure |
+|---|---|
+| `two_disputed_clocks` | 1,802 late packets (F6). F8 is gone. |
+| `shared_bottleneck`, `sudden_deep_queue` | 14 and 7 spans under 98% (F2, F3). |
+| `outages_and_deletion` | **New, not diagnosed:** one flow of the `cut_off` group had no audio for 5.57 s from 37.2 s. |
+| `silent_relays` | **New, not diagnosed:** two false alarms; one was `degraded` for 4.6 s on a call of the `restart` group. |
 
 ## Errors in the check itself
 
