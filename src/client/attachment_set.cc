@@ -302,7 +302,7 @@ void AttachmentSet::collect_unacknowledged(bool resends_audio) {
   Link* link = connections_.front()->get_link();
   if (link == nullptr || !link->is_suspect()) return;
   const ConnectionList standbys = list_standbys();
-  link->visit_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+  link->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
     if (!is_audio_priority(options)) {
       held_video_.push_back({ByteVector(message.begin(), message.end()), options});
     } else if (resends_audio) {

@@ -53,7 +53,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   auto link = std::make_unique<Link>(LinkConfig{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning},
                                      session, context_.now, context_.random());
   if (link_) {
-    link_->visit_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+    link_->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
       link->send_message(context_.now, message, {}, options);
     });
   }

@@ -148,9 +148,12 @@ void Link::set_background(bool is_background) {
   implementation_->get_sender().get_liveness().set_background(is_background);
 }
 
-void Link::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
-                                bool marks_visited) {
-  implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor, marks_visited);
+void Link::visit_unacknowledged(Instant now, const MessageVisitor& visitor) const {
+  implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor);
+}
+
+void Link::hand_over_unacknowledged(Instant now, const MessageVisitor& visitor) {
+  implementation_->get_sender().get_queue().hand_over_unacknowledged(now, visitor);
 }
 
 Priority Link::get_priority_limit() const { return implementation_->get_sender().get_queue().get_priority_limit(); }

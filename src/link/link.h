@@ -38,6 +38,8 @@ struct MessageOptions {
   bool deferrable = false;
 };
 
+using MessageVisitor = std::function<void(Bytes, const MessageOptions&)>;
+
 inline constexpr Duration kDeferralLimit = 25ms;
 
 class MessageHandler {
@@ -102,10 +104,11 @@ class Link {
   // A background link repeats unanswered probes slowly, so that thousands of them cannot sustain a congestion.
   void set_background(bool is_background);
 
-  // Visits each media message that is unacknowledged, still in time and not visited before, so that the caller can
-  // send it on another link too. Without marks_visited, a later call visits the same messages again.
-  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
-                            bool marks_visited = true);
+  // Visits each media message that is unacknowledged, still in time and not handed over, so that the caller can send
+  // it on another link too. This link keeps repairing it.
+  void visit_unacknowledged(Instant now, const MessageVisitor& visitor) const;
+  // As visit_unacknowledged, but later calls of either method skip the visited messages.
+  void hand_over_unacknowledged(Instant now, const MessageVisitor& visitor);
 
   // Media is carried if its priority is below this limit.
   Priority get_priority_limit() const;

@@ -183,18 +183,22 @@ void SendQueue::repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudg
   enqueue_fragment(id, *message, TransmissionKind::kCopy);
 }
 
-void SendQueue::visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
-                                     bool marks_visited) {
+void SendQueue::visit_unacknowledged(Instant now, const MessageVisitor& visitor) const {
+  // visitor may add messages.
   const uint64_t end_index = messages_.get_end_index();
-  for (uint64_t index = messages_.get_begin_index(); index < end_index; ++index) {
-    Message& message = messages_[index];
-    if (message.bytes.empty() || message.traffic_class == TrafficClass::kControl || message.is_visited ||
-        message.latest_departure < now) {
+  for (uint64_t index = std::max(messages_.get_begin_index(), handover_end_index_); index < end_index; ++index) {
+    const Message& message = messages_[index];
+    if (message.bytes.empty() || message.traffic_class == TrafficClass::kControl || message.latest_departure < now) {
       continue;
     }
-    message.is_visited = marks_visited;
     visitor(message.bytes.get_bytes(), {message.priority, message.latest_departure, message.hops_ahead});
   }
+}
+
+void SendQueue::hand_over_unacknowledged(Instant now, const MessageVisitor& visitor) {
+  const uint64_t end_index = messages_.get_end_index();
+  visit_unacknowledged(now, visitor);
+  handover_end_index_ = end_index;
 }
 
 void SendQueue::prefetch_storage() const {

@@ -68,8 +68,9 @@ class SendQueue {
   // had one. With is_outage, audio gets one whenever none is queued.
   void repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudget& budget);
 
-  void visit_unacknowledged(Instant now, const std::function<void(Bytes, const MessageOptions&)>& visitor,
-                            bool marks_visited);
+  // See Link.
+  void visit_unacknowledged(Instant now, const MessageVisitor& visitor) const;
+  void hand_over_unacknowledged(Instant now, const MessageVisitor& visitor);
 
   QueueMask get_occupied_queues() const { return occupied_queues_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
@@ -88,7 +89,6 @@ class SendQueue {
     TrafficClass traffic_class = TrafficClass::kControl;
     uint8_t hops_ahead = 0;
     bool has_number = false;
-    bool is_visited = false;
   };
   struct Fragment {
     uint64_t message_index = 0;
@@ -119,6 +119,8 @@ class SendQueue {
   LinkStatistics& statistics_;
   RingBuffer<Message> messages_;
   RingBuffer<Fragment> fragments_;
+  // The messages below this index were handed over to another link.
+  uint64_t handover_end_index_ = 0;
   size_t stored_bytes_ = 0;
   size_t max_stored_bytes_;
   size_t queued_bytes_ = 0;

@@ -64,7 +64,7 @@ void TrunkConnection::handle_suspicion_change() {
   request_maintenance(worker_.now + kRedialDelay);
   // The detours below must already avoid this hop; the coordinator's update comes later.
   worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
-  link_.visit_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
+  link_.hand_over_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
     if (std::optional<Packet> packet = parse_packet(message)) worker_.forwarder.reroute_sent_packet(*packet);
   });
 }
@@ -81,7 +81,7 @@ void TrunkConnection::check_overload() {
     worker_.forwarder.copy_around_bottleneck(*packet);
   };
   // A dead hop looks overloaded just before it is suspect, and its failover needs all of these messages.
-  link_.visit_unacknowledged(worker_.now, copy_message, /*marks_visited=*/false);
+  link_.visit_unacknowledged(worker_.now, copy_message);
 }
 
 Instant TrunkConnection::run_maintenance() {

@@ -67,10 +67,11 @@ TEST(LinkSuspicion, UnacknowledgedMediaIsVisitedOnceWhileInTime) {
   chain.run_for(100ms);
   std::vector<size_t> sizes;
   for (int pass = 0; pass < 2; ++pass) {
-    chain.get_link().visit_unacknowledged(chain.get_local_time(), [&](Bytes message, const MessageOptions& options) {
-      sizes.push_back(message.size());
-      EXPECT_EQ(options.priority, kVideoPriority);
-    });
+    chain.get_link().hand_over_unacknowledged(chain.get_local_time(),
+                                              [&](Bytes message, const MessageOptions& options) {
+                                                sizes.push_back(message.size());
+                                                EXPECT_EQ(options.priority, kVideoPriority);
+                                              });
   }
   EXPECT_EQ(sizes, std::vector<size_t>{3000});
 }
