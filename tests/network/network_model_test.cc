@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/network/rebind_schedule.h"
 #include "lab/scenario/scenario_parser.h"
 
 namespace wovenline {
@@ -252,6 +253,17 @@ TEST(WireCounters, CountMeasuredTimeAndWindowsAndMergeThroughJson) {
   EXPECT_EQ(counters.get_window_summary(0).relay_pair_count, 1);
   EXPECT_TRUE(counters.has_carried(kC0, kB0));
   EXPECT_FALSE(counters.has_carried(kB0, kC0));
+}
+
+TEST(RebindSchedule, UndoingARebindRestoresTheEarlierAddress) {
+  const TestNetwork network("", R"(events = [{ at_s = 2, until_s = 3, action = "rebind", group = "main" },
+                                             { at_s = 1, until_s = 4, action = "rebind", group = "main" }])");
+  RebindSchedule schedule;
+  schedule.add_events(network.scenario.events, 0s);
+  std::vector<uint32_t> generations;
+  for (Duration time = 0s; time <= 4s; time += 1s)
+    generations.push_back(schedule.get_generation(Endpoint::for_caller(0, 0, 7), time));
+  EXPECT_EQ(generations, (std::vector<uint32_t>{0, 2, 1, 2, 0}));
 }
 
 }  // namespace

@@ -90,7 +90,6 @@ TEST(ScenarioParser, NamesFileLineAndKeyOfBadInput) {
       {"mesh = { region_count = 2 }", "'mesh.region_count': needs rtt_matrix"},
       {"mesh = { rtt_matrix = \"absent.csv\" }", "'mesh.rtt_matrix': "},
       {"link_defaults = { loss_percent = 101 }", "'link_defaults.loss_percent': must be from 0 to 100"},
-      {"windows = [{ name = \"a.b\", from_s = 0, until_s = 1 }]", "'windows.name': 'a.b' must not contain '.'"},
       {"windows = [{ name = \"w\", from_s = 2, until_s = 1 }]", "'windows.until_s': must be greater than from_s"},
       {"expect = { \"audio.gap\" = { max = 1 } }", "'expect.audio.gap': unknown report field"},
       {"expect = { \"windows.w.audio.offered\" = { max = 1 } }", "'expect.windows.w.audio.offered': unknown window"},
@@ -162,6 +161,17 @@ TEST(RttMatrix, NamesTheLineOfABadRow) {
   for (const std::string row : {"b,1", "b,1,x", "b,-1,0", "c,1,0", "a,0,1"}) {
     EXPECT_THAT([&] { parse_rtt_matrix("region,a,b\na,0,1\n" + row, "rtt.csv"); },
                 ThrowsMessage<InputError>(HasSubstr("rtt.csv:3: ")));
+  }
+}
+
+TEST(ScenarioParser, RejectsCallersThatCannotReachAnyRelay) {
+  for (const std::string region : {"island", "*"}) {
+    const std::string text = R"(duration_s = 1
+regions = [{ name = "a" }, { name = "island", relays = 0 }]
+calls = [{ name = "main", count = 1, from = "a", to = ")" +
+                             region + "\" }]";
+    EXPECT_THAT([&] { parse_scenario(text, "bad.toml"); },
+                ThrowsMessage<InputError>(HasSubstr("bad.toml:3: key 'calls.to': region 'island' has no relay")));
   }
 }
 

@@ -62,5 +62,40 @@ TEST(Simulation, PrintsTheLinksOfTheChosenRelays) {
   EXPECT_THAT(output.str(), HasSubstr("link b-1: "));
 }
 
+TEST(Simulation, CallersOfARegionWithoutRelaysUseTheNearestRegion) {
+  const Json report = Simulation(parse_scenario(R"(duration_s = 4
+regions = [{ name = "edge", relays = 0 }, { name = "far" }, { name = "near" }]
+links = [{ between = ["edge", "far"], delay_ms = 60 }, { between = ["edge", "near"], delay_ms = 15 },
+         { between = ["near", "far"], delay_ms = 100 }]
+calls = [{ name = "local", count = 3, from = "edge", to = "same" },
+         { name = "distant", count = 3, from = "near", to = "far" }])",
+                                                "test.toml"),
+                                 1)
+                          .finish_run();
+  EXPECT_EQ(report["calls"]["admitted"], 6);
+  EXPECT_EQ(report["audio"]["on_time_percent"], 100);
+  EXPECT_NEAR(report["groups"]["local"]["audio"]["latency_p50_ms"], 10 + 15 + 15 + 10, 3);
+  // Neither the empty path within edge nor the 75 ms through it is a path, since edge forwards nothing.
+  EXPECT_LT(report["audio"]["excess_latency_p99_ms"], 10);
+}
+
+TEST(Simulation, BoundsNameGroupsAndWindowsThatContainDots) {
+  const Json report = simulate_text(R"(duration_s = 4
+calls = [{ name = "v1", count = 1, from = "a", to = "b" },
+         { name = "v1.5", count = 4, from = "a", to = "b", start_s = 1, ramp_s = 2 }]
+windows = [{ name = "from_1.2", from_s = 1.2, until_s = 4 }]
+expect = { "windows.from_1.2.groups.v1.5.calls.admitted" = { min = 3, max = 3 }, groups.v1.calls.admitted = { max = 1 } })");
+  EXPECT_EQ(report["expect"].size(), 2);
+  EXPECT_EQ(report["exit_status"], 0) << report["expect"];
+}
+
+TEST(Simulation, AudioContinuesWhenARebindIsUndone) {
+  const Json report = simulate_text(R"(duration_s = 7
+calls = [{ name = "main", count = 5, from = "a", to = "b" }]
+events = [{ at_s = 1, until_s = 3, action = "rebind", group = "main" }])");
+  EXPECT_LT(report["audio"]["max_gap_ms"], 400);
+  EXPECT_GT(report["audio"]["on_time_percent"], 99);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -107,7 +107,7 @@ TEST(Engine, DeliversAfterTheExactLinkDelay) {
 
 TEST(Engine, DropsWhatIsSentToAnOldAddress) {
   TestMesh mesh("", 1);
-  mesh.engine.schedule_action(6, 5ms, [&] { mesh.nodes[6].change_address(); });
+  mesh.engine.schedule_action(6, 5ms, [&] { mesh.nodes[6].set_address_generation(1); });
   mesh.engine.schedule_action(0, 0ms, [&] { mesh.nodes[0].send_to({6, 0}); });
   mesh.engine.schedule_action(0, 1ms, [&] { mesh.nodes[0].send_to({6, 1}); });
   mesh.run_until(1s);

@@ -16,26 +16,38 @@ FlowFaults summarize_faults(const FlowTrace& flow, const ViolationCounts& violat
           flow.find_longest_gap(flow.counted_span).get_length(), std::max<size_t>(flow.route_changes.size(), 1) - 1};
 }
 
-void add_media(const Scenario& scenario, GroupIndex group_index, const FlowTrace& flow, RunAnalysis& analysis) {
-  analysis.media[0][group_index].add_flow(flow, {0s, kNever.time_since_epoch()});
-  for (size_t index = 0; index < scenario.windows.size(); ++index) {
-    const ReportWindow& window = scenario.windows[index];
-    analysis.media[index + 1][group_index].add_flow(flow, {window.start_time, window.end_time});
+// flows is null unless the call was admitted.
+void add_call(const Scenario& scenario, const PlannedCall& planned_call, const AdmissionRecord& call,
+              const CallTraces* flows, RunAnalysis& analysis) {
+  for (size_t index = 0; index < analysis.spans.size(); ++index) {
+    const TimeSpan span = index == 0
+                              ? TimeSpan{0s, kNever.time_since_epoch()}
+                              : TimeSpan{scenario.windows[index - 1].start_time, scenario.windows[index - 1].end_time};
+    const bool is_requested_in_span = index == 0 || span.contains_time(planned_call.request_time);
+    SpanMetrics& metrics = analysis.spans[index][planned_call.group_index];
+    if (is_requested_in_span) metrics.calls.add_request(call);
+    if (flows == nullptr) continue;
+    if (is_requested_in_span) metrics.calls.add_admitted_call(planned_call, call, *flows);
+    for (const FlowTrace& flow : *flows) metrics.media.add_flow(flow, span);
   }
 }
 
 }  // namespace
 
+void SpanMetrics::merge_metrics(const SpanMetrics& other) {
+  calls.merge_metrics(other.calls);
+  media.merge_metrics(other.media);
+}
+
 RunAnalysis::RunAnalysis(const Scenario& scenario)
-    : calls(scenario.groups.size()),
-      media(1 + scenario.windows.size(), std::vector<MediaMetrics>(scenario.groups.size())),
+    : spans(1 + scenario.windows.size(), std::vector<SpanMetrics>(scenario.groups.size())),
       timeline(scenario.duration) {}
 
 void RunAnalysis::merge_analysis(const RunAnalysis& other) {
   violations.merge_counts(other.violations);
-  for (size_t group = 0; group < calls.size(); ++group) {
-    calls[group].merge_metrics(other.calls[group]);
-    for (size_t span = 0; span < media.size(); ++span) media[span][group].merge_metrics(other.media[span][group]);
+  for (size_t span = 0; span < spans.size(); ++span) {
+    for (size_t group = 0; group < spans[span].size(); ++group)
+      spans[span][group].merge_metrics(other.spans[span][group]);
   }
   timeline.merge_timeline(other.timeline);
 }
@@ -57,19 +69,20 @@ RunAnalysis analyze_run(const Scenario& scenario, const CallPlan& plan, const Ru
     for (size_t call_index = first_call_index; call_index < plan.calls.size(); call_index += thread_count) {
       const PlannedCall& planned_call = plan.calls[call_index];
       const AdmissionRecord& call = record.calls[call_index];
-      analysis.calls[planned_call.group_index].add_request(call);
-      if (call.outcome != AdmissionOutcome::kAdmitted) continue;
+      if (call.outcome != AdmissionOutcome::kAdmitted) {
+        add_call(scenario, planned_call, call, nullptr, analysis);
+        continue;
+      }
 
       const CallTraces flows{FlowTrace(plan, record, get_caller_index(call_index, 0), cursor),
                              FlowTrace(plan, record, get_caller_index(call_index, 1), cursor)};
-      analysis.calls[planned_call.group_index].add_admitted_call(planned_call, call, flows);
+      add_call(scenario, planned_call, call, &flows, analysis);
       analysis.violations.add_count(Violation::kLostAdmission, call.check == AdmissionCheck::kLost);
       const bool falsely_degraded = is_falsely_degraded(flows);
       for (const FlowTrace& flow : flows) {
         ViolationCounts violations;
         violations.add_flow(flow, scenario.relays.size(), wire);
         analysis.violations.merge_counts(violations);
-        add_media(scenario, planned_call.group_index, flow, analysis);
         analysis.timeline.add_flow(scenario, plan, flow);
         total.flow_faults[flow.sender_index] = summarize_faults(flow, violations, falsely_degraded);
       }

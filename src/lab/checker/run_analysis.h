@@ -16,15 +16,21 @@ struct FlowFaults {
   uint64_t move_count = 0;
 };
 
+// The calls that were requested, and the packets that were offered, in one span of time.
+struct SpanMetrics {
+  void merge_metrics(const SpanMetrics& other);
+
+  CallMetrics calls;
+  MediaMetrics media;
+};
+
 struct RunAnalysis {
   explicit RunAnalysis(const Scenario& scenario);
   void merge_analysis(const RunAnalysis& other);
 
   ViolationCounts violations;
-  // Per group.
-  std::vector<CallMetrics> calls;
-  // Per span and group. Span 0 is the measured time, and span i + 1 is window i.
-  std::vector<std::vector<MediaMetrics>> media;
+  // Per span and group. Span 0 is the whole run, and span i + 1 is window i.
+  std::vector<std::vector<SpanMetrics>> spans;
   Timeline timeline;
   // Indexed by sender.
   std::vector<FlowFaults> flow_faults;

@@ -70,6 +70,11 @@ toml::table make_control_config(const Scenario& scenario, const AddressPlan& add
                     {"url", format_http_url(addresses.get_advertised_ip(peer), kLabControlApiPort)},
                     {"etcd_peer_url", format_http_url(addresses.get_advertised_ip(peer), kLabEtcdPeerPort)}});
   }
+  toml::array links;
+  for (const ConfiguredLink& link : scenario.list_unmeasured_links()) {
+    links.push_back(toml::table{{"between", toml::array{link.regions[0], link.regions[1]}},
+                                {"delay_ms", to_milliseconds(*link.delay)}});
+  }
   const IpAddress listen_ip = addresses.get_listen_ip(node);
   return toml::table{{"name", get_node_name(scenario, node)},
                      {"data_directory", "disk"},
@@ -81,7 +86,8 @@ toml::table make_control_config(const Scenario& scenario, const AddressPlan& add
                      {"etcd", toml::table{{"client_listen", format_address(listen_ip, kLabEtcdClientPort)},
                                           {"peer_listen", format_address(listen_ip, kLabEtcdPeerPort)},
                                           {"election_timeout_ms", choose_election_timeout(scenario) / 1ms}}},
-                     {"nodes", std::move(nodes)}};
+                     {"nodes", std::move(nodes)},
+                     {"links", std::move(links)}};
 }
 
 }  // namespace

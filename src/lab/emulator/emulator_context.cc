@@ -2,20 +2,6 @@
 
 namespace wovenline {
 
-void RebindSchedule::add_events(const std::vector<Event>& events, Duration time_offset) {
-  for (const Event& event : events) {
-    if (event.action == EventAction::kRebind) rebinds_.emplace_back(event.start_time + time_offset, event.callers);
-  }
-}
-
-uint32_t RebindSchedule::get_generation(const Endpoint& caller, Duration time) const {
-  uint32_t generation = 0;
-  for (const auto& [rebind_time, callers] : rebinds_) {
-    generation += rebind_time <= time && callers.group == caller.group && callers.contains_caller(caller.index);
-  }
-  return generation;
-}
-
 EmulatorContext::EmulatorContext(const Scenario& scenario, EmulatorConfig config)
     : scenario(scenario),
       config(std::move(config)),

@@ -9,6 +9,7 @@
 #include "lab/addressing/address_plan.h"
 #include "lab/addressing/machine_layout.h"
 #include "lab/network/network_model.h"
+#include "lab/network/rebind_schedule.h"
 
 namespace wovenline {
 
@@ -45,17 +46,6 @@ class EmulatorClock {
   std::atomic<Duration> cluster_offset_{};
   // Beyond any uptime, so scenario time is negative until the start is set, and then only steps forward.
   std::atomic<Duration> start_time_{std::chrono::years{20}};
-};
-
-// The rebind events, as an immutable list.
-class RebindSchedule {
- public:
-  void add_events(const std::vector<Event>& events, Duration time_offset);
-  // How many times caller has changed its address by time.
-  uint32_t get_generation(const Endpoint& caller, Duration time) const;
-
- private:
-  std::vector<std::pair<Duration, CallerSelection>> rebinds_;
 };
 
 class EmulatorContext {

@@ -16,7 +16,7 @@ struct Peer {
   // The address to which it is bound on its machine.
   SocketAddress address;
   uint16_t machine = 0;
-  // A caller's count of rebinds. Each gives it a new public port.
+  // From RebindSchedule. Each generation of a caller has a public port of its own.
   uint32_t generation = 0;
 
   bool operator==(const Peer& other) const {

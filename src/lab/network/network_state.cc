@@ -206,17 +206,21 @@ std::optional<Duration> NetworkState::find_direct_delay(RegionIndex source, Regi
   return delay;
 }
 
-// The Floyd-Warshall algorithm over regions.
+// The Floyd-Warshall algorithm over regions. A region without relays only starts or ends a path, and a path has at
+// least one relay.
 void NetworkState::compute_shortest_delays() const {
   const size_t count = scenario_.regions.size();
-  shortest_delays_.resize(count * count);
+  const auto has_relays = [&](size_t region) { return scenario_.regions[region].relay_count > 0; };
+  shortest_delays_.assign(count * count, kNoPath);
   for (RegionIndex source = 0; source < count; ++source) {
     for (RegionIndex destination = 0; destination < count; ++destination) {
-      if (source == destination) continue;
-      shortest_delays_[source * count + destination] = find_direct_delay(source, destination).value_or(kNoPath);
+      if (!has_relays(source) && !has_relays(destination)) continue;
+      shortest_delays_[source * count + destination] =
+          source == destination ? 0us : find_direct_delay(source, destination).value_or(kNoPath);
     }
   }
   for (size_t via = 0; via < count; ++via) {
+    if (!has_relays(via)) continue;
     for (size_t source = 0; source < count; ++source) {
       for (size_t destination = 0; destination < count; ++destination) {
         Duration& delay = shortest_delays_[source * count + destination];

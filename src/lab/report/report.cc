@@ -43,8 +43,9 @@ Json describe_audio_quality(const MediaMetrics& media) {
       {"discarded_in_time_percent", to_nullable(discarded.get_percent())}};
 }
 
-Json describe_media(const MediaMetrics& media) {
-  Json fields;
+Json describe_metrics(const SpanMetrics& span) {
+  const MediaMetrics& media = span.media;
+  Json fields = {{"calls", describe_calls(span.calls)}};
   for (Layer layer : kAllLayers) {
     const LayerMetrics& metrics = media.layers[to_index(layer)];
     Json& layer_fields = fields[std::string(get_layer_name(layer))];
@@ -72,18 +73,22 @@ Json describe_wire(const std::optional<WireSummary>& summary, const MediaMetrics
   return fields;
 }
 
+SpanMetrics merge_groups(const std::vector<SpanMetrics>& groups) {
+  SpanMetrics total;
+  for (const SpanMetrics& group : groups) total.merge_metrics(group);
+  return total;
+}
+
 // The fields that the whole run and a window have in common.
-Json describe_span(const Scenario& scenario, const std::vector<MediaMetrics>& group_media,
+Json describe_span(const Scenario& scenario, const std::vector<SpanMetrics>& groups,
                    const std::optional<WireSummary>& wire) {
-  MediaMetrics total;
-  Json groups = Json::object();
-  for (size_t index = 0; index < scenario.groups.size(); ++index) {
-    total.merge_metrics(group_media[index]);
-    groups[scenario.groups[index].name] = describe_media(group_media[index]);
+  const SpanMetrics total = merge_groups(groups);
+  Json fields = describe_metrics(total);
+  fields["wire"] = describe_wire(wire, total.media);
+  fields["groups"] = Json::object();
+  for (size_t index = 0; index < groups.size(); ++index) {
+    fields["groups"][scenario.groups[index].name] = describe_metrics(groups[index]);
   }
-  Json fields = describe_media(total);
-  fields["wire"] = describe_wire(wire, total);
-  fields["groups"] = std::move(groups);
   return fields;
 }
 
@@ -104,23 +109,16 @@ void add_measurements(Json& report, const Scenario& scenario, const RunResults& 
   for (size_t index = 0; index < kViolationNames.size(); ++index) {
     report["violations"][std::string(kViolationNames[index])] = analysis.violations.counts[index];
   }
-  CallMetrics all_calls;
-  for (const CallMetrics& calls : analysis.calls) all_calls.merge_metrics(calls);
-  report["calls"] = describe_calls(all_calls);
-
   const WireCounters* wire = results.wire;
-  report.update(describe_span(scenario, analysis.media[0],
+  report.update(describe_span(scenario, analysis.spans[0],
                               wire != nullptr ? std::optional(wire->get_total_summary()) : std::nullopt));
-  for (size_t index = 0; index < scenario.groups.size(); ++index) {
-    report["groups"][scenario.groups[index].name]["calls"] = describe_calls(analysis.calls[index]);
-  }
   report["windows"] = Json::object();
   for (size_t index = 0; index < scenario.windows.size(); ++index) {
     report["windows"][scenario.windows[index].name] =
-        describe_span(scenario, analysis.media[index + 1],
+        describe_span(scenario, analysis.spans[index + 1],
                       wire != nullptr ? std::optional(wire->get_window_summary(index)) : std::nullopt);
   }
-  report.update(describe_resources(results.resource_usage, all_calls));
+  report.update(describe_resources(results.resource_usage, merge_groups(analysis.spans[0]).calls));
   report["load_generator"] = describe_health(results.record.load_health);
   report["emulator"] = describe_health(results.emulator_health);
 }

@@ -12,7 +12,6 @@ Json to_nullable(const std::optional<Value>& value) {
 }
 
 // One entry per bound: field, min, max, value and met. A null value meets no bound.
-// Throws InputError if a bound names no number or boolean of report.
 Json evaluate_bounds(const std::vector<FieldBound>& bounds, const Json& report);
 
 // The flows with the most violations, missed audio, gap and moves, each with the times of its losses.

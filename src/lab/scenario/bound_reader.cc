@@ -25,7 +25,7 @@ const std::vector<ReportSection>& get_report_sections() {
         "silent_starvation", "unverified_route"}},
       {{"calls"},
        true,
-       false,
+       true,
        {"requested", "admitted", "refused", "undecided", "unchecked", "degraded", "false_degraded", "admission_p99_ms",
         "first_audio_p99_ms"}},
       {{"audio"},
@@ -53,35 +53,42 @@ const std::vector<ReportSection>& get_report_sections() {
 }
 
 // Removes and returns the text before the first dot.
-std::string_view pop_segment(std::string_view& path) {
-  const std::string_view segment = path.substr(0, path.find('.'));
-  path.remove_prefix(std::min(path.size(), segment.size() + 1));
+std::string pop_segment(std::string_view& text) {
+  std::string segment(text.substr(0, text.find('.')));
+  text.remove_prefix(std::min(text.size(), segment.size() + 1));
   return segment;
 }
 
-void validate_field(const TomlTable& table, const std::string& key, std::string_view path, const Scenario& scenario) {
-  std::string_view section_name = pop_segment(path);
-  const bool is_in_window = section_name == "windows";
-  if (is_in_window) {
-    const std::string_view name = pop_segment(path);
-    const auto has_name = [&](const ReportWindow& window) { return window.name == name; };
-    if (std::none_of(scenario.windows.begin(), scenario.windows.end(), has_name)) {
-      table.reject_value(key, fmt::format("unknown window '{}'", name));
-    }
-    section_name = pop_segment(path);
+// If text starts with the segment collection, moves that and the longest matching name of elements to path.
+template <typename Element>
+bool pop_element(const TomlTable& table, const std::string& key, const std::string& collection, std::string_view noun,
+                 const std::vector<Element>& elements, std::string_view& text, std::vector<std::string>& path) {
+  if (!text.starts_with(collection + ".")) return false;
+  path.push_back(pop_segment(text));
+  std::string& name = path.emplace_back();
+  for (const Element& element : elements) {
+    if (element.name.size() > name.size() && text.starts_with(element.name + ".")) name = element.name;
   }
-  const bool is_in_group = section_name == "groups";
-  if (is_in_group) {
-    const std::string_view name = pop_segment(path);
-    if (!scenario.find_group(name)) table.reject_value(key, fmt::format("unknown call group '{}'", name));
-    section_name = pop_segment(path);
-  }
+  if (name.empty()) table.reject_value(key, fmt::format("unknown {} '{}'", noun, pop_segment(text)));
+  text.remove_prefix(name.size() + 1);
+  return true;
+}
+
+std::vector<std::string> parse_field_path(const TomlTable& table, const std::string& key, std::string_view text,
+                                          const Scenario& scenario) {
+  std::vector<std::string> path;
+  const bool is_in_window = pop_element(table, key, "windows", "window", scenario.windows, text, path);
+  const bool is_in_group = pop_element(table, key, "groups", "call group", scenario.groups, text, path);
+  const std::string section_name = pop_segment(text);
   for (const ReportSection& section : get_report_sections()) {
     if (std::count(section.names.begin(), section.names.end(), section_name) == 0) continue;
     if ((is_in_window && !section.is_in_windows) || (is_in_group && !section.is_in_groups)) break;
-    if (std::count(section.fields.begin(), section.fields.end(), path) > 0) return;
-    table.reject_value(key,
-                       fmt::format("unknown report field; {} has {}", section_name, fmt::join(section.fields, ", ")));
+    if (std::count(section.fields.begin(), section.fields.end(), text) == 0) {
+      table.reject_value(key,
+                         fmt::format("unknown report field; {} has {}", section_name, fmt::join(section.fields, ", ")));
+    }
+    path.insert(path.end(), {section_name, std::string(text)});
+    return path;
   }
   table.reject_value(key, fmt::format("unknown report field; there is no '{}' at that level", section_name));
 }
@@ -97,8 +104,8 @@ void collect_bounds(const TomlTable& table, const std::string& prefix, const Sce
       collect_bounds(entry, prefix + key + ".", scenario, bounds);
       continue;
     }
-    FieldBound& bound = bounds.emplace_back(FieldBound{prefix + key});
-    validate_field(table, key, bound.field, scenario);
+    FieldBound& bound =
+        bounds.emplace_back(FieldBound{prefix + key, parse_field_path(table, key, prefix + key, scenario)});
     constexpr double kLimit = std::numeric_limits<double>::max();
     if (entry.has_key("min")) bound.minimum = entry.get_number("min", -kLimit, kLimit);
     if (entry.has_key("max")) bound.maximum = entry.get_number("max", -kLimit, kLimit);

@@ -67,4 +67,16 @@ const RegionLink* Scenario::find_link(RegionIndex first, RegionIndex second) con
   return found == links.end() ? nullptr : &*found;
 }
 
+std::vector<ConfiguredLink> Scenario::list_unmeasured_links() const {
+  std::vector<ConfiguredLink> unmeasured_links;
+  for (const RegionLink& link : links) {
+    const Region& first = regions[link.regions[0]];
+    const Region& second = regions[link.regions[1]];
+    if ((first.relay_count == 0) == (second.relay_count == 0)) continue;
+    unmeasured_links.push_back(
+        {.regions = {first.name, second.name}, .delay = (link.forward.delay + link.reverse.delay) / 2});
+  }
+  return unmeasured_links;
+}
+
 }  // namespace wovenline

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "control/admission_config.h"
 #include "lab/scenario/event.h"
 #include "link/link_config.h"
 #include "routing/path_selector.h"
@@ -70,8 +71,10 @@ struct ReportWindow {
 
 // An entry of [expect] or [target]. The parser has checked that field names a report field.
 struct FieldBound {
-  // As written, such as "windows.lossy.audio.on_time_percent". Group and window names hold no dot.
+  // As written, such as "windows.lossy.audio.on_time_percent".
   std::string field;
+  // The keys that lead to the field in report.json. The name of a group or a window may contain dots.
+  std::vector<std::string> path;
   std::optional<double> minimum;
   std::optional<double> maximum;
 };
@@ -115,6 +118,9 @@ struct Scenario {
   std::vector<RelayIndex> list_relays(const NodeSelector& node) const;
   // In either order; null if the regions have no link.
   const RegionLink* find_link(RegionIndex first, RegionIndex second) const;
+  // The links from a region without relays to a region with relays. No trunk measures them, so the control nodes'
+  // configuration states their delay, as an operator's would.
+  std::vector<ConfiguredLink> list_unmeasured_links() const;
 };
 
 }  // namespace wovenline

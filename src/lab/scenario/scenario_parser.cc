@@ -21,20 +21,34 @@ constexpr double kMaxZipfExponent = 10;
 constexpr double kMaxRateMultiplier = 100;
 // Bounds the rate at which ended calls are replaced.
 constexpr double kMinMeanDurationSeconds = 0.1;
-// The names of groups and windows are segments of the dotted keys in [expect].
-constexpr std::string_view kKeySeparator = ".";
+
+void require_reachable_relay(const TomlTable& table, std::string_view key, RegionIndex region,
+                             const Scenario& scenario) {
+  for (const ScenarioRelay& relay : scenario.relays) {
+    if (relay.region == region || scenario.find_link(region, relay.region) != nullptr) return;
+  }
+  table.reject_value(key,
+                     fmt::format("region '{}' has no relay and no link to a region with one, so it cannot have callers",
+                                 scenario.regions[region].name));
+}
 
 RegionChoice read_region_choice(const TomlTable& table, std::string_view key, const Scenario& scenario) {
   const std::string name = table.get_string(key);
-  if (name == "*") return {RegionChoice::Kind::kZipf};
   if (name == "same" && key == "to") return {RegionChoice::Kind::kSame};
-  return {RegionChoice::Kind::kFixed, resolve_region(table, key, name, scenario)};
+  const RegionChoice choice =
+      name == "*" ? RegionChoice{RegionChoice::Kind::kZipf}
+                  : RegionChoice{RegionChoice::Kind::kFixed, resolve_region(table, key, name, scenario)};
+  for (RegionIndex region = 0; region < scenario.regions.size(); ++region) {
+    const bool has_callers = choice.kind == RegionChoice::Kind::kZipf || choice.region == region;
+    if (has_callers && scenario.regions[region].relay_count == 0) require_reachable_relay(table, key, region, scenario);
+  }
+  return choice;
 }
 
 CallGroup read_group(const TomlTable& table, const Scenario& scenario) {
   CallGroup group;
   group.name = table.get_string("name");
-  validate_name(table, "name", group.name, kKeySeparator);
+  validate_name(table, "name", group.name);
   if (scenario.find_group(group.name)) table.reject_value("name", fmt::format("'{}' is already in use", group.name));
   group.count = table.get_integer("count", 0, kMaxCallCount);
   group.from = read_region_choice(table, "from", scenario);
@@ -62,7 +76,7 @@ CallGroup read_group(const TomlTable& table, const Scenario& scenario) {
 
 ReportWindow read_window(const TomlTable& table, const Scenario& scenario) {
   ReportWindow window{table.get_string("name"), read_seconds(table, "from_s")};
-  validate_name(table, "name", window.name, kKeySeparator);
+  validate_name(table, "name", window.name);
   for (const ReportWindow& other : scenario.windows) {
     if (other.name == window.name) table.reject_value("name", fmt::format("'{}' is already in use", window.name));
   }

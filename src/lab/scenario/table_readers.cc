@@ -43,17 +43,13 @@ std::vector<TomlTable> read_tables(const TomlTable& table, std::string_view key,
   return tables;
 }
 
-void validate_name(const TomlTable& table, std::string_view key, const std::string& name,
-                   std::string_view forbidden_characters) {
+void validate_name(const TomlTable& table, std::string_view key, const std::string& name) {
   if (name.empty() || name.size() > kMaxScenarioNameSize) {
     table.reject_value(key,
                        fmt::format("a name must have 1 to {} bytes, but has {}", kMaxScenarioNameSize, name.size()));
   }
   if (std::any_of(name.begin(), name.end(), [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; })) {
     table.reject_value(key, "a name must not contain control characters");
-  }
-  if (const size_t index = name.find_first_of(forbidden_characters); index != std::string::npos) {
-    table.reject_value(key, fmt::format("'{}' must not contain '{}'", name, name[index]));
   }
 }
 

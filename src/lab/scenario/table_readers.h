@@ -14,9 +14,8 @@ Duration read_seconds(const TomlTable& table, std::string_view key, std::optiona
 Duration read_end_time(const TomlTable& table, Duration start_time, std::string_view start_key);
 // As TomlTable::get_tables, for at most max_count tables.
 std::vector<TomlTable> read_tables(const TomlTable& table, std::string_view key, size_t max_count);
-// Rejects an empty or long name, control characters and forbidden_characters. The error names key.
-void validate_name(const TomlTable& table, std::string_view key, const std::string& name,
-                   std::string_view forbidden_characters = "");
+// Rejects an empty or long name, and control characters. The error names key.
+void validate_name(const TomlTable& table, std::string_view key, const std::string& name);
 // name is the value of key, or one of its elements.
 RegionIndex resolve_region(const TomlTable& table, std::string_view key, const std::string& name,
                            const Scenario& scenario);

@@ -5,7 +5,7 @@
 namespace wovenline {
 namespace {
 
-// As the load generator of `run` waits after a 503.
+// The tick interval of the simulated control nodes, within which a retry would meet the same state.
 constexpr Duration kRetryDelay = 100ms;
 
 CallRequest make_request(const CallPlan& plan, size_t call_index, CallMethod method) {

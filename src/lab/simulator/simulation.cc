@@ -17,7 +17,7 @@ Duration get_start_time(const Scenario& scenario) { return -scenario.warmup - kS
 AdmissionConfig make_admission_config(const Scenario& scenario) {
   MeshKey key{.id = 1};
   SeededEntropy(scenario.seed).fill_bytes(key.secret);
-  return {.keys = {{key}}};
+  return {.keys = {{key}}, .links = scenario.list_unmeasured_links()};
 }
 
 }  // namespace
@@ -33,6 +33,7 @@ Simulation::Simulation(Scenario scenario, size_t thread_count)
       backend_(scheduler_, control_, plan_, results_.record.calls,
                [this](size_t call_index, const std::array<Ticket, 2>& tickets) { start_call(call_index, tickets); }),
       engine_(network_, plan_layout(scenario_, plan_), get_start_time(scenario_), thread_count) {
+  rebinds_.add_events(scenario_.events, 0us);
   Random random(combine_hashes(scenario_.seed, scenario_.relays.size()));
   for (RelayIndex relay = 0; relay < scenario_.relays.size(); ++relay) add_relay(relay, random);
   for (CallerIndex caller = 0; caller < plan_.get_caller_count(); ++caller) {
@@ -86,11 +87,12 @@ void Simulation::apply_event(const Event& event, bool is_undo) {
   if (event.action == EventAction::kPartition || event.target.is_control()) {
     control_.apply_event(event, is_undo);
   } else if (event.action == EventAction::kRebind) {
-    if (is_undo) return;
     for (CallerIndex caller = 0; caller < plan_.get_caller_count(); ++caller) {
       const Endpoint endpoint = get_caller_endpoint(plan_, caller);
       if (endpoint.group != event.callers.group || !event.callers.contains_caller(endpoint.index)) continue;
-      schedule_caller_action(caller, now, &SimulatedCaller::change_address);
+      const uint32_t generation = rebinds_.get_generation(endpoint, now);
+      schedule_caller_action(caller, now,
+                             [generation](SimulatedCaller& node) { node.set_address_generation(generation); });
     }
   } else if (!event.is_network_event()) {
     for (const RelayIndex relay : scenario_.list_relays(event.target)) {

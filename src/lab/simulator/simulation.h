@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "lab/network/rebind_schedule.h"
 #include "lab/report/report.h"
 #include "lab/simulator/simulated_backend.h"
 #include "lab/simulator/simulated_caller.h"
@@ -53,6 +54,7 @@ class Simulation {
   size_t thread_count_;
   RunResults results_;
   NetworkModel network_;
+  RebindSchedule rebinds_;
   Scheduler scheduler_;
   SimulatedControl control_;
   SimulatedBackend backend_;

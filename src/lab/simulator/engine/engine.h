@@ -24,8 +24,8 @@ class SimulatedNode : public DatagramSink {
   MutableBytes begin_datagram() final;
   void commit_datagram(const NetworkPath& path, size_t size) final;
 
-  // Gives the node a new address. What is sent to the old one is lost.
-  void change_address() { ++address_.generation; }
+  // Each generation is another address. What is sent to any but the current one is lost.
+  void set_address_generation(uint16_t generation) { address_.generation = generation; }
 
  protected:
   virtual void receive_datagram(const NetworkPath& source, MutableBytes datagram) = 0;
