@@ -160,6 +160,14 @@ Priority Link::get_priority_limit() const { return implementation_->get_sender()
 
 LinkStatistics Link::get_statistics() const { return implementation_->get_sender().get_statistics(); }
 
+BottleneckSummary Link::get_bottleneck_summary() const {
+  return implementation_->get_sender().get_controller().get_summary();
+}
+
+void Link::set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary) {
+  implementation_->get_sender().get_controller().set_shared_summary(now, summary);
+}
+
 const NetworkPath& Link::get_path() const { return implementation_->get_sender().get_path(); }
 
 }  // namespace wovenline

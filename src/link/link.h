@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/datagram.h"
+#include "link/congestion/bottleneck_summary.h"
 #include "link/link_config.h"
 #include "wire/crypto.h"
 #include "wire/datagram_header.h"
@@ -115,6 +116,9 @@ class Link {
   // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
   double get_instant_loss_fraction() const;
   LinkStatistics get_statistics() const;
+  BottleneckSummary get_bottleneck_summary() const;
+  // summary merges those of all trunks between the same two regions, this one included.
+  void set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary);
   // Loads into the cache what receive_datagram, or else send_message and poll, will use. It changes nothing.
   void prefetch_state(bool will_receive) const;
   const NetworkPath& get_path() const;

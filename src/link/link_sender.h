@@ -26,6 +26,7 @@ class LinkSender {
   LinkStatistics get_statistics() const;
   SendQueue& get_queue() { return queue_; }
   LivenessMonitor& get_liveness() { return liveness_; }
+  CongestionController& get_controller() { return controller_; }
   const LossDetector& get_detector() const { return detector_; }
   void prefetch_storage() const;
   void prefetch_key() const { cipher_.prefetch_key(); }

@@ -48,6 +48,7 @@ void Coordinator::open_lane(const LaneSession& session) {
 }
 
 void Coordinator::close_lane(LaneKey key) {
+  bottlenecks_.remove_lane(key);
   const auto entry = neighbours_.find(key.neighbour);
   if (entry == neighbours_.end()) return;
   entry->second.lanes.erase(key.lane_index);
@@ -64,6 +65,12 @@ void Coordinator::update_lane(LaneKey key, const LinkMeasurement& measurement) {
   if (measurement.audio_rate.to_kbit_s() >= 1) neighbour.last_needed_time = worker_.now;
   publish_neighbour(key.neighbour, neighbour);
   if (was_usable && !neighbour.view.usable) probe_region_of(key.neighbour);
+}
+
+void Coordinator::update_bottleneck(LaneKey key, const BottleneckSummary& summary) {
+  if (const std::string* region = find_region(key.neighbour)) {
+    bottlenecks_.update_lane(worker_.now, *region, key, summary);
+  }
 }
 
 void Coordinator::redial_lane(LaneKey key) {
@@ -112,13 +119,25 @@ void Coordinator::publish_neighbour(RelayId id, Neighbour& neighbour) {
   worker_.post_to_all([id, view](Worker& worker) { worker.trunks.set_neighbour(id, view); });
 }
 
+const std::string* Coordinator::find_region(RelayId id) const {
+  const RelayContact* contact = topology_ ? topology_->find_contact(id) : nullptr;
+  return contact != nullptr ? &contact->region : nullptr;
+}
+
+std::vector<RelayId> Coordinator::list_usable_neighbours(const std::string& region) const {
+  std::vector<RelayId> ids;
+  for (const auto& [id, neighbour] : neighbours_) {
+    const std::string* other_region = find_region(id);
+    if (neighbour.view.usable && other_region != nullptr && *other_region == region) ids.push_back(id);
+  }
+  return ids;
+}
+
 // Trunks to one region tend to fail together, and an idle one would take a second to notice while detours rely on it.
 void Coordinator::probe_region_of(RelayId id) {
-  const RelayContact* failed = worker_.topology->find_contact(id);
-  if (failed == nullptr) return;
-  for (const auto& [other_id, other] : neighbours_) {
-    const RelayContact* contact = worker_.topology->find_contact(other_id);
-    if (!other.view.usable || contact == nullptr || contact->region != failed->region) continue;
+  const std::string* region = find_region(id);
+  if (region == nullptr) return;
+  for (const RelayId other_id : list_usable_neighbours(*region)) {
     post_to_lane({other_id, 0}, [](Worker& owner, LaneKey key) {
       if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->request_probe();
     });
@@ -131,12 +150,21 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (type == TrunkMessageType::kRouting && access_router().receive_message(worker_.now, id, reader.read_remaining())) {
     return;
   }
+  if (type == TrunkMessageType::kBottleneck) return receive_bottleneck_message(id, reader.read_remaining());
   if (type != TrunkMessageType::kHeartbeat) return worker_.increment_counter(RelayCounter::kMalformedMessages);
   const auto entry = neighbours_.find(id);
   if (entry == neighbours_.end()) return;
   if (reader.read<uint8_t>() != 0) entry->second.last_needed_time = worker_.now;
   if (clock_.receive_probe(worker_.now, id, reader.read_remaining())) send_heartbeat(id, entry->second);
   if (!has_clock_) publish_clock();
+}
+
+void Coordinator::receive_bottleneck_message(RelayId sender, Bytes body) {
+  const std::optional<BottleneckMessage> message = decode_message<BottleneckMessage>(body);
+  if (!message) return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  if (const std::string* region = find_region(message->far_relay)) {
+    bottlenecks_.receive_message(worker_.now, *region, sender, *message);
+  }
 }
 
 void Coordinator::observe_wall_clock(Instant time, MeshTime wall_time) { clock_.observe_wall_clock(time, wall_time); }
@@ -151,7 +179,7 @@ Instant Coordinator::poll() {
   }
   if (heartbeat_timeout_ <= worker_.now) run_heartbeats();
   if (clock_timeout_ <= worker_.now) publish_clock();
-  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_});
+  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, bottlenecks_.poll(worker_.now, *this)});
 }
 
 void Coordinator::publish_clock() {
@@ -191,20 +219,32 @@ void Coordinator::run_heartbeats() {
 void Coordinator::send_heartbeat(RelayId id, const Neighbour& neighbour) {
   ByteVector message(kMaxHeartbeatSize);
   ByteWriter writer(message);
-  writer.write<uint8_t>(static_cast<uint8_t>(TrunkMessageType::kHeartbeat));
   writer.write<uint8_t>(neighbour.requested_contact ? 1 : 0);
   clock_.write_probe(worker_.now, id, writer);
-  message.resize(writer.get_size());
-  send_trunk_message(id, std::move(message));
+  send_trunk_message(id, TrunkMessageType::kHeartbeat, writer.get_written());
 }
 
 void Coordinator::send_routing_message(RelayId neighbour, Bytes message) {
-  ByteVector framed(message.size() + 1, static_cast<uint8_t>(TrunkMessageType::kRouting));
-  std::copy(message.begin(), message.end(), framed.begin() + 1);
-  send_trunk_message(neighbour, std::move(framed));
+  send_trunk_message(neighbour, TrunkMessageType::kRouting, message);
 }
 
-void Coordinator::send_trunk_message(RelayId neighbour, ByteVector message) {
+void Coordinator::send_to_own_region(const BottleneckMessage& message) {
+  MessageBuffer buffer;
+  const Bytes body = encode_message(message, buffer);
+  for (const RelayId id : list_usable_neighbours(worker_.shared.config.self.region)) {
+    send_trunk_message(id, TrunkMessageType::kBottleneck, body);
+  }
+}
+
+void Coordinator::apply_summary(LaneKey lane, const BottleneckSummary& summary) {
+  post_to_lane(lane, [summary](Worker& owner, LaneKey key) {
+    if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_shared_summary(summary);
+  });
+}
+
+void Coordinator::send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body) {
+  ByteVector message(body.size() + 1, static_cast<uint8_t>(type));
+  std::copy(body.begin(), body.end(), message.begin() + 1);
   post_to_lane({neighbour, 0}, [message = std::move(message)](Worker& owner, LaneKey key) {
     if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->send_control_message(message);
   });

@@ -5,13 +5,15 @@
 #include <map>
 
 #include "link/clock/mesh_clock.h"
+#include "relay/bottleneck_exchange.h"
 #include "relay/relay_status.h"
 #include "relay/trunk_table.h"
 #include "routing/router.h"
+#include "wire/relay_messages.h"
 
 namespace wovenline {
 
-class Coordinator final : private RouterOutput {
+class Coordinator final : private RouterOutput, private BottleneckOutput {
  public:
   Coordinator(Worker& worker, MeshTime wall_time);
 
@@ -19,6 +21,7 @@ class Coordinator final : private RouterOutput {
   void open_lane(const LaneSession& session);
   void close_lane(LaneKey key);
   void update_lane(LaneKey key, const LinkMeasurement& measurement);
+  void update_bottleneck(LaneKey key, const BottleneckSummary& summary);
   void redial_lane(LaneKey key);
   void receive_trunk_message(RelayId neighbour, Bytes message);
 
@@ -47,19 +50,26 @@ class Coordinator final : private RouterOutput {
   void send_routing_message(RelayId neighbour, Bytes message) override;
   void request_neighbour(const RelayContact& contact) override;
   void release_neighbour(RelayId neighbour) override;
+  void send_to_own_region(const BottleneckMessage& message) override;
+  void apply_summary(LaneKey lane, const BottleneckSummary& summary) override;
 
   LinkMeasurement merge_lanes(RelayId id, const Neighbour& neighbour) const;
   void publish_neighbour(RelayId id, Neighbour& neighbour);
+  // Null for a relay that the topology does not list.
+  const std::string* find_region(RelayId id) const;
+  std::vector<RelayId> list_usable_neighbours(const std::string& region) const;
   void probe_region_of(RelayId id);
+  void receive_bottleneck_message(RelayId sender, Bytes body);
   void run_heartbeats();
   void send_heartbeat(RelayId id, const Neighbour& neighbour);
-  void send_trunk_message(RelayId neighbour, ByteVector message);
+  void send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body);
   void publish_clock();
   void post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task);
 
   Worker& worker_;
   Router router_;
   MeshClock clock_;
+  BottleneckExchange bottlenecks_;
   std::map<RelayId, Neighbour> neighbours_;
   std::shared_ptr<const Topology> topology_;
   Instant router_timeout_ = kDistantPast;

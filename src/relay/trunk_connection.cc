@@ -30,6 +30,10 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
 }
 
+void TrunkConnection::set_shared_summary(const BottleneckSummary& summary) {
+  link_.set_shared_bottleneck_summary(worker_.now, summary);
+}
+
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
 
 void TrunkConnection::handle_open() {
@@ -70,6 +74,7 @@ void TrunkConnection::handle_suspicion_change() {
 }
 
 void TrunkConnection::check_overload() {
+  report_bottleneck();
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
@@ -98,6 +103,14 @@ Instant TrunkConnection::run_maintenance() {
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 
+// A dead hop's estimates describe no bottleneck.
+void TrunkConnection::report_bottleneck() {
+  const BottleneckSummary summary = link_.is_suspect() ? BottleneckSummary{} : link_.get_bottleneck_summary();
+  if (std::exchange(reported_summary_, summary) == summary) return;
+  worker_.post_to_coordinator(
+      [key = session_.key, summary](Coordinator& coordinator) { coordinator.update_bottleneck(key, summary); });
+}
+
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
   overload_.record_statistics(statistics);
@@ -113,8 +126,10 @@ void TrunkConnection::report_measurement() {
                                     .audio_rate = statistics.audio_rate,
                                     .capacity = statistics.capacity,
                                     .priority_limit = link_.get_priority_limit()};
-  worker_.post_to_coordinator(
-      [key = session_.key, measurement](Coordinator& coordinator) { coordinator.update_lane(key, measurement); });
+  worker_.post_to_coordinator([key = session_.key, measurement, summary = reported_summary_](Coordinator& coordinator) {
+    coordinator.update_lane(key, measurement);
+    coordinator.update_bottleneck(key, summary);
+  });
 }
 
 }  // namespace wovenline

@@ -31,6 +31,8 @@ class TrunkConnection final : public Connection {
 
   void send_routed_packet(const Packet& packet, const MessageOptions& options);
 
+  void set_shared_summary(const BottleneckSummary& summary);
+
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
   Duration get_suspect_duration() const;
@@ -47,11 +49,13 @@ class TrunkConnection final : public Connection {
   Instant run_maintenance() override;
 
   void report_measurement();
+  void report_bottleneck();
 
   const LaneSession session_;
   const Instant open_time_;
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
+  BottleneckSummary reported_summary_;
   bool sheds_audio_ = false;
 };
 

@@ -12,6 +12,8 @@ enum class TrunkMessageType : uint8_t {
   kRouting,
   // Followed by a byte that is 1 if the sender requests the trunk, then a probe of the mesh clock.
   kHeartbeat,
+  // Followed by a BottleneckMessage.
+  kBottleneck,
 };
 
 // Each relay on the route lowers priority_limit to that of its outgoing trunk.

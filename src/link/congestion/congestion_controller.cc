@@ -129,7 +129,23 @@ class CongestionController::Implementation {
   std::optional<DataRate> get_capacity() const { return capacity_; }
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
+  BottleneckSummary get_summary() const {
+    if (!has_media()) return {};
+    const bool carries_video = shedder_.get_marginal_priority() >= kAllAudioLimit;
+    return {.has_bottleneck = capacity_.has_value(),
+            .is_policed = capacity_ && is_policed_,
+            .is_audio_at_risk = backoff_ && !carries_video,
+            .carries_video = carries_video,
+            .random_loss_percent = static_cast<uint8_t>(100 * get_verified_loss())};
+  }
+
+  void set_shared_summary(Instant now, const BottleneckSummary& summary) {
+    shared_ = summary;
+    shared_time_ = now;
+  }
+
  private:
+  bool has_media() const { return shedder_.get_offered_rate(shedder_.get_limit()) >= kMinTestedRate; }
   const Backoff* get_backoff() const { return backoff_ ? &*backoff_ : nullptr; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
@@ -175,7 +191,7 @@ class CongestionController::Implementation {
   void handle_signal(Instant now, const DeliverySpan& span) {
     if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
     // Without media there is no rate to lower, so a test would take any queue for a longer path.
-    if (shedder_.get_offered_rate(shedder_.get_limit()) < kMinTestedRate) return discard_signal();
+    if (!has_media()) return discard_signal();
     const bool is_thin = span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(span.send_duration);
     const bool is_severe =
         span.get_loss_fraction() > kSevereLoss + kSevereLossMargin / std::sqrt(span.get_datagram_count());
@@ -292,6 +308,7 @@ class CongestionController::Implementation {
 
   void update_rates(Instant now) {
     const double elapsed = to_seconds(now - std::exchange(rate_update_time_, now));
+    if (now - shared_time_ > kBottleneckSummaryLifetime) shared_ = {};
     former_rate_ = former_rate_ * std::max(1 - elapsed / to_seconds(kFormerRateMemory), 0.0);
     if (!is_stalled_ && !backoff_) {
       const double weight = std::min(elapsed / to_seconds(kUsualRateAveragingTime), 1.0);
@@ -340,6 +357,8 @@ class CongestionController::Implementation {
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
+  BottleneckSummary shared_;
+  Instant shared_time_ = kDistantPast;
   Tolerance tolerance_ = get_unlimited_tolerance(0);
 
   // At most one of backoff_ and probe_ is set, and probe_ only with capacity_.
@@ -381,6 +400,10 @@ void CongestionController::update_state(Instant now, size_t queued_bytes) {
   implementation_->update_state(now, queued_bytes);
 }
 std::optional<DataRate> CongestionController::get_pacing_rate() const { return implementation_->get_pacing_rate(); }
+BottleneckSummary CongestionController::get_summary() const { return implementation_->get_summary(); }
+void CongestionController::set_shared_summary(Instant now, const BottleneckSummary& summary) {
+  implementation_->set_shared_summary(now, summary);
+}
 void CongestionController::prefetch_state() const { prefetch_object(*implementation_); }
 bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }
 bool CongestionController::is_policed() const { return implementation_->is_policed(); }

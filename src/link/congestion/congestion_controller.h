@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "link/congestion/bottleneck_summary.h"
 #include "link/congestion/link_feedback.h"
 #include "link/link_config.h"
 #include "wire/priority.h"
@@ -36,6 +37,9 @@ class CongestionController {
   // This link's share of its bottleneck, before random loss; nullopt while none is confirmed.
   std::optional<DataRate> get_capacity() const;
   Priority get_priority_limit() const;
+  BottleneckSummary get_summary() const;
+  // The merged summaries of all trunks between the same two regions, this one included.
+  void set_shared_summary(Instant now, const BottleneckSummary& summary);
   void prefetch_state() const;
 
  private:
