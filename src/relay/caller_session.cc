@@ -17,6 +17,8 @@ constexpr Duration kIdleProbeInterval = 4s;
 constexpr Duration kRenewalMargin = 30min;
 // A caller sends about 10 control messages in its first second and 1 or 2 a second afterwards.
 constexpr double kMaxControlMessagesPerSecond = 30;
+// A caller sends at most one echo probe per audio interval.
+constexpr double kMaxEchoesPerSecond = 50;
 
 }  // namespace
 
@@ -44,6 +46,7 @@ void CallerSession::handle_packet(Packet& packet) {
   if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
+  if (header.stream == Stream::kRelay && packet.body.empty()) return echo_probe(packet);
   if (!policer_.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
     ++policed_packets_;
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
@@ -67,6 +70,13 @@ void CallerSession::handle_packet(Packet& packet) {
   service.route_overloaded = result.priority_limit < kFirstCopyRank;
   rank_.record_audio_outcome(worker_.now, service.route_layer_count == 0);
   update_service(service);
+}
+
+void CallerSession::echo_probe(const Packet& packet) {
+  if (!echo_bucket_.take_tokens(worker_.now, 1, kMaxEchoesPerSecond)) {
+    return worker_.increment_counter(RelayCounter::kPolicedPackets);
+  }
+  send_packet(packet, {.latest_departure = worker_.now + kDeliveryDeadline});
 }
 
 bool CallerSession::deliver_packet(Packet& packet) {
@@ -220,7 +230,8 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
   RelayNotice state{.sequence = ++state_sequence_,
                     .service = service_,
                     .route_delay = route_delay_,
-                    .route_length = static_cast<uint8_t>(route_.size())};
+                    .route_length = static_cast<uint8_t>(route_.size()),
+                    .echoes_probes = true};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

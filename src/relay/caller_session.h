@@ -44,6 +44,7 @@ class CallerSession final : public Connection {
   void handle_request(const CallerLocation& location);
   void handle_request(const Detach& detach);
 
+  void echo_probe(const Packet& packet);
   void mark_active();
   CallQuality get_quality() const;
   bool may_defer_video(const MessageOptions& options) const;
@@ -56,6 +57,7 @@ class CallerSession final : public Connection {
   KeyId grant_key_id_;
   Policer policer_;
   TokenBucket control_message_bucket_;
+  TokenBucket echo_bucket_;
   FlowRank rank_;
   RecentAudio recent_audio_;
   CallerHeartbeat heartbeat_;

@@ -57,9 +57,12 @@ struct RelayNotice {
   ServiceState service;
   Duration route_delay{};
   uint8_t route_length = 0;
+  // True if the relay returns a caller's packets of Stream::kRelay. Empty from a relay of the first release.
+  std::optional<bool> echoes_probes;
 
   auto tie_fields() {
-    return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, service, route_delay, route_length);
+    return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, service, route_delay, route_length,
+                    echoes_probes);
   }
 };
 

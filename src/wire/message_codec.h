@@ -1,5 +1,6 @@
 // Serialization of small messages. A message lists its fields once, in `auto tie_fields()`, for both directions.
-// A variant is one byte with the index of its alternative, then that alternative.
+// A variant is one byte with the index of its alternative, then that alternative. A std::optional takes no bytes when
+// it is empty, so it can only follow all other fields; that is how a later release appends a field.
 #pragma once
 
 #include <optional>
@@ -30,6 +31,11 @@ concept Variant = requires(Value value) {
 };
 
 template <typename Value>
+concept Optional = requires(Value value) {
+  value.has_value();
+};
+
+template <typename Value>
 void write_value(ByteWriter& writer, const Value& value) {
   if constexpr (std::is_same_v<Value, RelayContact>) {
     write_contact(writer, value);
@@ -41,6 +47,8 @@ void write_value(ByteWriter& writer, const Value& value) {
     writer.write<uint8_t>(static_cast<uint8_t>(value));
   } else if constexpr (std::is_integral_v<Value>) {
     writer.write<Value>(value);
+  } else if constexpr (Optional<Value>) {
+    if (value) write_value(writer, *value);
   } else if constexpr (Variant<Value>) {
     writer.write<uint8_t>(value.index());
     std::visit([&](const auto& alternative) { write_value(writer, alternative); }, value);
@@ -79,6 +87,8 @@ void read_value(ByteReader& reader, Value& value) {
     value = static_cast<Value>(reader.read<uint8_t>());
   } else if constexpr (std::is_integral_v<Value>) {
     value = reader.read<Value>();
+  } else if constexpr (Optional<Value>) {
+    if (reader.get_remaining_size() > 0) read_value(reader, value.emplace());
   } else if constexpr (Variant<Value>) {
     read_alternative(reader, value, std::make_index_sequence<std::variant_size_v<Value>>{});
   } else if constexpr (Structure<Value>) {

@@ -18,7 +18,8 @@ enum class Stream : uint8_t {
   kVideo2,
   // A PeerReport, sealed end to end like media and carried like audio.
   kReport,
-  // A RelayMessage. call_id only selects the lane and the worker.
+  // Between relays a RelayMessage, whose call_id only selects the lane and the worker. On an access link an echo probe
+  // without a body, which the relay returns to the caller.
   kRelay,
 };
 

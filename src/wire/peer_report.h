@@ -23,10 +23,12 @@ struct PeerReport {
   std::array<uint16_t, kLayerCount> last_sequences{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
+  // Set while the peer's audio has stopped arriving: the sequence number of the newest packet that did arrive.
+  std::optional<uint16_t> last_received_audio_sequence;
 
   auto tie_fields() {
     return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, downlink_layer_count,
-                    access_round_trip_time, last_sequences, key_frame_counters);
+                    access_round_trip_time, last_sequences, key_frame_counters, last_received_audio_sequence);
   }
 };
 
