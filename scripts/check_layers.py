@@ -26,13 +26,16 @@ ALLOWED_LAYERS: dict[str, set[str]] = {
 }
 
 # Protocol logic has no sockets, threads or clocks, so that the simulator can drive it.
-PROTOCOL_LAYERS = {"wire", "link", "routing", "relay", "client", "control"}
-DRIVER_HEADER = re.compile(r"sys/(socket|epoll|time)\.h|netinet/.*|unistd\.h|pthread\.h|thread|future|ctime|time\.h")
-CLOCK_CALL = re.compile(r"_clock::now\(|\bclock_gettime\(")
+PROTOCOL_LAYERS = {"common", "wire", "link", "routing", "relay", "client", "control"}
+DRIVER_HEADER = re.compile(r"(sys|linux|netinet)/.*|boost/(asio|beast).*|(unistd|pthread|poll|netdb|fcntl|time)\.h"
+                           r"|thread|future|condition_variable|ctime|fstream|filesystem")
+CLOCK_CALL = re.compile(r"_clock::now\(|\b(clock_gettime|gettimeofday)\(")
 
 # The SDK ships inside applications, so it depends on few libraries.
 SDK_LAYERS = PROTOCOL_BASE | {"client", "net", "sdk"}
-SERVER_LIBRARY_HEADER = re.compile(r"(absl|boost|fmt|spdlog|nlohmann|toml\+\+|prometheus|CLI)/.*")
+SDK_HEADER_DIRECTORIES = SDK_LAYERS | {"wovenline", "openssl", "isa-l", "sys", "linux", "netinet", "arpa", "asm"}
+
+SOURCE_SUFFIXES = {".h", ".hpp", ".c", ".cc"}
 
 INCLUDE_LINE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
 TYPE_DEFINITION = re.compile(r"^(?:class|struct|enum class) (\w+)(?: final)?(?: : [^{;]+)? \{", re.MULTILINE)
@@ -50,18 +53,19 @@ def find_violation(layer: str, line: str) -> str | None:
     included_layer = header.split("/")[0]
     if included_layer in ALLOWED_LAYERS and included_layer not in ALLOWED_LAYERS[layer] | {layer}:
         return f"{layer} may not include {included_layer}"
-    if header.startswith(".."):
+    if header.startswith(".") or "/../" in header:
         return f"{header} is not relative to src/"
     if layer in PROTOCOL_LAYERS and DRIVER_HEADER.fullmatch(header):
         return f"{layer} has no sockets, threads or clocks, and may not include {header}"
-    if layer in SDK_LAYERS and SERVER_LIBRARY_HEADER.fullmatch(header):
+    if layer in SDK_LAYERS and "/" in header and included_layer not in SDK_HEADER_DIRECTORIES:
         return f"{layer} is part of the SDK, and may not include {header}"
     return None
 
 
 def list_violations(source_directory: Path) -> list[str]:
-    violations = []
-    for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cc")]):
+    paths = sorted(path for path in source_directory.rglob("*") if path.suffix in SOURCE_SUFFIXES)
+    violations = [] if paths else [f"{source_directory} holds no source file"]
+    for path in paths:
         layer = path.relative_to(source_directory).parts[0]
         if layer not in ALLOWED_LAYERS:
             violations.append(f"{path}: {layer} is not a layer")

@@ -5,7 +5,7 @@
 
 #include "checker/scripted_run.h"
 #include "common/input_error.h"
-#include "lab/checker/record_file.h"
+#include "lab/checker/record_codec.h"
 #include "runtime/support/files.h"
 #include "support/temporary_directory.h"
 
@@ -204,27 +204,26 @@ TEST(ReportTest, WritesFilesInWhichNamesStayText) {
   EXPECT_THAT(read_file(directory.get_path() / "out/report.html"), Not(HasSubstr("<img")));
 }
 
-TEST(RecordFileTest, SharesMergeIntoTheSameReport) {
+TEST(RecordCodecTest, SharesMergeIntoTheSameReport) {
   ScriptedRun run;
   run.set_degraded(1, 1s, 2s);
   const Json expected_report = run.play_media(make_audio_outage(1s, 2s));
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "record";
+  std::string bytes;
   RunResults merged{.mode = "simulate", .record = RunRecord(run.plan)};
   for (size_t other_call_index : {0, 1}) {
     RunRecord share = run.results.record;
     share.calls[other_call_index] = {};
-    write_record_file(path, share);
-    merged.record.merge_record(read_run_record(path));
+    bytes = encode_run_record(share);
+    merged.record.merge_record(decode_run_record(bytes));
   }
   EXPECT_EQ(build_report(run.scenario, run.plan, merged), expected_report);
-  EXPECT_THROW(merged.record.merge_record(read_run_record(path)), InputError);
-  EXPECT_THROW(RunRecord().merge_record(read_run_record(path)), InputError);
+  EXPECT_THROW(merged.record.merge_record(decode_run_record(bytes)), InputError);
+  EXPECT_THROW(RunRecord().merge_record(decode_run_record(bytes)), InputError);
 
-  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
-  EXPECT_THROW(read_run_record(path), InputError);
-  write_file_atomically(path, "duration_s = 30");
-  EXPECT_THROW(read_run_record(path), InputError);
+  bytes.pop_back();
+  EXPECT_THROW(decode_run_record(bytes), InputError);
+  bytes = "duration_s = 30";
+  EXPECT_THROW(decode_run_record(bytes), InputError);
 }
 
 }  // namespace

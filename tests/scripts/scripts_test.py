@@ -24,6 +24,9 @@ class ScriptsTest(unittest.TestCase):
     def check_layers(self):
         return subprocess.run([SCRIPT_DIRECTORY / "check_layers.py", self.directory], capture_output=True, text=True)
 
+    def test_layering_check_fails_without_source_files(self):
+        self.assertIn("holds no source file", self.check_layers().stderr)
+
     def test_layering_check_names_each_broken_rule(self):
         self.write_files({"relay/allowed.h": '#include "routing/router.h"\nstruct Route {\n};\n'})
         self.assertEqual(self.check_layers().returncode, 0)
@@ -32,13 +35,17 @@ class ScriptsTest(unittest.TestCase):
             "link/driver.cc": "#include <sys/socket.h>\nauto now = std::chrono::steady_clock::now();\n",
             "sdk/library.cc": "#include <absl/strings/str_cat.h>\n",
             "wire/route.h": "struct Route {\n};\n",
+            "common/driver.hpp": "#include <poll.h>\n",
+            "routing/indirect.cc": '#include "link/../relay/relay.h"\n',
+            "net/unlisted.cc": "#include <curl/curl.h>\n",
             "extra/unknown.h": "",
         })
         result = self.check_layers()
         self.assertEqual(result.returncode, 1)
         for expected_text in ["roles.h:1: relay may not include client", "driver.cc:1: link has no sockets",
                               "driver.cc:2: link may not read a clock", "library.cc:1: sdk is part of the SDK",
-                              "Route is also defined", "extra is not a layer"]:
+                              "Route is also defined", "extra is not a layer", "driver.hpp:1: common has no sockets",
+                              "indirect.cc:1: link/../relay/relay.h is not relative", "unlisted.cc:1: net is part"]:
             self.assertIn(expected_text, result.stderr)
 
     def test_installer_requests_only_missing_packages_of_the_given_sections(self):

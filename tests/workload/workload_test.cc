@@ -62,8 +62,8 @@ TEST(CallPlanTest, EachEndedCallIsReplacedInItsSlot) {
 
 TEST(CallPlanTest, SeedDecidesThePlan) {
   const std::string keys = "count = 1\nfrom = 'a'\nto = 'b'";
-  EXPECT_EQ(make_plan(keys, 1).get_caller(1).clock_offset, make_plan(keys, 1).get_caller(1).clock_offset);
-  EXPECT_NE(make_plan(keys, 1).get_caller(1).clock_offset, make_plan(keys, 2).get_caller(1).clock_offset);
+  EXPECT_EQ(make_plan(keys, 1).get_caller(1).clock.offset, make_plan(keys, 1).get_caller(1).clock.offset);
+  EXPECT_NE(make_plan(keys, 1).get_caller(1).clock.offset, make_plan(keys, 2).get_caller(1).clock.offset);
 }
 
 TEST(CallPlanTest, RefusesChurnPastTheCallLimit) {
@@ -75,10 +75,11 @@ TEST(CallPlanTest, CallerClocksAreSkewedAndInvertible) {
   Duration max_drift{};
   for (CallerIndex index = 0; index < plan.get_caller_count(); ++index) {
     const PlannedCaller& caller = plan.get_caller(index);
-    max_drift = std::max(max_drift, std::chrono::abs(caller.to_local_time(100s) - caller.to_local_time(0s) - 100s));
-    const Instant timeout = caller.to_local_time(-3s) + index * 77'777us;
-    ASSERT_GE(caller.to_local_time(caller.to_true_time(timeout)), timeout);
-    ASSERT_LE(caller.to_local_time(caller.to_true_time(timeout)), timeout + 2us);
+    max_drift =
+        std::max(max_drift, std::chrono::abs(caller.clock.to_local_time(100s) - caller.clock.to_local_time(0s) - 100s));
+    const Instant timeout = caller.clock.to_local_time(-3s) + index * 77'777us;
+    ASSERT_GE(caller.clock.to_local_time(caller.clock.to_true_time(timeout)), timeout);
+    ASSERT_LE(caller.clock.to_local_time(caller.clock.to_true_time(timeout)), timeout + 2us);
   }
   EXPECT_GT(max_drift, 9ms);
   EXPECT_LE(max_drift, 10ms);

@@ -27,7 +27,7 @@ SocketAddress parse_machine_address(const std::string& text) {
 
 std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index) {
   if (node_index < scenario.relays.size()) return scenario.relays[node_index].name;
-  return "control-" + std::to_string(node_index - scenario.relays.size());
+  return format_control_node_name(node_index - scenario.relays.size());
 }
 
 MachineLayout::MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index)

@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "common/input_error.h"
+#include "lab/addressing/http_endpoints.h"
 #include "lab/cluster/readiness.h"
 #include "lab/network/network_state.h"
 #include "net/udp_socket.h"

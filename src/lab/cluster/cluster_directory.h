@@ -49,8 +49,4 @@ class ClusterDirectory {
 
 inline std::filesystem::path get_cluster_file(const std::filesystem::path& root) { return root / "cluster.json"; }
 
-inline std::string format_http_url(const IpAddress& ip, uint16_t port) {
-  return "http://" + SocketAddress{ip, port}.to_string();
-}
-
 }  // namespace wovenline

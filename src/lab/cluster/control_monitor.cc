@@ -1,6 +1,10 @@
 #include "lab/cluster/control_monitor.h"
 
-#include "lab/cluster/emulator_process.h"
+#include <nlohmann/json.hpp>
+
+#include "lab/addressing/http_endpoints.h"
+#include "lab/scenario/scenario.h"
+#include "net/clocks.h"
 
 namespace wovenline {
 namespace {
@@ -33,7 +37,7 @@ void ControlMonitor::store_result(size_t index, const HttpResult& result) {
   views_[index].is_pending = false;
   views_[index].leader_index.reset();
   for (uint32_t candidate = 0; candidate < urls_.size(); ++candidate) {
-    if (status.contains("leader") && status["leader"] == "control-" + std::to_string(candidate)) {
+    if (status.contains("leader") && status["leader"] == format_control_node_name(candidate)) {
       views_[index].leader_index = candidate;
     }
     const size_t vote_count = std::count_if(views_.begin(), views_.end(),

@@ -1,5 +1,6 @@
 #include "lab/cluster/emulator_process.h"
 
+#include "lab/addressing/http_endpoints.h"
 #include "lab/cluster/node_process.h"
 #include "runtime/support/files.h"
 

@@ -33,6 +33,4 @@ class EmulatorProcess {
   HttpClient client_{{.max_body_size = 1 << 30}};
 };
 
-inline HttpHeaders make_bearer_headers(const std::string& token) { return {{"Authorization", "Bearer " + token}}; }
-
 }  // namespace wovenline

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/addressing/http_endpoints.h"
+
 namespace wovenline {
 namespace {
 
@@ -38,7 +40,7 @@ MachineGroup::MachineGroup(const MachineLayout& layout, InterruptibleWaiter& wai
         [this](HttpRequest request, const HttpResponder& respond) { respond(handle_request(request)); });
     return;
   }
-  coordinator_url_ = "http://" + address.to_string();
+  coordinator_url_ = format_http_url(address.ip, address.port);
   if (!waiter.wait_until([this] { return update_clock_offsets(); }, kJoinTimeout, 200ms)) {
     throw std::runtime_error("machine 0 does not answer at " + address.to_string());
   }

@@ -3,11 +3,10 @@
 #include <fstream>
 #include <iostream>
 
-#include "lab/checker/record_file.h"
+#include "lab/checker/record_codec.h"
 #include "lab/cluster/scenario_session.h"
 #include "lab/report/report.h"
 #include "lab/scenario/scenario_parser.h"
-#include "runtime/support/files.h"
 
 namespace wovenline {
 namespace {
@@ -74,18 +73,13 @@ std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
 // Machine 0 ends up with the records of all machines in record.
 void gather_records(Cluster& cluster, RunRecord& record) {
   MachineGroup& machines = cluster.get_machines();
-  const std::filesystem::path file = cluster.get_directory().get_root() / "nodes" / "record";
-  if (!machines.is_coordinator()) write_record_file(file, record);
-  const auto contents =
-      machines.gather_values("record", machines.is_coordinator() ? "" : read_file(file, SIZE_MAX / 2));
+  auto contents = machines.gather_values("record", machines.is_coordinator() ? "" : encode_run_record(record));
   for (const MachineIndex machine : cluster.get_layout().get_caller_machines()) {
     if (machine == 0 || !machines.is_coordinator()) continue;
     if (!contents[machine])
       throw std::runtime_error(fmt::format("machine {} was lost with its callers' record", machine));
-    write_file_atomically(file, *contents[machine]);
-    record.merge_record(read_run_record(file));
+    record.merge_record(decode_run_record(*std::exchange(contents[machine], {})));
   }
-  std::filesystem::remove(file);
 }
 
 void merge_machine_results(const std::vector<std::optional<std::string>>& shares, WireCounters& wire,
@@ -126,7 +120,7 @@ void merge_machine_results(const std::vector<std::optional<std::string>>& shares
 int run_scenario(const ClusterOptions& options) {
   InterruptibleWaiter waiter;
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
-  const CallPlan plan = make_cluster_plan(scenario, false);
+  const CallPlan plan = make_call_plan(scenario, scenario.seed);
   WireCounters wire(scenario);
   RunResults results{.mode = "run"};
   try {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/crypto.h>
 
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -10,8 +9,10 @@
 
 #include "common/input_error.h"
 #include "lab/addressing/block_reservation.h"
+#include "lab/addressing/http_endpoints.h"
 #include "lab/emulator/emulator.h"
 #include "lab/scenario/scenario_parser.h"
+#include "lab/workload/call_plan.h"
 #include "net/clocks.h"
 #include "runtime/http/http_server.h"
 #include "runtime/support/files.h"
@@ -23,9 +24,6 @@ namespace {
 
 using nlohmann::json;
 
-// About 30 MiB of plan. At 100 new calls a second it lasts 80 minutes.
-constexpr double kEndlessPlanCallCount = 500'000;
-constexpr Duration kMaxEndlessDuration = std::chrono::days{7};
 // Each worker has room for about 70 three-layer calls, and uses no CPU while it has none.
 constexpr size_t kCoresPerSpareWorker = 8;
 constexpr uint32_t kMaxEmulatorWorkerCount = 256;
@@ -59,7 +57,7 @@ EmulatorConfig make_config(const EmulatorOptions& options, const Scenario& scena
   }
   append_ports(options.udp_ports, config.relay_udp_ports);
   append_ports(options.tcp_ports, config.relay_tcp_ports);
-  const CallPlan plan = make_cluster_plan(scenario, options.is_endless);
+  const CallPlan plan = options.is_endless ? make_endless_call_plan(scenario) : make_call_plan(scenario, scenario.seed);
   for (CallerIndex caller = 0; caller < plan.get_caller_count(); ++caller) {
     config.planned_callers.push_back(get_caller_endpoint(plan, caller));
   }
@@ -67,7 +65,7 @@ EmulatorConfig make_config(const EmulatorOptions& options, const Scenario& scena
 }
 
 json describe_addresses(const Scenario& scenario, const AddressPlan& addresses) {
-  json description{{"url", "http://" + SocketAddress{addresses.get_service_ip(), kLabEmulatorPort}.to_string()},
+  json description{{"url", format_http_url(addresses.get_service_ip(), kLabEmulatorPort)},
                    {"block", addresses.get_block()},
                    {"port", kLabRelayPort}};
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
@@ -127,24 +125,6 @@ HttpResponse handle_request(Emulator& emulator, const std::string& token, const 
 }
 
 }  // namespace
-
-bool has_bearer_token(const HttpRequest& request, const std::string& token) {
-  const std::string expected = "Bearer " + token;
-  const std::string_view actual = get_header(request.headers, "Authorization");
-  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
-}
-
-CallPlan make_cluster_plan(const Scenario& scenario, bool is_endless) {
-  if (!is_endless) return make_call_plan(scenario, scenario.seed);
-  double calls_per_second = 1 / to_seconds(kMaxEndlessDuration);
-  for (const CallGroup& group : scenario.groups) {
-    if (group.mean_duration) calls_per_second += group.count / to_seconds(*group.mean_duration);
-  }
-  Scenario extended = scenario;
-  extended.duration = std::max(scenario.duration,
-                               std::min(from_seconds(kEndlessPlanCallCount / calls_per_second), kMaxEndlessDuration));
-  return make_call_plan(extended, scenario.seed);
-}
 
 void run_emulator_server(const EmulatorOptions& options) {
   SignalReceiver signals{SIGINT, SIGTERM};

@@ -1,11 +1,11 @@
 // `wovenline emulate`: an Emulator as a process, with the HTTP interface that docs/lab.md describes.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
-
-#include "lab/workload/call_plan.h"
-#include "runtime/http/http_message.h"
+#include <string>
+#include <vector>
 
 namespace wovenline {
 
@@ -28,10 +28,5 @@ struct EmulatorOptions {
 
 // Runs until SIGINT or SIGTERM.
 void run_emulator_server(const EmulatorOptions& options);
-
-// The plan of `run`, or with is_endless that of `up`, in which ended calls are replaced for up to a week.
-CallPlan make_cluster_plan(const Scenario& scenario, bool is_endless);
-
-bool has_bearer_token(const HttpRequest& request, const std::string& token);
 
 }  // namespace wovenline

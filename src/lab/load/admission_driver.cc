@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/addressing/http_endpoints.h"
+
 namespace wovenline {
 namespace {
 
@@ -50,7 +52,7 @@ void AdmissionDriver::process_requests(Duration timeout) {
 void AdmissionDriver::send_request(const Request& request) {
   HttpRequest message{.method = kMethodNames[static_cast<size_t>(request.method)],
                       .target = "/v1/calls/" + format_call_id(request.call_index),
-                      .headers = {{"Authorization", "Bearer " + context_.config.api_token}}};
+                      .headers = make_bearer_headers(context_.config.api_token)};
   if (request.method == Method::kPut) {
     message.headers.emplace_back("Content-Type", "application/json");
     message.body = format_admission_request(context_.plan, request.call_index);

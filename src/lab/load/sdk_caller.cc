@@ -19,7 +19,7 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
                      const std::string& ticket)
     : context_(context),
       thread_state_(thread_state),
-      planned_caller_(context.plan.get_caller(caller_index)),
+      clock_(context.plan.get_caller(caller_index).clock),
       application_(context.plan, caller_index, context.read_time(),
                    context.config.endless ? nullptr : &context.record.callers[caller_index]) {
   const std::string bind_ip = get_planned_caller_ip(caller_index).to_string();
@@ -44,7 +44,7 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
   };
   options.read_clock_us = [](void* user_data) -> int64_t {
     const SdkCaller& caller = to_caller(user_data);
-    return caller.planned_caller_.to_local_time(caller.context_.read_time()).time_since_epoch().count();
+    return caller.clock_.to_local_time(caller.context_.read_time()).time_since_epoch().count();
   };
   check_result(wovenline_open_call(&options, &call_), "wovenline_open_call");
 }

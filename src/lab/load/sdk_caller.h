@@ -38,7 +38,7 @@ class SdkCaller {
 
   const LoadContext& context_;
   CallerThreadState& thread_state_;
-  const PlannedCaller& planned_caller_;
+  const SkewedClock& clock_;
   TestCaller application_;
   wovenline_call* call_ = nullptr;
 };

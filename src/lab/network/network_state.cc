@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "common/random.h"
+#include "lab/network/shortest_delays.h"
 
 namespace wovenline {
 namespace {
 
 // Without control_regions, and for the backend, a control node is this far from everything.
 constexpr Duration kDefaultControlDelay = 1ms;
-// Marks a region pair without a path. The sum of two still fits.
-constexpr Duration kNoPath = Duration::max() / 4;
 
 void apply_event_to_link(const Event& event, LinkDirection direction, LinkState& link) {
   if (event.action == EventAction::kCutLink) link.connected = false;
@@ -182,59 +181,12 @@ std::optional<Duration> NetworkState::get_stream_delay(const Endpoint& source, c
   return std::max(delay, kIntraRegionDelay);
 }
 
-// The least delay of any relay pair of two regions.
-std::optional<Duration> NetworkState::find_direct_delay(RegionIndex source, RegionIndex destination) const {
-  const bool pairs_are_equal = relay_links_.empty() && partitions_.empty();
-  const Region& from = scenario_.regions[source];
-  const Region& to = scenario_.regions[destination];
-  std::optional<Duration> delay;
-  if (from.relay_count == 0 || to.relay_count == 0) {
-    const bool is_open =
-        is_reachable(Endpoint::for_caller(source, kNoGroup, 0), Endpoint::for_caller(destination, kNoGroup, 0));
-    if (is_open) delay = get_region_link(source, destination).conditions.delay;
-  }
-  for (RelayIndex first = from.first_relay; first < from.first_relay + from.relay_count; ++first) {
-    for (RelayIndex second = to.first_relay; second < to.first_relay + to.relay_count; ++second) {
-      const Endpoint sender = Endpoint::for_relay(scenario_, first);
-      const Endpoint receiver = Endpoint::for_relay(scenario_, second);
-      if (is_reachable(sender, receiver)) {
-        delay = std::min(delay.value_or(kNoPath), get_mesh_link(sender, receiver).conditions.delay);
-      }
-      if (pairs_are_equal) return delay;
-    }
-  }
-  return delay;
-}
-
-// The Floyd-Warshall algorithm over regions. A region without relays only starts or ends a path, and a path has at
-// least one relay.
-void NetworkState::compute_shortest_delays() const {
-  const size_t count = scenario_.regions.size();
-  const auto has_relays = [&](size_t region) { return scenario_.regions[region].relay_count > 0; };
-  shortest_delays_.assign(count * count, kNoPath);
-  for (RegionIndex source = 0; source < count; ++source) {
-    for (RegionIndex destination = 0; destination < count; ++destination) {
-      if (!has_relays(source) && !has_relays(destination)) continue;
-      shortest_delays_[source * count + destination] =
-          source == destination ? 0us : find_direct_delay(source, destination).value_or(kNoPath);
-    }
-  }
-  for (size_t via = 0; via < count; ++via) {
-    if (!has_relays(via)) continue;
-    for (size_t source = 0; source < count; ++source) {
-      for (size_t destination = 0; destination < count; ++destination) {
-        Duration& delay = shortest_delays_[source * count + destination];
-        delay = std::min(delay, shortest_delays_[source * count + via] + shortest_delays_[via * count + destination]);
-      }
-    }
-  }
-}
-
 std::optional<Duration> NetworkState::get_shortest_delay(const Endpoint& sender, const Endpoint& receiver) const {
-  std::call_once(shortest_delays_flag_, [this] { compute_shortest_delays(); });
-  const Duration mesh_delay = shortest_delays_[sender.region * scenario_.regions.size() + receiver.region];
-  if (mesh_delay >= kNoPath) return std::nullopt;
-  return get_access_conditions(sender, LinkDirection::kForward).delay + mesh_delay +
+  std::call_once(shortest_delays_flag_, [this] { shortest_delays_ = compute_shortest_delays(scenario_, *this); });
+  const std::optional<Duration> mesh_delay =
+      shortest_delays_[sender.region * scenario_.regions.size() + receiver.region];
+  if (!mesh_delay) return std::nullopt;
+  return get_access_conditions(sender, LinkDirection::kForward).delay + *mesh_delay +
          get_access_conditions(receiver, LinkDirection::kReverse).delay;
 }
 

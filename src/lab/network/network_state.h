@@ -47,6 +47,8 @@ class NetworkState {
   // Whether a datagram can pass: the link exists, and no cut or partition is in the way.
   bool is_reachable(const Endpoint& source, const Endpoint& destination) const;
   bool is_partitioned(const Endpoint& source, const Endpoint& destination) const;
+  // Whether an event may make the relay pairs of two regions differ.
+  bool has_relay_events() const { return !relay_links_.empty() || !partitions_.empty(); }
 
   // The one-way delay of TCP data to or from a control node, or nullopt while it cannot pass. 100% loss counts as a
   // cut.
@@ -77,8 +79,6 @@ class NetworkState {
   void apply_relay_link_event(const Event& event, RelayIndex source, RelayIndex destination, LinkDirection direction);
   void apply_access_event(const Event& event);
   void add_partition(const NetworkEvent& event);
-  std::optional<Duration> find_direct_delay(RegionIndex source, RegionIndex destination) const;
-  void compute_shortest_delays() const;
 
   const Scenario& scenario_;
   std::vector<LinkState> region_links_;
@@ -86,7 +86,7 @@ class NetworkState {
   std::vector<GroupAccess> group_access_;
   std::vector<Partition> partitions_;
   mutable std::once_flag shortest_delays_flag_;
-  mutable std::vector<Duration> shortest_delays_;
+  mutable std::vector<std::optional<Duration>> shortest_delays_;
 };
 
 }  // namespace wovenline

@@ -1,4 +1,4 @@
 find_package(fmt REQUIRED)
-wovenline_add_library(report wovenline_checker wovenline_scenario wovenline_support fmt::fmt)
+wovenline_add_library(report wovenline_checker wovenline_scenario wovenline_sdk wovenline_support fmt::fmt)
 wovenline_embed_text(wovenline_report report_page.css)
 wovenline_embed_text(wovenline_report report_page.js)

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "lab/report/report_sections.h"
+#include "wovenline/wovenline.h"
 
 namespace wovenline {
 namespace {
@@ -12,16 +13,6 @@ constexpr size_t kFlowsPerCriterion = 4;
 constexpr size_t kMaxEntryCount = 24;
 // Missed packets closer than this belong to one loss episode.
 constexpr Duration kEpisodeSeparation = 500ms;
-
-constexpr std::array<std::string_view, 4> kStatusNames{"connecting", "connected", "degraded", "unreachable"};
-constexpr std::array<std::string_view, 9> kReasonNames{"",          "receive_loss", "send_loss",   "congestion",
-                                                       "no_relay",  "no_route",     "peer_silent", "ticket_expired",
-                                                       "call_ended"};
-
-template <size_t Size>
-std::string get_enum_name(const std::array<std::string_view, Size>& names, uint32_t value) {
-  return value < Size ? std::string(names[value]) : std::to_string(value);
-}
 
 std::vector<CallerIndex> select_worst_flows(const std::vector<FlowFaults>& faults) {
   const std::array<std::function<int64_t(const FlowFaults&)>, 5> criteria{
@@ -74,10 +65,7 @@ std::vector<std::string> list_route_changes(const Scenario& scenario, const Flow
   std::vector<std::string> lines;
   for (const RouteChange& change : flow.route_changes) {
     std::vector<std::string> names;
-    for (RelayId relay : flow.receiver->routes[change.route_index]) {
-      const RelayIndex index = to_relay_index(relay);
-      names.push_back(index < scenario.relays.size() ? scenario.relays[index].name : fmt::format("#{}", relay));
-    }
+    for (RelayId relay : flow.receiver->routes[change.route_index]) names.push_back(scenario.get_relay_name(relay));
     lines.push_back(fmt::format("{:.2f} s: {}", to_seconds(change.time), fmt::join(names, " > ")));
   }
   return lines;
@@ -86,9 +74,10 @@ std::vector<std::string> list_route_changes(const Scenario& scenario, const Flow
 std::vector<std::string> list_status_changes(const FlowTrace& flow) {
   std::vector<std::string> lines;
   for (const StatusChange& change : flow.receiver->status_changes) {
-    const std::string reason = get_enum_name(kReasonNames, change.reason);
-    lines.push_back(fmt::format("{:.2f} s: {}{}", to_seconds(change.time), get_enum_name(kStatusNames, change.status),
-                                reason.empty() ? "" : " (" + reason + ")"));
+    const auto reason = static_cast<wovenline_reason>(change.reason);
+    lines.push_back(fmt::format("{:.2f} s: {}", to_seconds(change.time),
+                                wovenline_get_status_name(static_cast<wovenline_status>(change.status))));
+    if (reason != WOVENLINE_REASON_NONE) lines.back() += fmt::format(" ({})", wovenline_get_reason_name(reason));
   }
   return lines;
 }

@@ -43,13 +43,17 @@ std::string Scenario::get_node_name(const NodeSelector& node) const {
     case NodeSelector::Kind::kRelay:
       return relays[node.index].name;
     case NodeSelector::Kind::kControl:
-      return "control-" + std::to_string(node.index);
+      return format_control_node_name(node.index);
     case NodeSelector::Kind::kControlLeader:
       return "control-leader";
     case NodeSelector::Kind::kControlFollower:
       break;
   }
   return "control-follower";
+}
+
+std::string Scenario::get_relay_name(RelayId id) const {
+  return to_relay_index(id) < relays.size() ? relays[to_relay_index(id)].name : "#" + std::to_string(id);
 }
 
 std::vector<RelayIndex> Scenario::list_relays(const NodeSelector& node) const {

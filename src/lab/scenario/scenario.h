@@ -31,6 +31,8 @@ struct ScenarioRelay {
 constexpr RelayId to_relay_id(RelayIndex index) { return static_cast<RelayId>(index + 1); }
 constexpr RelayIndex to_relay_index(RelayId id) { return id - 1U; }
 
+inline std::string format_control_node_name(uint32_t index) { return "control-" + std::to_string(index); }
+
 // The conditions before any event, with rtt_matrix and link_defaults merged in.
 struct RegionLink {
   std::array<RegionIndex, 2> regions{};
@@ -114,6 +116,8 @@ struct Scenario {
   // Accepts a region, a relay, "control-N", "control-leader" and "control-follower".
   std::optional<NodeSelector> find_node(std::string_view node_name) const;
   std::string get_node_name(const NodeSelector& node) const;
+  // The name of the relay with id, or "#ID" if there is none.
+  std::string get_relay_name(RelayId id) const;
   // The relays of a region or a relay selector; empty for a control node.
   std::vector<RelayIndex> list_relays(const NodeSelector& node) const;
   // In either order; null if the regions have no link.

@@ -5,14 +5,9 @@
 namespace wovenline {
 namespace {
 
-std::string get_relay_name(const Scenario& scenario, RelayId relay) {
-  const RelayIndex index = to_relay_index(relay);
-  return index < scenario.relays.size() ? scenario.relays[index].name : fmt::format("#{}", relay);
-}
-
 void print_link(const Scenario& scenario, const LinkMeasurement& link, std::ostream& output) {
   output << fmt::format("    link {}: delay {:.1f} ms, rtt {:.1f} ms, loss {:.1f}%, rate {:.2f} Mbit/s, audio {:.2f}",
-                        get_relay_name(scenario, link.neighbour), to_milliseconds(link.delay),
+                        scenario.get_relay_name(link.neighbour), to_milliseconds(link.delay),
                         to_milliseconds(link.round_trip_time), 100 * link.loss_fraction, link.send_rate.to_mbit_s(),
                         link.audio_rate.to_mbit_s());
   if (link.capacity) output << fmt::format(", capacity {:.2f}", link.capacity->to_mbit_s());
@@ -38,7 +33,7 @@ void print_relay_status(const Scenario& scenario, const RelayStatus& status, std
   }
   for (const RouteUsage& usage : status.routes) {
     std::vector<std::string> names;
-    for (const RelayId relay : usage.route) names.push_back(get_relay_name(scenario, relay));
+    for (const RelayId relay : usage.route) names.push_back(scenario.get_relay_name(relay));
     output << fmt::format("    route {}: {} flows\n", fmt::join(names, " > "), usage.flow_count);
   }
 }

@@ -16,7 +16,7 @@ struct SimulatedCaller::Call {
 
 SimulatedCaller::SimulatedCaller(const CallPlan& plan, CallerIndex caller_index, const LinkTuning& link_tuning,
                                  CallerRecord& record)
-    : SimulatedProcess(plan.get_caller(caller_index), combine_hashes(~plan.seed, caller_index)),
+    : SimulatedProcess(plan.get_caller(caller_index).clock, combine_hashes(~plan.seed, caller_index)),
       plan_(plan),
       caller_index_(caller_index),
       link_tuning_(link_tuning),

@@ -28,7 +28,7 @@ SimulatedControl::SimulatedControl(Scheduler& scheduler, NetworkTimeline& timeli
   run_tick();
 }
 
-Instant SimulatedControl::get_local_time() const { return NodeClock{}.to_local_time(scheduler_.get_time()); }
+Instant SimulatedControl::get_local_time() const { return SkewedClock{}.to_local_time(scheduler_.get_time()); }
 
 std::optional<Duration> SimulatedControl::find_round_trip_time(const Endpoint& endpoint, uint32_t node_index) {
   if (!nodes_[node_index].is_running()) return std::nullopt;

@@ -8,9 +8,6 @@ namespace wovenline {
 // The wall clock reading at scenario time zero: 2030-01-01 00:00:00 UTC.
 inline constexpr MeshTime kSimulationEpoch{1'893'456'000s};
 
-// A relay's clock has an offset and a drift, as a caller's has.
-using NodeClock = PlannedCaller;
-
 // What relays and callers have in common: a clock, entropy, and a socket that buffers while the process is paused.
 class SimulatedProcess : public SimulatedNode {
  public:
@@ -19,7 +16,7 @@ class SimulatedProcess : public SimulatedNode {
   void resume_process();
 
  protected:
-  SimulatedProcess(const NodeClock& clock, uint64_t seed) : entropy_(seed), clock_(clock) {}
+  SimulatedProcess(const SkewedClock& clock, uint64_t seed) : entropy_(seed), clock_(clock) {}
 
   virtual void process_datagram(const NetworkPath& source, MutableBytes datagram) = 0;
   virtual void process_timer() = 0;
@@ -36,7 +33,7 @@ class SimulatedProcess : public SimulatedNode {
   void receive_datagram(const NetworkPath& source, MutableBytes datagram) final;
   void handle_timer() final;
 
-  NodeClock clock_;
+  SkewedClock clock_;
   int pause_count_ = 0;
   std::vector<std::pair<NetworkPath, ByteVector>> buffered_datagrams_;
   size_t buffered_size_ = 0;

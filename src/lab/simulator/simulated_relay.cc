@@ -12,7 +12,7 @@ constexpr Duration kPeriodicWorkInterval = 250ms;
 
 }  // namespace
 
-SimulatedRelay::SimulatedRelay(const NodeClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
+SimulatedRelay::SimulatedRelay(const SkewedClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
                                ReportCallback send_report)
     : SimulatedProcess(clock, seed), make_config_(std::move(make_config)), send_report_(std::move(send_report)) {}
 

@@ -12,7 +12,7 @@ class SimulatedRelay final : public SimulatedProcess {
   using ReportCallback = std::function<void(Duration time, LoadReport report)>;
 
   // make_config gives the configuration at each start. send_report is called on the partition's thread.
-  SimulatedRelay(const NodeClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
+  SimulatedRelay(const SkewedClock& clock, uint64_t seed, std::function<RelayConfig()> make_config,
                  ReportCallback send_report);
 
   // Starts the relay unless it runs, or a kill or drain event still holds it down.

@@ -49,8 +49,8 @@ void Simulation::add_relay(RelayIndex relay, Random& random) {
   const ScenarioRelay& entry = scenario_.relays[relay];
   contacts_.push_back(
       {to_relay_id(relay), entry.name, scenario_.regions[entry.region].name, {to_socket_address({relay})}});
-  const NodeClock clock{.clock_offset = random.draw_duration(0s, 1h),
-                        .clock_drift_ppm = (2 * random.draw_fraction() - 1) * scenario_.relay_clock_drift_ppm};
+  const SkewedClock clock{.offset = random.draw_duration(0s, 1h),
+                          .drift_ppm = (2 * random.draw_fraction() - 1) * scenario_.relay_clock_drift_ppm};
   const auto send_report = [this, relay](Duration time, LoadReport report) {
     const std::lock_guard lock(report_mutex_);
     pending_reports_.push_back({time, relay, std::move(report)});

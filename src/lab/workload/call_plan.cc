@@ -15,6 +15,10 @@ constexpr double kMaxClockDriftPpm = 100;
 // Keeps a caller's clock positive during any warm-up, as that of a machine that booted a day earlier.
 constexpr Duration kClockOrigin = 24h;
 
+// About 30 MiB of plan. At 100 new calls a second it lasts 80 minutes.
+constexpr double kEndlessPlanCallCount = 500'000;
+constexpr Duration kMaxEndlessDuration = std::chrono::days{7};
+
 // Region i has the weight 1 / (i + 1)^exponent.
 class ZipfDistribution {
  public:
@@ -43,8 +47,8 @@ std::array<PlannedCaller, 2> draw_callers(const CallGroup& group, const ZipfDist
     caller.region_index = choice.kind == RegionChoice::Kind::kFixed  ? choice.region
                           : choice.kind == RegionChoice::Kind::kZipf ? zipf.draw_region(random)
                                                                      : callers[0].region_index;
-    caller.clock_offset = random.draw_duration(0s, kMaxClockOffset);
-    caller.clock_drift_ppm = (2 * random.draw_fraction() - 1) * kMaxClockDriftPpm;
+    caller.clock.offset = random.draw_duration(0s, kMaxClockOffset);
+    caller.clock.drift_ppm = (2 * random.draw_fraction() - 1) * kMaxClockDriftPpm;
   }
   return callers;
 }
@@ -76,15 +80,15 @@ void add_group_calls(const Scenario& scenario, GroupIndex group_index, CallPlan&
 
 }  // namespace
 
-Instant PlannedCaller::to_local_time(Duration true_time) const {
-  const auto drift = static_cast<int64_t>(std::floor(static_cast<double>(true_time.count()) * clock_drift_ppm / 1e6));
-  return Instant{kClockOrigin + clock_offset + true_time + Duration{drift}};
+Instant SkewedClock::to_local_time(Duration true_time) const {
+  const auto drift = static_cast<int64_t>(std::floor(static_cast<double>(true_time.count()) * drift_ppm / 1e6));
+  return Instant{kClockOrigin + offset + true_time + Duration{drift}};
 }
 
-Duration PlannedCaller::to_true_time(Instant local_time) const {
-  const Duration elapsed = local_time.time_since_epoch() - kClockOrigin - clock_offset;
+Duration SkewedClock::to_true_time(Instant local_time) const {
+  const Duration elapsed = local_time.time_since_epoch() - kClockOrigin - offset;
   const Duration true_time{
-      static_cast<int64_t>(std::ceil(static_cast<double>(elapsed.count()) / (1 + clock_drift_ppm / 1e6)))};
+      static_cast<int64_t>(std::ceil(static_cast<double>(elapsed.count()) / (1 + drift_ppm / 1e6)))};
   return to_local_time(true_time) < local_time ? true_time + 1us : true_time;
 }
 
@@ -100,6 +104,17 @@ CallPlan make_call_plan(const Scenario& scenario, uint64_t seed) {
     return first.request_time < second.request_time;
   });
   return plan;
+}
+
+CallPlan make_endless_call_plan(const Scenario& scenario) {
+  double calls_per_second = 1 / to_seconds(kMaxEndlessDuration);
+  for (const CallGroup& group : scenario.groups) {
+    if (group.mean_duration) calls_per_second += group.count / to_seconds(*group.mean_duration);
+  }
+  Scenario extended = scenario;
+  extended.duration = std::max(scenario.duration,
+                               std::min(from_seconds(kEndlessPlanCallCount / calls_per_second), kMaxEndlessDuration));
+  return make_call_plan(extended, scenario.seed);
 }
 
 Endpoint get_caller_endpoint(const CallPlan& plan, CallerIndex caller_index) {

@@ -23,16 +23,20 @@ inline constexpr Duration kSenderStopMargin = 1500ms;
 // Above the design target of 1.5 million calls, and within the loopback addresses that callers bind to.
 inline constexpr size_t kMaxPlannedCalls = 2'000'000;
 
-struct PlannedCaller {
-  RegionIndex region_index = 0;
-  // From 0 to one hour.
-  Duration clock_offset{};
-  // From -100 to 100.
-  double clock_drift_ppm = 0;
+// The monotonic clock of a caller or a simulated relay.
+struct SkewedClock {
+  Duration offset{};
+  double drift_ppm = 0;
 
-  // What the caller's clock reads when the true clock reads true_time, and the inverse, rounded up.
+  // What this clock reads when the true clock reads true_time, and the inverse, rounded up.
   Instant to_local_time(Duration true_time) const;
   Duration to_true_time(Instant local_time) const;
+};
+
+struct PlannedCaller {
+  RegionIndex region_index = 0;
+  // An offset of up to one hour, and a drift from -100 to 100 ppm.
+  SkewedClock clock;
 };
 
 struct PlannedCall {
@@ -72,6 +76,8 @@ struct CallPlan {
 
 // The same scenario and seed give the same plan in every process. Throws InputError past kMaxPlannedCalls.
 CallPlan make_call_plan(const Scenario& scenario, uint64_t seed);
+// For `up`: ended calls are replaced for up to a week.
+CallPlan make_endless_call_plan(const Scenario& scenario);
 
 Endpoint get_caller_endpoint(const CallPlan& plan, CallerIndex caller_index);
 

@@ -1,6 +1,6 @@
-#include "lab/checker/record_file.h"
+#include "lab/checker/record_codec.h"
 
-#include <fstream>
+#include <cstring>
 
 #include "common/input_error.h"
 
@@ -8,59 +8,41 @@ namespace wovenline {
 namespace {
 
 // "WVLNRUN" and the format version, 1.
-constexpr uint64_t kFileSignature = 0x01'4e55524e4c5657;
+constexpr uint64_t kSignature = 0x01'4e55524e4c5657;
 
-class RecordWriter {
- public:
-  explicit RecordWriter(const std::filesystem::path& path) : stream_(path, std::ios::binary) {}
+[[noreturn]] void reject_record(const std::string& cause) { throw InputError("the run record " + cause); }
 
+struct RecordWriter {
   template <typename Value>
   void transfer_values(const Value* values, size_t count) {
-    stream_.write(reinterpret_cast<const char*>(values), static_cast<std::streamsize>(count * sizeof(Value)));
+    bytes.append(reinterpret_cast<const char*>(values), count * sizeof(Value));
   }
   template <typename Element>
   void transfer_size(const std::vector<Element>& elements) {
     const uint64_t size = elements.size();
     transfer_values(&size, 1);
   }
-  bool close_file() {
-    stream_.close();
-    return stream_.good();
-  }
 
- private:
-  std::ofstream stream_;
+  std::string bytes;
 };
 
-class RecordReader {
- public:
-  explicit RecordReader(const std::filesystem::path& path) : path_(path), stream_(path, std::ios::binary) {
-    std::error_code error;
-    remaining_size_ = std::filesystem::file_size(path, error);
-    if (error || !stream_) reject_file("cannot be read");
-  }
-
+struct RecordReader {
   template <typename Value>
   void transfer_values(Value* values, size_t count) {
     const size_t size = count * sizeof(Value);
-    if (!stream_.read(reinterpret_cast<char*>(values), static_cast<std::streamsize>(size))) reject_file("is truncated");
-    remaining_size_ -= size;
+    if (size > remaining_bytes.size()) reject_record("is truncated");
+    if (size > 0) std::memcpy(static_cast<void*>(values), remaining_bytes.data(), size);
+    remaining_bytes.remove_prefix(size);
   }
   template <typename Element>
   void transfer_size(std::vector<Element>& elements) {
     uint64_t size = 0;
     transfer_values(&size, 1);
-    if (size > remaining_size_) reject_file("is truncated");
+    if (size > remaining_bytes.size()) reject_record("is truncated");
     elements.resize(size);
   }
-  [[noreturn]] void reject_file(const std::string& cause) const {
-    throw InputError("the run record " + path_.string() + " " + cause);
-  }
 
- private:
-  std::filesystem::path path_;
-  std::ifstream stream_;
-  uint64_t remaining_size_ = 0;
+  std::string_view remaining_bytes;
 };
 
 template <typename Archive, typename Vector>
@@ -69,7 +51,7 @@ void transfer_vector(Archive& archive, Vector& elements) {
   archive.transfer_values(elements.data(), elements.size());
 }
 
-// The layout of the file after its signature, for both directions.
+// The layout after its signature, for both directions.
 template <typename Archive, typename Record>
 void transfer_record(Archive& archive, Record& record) {
   transfer_vector(archive, record.calls);
@@ -99,25 +81,23 @@ bool has_valid_route_indexes(const CallerRecord& caller) {
 
 }  // namespace
 
-void write_record_file(const std::filesystem::path& path, const RunRecord& record) {
-  const std::filesystem::path temporary_path = path.string() + ".partial";
-  RecordWriter writer(temporary_path);
-  writer.transfer_values(&kFileSignature, 1);
+std::string encode_run_record(const RunRecord& record) {
+  RecordWriter writer;
+  writer.transfer_values(&kSignature, 1);
   transfer_record(writer, record);
-  if (!writer.close_file()) throw std::runtime_error("cannot write the run record " + temporary_path.string());
-  std::filesystem::rename(temporary_path, path);
+  return std::move(writer.bytes);
 }
 
-RunRecord read_run_record(const std::filesystem::path& path) {
-  RecordReader reader(path);
+RunRecord decode_run_record(std::string_view bytes) {
+  RecordReader reader{bytes};
   uint64_t signature = 0;
   reader.transfer_values(&signature, 1);
-  if (signature != kFileSignature) reader.reject_file("has another format or version");
+  if (signature != kSignature) reject_record("has another format or version");
   RunRecord record;
   transfer_record(reader, record);
   if (record.callers.size() != 2 * record.calls.size() ||
       !std::all_of(record.callers.begin(), record.callers.end(), has_valid_route_indexes)) {
-    reader.reject_file("is damaged");
+    reject_record("is damaged");
   }
   return record;
 }

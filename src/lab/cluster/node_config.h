@@ -1,0 +1,14 @@
+// The configuration files of a cluster's nodes. Their paths are relative to the node's directory in ClusterDirectory.
+#pragma once
+
+#include "lab/addressing/address_plan.h"
+#include "lab/addressing/machine_layout.h"
+#include "runtime/operator/config_output.h"
+
+namespace wovenline {
+
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay);
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay);
+toml::table make_control_config(const Scenario& scenario, const AddressPlan& addresses, LabNodeIndex node);
+
+}  // namespace wovenline
