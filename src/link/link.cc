@@ -14,7 +14,6 @@ class Link::Implementation {
       : cipher_(session.receive_key, session.first_number),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
-        last_receive_time_(now),
         sender_(config, session, acks_, now, seed) {}
 
   ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
@@ -30,7 +29,7 @@ class Link::Implementation {
     if (!plaintext) return ReceiveResult::kUnauthentic;
     if (!acks_.is_new(number)) return ReceiveResult::kDuplicate;
 
-    last_receive_time_ = now;
+    sender_.get_liveness().record_arrival(now);
     if (number >= acks_.get_expected_number() && source != sender_.get_path()) sender_.set_path(now, source);
     return process_plaintext(now, number, *plaintext, handler) ? ReceiveResult::kAccepted : ReceiveResult::kMalformed;
   }
@@ -56,7 +55,6 @@ class Link::Implementation {
   }
 
   LinkSender& get_sender() { return sender_; }
-  Instant get_last_receive_time() const { return last_receive_time_; }
 
  private:
   bool process_plaintext(Instant now, uint64_t number, Bytes plaintext, MessageHandler& handler) {
@@ -106,7 +104,6 @@ class Link::Implementation {
   Reassembler reassembler_;
   // Exists while protected datagrams arrive.
   std::unique_ptr<ParityDecoder> decoder_;
-  Instant last_receive_time_;
   LinkSender sender_;
 };
 
@@ -136,7 +133,9 @@ Instant Link::get_last_acknowledged_send_time() const {
   return implementation_->get_sender().get_detector().get_last_acknowledged_send_time();
 }
 
-Instant Link::get_last_receive_time() const { return implementation_->get_last_receive_time(); }
+Instant Link::get_last_receive_time() const {
+  return implementation_->get_sender().get_liveness().get_last_arrival_time();
+}
 
 double Link::get_instant_loss_fraction() const {
   return implementation_->get_sender().get_detector().get_loss().get_instant_loss_fraction();

@@ -48,6 +48,7 @@ Duration choose_suspicion_delay(double loss_fraction, Duration burst_duration) {
 
 LivenessMonitor::LivenessMonitor(Instant now, Duration round_trip_bound, Duration idle_probe_interval, uint64_t seed)
     : last_eliciting_time_(now),
+      last_arrival_time_(now),
       round_trip_bound_(round_trip_bound),
       suspicion_delay_(kMinSuspicionDelay),
       idle_probe_interval_(idle_probe_interval),
@@ -105,7 +106,8 @@ void LivenessMonitor::reset_backoff(Instant now) {
 }
 
 Instant LivenessMonitor::get_suspicion_time() const {
-  return is_congested_ && suspicion_time_ != kNever ? suspicion_time_ + kCongestedSuspicionDelay : suspicion_time_;
+  if (!is_congested_ || suspicion_time_ == kNever) return suspicion_time_;
+  return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_, suspicion_time_ + kCongestedSuspicionDelay);
 }
 
 Instant LivenessMonitor::get_next_timeout() const {

@@ -16,6 +16,7 @@ class LivenessMonitor {
   bool has_enough_outstanding() const { return outstanding_count_ >= required_count_; }
   // An acknowledgement reported a newer datagram than any before. The estimates apply until the next one.
   void record_progress(Instant now, Duration round_trip_bound, const LossEstimator& loss);
+  void record_arrival(Instant now) { last_arrival_time_ = now; }
   void record_eliciting_send(Instant now) { last_eliciting_time_ = now; }
 
   // Returns true if the next datagram must ask for an immediate acknowledgement, and be sent now.
@@ -25,11 +26,13 @@ class LivenessMonitor {
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
   void set_background(bool is_background) { is_background_ = is_background; }
-  // Behind a bottleneck, silence is more often a full queue than a failure, and failover would add to the load.
+  // Behind a bottleneck, a peer that is heard but acknowledges nothing more often has a full queue before it than a
+  // failure, and failover would add to the load.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
   Instant get_next_timeout() const;
 
+  Instant get_last_arrival_time() const { return last_arrival_time_; }
   bool is_suspect() const { return is_suspect_; }
   // How often take_probe has found the acknowledgement overdue since the last progress.
   uint32_t get_timeout_count() const { return timeout_count_; }
@@ -40,6 +43,7 @@ class LivenessMonitor {
   Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
 
   Instant last_eliciting_time_;
+  Instant last_arrival_time_;
   Instant last_progress_time_ = kDistantPast;
   Instant first_due_time_ = kNever;
   Instant timeout_time_ = kNever;
