@@ -20,6 +20,10 @@ constexpr size_t kMinRangeCount = 4;
 // From this loss on, the report of a gap is repeated after these delays, since a lost report delays repair.
 constexpr double kRepeatLossFraction = 0.03;
 constexpr std::array<Duration, 2> kRepeatDelays{10ms, 3ms};
+// A silence is reported only this long after a gap, which keeps the reports off clean links, and only for as long as
+// a retransmission can still be in time.
+constexpr Duration kGapMemory = 2s;
+constexpr Duration kMaxReportedSilence = 250ms;
 
 // Lists window from its end down to required_floor, and further while there are fewer than min_count ranges.
 void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_t min_count, RangeList& ranges) {
@@ -47,6 +51,8 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
   received_.insert_number(now, number);
   lowest_reported_[ack_index_] = std::min(lowest_reported_[ack_index_], number);
   if (number >= expected_number) largest_arrival_time_ = now;
+  if (number > expected_number) last_gap_time_ = now;
+  if (now - last_gap_time_ < kGapMemory) silence_report_end_time_ = now + kMaxReportedSilence;
   ++unreported_count_;
   if ((flags & kAckEliciting) == 0) return;
 

@@ -21,7 +21,9 @@ class AckTracker {
   // When an acknowledgement must be sent even without other traffic.
   Instant get_ack_time() const { return ack_time_; }
   // Whether a datagram that is sent anyway should carry an acknowledgement.
-  bool has_unreported_state() const { return unreported_count_ > 0 || repeat_count_ > 0; }
+  bool has_unreported_state(Instant now) const {
+    return unreported_count_ > 0 || repeat_count_ > 0 || now < silence_report_end_time_;
+  }
   // loss_fraction is that of the direction in which the acknowledgement travels. Returns the frame's flags.
   uint8_t write_ack(Instant now, double loss_fraction, ByteWriter& writer);
   void prefetch_storage() const { received_.prefetch_storage(); }
@@ -38,6 +40,9 @@ class AckTracker {
   Duration prompt_delay_;
   Instant largest_arrival_time_;
   Instant ack_time_ = kNever;
+  Instant last_gap_time_ = kDistantPast;
+  // Until this time, an acknowledgement with nothing new is useful too: its hold time reports an outage in progress.
+  Instant silence_report_end_time_ = kDistantPast;
   // For each recent acknowledgement, the lowest number that it was the first to report on.
   std::array<uint64_t, kRedundantAckCount + 1> lowest_reported_;
   uint32_t unreported_count_ = 0;

@@ -81,6 +81,7 @@ void LinkSender::request_flush(Instant now) {
 void LinkSender::process_ack(Instant now, const AckFrame& frame) {
   const size_t queued_bytes = queue_.get_queued_bytes();
   const bool is_progress = detector_.process_ack(now, frame, liveness_.is_suspect());
+  if (detects_outage_losses()) detector_.detect_outage_losses(now, frame);
   apply_feedback(now);
   if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
   if (!is_progress) return;
@@ -94,6 +95,9 @@ void LinkSender::process_ack(Instant now, const AckFrame& frame) {
   }
 }
 
+// Behind a bottleneck, a silence can be the time that other traffic takes.
+bool LinkSender::detects_outage_losses() const { return policy_.expects_outages() && !controller_.get_capacity(); }
+
 void LinkSender::apply_feedback(Instant now) {
   const std::optional<LinkFeedback> feedback = detector_.take_feedback(now);
   if (!feedback) return;
@@ -106,8 +110,10 @@ void LinkSender::apply_feedback(Instant now) {
 void LinkSender::update_repair_conditions() {
   const LossEstimator& loss = detector_.get_loss();
   const RoundTripEstimator& round_trip = detector_.get_round_trip();
-  const Duration detection_delay = detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) +
-                                   loss.get_burst_duration() + 2 * batch_delay_;
+  // A loss is reported once its outage has ended, or else once an outage of the reverse direction has, if there is one.
+  const Duration outage_wait = loss.get_burst_duration() / (detects_outage_losses() ? 5 : 1);
+  const Duration detection_delay =
+      detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) + outage_wait + 2 * batch_delay_;
   RepairConditions conditions{
       .burst_duration = loss.get_burst_duration(),
       .round_duration = round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us};
@@ -158,7 +164,7 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
 
   const bool is_ack_due = now >= acks_.get_ack_time();
   if (now >= flush_time_ || is_ack_due || owes_probe_) {
-    owes_ack_ = is_ack_due || acks_.has_unreported_state();
+    owes_ack_ = is_ack_due || acks_.has_unreported_state(now);
     flush_queues(now, sink);
     if (owes_probe_ || (is_ack_due && owes_ack_)) {
       OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());

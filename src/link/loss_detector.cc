@@ -15,6 +15,8 @@ constexpr Duration kStallTime = 1s;
 constexpr Duration kReorderInterval = 5s;
 constexpr Duration kReorderMargin = 2ms;
 constexpr Duration kMaxReorderWindow = 30ms;
+// A datagram may take this much longer than its predecessor, beyond the measured jitter and reordering.
+constexpr Duration kOutageMargin = 1ms;
 // A gap is remembered this long, to notice that it was reordering and to wait for parity.
 constexpr Duration kGapLifetime = 100ms;
 // A datagram with no report after this long is given up. It bounds the records of a dead link, and the round trip.
@@ -70,6 +72,18 @@ bool LossDetector::process_ack(Instant now, const AckFrame& frame, bool ends_out
   return is_progress;
 }
 
+void LossDetector::detect_outage_losses(Instant now, const AckFrame& frame) {
+  if (frame.received[0].end != unreported_begin_ || feedback_.send_time == kDistantPast) return;
+  const Duration margin = get_reorder_window() + 2 * round_trip_.get_variation() + kOutageMargin;
+  const Instant sent_before = feedback_.send_time + frame.hold_time - margin;
+  outage_end_number_ = std::max(outage_end_number_, unreported_begin_);
+  for (; sent_.contains(outage_end_number_); ++outage_end_number_) {
+    const SentDatagram& datagram = sent_[outage_end_number_];
+    if (datagram.send_time >= sent_before || (datagram.flags & kProtected) != 0) break;
+    declare_fragments_lost(now, datagram);
+  }
+}
+
 void LossDetector::record_timing(Instant now, const SentDatagram& newest, const AckFrame& frame) {
   // The peer's clock advanced about as far as this one, which resolves the wrap after a silence of any length.
   const Duration expected_arrival = feedback_.send_time == kDistantPast
@@ -102,6 +116,7 @@ void LossDetector::process_new_numbers(Instant now, const RangeList& received, b
     } else {
       if (is_known) path_mtu_.record_missing_packet(datagram.ip_size);
       gaps_.push_back({unreported_begin_, now, is_known && !ends_outage});
+      gaps_.back().is_resolved = unreported_begin_ < outage_end_number_;
     }
     if (is_known && !ends_outage) loss_.record_arrival_pattern(datagram.send_time, !is_received);
   }
@@ -193,7 +208,7 @@ void LossDetector::run_timers(Instant now) {
 void LossDetector::remove_old_records(Instant now) {
   for (; sent_.contains(unreported_begin_); ++unreported_begin_) {
     if (now - sent_[unreported_begin_].send_time < kMaxUnreportedTime) break;
-    declare_fragments_lost(now, sent_[unreported_begin_]);
+    if (unreported_begin_ >= outage_end_number_) declare_fragments_lost(now, sent_[unreported_begin_]);
   }
   gaps_.erase(gaps_.begin(), std::find_if(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {
                 return !gap.is_resolved || now - gap.report_time < kGapLifetime;

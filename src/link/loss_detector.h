@@ -41,6 +41,9 @@ class LossDetector {
   // Returns true if frame acknowledges a datagram newer than all before. ends_outage keeps the datagrams that it
   // reports missing out of the loss estimates.
   bool process_ack(Instant now, const AckFrame& frame, bool ends_outage);
+  // Call after process_ack. The datagrams that should have arrived during frame's hold time are lost in an outage that
+  // still lasts. Their fragments are retransmitted without waiting for its end.
+  void detect_outage_losses(Instant now, const AckFrame& frame);
   // Declares the losses whose reorder window has passed.
   void run_timers(Instant now);
   Instant get_loss_time() const { return loss_time_; }
@@ -94,6 +97,8 @@ class LossDetector {
   RingBuffer<FragmentId> fragment_ids_;
   uint64_t next_fragment_index_ = 0;
   uint64_t unreported_begin_;
+  // detect_outage_losses has handed the fragments of the unreported datagrams below this back to the queue.
+  uint64_t outage_end_number_ = 0;
   // The acknowledgements so far cover all parity for the datagrams below this.
   uint64_t settled_number_ = 0;
   // In ascending order.

@@ -12,9 +12,8 @@ namespace {
 // All costs are in transmissions of the message. These are the costs of missing the deadline, by traffic class: one
 // more copy is sent while it lowers the chance of a miss by more than their inverse.
 constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 3000, 160, 100, 70};
-// An independent loss of video ruins the other packets of its frame too, whereas an outage takes them anyway. For
-// audio the reverse holds: isolated misses are concealed, and those of an outage are heard.
-constexpr std::array<double, kTrafficClassCount> kBurstMissCosts{200, 20'000, 100, 60, 40};
+// Under bursts audio costs more: isolated misses are concealed, and those of an outage are heard.
+constexpr std::array<double, kTrafficClassCount> kBurstMissCosts{200, 20'000, 160, 120, 100};
 // The cost of delaying audio by one round. It makes audio travel twice from about 6% loss on.
 constexpr double kAudioRoundCost = 16;
 constexpr int kMaxCopyCount = 4;
@@ -29,14 +28,13 @@ constexpr int kStepsPerRound = 12;
 constexpr int kMaxSlackStep = 5 * kStepsPerRound;
 constexpr int kMaxHopCount = 3;
 
-// A retransmission usually takes one round, and longer when the report of the loss is lost too, or when
-// the outage that hides the loss outlasts the mean.
+// A retransmission usually takes one round, and longer when the report of the loss is lost too.
 struct RetryDelay {
   double rounds;
   double bursts;
   double probability;
 };
-constexpr std::array<RetryDelay, 3> kRetryDelays{{{1, 0, 0.7}, {1.1, 0.8, 0.22}, {1.3, 2.5, 0.08}}};
+constexpr std::array<RetryDelay, 3> kRetryDelays{{{1, 0, 0.7}, {1.1, 0.3, 0.22}, {1.3, 1, 0.08}}};
 
 // What the table assumes of cheap parity: its block size, and the slack that collecting a block takes.
 constexpr size_t kAssumedBlockSize = 12;

@@ -53,6 +53,22 @@ TEST(LinkRepair, AudioLeavesAsSoonAsALongOutageEnds) {
   EXPECT_EQ(chain.count_deliveries(Layer::kAudio, 3s, 3280ms).get_on_time_percent(), 100);
 }
 
+TEST(LinkRepair, VideoLostInAnOutageIsRetransmittedBeforeItsEndIsReported) {
+  LinkChain chain(make_single_hop("delay_ms = 50\nloss_percent = 10\nburst_ms = 10"));
+  chain.add_calls(5, kThreeLayers);
+  chain.run_for(3s);
+  chain.set_conditions("loss_percent = 0");
+  chain.run_for(300ms);
+  chain.set_conditions("loss_percent = 100\none_way = true");
+  chain.run_for(45ms);
+  chain.set_conditions("loss_percent = 0");
+  run_and_drain(chain, 1s);
+  // The one-way delay and a round trip take 150 ms. Waiting for the end of the outage would add up to 45 ms.
+  const Duration latency = chain.count_deliveries(Layer::kVideo2, 3300ms, 3345ms).get_latency_quantile(1);
+  EXPECT_GT(latency, 150ms);
+  EXPECT_LT(latency, 165ms);
+}
+
 TEST(LinkRepair, OutagesOnAThinLinkAreNotTakenForAPolicer) {
   LinkChain chain(make_single_hop("delay_ms = 25\nloss_percent = 15\nburst_ms = 10", LinkKind::kAccess));
   chain.add_calls(1, kThreeLayers);
