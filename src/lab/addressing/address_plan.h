@@ -33,7 +33,7 @@ class AddressPlan {
   explicit AddressPlan(uint8_t block) : block_(block) {}
 
   uint8_t get_block() const { return block_; }
-  // Where the launcher and the emulator take requests.
+  // Where the launcher and the emulator take requests, and the address of the load generator's backend.
   IpAddress get_service_ip() const { return make_ip(1); }
   IpAddress get_listen_ip(size_t node_index) const { return make_ip(kListenOffset + node_index); }
   IpAddress get_advertised_ip(size_t node_index) const { return make_ip(kAdvertisedOffset + node_index); }

@@ -11,7 +11,7 @@ namespace {
 
 // Next to the lab's other ports.
 constexpr uint16_t kDefaultMachinePort = 15710;
-// Each emulator thread holds a connection to every other machine.
+// Each emulator holds a connection to every other machine.
 constexpr size_t kMaxMachineCount = 256;
 
 SocketAddress parse_machine_address(const std::string& text) {
@@ -51,7 +51,7 @@ void MachineLayout::add_machine(const std::string& description) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(description, absl::MaxSplits('/', 1));
   const MachineIndex machine = addresses_.size();
   const SocketAddress address = parse_machine_address(parts.first);
-  if (has_machine_ip(address.ip)) throw InputError("--machines lists " + address.ip.to_string() + " twice");
+  if (find_machine(address.ip)) throw InputError("--machines lists " + address.ip.to_string() + " twice");
   addresses_.push_back(address);
   const std::string roles = parts.second.empty() ? "relays+control+callers" : parts.second;
   for (const absl::string_view role : absl::StrSplit(roles, '+')) {
@@ -71,8 +71,11 @@ SocketAddress MachineLayout::get_address(MachineIndex machine, MachinePort port)
   return {addresses_[machine].ip, static_cast<uint16_t>(addresses_[machine].port + static_cast<uint16_t>(port))};
 }
 
-bool MachineLayout::has_machine_ip(const IpAddress& ip) const {
-  return std::any_of(addresses_.begin(), addresses_.end(), [&](const SocketAddress& other) { return other.ip == ip; });
+std::optional<MachineIndex> MachineLayout::find_machine(const IpAddress& ip) const {
+  for (MachineIndex machine = 0; machine < addresses_.size(); ++machine) {
+    if (addresses_[machine].ip == ip) return machine;
+  }
+  return std::nullopt;
 }
 
 // Round robin spreads the relays of a busy region over all machines.

@@ -36,7 +36,7 @@ class MachineLayout {
   bool is_distributed() const { return addresses_.size() > 1; }
   const std::vector<std::string>& get_descriptions() const { return descriptions_; }
   SocketAddress get_address(MachineIndex machine, MachinePort port) const;
-  bool has_machine_ip(const IpAddress& ip) const;
+  std::optional<MachineIndex> find_machine(const IpAddress& ip) const;
 
   MachineIndex get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const;
   bool is_local_node(const Scenario& scenario, LabNodeIndex node_index) const {
@@ -44,7 +44,7 @@ class MachineLayout {
   }
   // They play the calls in turn. Both callers of a call run on one machine, so each latency is measured on one clock.
   const std::vector<MachineIndex>& get_caller_machines() const { return caller_machines_; }
-  // The one machine that applies the cap from source to destination, which all their relays share.
+  // The one machine that applies a small cap from source to destination, which all their relays share.
   MachineIndex get_cap_machine(const Scenario& scenario, RegionIndex source, RegionIndex destination) const;
 
  private:

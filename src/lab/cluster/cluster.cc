@@ -227,7 +227,8 @@ void Cluster::align_clocks() {
 }
 
 void Cluster::supervise_processes() {
-  control_monitor_->poll_nodes();
+  // After the start, machine 0 names the leader for all.
+  if (machines_.is_coordinator() || start_time_ == 0us) control_monitor_->poll_nodes();
   if (read_monotonic_clock() < next_node_check_time_) return;
   emulator_->require_running();
   align_clocks();

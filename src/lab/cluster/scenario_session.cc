@@ -32,6 +32,7 @@ ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan,
   const LoadConfig config{
       .control_urls = cluster_.get_control_urls(),
       .api_token = cluster_.get_api_token(),
+      .backend_ip = cluster_.get_addresses().get_service_ip(),
       .start_time = std::chrono::steady_clock::time_point(cluster_.get_start_time().time_since_epoch()),
       .endless = is_endless_,
       .share_index = static_cast<size_t>(

@@ -1,76 +1,58 @@
-// Carries datagrams between the emulators of several machines. A tunnel is one TCP connection in one direction, so
-// the real network adds delay, which counts as the emulator's lateness, but no loss or reordering.
+// Carries datagrams between the emulators of several machines. A tunnel is one TCP connection, so the real network
+// adds delay, which counts as the emulator's lateness, but no loss or reordering. All workers of both machines share
+// it, because the real network's cost is per packet (journal/several-machines.md).
 #pragma once
 
-#include <functional>
-
+#include "lab/addressing/record_stream.h"
 #include "lab/emulator/port_table.h"
 
 namespace wovenline {
 
-// The next part of a datagram's path. The source's machine has applied the source's access link.
-enum class TransitStage : uint8_t { kMeshLink, kDelivery };
+enum class TunnelRecordKind : uint8_t {
+  // A datagram, and the next part of its path. The source's machine has applied the source's access link.
+  kMeshLink,
+  kDelivery,
+  // A report for SharedCaps.
+  kOfferedRates,
+};
 
-// Precedes each payload. It is sent as bytes, since all machines run the same version of the program.
 struct TunnelHeader {
   Peer source;
   Peer destination;
   // Its times are on the cluster clock.
   Transit transit{0us, 0};
   uint16_t payload_size = 0;
-  TransitStage stage = TransitStage::kMeshLink;
+  TunnelRecordKind kind = TunnelRecordKind::kMeshLink;
 };
 
-// For one thread. Once the connection fails, the other machine counts as lost and its datagrams are discarded.
-class TunnelWriter {
- public:
-  // Blocks until connected. Throws std::system_error.
-  TunnelWriter(const MachineLayout& machines, MachineIndex destination);
+struct Tunnel : PollTarget {
+  Tunnel(MachineIndex machine, FileDescriptor socket)
+      : PollTarget{Kind::kTunnel}, machine(machine), stream(std::move(socket)) {}
 
-  // The datagram waits for others until flush_time.
-  void append_datagram(const TunnelHeader& header, Bytes payload, Instant flush_time);
+  MachineIndex machine;
+  RecordStream stream;
+};
+
+class TunnelSet {
+ public:
+  // Listens if there are several machines. machines outlives the set.
+  explicit TunnelSet(const MachineLayout& machines);
+
+  // Blocks until every other machine has called it too, and assigns the tunnels to the pollers in turn.
+  // Throws std::system_error.
+  void connect_tunnels(std::vector<Poller>& pollers);
+
+  // The methods below are thread-safe. machine is not the local one.
+  RecordStream& get_stream(MachineIndex machine) { return tunnels_[machine]->stream; }
   // Returns whether data is still waiting.
-  bool flush_datagrams(Instant now);
-  // The datagrams discarded because the tunnel to a live machine was too slow.
-  uint64_t get_overflow_count() const { return socket_.is_open() ? overflow_count_ : 0; }
-
- private:
-  FileDescriptor socket_;
-  ByteVector buffer_;
-  size_t sent_size_ = 0;
-  Instant flush_time_ = kNever;
-  uint64_t overflow_count_ = 0;
-};
-
-// For one thread.
-class TunnelReader : public PollTarget {
- public:
-  using Handler = std::function<void(const TunnelHeader&, Bytes payload)>;
-
-  explicit TunnelReader(FileDescriptor socket);
-
-  // Reads once and passes on each complete datagram. It closes the connection at its end or at a malformed header.
-  void read_datagrams(const Handler& handler);
-
- private:
-  FileDescriptor socket_;
-  ByteVector buffer_;
-  size_t size_ = 0;
-};
-
-// Accepts the tunnels of the listed machines and assigns them to the workers in turn.
-class TunnelListener : public PollTarget {
- public:
-  // pollers outlives the listener, which registers with the first.
-  TunnelListener(const MachineLayout& machines, std::vector<Poller>& pollers);
-
-  void accept_tunnel();
+  bool flush_tunnels(Instant now);
+  uint64_t get_overflow_count() const;
 
  private:
   const MachineLayout& machines_;
-  std::vector<Poller>& pollers_;
-  FileDescriptor socket_;
-  std::vector<std::unique_ptr<TunnelReader>> readers_;
+  FileDescriptor listener_;
+  // By machine; null for the local one.
+  std::vector<std::unique_ptr<Tunnel>> tunnels_;
 };
 
 }  // namespace wovenline

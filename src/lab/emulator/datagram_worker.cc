@@ -23,9 +23,9 @@ constexpr Duration kCleanupInterval = 1s;
 constexpr size_t kQueueCapacity = 400'000;
 // Bounds the time for which input can hold up deliveries.
 constexpr Duration kMaxReceiveDuration = 1ms;
-// A datagram spends a quarter of its emulated delay, up to 16 ms, waiting to share a TCP segment with others. The rest
+// A datagram spends half of its emulated delay, up to 16 ms, waiting to share a TCP segment with others. The rest
 // is left for the real network. See journal/several-machines.md.
-constexpr int kTunnelHoldDivisor = 4;
+constexpr int kTunnelHoldDivisor = 2;
 constexpr Duration kMaxTunnelHoldTime = 16ms;
 // A larger age of a timestamp means that the wall clock was stepped.
 constexpr Duration kMaxTimestampAge = 10s;
@@ -66,19 +66,17 @@ bool is_valid_peer(const Peer& peer, const EmulatorContext& context) {
 
 }  // namespace
 
-DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, Poller& poller)
+DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
+                               Poller& poller)
     : index_(index),
       context_(context),
       local_machine_(context.config.machines.get_local_index()),
       ports_(ports),
+      tunnels_(tunnels),
       poller_(poller),
       shard_(context.model),
       random_(combine_hashes(context.scenario.seed, uint64_t{local_machine_} << 32 | index)),
       queue_(read_monotonic_clock(), kQueueCapacity) {
-  const MachineLayout& machines = context.config.machines;
-  for (MachineIndex machine = 0; machine < machines.get_machine_count(); ++machine) {
-    tunnels_.push_back(machine == local_machine_ ? nullptr : std::make_unique<TunnelWriter>(machines, machine));
-  }
   poller_.add_fd(stop_event_.get_fd(), stop_target_.to_token());
   thread_ = std::thread(&DatagramWorker::run_loop, this);
 }
@@ -89,9 +87,7 @@ void DatagramWorker::stop_thread() {
 }
 
 uint64_t DatagramWorker::count_send_drops() const {
-  uint64_t drop_count = send_batch_.get_counters().dropped_datagrams;
-  for (const auto& tunnel : tunnels_) drop_count += tunnel ? tunnel->get_overflow_count() : 0;
-  return drop_count;
+  return send_batch_.get_counters().dropped_datagrams + (index_ == 0 ? tunnels_.get_overflow_count() : 0);
 }
 
 ToolHealth DatagramWorker::get_health() const {
@@ -120,6 +116,7 @@ void DatagramWorker::run_loop() {
   request_short_time_slice();
   Instant polling_end_time = kDistantPast;
   Instant cleanup_time = kDistantPast;
+  Instant report_time = index_ == 0 && context_.config.machines.is_distributed() ? kDistantPast : kNever;
   for (Duration timeout = 0us; !is_stopping_;) {
     std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
     read_clocks();
@@ -127,6 +124,10 @@ void DatagramWorker::run_loop() {
     const Instant pass_start_time = now_;
     if (!tokens.empty()) polling_end_time = now_ + kPollingDuration;
     for (const uint64_t token : tokens) handle_event(PollTarget::from_token(token));
+    if (now_ >= report_time) {
+      report_offered_rates();
+      report_time = now_ + kRateReportInterval;
+    }
     if (deliver_due_datagrams()) polling_end_time = now_ + kPollingDuration;
     if (now_ >= cleanup_time) {
       remove_idle_channels();
@@ -147,13 +148,13 @@ void DatagramWorker::handle_event(PollTarget& target) {
     case PollTarget::Kind::kPortSocket:
       receive_datagrams(static_cast<PortSocket&>(target));
       break;
-    case PollTarget::Kind::kTunnelListener:
-      static_cast<TunnelListener&>(target).accept_tunnel();
+    case PollTarget::Kind::kTunnel: {
+      Tunnel& tunnel = static_cast<Tunnel&>(target);
+      tunnel.stream.read_records<TunnelHeader>(
+          [&](const TunnelHeader& header, Bytes payload) { receive_from_tunnel(tunnel.machine, header, payload); });
+      if (tunnel.stream.has_failed()) poller_.remove_fd(tunnel.stream.get_fd());
       break;
-    case PollTarget::Kind::kTunnelReader:
-      static_cast<TunnelReader&>(target).read_datagrams(
-          [this](const TunnelHeader& header, Bytes payload) { receive_from_tunnel(header, payload); });
-      break;
+    }
     case PollTarget::Kind::kStopEvent:
       is_stopping_ = true;
       break;
@@ -192,13 +193,29 @@ void DatagramWorker::receive_datagrams(PortSocket& socket) {
   } while (receive_batch_.was_full() && read_time < now_ + kMaxReceiveDuration);
 }
 
-void DatagramWorker::receive_from_tunnel(const TunnelHeader& header, Bytes payload) {
+void DatagramWorker::report_offered_rates() {
+  const ByteVector report = context_.shared_caps.update_rates(now_);
+  for (Bytes rest = report; !rest.empty();) {
+    const Bytes payload = rest.first(std::min(rest.size(), SharedCaps::kMaxReportSize));
+    rest = rest.subspan(payload.size());
+    const TunnelHeader header{.payload_size = static_cast<uint16_t>(payload.size()),
+                              .kind = TunnelRecordKind::kOfferedRates};
+    for (MachineIndex machine = 0; machine < context_.config.machines.get_machine_count(); ++machine) {
+      if (machine != local_machine_)
+        tunnels_.get_stream(machine).append_record(header, payload, now_ + kRateReportInterval / kTunnelHoldDivisor);
+    }
+  }
+}
+
+void DatagramWorker::receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload) {
+  if (header.kind == TunnelRecordKind::kOfferedRates)
+    return context_.shared_caps.receive_report(now_, machine, payload);
   if (!is_valid_peer(header.source, context_) || !is_valid_peer(header.destination, context_)) return;
   Channel* channel = find_channel(header.source, header.destination);
   if (channel == nullptr) return;
   Transit transit = header.transit;
   shift_transit(transit, -clock_.start_time);
-  if (header.stage == TransitStage::kMeshLink) {
+  if (header.kind == TunnelRecordKind::kMeshLink) {
     shard_.cross_mesh_link(transit, header.source.endpoint, header.destination.endpoint, random_);
   }
   schedule_delivery(*channel, transit, payload);
@@ -224,12 +241,20 @@ void DatagramWorker::cross_mesh(Channel& channel, Transit transit, Bytes payload
   const Endpoint& source = channel.source->peer.endpoint;
   const Endpoint& destination = channel.destination->peer.endpoint;
   const MachineLayout& machines = context_.config.machines;
-  if (machines.is_distributed() && transit.copy_count > 0 &&
-      shard_.get_state(transit.send_time).get_region_link(source.region, destination.region).conditions.capacity) {
-    const MachineIndex machine = machines.get_cap_machine(context_.scenario, source.region, destination.region);
-    if (machine != local_machine_) return send_to_machine(machine, TransitStage::kMeshLink, channel, transit, payload);
+  double cap_fraction = 1;
+  if (machines.is_distributed() && transit.copy_count > 0) {
+    const std::optional<DataRate> capacity =
+        shard_.get_state(transit.send_time).get_region_link(source.region, destination.region).conditions.capacity;
+    if (capacity && *capacity >= kMinSharedCapacity) {
+      const size_t link = source.region * context_.scenario.regions.size() + destination.region;
+      cap_fraction = context_.shared_caps.offer_datagram(link, transit.ip_size, *capacity);
+    } else if (capacity) {
+      const MachineIndex machine = machines.get_cap_machine(context_.scenario, source.region, destination.region);
+      if (machine != local_machine_)
+        return send_to_machine(machine, TunnelRecordKind::kMeshLink, channel, transit, payload);
+    }
   }
-  shard_.cross_mesh_link(transit, source, destination, random_);
+  shard_.cross_mesh_link(transit, source, destination, random_, cap_fraction);
   schedule_delivery(channel, transit, payload);
 }
 
@@ -237,7 +262,7 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
   if (transit.copy_count == 0) return;
   const Peer& destination = channel.destination->peer;
   if (destination.machine != local_machine_) {
-    return send_to_machine(destination.machine, TransitStage::kDelivery, channel, transit, payload);
+    return send_to_machine(destination.machine, TunnelRecordKind::kDelivery, channel, transit, payload);
   }
   if (destination.endpoint.is_caller()) {
     shard_.cross_access_link(transit, channel.destination->access_link, LinkDirection::kReverse, random_);
@@ -262,8 +287,8 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
   }
 }
 
-void DatagramWorker::send_to_machine(MachineIndex machine, TransitStage stage, const Channel& channel, Transit transit,
-                                     Bytes payload) {
+void DatagramWorker::send_to_machine(MachineIndex machine, TunnelRecordKind kind, const Channel& channel,
+                                     Transit transit, Bytes payload) {
   const Peer& destination = channel.destination->peer;
   Duration remaining_delay = clock_.to_instant(transit.arrival_time) - now_;
   if (destination.endpoint.is_caller()) {
@@ -272,18 +297,16 @@ void DatagramWorker::send_to_machine(MachineIndex machine, TransitStage stage, c
   }
   // A cap must see datagrams promptly, or it takes a held batch for a burst.
   const Duration hold_time =
-      stage == TransitStage::kMeshLink ? 0us : std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
+      kind == TunnelRecordKind::kMeshLink ? 0us : std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
   shift_transit(transit, clock_.start_time);
-  tunnels_[machine]->append_datagram(
-      {channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), stage}, payload,
+  tunnels_.get_stream(machine).append_record(
+      TunnelHeader{channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), kind}, payload,
       now_ + hold_time);
 }
 
 // Returns whether a tunnel has a backlog.
 bool DatagramWorker::deliver_due_datagrams() {
-  bool has_backlog = false;
-  for (const auto& tunnel : tunnels_) has_backlog |= tunnel && tunnel->flush_datagrams(now_);
-
+  const bool has_backlog = tunnels_.flush_tunnels(now_);
   std::vector<DelayedDatagram*>& datagrams = queue_.pop_due_datagrams(read_monotonic_clock());
   if (datagrams.empty()) return has_backlog;
   // This makes the datagrams of a channel adjacent, for GSO, and keeps their order.

@@ -14,8 +14,8 @@ namespace wovenline {
 
 class DatagramWorker {
  public:
-  // All arguments outlive the worker. Connects its tunnels, then starts its thread.
-  DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, Poller& poller);
+  // All arguments outlive the worker. Starts its thread.
+  DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels, Poller& poller);
   ~DatagramWorker() { stop_thread(); }
 
   void stop_thread();
@@ -39,11 +39,12 @@ class DatagramWorker {
   uint64_t count_send_drops() const;
   void handle_event(PollTarget& target);
   void receive_datagrams(PortSocket& socket);
-  void receive_from_tunnel(const TunnelHeader& header, Bytes payload);
+  void receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload);
+  void report_offered_rates();
   Channel* find_channel(const Peer& source, const Peer& destination);
   void cross_mesh(Channel& channel, Transit transit, Bytes payload);
   void schedule_delivery(Channel& channel, Transit transit, Bytes payload);
-  void send_to_machine(MachineIndex machine, TransitStage stage, const Channel& channel, Transit transit,
+  void send_to_machine(MachineIndex machine, TunnelRecordKind kind, const Channel& channel, Transit transit,
                        Bytes payload);
   bool deliver_due_datagrams();
   void remove_idle_channels();
@@ -52,6 +53,7 @@ class DatagramWorker {
   EmulatorContext& context_;
   const MachineIndex local_machine_;
   PortTable& ports_;
+  TunnelSet& tunnels_;
   Poller& poller_;
   NetworkShard shard_;
   Random random_;
@@ -59,8 +61,6 @@ class DatagramWorker {
   SendBatch send_batch_;
   DelayQueue queue_;
   absl::flat_hash_map<std::pair<Peer, Peer>, Channel> channels_;
-  // By machine; null for this one.
-  std::vector<std::unique_ptr<TunnelWriter>> tunnels_;
   ToolHealth health_;
   bool is_measuring_ = false;
   uint64_t warmup_send_drop_count_ = 0;

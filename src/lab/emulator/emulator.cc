@@ -22,17 +22,16 @@ Emulator::Emulator(const Scenario& scenario, EmulatorConfig config)
     : context_(scenario, std::move(config)),
       pollers_(context_.config.worker_count),
       ports_(std::make_unique<PortTable>(context_, pollers_)),
-      stream_proxy_(context_) {
-  if (context_.config.machines.is_distributed()) {
-    tunnel_listener_ = std::make_unique<TunnelListener>(context_.config.machines, pollers_);
-  }
-}
+      tunnels_(std::make_unique<TunnelSet>(context_.config.machines)),
+      stream_proxy_(context_) {}
 
 Emulator::~Emulator() = default;
 
 void Emulator::start_workers() {
-  for (size_t index = workers_.size(); index < pollers_.size(); ++index) {
-    workers_.push_back(std::make_unique<DatagramWorker>(index, context_, *ports_, pollers_[index]));
+  if (!workers_.empty()) return;
+  tunnels_->connect_tunnels(pollers_);
+  for (size_t index = 0; index < pollers_.size(); ++index) {
+    workers_.push_back(std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, pollers_[index]));
   }
 }
 

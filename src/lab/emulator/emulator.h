@@ -10,7 +10,7 @@ namespace wovenline {
 class DatagramWorker;
 class Poller;
 class PortTable;
-class TunnelListener;
+class TunnelSet;
 
 struct EmulatorResults {
   WireCounters wire;
@@ -23,7 +23,7 @@ class Emulator {
   Emulator(const Scenario& scenario, EmulatorConfig config);
   ~Emulator();
 
-  // Starts carrying datagrams. With several machines, all their emulators must have been constructed.
+  // Starts carrying datagrams. With several machines, it blocks until all their emulators have called it.
   // Scenario time is negative, so that no event applies, until get_context().clock.set_start_time.
   void start_workers();
   // Stops carrying datagrams.
@@ -36,7 +36,7 @@ class Emulator {
   EmulatorContext context_;
   std::vector<Poller> pollers_;
   std::unique_ptr<PortTable> ports_;
-  std::unique_ptr<TunnelListener> tunnel_listener_;
+  std::unique_ptr<TunnelSet> tunnels_;
   StreamProxy stream_proxy_;
   std::vector<std::unique_ptr<DatagramWorker>> workers_;
 };

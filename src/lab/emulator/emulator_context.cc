@@ -1,11 +1,14 @@
 #include "lab/emulator/emulator_context.h"
 
+#include "net/clocks.h"
+
 namespace wovenline {
 
 EmulatorContext::EmulatorContext(const Scenario& scenario, EmulatorConfig config)
     : scenario(scenario),
       config(std::move(config)),
       model(scenario, {}),
+      shared_caps(scenario.regions.size() * scenario.regions.size(), read_monotonic_clock()),
       rebind_schedule_(std::make_shared<RebindSchedule>()) {
   if (this->config.plays_scenario_events) add_events(scenario.events, 0us);
 }

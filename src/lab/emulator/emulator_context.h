@@ -8,6 +8,7 @@
 
 #include "lab/addressing/address_plan.h"
 #include "lab/addressing/machine_layout.h"
+#include "lab/emulator/shared_caps.h"
 #include "lab/network/network_model.h"
 #include "lab/network/rebind_schedule.h"
 
@@ -65,6 +66,7 @@ class EmulatorContext {
   const EmulatorConfig config;
   NetworkModel model;
   EmulatorClock clock;
+  SharedCaps shared_caps;
 
  private:
   mutable std::mutex rebind_mutex_;

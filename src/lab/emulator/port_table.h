@@ -30,7 +30,7 @@ struct Peer {
 
 // What a token of a worker's Poller points to.
 struct PollTarget {
-  enum class Kind : uint8_t { kPortSocket, kTunnelListener, kTunnelReader, kStopEvent };
+  enum class Kind : uint8_t { kPortSocket, kTunnel, kStopEvent };
   Kind kind;
 
   uint64_t to_token() { return reinterpret_cast<uint64_t>(this); }

@@ -99,6 +99,8 @@ class StreamProxy::Implementation {
   void identify_client(Socket client, LabNodeIndex node, uint16_t port) {
     const std::optional<SocketAddress> address = get_remote_address(client);
     if (!address) return;
+    if (address->ip == context_.config.addresses.get_service_ip())
+      return forward_client(std::move(client), Endpoint{}, node, port);
     if (const std::optional<Endpoint> source = context_.identify_source(address->ip)) {
       return forward_client(std::move(client), *source, node, port);
     }
@@ -175,7 +177,7 @@ class StreamProxy::Implementation {
   // The sending emulator applies the conditions of both directions.
   void read_preamble(Socket socket) {
     const std::optional<SocketAddress> address = get_remote_address(socket);
-    if (!address || !context_.config.machines.has_machine_ip(address->ip)) return;
+    if (!address || !context_.config.machines.find_machine(address->ip)) return;
     const auto tunnel = std::make_shared<std::pair<Socket, TunnelPreamble>>(std::move(socket), TunnelPreamble{});
     const auto forward_tunnel = [this, tunnel](const ErrorCode& error, size_t) {
       if (error || tunnel->second.node_index >= get_node_count(context_.scenario)) return;

@@ -17,11 +17,18 @@ constexpr int64_t kMaxTimeoutFactor = 4;
 constexpr Duration kRetryDelay = 50ms;
 // How long after the end of the run requests are still retried: enough for a cold start of the control nodes.
 constexpr Duration kFinalRetryPeriod = 15s;
+// The connections of all machines to one control node. Its emulator needs two file descriptors for each.
+constexpr size_t kTotalConnectionCount = 1024;
 
 }  // namespace
 
 AdmissionDriver::AdmissionDriver(const LoadContext& context, std::function<void(AdmittedCall)> start_call)
-    : context_(context), start_call_(std::move(start_call)) {
+    : context_(context),
+      start_call_(std::move(start_call)),
+      connection_count_(
+          std::min(kTotalConnectionCount / context.config.share_count, HttpClientConfig{}.max_connections_per_origin)),
+      sent_counts_(context.config.control_urls.size()),
+      client_({.bind_ip = context.config.backend_ip}) {
   const LoadConfig& config = context.config;
   for (size_t index = config.share_index; index < context.plan.calls.size(); index += config.share_count) {
     scheduled_requests_.emplace(context.plan.calls[index].request_time, Request{Method::kPut, index});
@@ -36,17 +43,48 @@ void AdmissionDriver::process_requests(Duration timeout) {
       timeout = std::min(timeout, delay);
       break;
     }
-    send_request(first->second);
+    queue_request(first->second);
     scheduled_requests_.erase(first);
   }
+  send_due_requests();
+
   std::vector<Reply> replies;
   {
     std::unique_lock lock(mutex_);
     reply_available_.wait_for(lock, timeout, [&] { return !replies_.empty(); });
     replies.swap(replies_);
   }
-  outstanding_count_ -= replies.size();
   for (const Reply& reply : replies) handle_reply(reply);
+}
+
+bool AdmissionDriver::has_open_requests() const {
+  const bool has_sent_requests = *std::max_element(sent_counts_.begin(), sent_counts_.end()) > 0;
+  return (!scheduled_requests_.empty() || !due_requests_.empty() || has_sent_requests) &&
+         context_.read_time() < context_.plan.duration + kFinalRetryPeriod;
+}
+
+// The wait for a connection counts as admission latency.
+void AdmissionDriver::queue_request(const Request& request) {
+  if (request.method == Method::kPut && request.attempt_index == 0) {
+    context_.record.calls[request.call_index] = {.outcome = AdmissionOutcome::kUndecided,
+                                                 .request_time = context_.read_time()};
+  }
+  due_requests_.push_back(request);
+  if (request.attempt_index == 0)
+    due_requests_.back().url_index = request.call_index / context_.config.share_count % sent_counts_.size();
+}
+
+void AdmissionDriver::send_due_requests() {
+  for (; !due_requests_.empty(); due_requests_.pop_front()) {
+    Request& request = due_requests_.front();
+    if (sent_counts_[request.url_index] == connection_count_) {
+      const auto least_count = std::min_element(sent_counts_.begin(), sent_counts_.end());
+      if (*least_count == connection_count_) return;
+      request.url_index = least_count - sent_counts_.begin();
+    }
+    ++sent_counts_[request.url_index];
+    send_request(request);
+  }
 }
 
 void AdmissionDriver::send_request(const Request& request) {
@@ -56,17 +94,11 @@ void AdmissionDriver::send_request(const Request& request) {
   if (request.method == Method::kPut) {
     message.headers.emplace_back("Content-Type", "application/json");
     message.body = format_admission_request(context_.plan, request.call_index);
-    if (request.attempt_index == 0) {
-      context_.record.calls[request.call_index] = {.outcome = AdmissionOutcome::kUndecided,
-                                                   .request_time = context_.read_time()};
-    }
   }
   const std::vector<std::string>& urls = context_.config.control_urls;
-  const size_t url_index = (request.call_index / context_.config.share_count + request.attempt_index) % urls.size();
   const Duration timeout =
       kRequestTimeout * std::min<int64_t>(1 + request.attempt_index / urls.size(), kMaxTimeoutFactor);
-  ++outstanding_count_;
-  client_.send_request(urls[url_index], std::move(message), timeout, [this, request](HttpResult result) {
+  client_.send_request(urls[request.url_index], std::move(message), timeout, [this, request](HttpResult result) {
     const std::scoped_lock lock(mutex_);
     replies_.push_back({request, std::move(result), context_.read_time()});
     reply_available_.notify_one();
@@ -75,12 +107,12 @@ void AdmissionDriver::send_request(const Request& request) {
 
 void AdmissionDriver::handle_reply(const Reply& reply) {
   Request request = reply.request;
+  --sent_counts_[request.url_index];
   const std::optional<HttpResponse>& response = reply.result.response;
   if (!response || response->status >= 500) {
     ++request.attempt_index;
-    if (reply.time < context_.plan.duration + kFinalRetryPeriod) {
-      scheduled_requests_.emplace(reply.time + kRetryDelay, request);
-    }
+    request.url_index = (request.url_index + 1) % sent_counts_.size();
+    scheduled_requests_.emplace(reply.time + kRetryDelay, request);
   } else if (!apply_decision(reply)) {
     throw std::runtime_error(std::string(kMethodNames[static_cast<size_t>(request.method)]) + " of call " +
                              format_call_id(request.call_index) + " got status " + std::to_string(response->status) +

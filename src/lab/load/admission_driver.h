@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -18,7 +19,8 @@ class AdmissionDriver {
   // Sends the requests that are due and handles replies, waiting up to timeout for either.
   // Throws std::runtime_error for a reply that the control API does not allow.
   void process_requests(Duration timeout);
-  bool has_open_requests() const { return !scheduled_requests_.empty() || outstanding_count_ > 0; }
+  // False also once the time for retries after the run is over.
+  bool has_open_requests() const;
 
  private:
   enum class Method : uint8_t { kPut, kGet, kDelete };
@@ -26,6 +28,8 @@ class AdmissionDriver {
     Method method = Method::kPut;
     size_t call_index = 0;
     size_t attempt_index = 0;
+    // Until the request is sent, only a preference.
+    size_t url_index = 0;
   };
   struct Reply {
     Request request;
@@ -33,6 +37,8 @@ class AdmissionDriver {
     Duration time{};
   };
 
+  void queue_request(const Request& request);
+  void send_due_requests();
   void send_request(const Request& request);
   void handle_reply(const Reply& reply);
   // Returns false if the status is not one that the method defines.
@@ -41,7 +47,11 @@ class AdmissionDriver {
   const LoadContext& context_;
   std::function<void(AdmittedCall)> start_call_;
   std::multimap<Duration, Request> scheduled_requests_;
-  size_t outstanding_count_ = 0;
+  // Per control node: the limit on sent requests, and their number.
+  const size_t connection_count_;
+  std::vector<size_t> sent_counts_;
+  // They wait here for a free connection to any node, so that their timeouts do not run meanwhile.
+  std::deque<Request> due_requests_;
   std::mutex mutex_;
   std::condition_variable reply_available_;
   std::vector<Reply> replies_;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <chrono>
 
+#include "common/address.h"
 #include "lab/checker/run_record.h"
 
 namespace wovenline {
@@ -12,6 +13,8 @@ struct LoadConfig {
   // Such as "http://127.0.0.1:7401". A request that gets no decision is retried at the next one.
   std::vector<std::string> control_urls;
   std::string api_token;
+  // The source address of the requests, by which the emulator recognises them.
+  std::optional<IpAddress> backend_ip;
   // When measured time starts. Calls start at this plus their request_time, so it lies warmup_s or more ahead.
   std::chrono::steady_clock::time_point start_time;
   // 0 chooses by the plan's packet rate.

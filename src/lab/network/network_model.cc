@@ -28,10 +28,10 @@ bool is_in_outage(const LinkConditions& conditions, uint64_t outage_seed, Durati
 }
 
 // Returns false if the cap drops the datagram.
-bool apply_cap(Transit& transit, const LinkConditions& conditions, RateLimiter& limiter) {
+bool apply_cap(Transit& transit, const LinkConditions& conditions, RateLimiter& limiter, double cap_fraction = 1) {
   if (!conditions.capacity) return true;
-  const std::optional<Duration> delay =
-      limiter.admit_packet(transit.send_time, transit.ip_size, *conditions.capacity, conditions.queue_duration);
+  const std::optional<Duration> delay = limiter.admit_packet(
+      transit.send_time, transit.ip_size, *conditions.capacity * cap_fraction, conditions.queue_duration);
   if (delay) transit.arrival_time += *delay;
   return delay.has_value();
 }
@@ -114,7 +114,7 @@ void NetworkShard::cross_access_link(Transit& transit, AccessLink& link, LinkDir
 }
 
 void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination,
-                                   Random& random) {
+                                   Random& random, double cap_fraction) {
   if (transit.copy_count == 0) return;
   const NetworkState& state = get_state(transit.send_time);
   const bool is_trunk = source.is_relay() && destination.is_relay();
@@ -137,7 +137,7 @@ void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, con
   }
   if (passed && !queue_dropped && (is_trunk || crosses_regions)) {
     RateLimiter& limiter = model_->region_limiters_[source.region * scenario_->regions.size() + destination.region];
-    queue_dropped = !apply_cap(transit, region_link.conditions, limiter);
+    queue_dropped = !apply_cap(transit, region_link.conditions, limiter, cap_fraction);
   }
   if (crosses_regions && has_link) {
     counters_.record_link_datagram(transit.send_time, source.region, destination.region, transit.ip_size,

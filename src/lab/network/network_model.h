@@ -89,7 +89,9 @@ class NetworkShard {
 
   // The steps of transmit_datagram, for a driver that runs them on different threads. A lost datagram skips the rest.
   void cross_access_link(Transit& transit, AccessLink& link, LinkDirection direction, Random& random);
-  void cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination, Random& random);
+  // This model has cap_fraction of the cap between the regions; other machines' models have the rest.
+  void cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination, Random& random,
+                       double cap_fraction = 1);
   static void finish_transit(Transit& transit, ChannelOrder& order);
 
   const NetworkState& get_state(Duration time) { return cursor_.get_state(time); }
