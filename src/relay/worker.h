@@ -35,6 +35,7 @@ struct Worker {
   void request_path(RelayId destination);
   void begin_drain();
   bool is_draining() const { return drain_start_time_ != kNever; }
+  bool has_congested_trunk() const { return now - trunk_congestion_time < kCongestionMemory; }
 
   // Rounds a periodic timeout to this relay's 100 ms grid, so that an idle relay wakes rarely.
   Instant align_timeout(Instant timeout) const;
@@ -46,12 +47,9 @@ struct Worker {
   Random random;
   MeshKeys keys;
   // When keys last changed.
-  // Outlasts a redial, after which a trunk has forgotten its limit.
-  static constexpr Duration kCongestionMemory = 5s;
-  bool has_congested_trunk() const { return now - trunk_congestion_time < kCongestionMemory; }
+  Instant keys_time;
   // When a trunk of this worker last had a priority limit.
   Instant trunk_congestion_time = kDistantPast;
-  Instant keys_time;
   // nullopt until the relay has mesh time, and while the last reading is too old to be a proof.
   std::optional<MeshClockReading> clock;
   std::shared_ptr<const Topology> topology;
@@ -66,6 +64,9 @@ struct Worker {
   std::unique_ptr<Coordinator> coordinator;
 
  private:
+  // Outlasts a redial, after which a trunk has forgotten its limit.
+  static constexpr Duration kCongestionMemory = 5s;
+
   void advance_time(Instant time);
   void dispatch_datagram(const NetworkPath& source, MutableBytes datagram);
   void append_record(size_t worker_index, const NetworkPath* source, Bytes header, Bytes body);
