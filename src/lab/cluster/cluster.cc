@@ -68,7 +68,7 @@ Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, Interr
   }
   warn_of_small_socket_buffers();
   agree_on_setup(options);
-  directory_.write_configuration(get_addresses(), secrets_);
+  directory_.write_configuration(get_addresses(), secrets_, options.bypasses_emulator);
   control_monitor_.emplace(get_control_urls(), secrets_.api_token);
   start_emulator(options);
   start_nodes();

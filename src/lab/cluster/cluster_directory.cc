@@ -47,17 +47,17 @@ std::filesystem::path ClusterDirectory::get_node_directory(LabNodeIndex node) co
   return root_ / "nodes" / encode_percent_escapes(get_node_name(scenario_, node));
 }
 
-void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets) const {
+void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets, bool bypasses_emulator) const {
   save_key_file(root_ / "nodes" / "mesh.keys", {{secrets.mesh_key}});
   write_file_atomically(get_token_file(), secrets.api_token + "\n", {.is_private = true});
   std::vector<RelayContact> members;
   for (RelayIndex relay = 0; relay < scenario_.relays.size(); ++relay)
-    members.push_back(make_contact(scenario_, addresses, relay));
+    members.push_back(make_contact(scenario_, addresses, relay, bypasses_emulator));
   write_members_file(root_ / "nodes" / "members.toml", members);
   for (LabNodeIndex node = 0; node < get_node_count(scenario_); ++node) {
     std::filesystem::create_directory(get_node_directory(node));
     write_toml_file(get_config_file(node), node < scenario_.relays.size()
-                                               ? make_relay_config(scenario_, addresses, node)
+                                               ? make_relay_config(scenario_, addresses, node, bypasses_emulator)
                                                : make_control_config(scenario_, addresses, node));
   }
 }

@@ -26,7 +26,7 @@ class ClusterDirectory {
   ~ClusterDirectory();
 
   // Writes the keys, and the configuration of each node.
-  void write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets) const;
+  void write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets, bool bypasses_emulator) const;
 
   const std::filesystem::path& get_root() const { return root_; }
   std::filesystem::path get_token_file() const { return root_ / "nodes" / "api.token"; }

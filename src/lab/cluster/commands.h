@@ -19,6 +19,8 @@ struct ClusterOptions {
   uint32_t machine_index = 0;
   // For `up`: the scenario's events are left out, and its calls go on.
   bool is_endless = false;
+  // For `run` on one machine: datagrams go directly over loopback, so link conditions do not apply to them.
+  bool bypasses_emulator = false;
 };
 
 int run_scenario(const ClusterOptions& options);

@@ -27,23 +27,26 @@ Duration choose_election_timeout(const Scenario& scenario) {
 
 }  // namespace
 
-RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay) {
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator) {
   return {to_relay_id(relay),
           scenario.relays[relay].name,
           scenario.regions[scenario.relays[relay].region].name,
-          {{addresses.get_advertised_ip(relay), kLabRelayPort}}};
+          {{bypasses_emulator ? addresses.get_listen_ip(relay) : addresses.get_advertised_ip(relay), kLabRelayPort}}};
 }
 
-toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay) {
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator) {
   const IpAddress listen_ip = addresses.get_listen_ip(relay);
   toml::array control_urls;
   for (uint32_t control = 0; control < scenario.control_node_count; ++control) {
     control_urls.push_back(
         format_http_url(addresses.get_advertised_ip(get_control_node_index(scenario, control)), kLabControlApiPort));
   }
-  toml::table config = make_identity_table(make_contact(scenario, addresses, relay));
+  const RelayContact contact = make_contact(scenario, addresses, relay, bypasses_emulator);
+  toml::table config = make_identity_table(contact);
   config.insert("listen", toml::array{format_address(listen_ip, kLabRelayPort)});
-  config.insert("advertise", toml::array{format_address(addresses.get_advertised_ip(relay), kLabRelayPort)});
+  config.insert("advertise", toml::array{contact.addresses[0].to_string()});
+  // Loopback would hand the relay a caller's GSO message whole, which no access network does.
+  if (bypasses_emulator) config.insert("use_gro", false);
   config.insert("admin_listen", format_address(listen_ip, kLabMetricsPort));
   config.insert("key_file", "../mesh.keys");
   config.insert("members_file", "../members.toml");

@@ -7,8 +7,9 @@
 
 namespace wovenline {
 
-RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay);
-toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay);
+// With bypasses_emulator, the relay is dialled at its listen address.
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator);
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator);
 toml::table make_control_config(const Scenario& scenario, const AddressPlan& addresses, LabNodeIndex node);
 
 }  // namespace wovenline

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "common/input_error.h"
 #include "lab/checker/record_codec.h"
 #include "lab/cluster/scenario_session.h"
 #include "lab/report/report.h"
@@ -118,6 +119,9 @@ void merge_machine_results(const std::vector<std::optional<std::string>>& shares
 }  // namespace
 
 int run_scenario(const ClusterOptions& options) {
+  if (options.bypasses_emulator && !options.machines.empty()) {
+    throw InputError("--bypass-emulator cannot be combined with --machines");
+  }
   InterruptibleWaiter waiter;
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
@@ -132,6 +136,10 @@ int run_scenario(const ClusterOptions& options) {
     const auto shares = session.get_cluster().get_machines().gather_values("results", share.dump());
     gather_records(session.get_cluster(), results.record);
     merge_machine_results(shares, wire, results);
+    if (options.bypasses_emulator) {
+      results.wire = nullptr;
+      results.notes.emplace_back("Datagrams bypassed the emulator. No link condition applied to them, the wire fields are null, and routes are not verified.");
+    }
   } catch (const Interruption& interruption) {
     std::cerr << "interrupted; no report was written\n";
     return kSignalStatusBase + interruption.signal_number;
