@@ -146,7 +146,7 @@ typedef struct wovenline_options {
   /* 1: never fall back to TLS over TCP. */
   int32_t disable_tls;
 
-  /* Callbacks may call any function on the call except wovenline_process_io and wovenline_close_call. */
+  /* Callbacks may call any function on the call except wovenline_process_io. */
   void* user_data;
   /* The deadline is checked on a fresh clock reading just before each packet. Packets may arrive out of order. */
   void (*on_packet)(void* user_data, const wovenline_packet* packet);
@@ -162,7 +162,7 @@ typedef struct wovenline_options {
 /* Starts connecting, and returns without waiting for the network. */
 WOVENLINE_API wovenline_result wovenline_open_call(const wovenline_options* options, wovenline_call** call);
 /* Leaves the call and frees it; no callback runs afterwards. A NULL call is ignored. If quality_record is not NULL, it
- * receives the final statistics. */
+ * receives the final statistics. No other thread may use the call meanwhile or afterwards. */
 WOVENLINE_API void wovenline_close_call(wovenline_call* call, wovenline_statistics* quality_record);
 
 /* The deadline starts now. The bytes are copied. */

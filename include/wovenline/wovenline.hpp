@@ -21,6 +21,7 @@ class CallError : public std::runtime_error {
 };
 
 // See wovenline_options. An exception that leaves a callback terminates the program.
+// A callback may call close_call, but must not destroy its Call.
 struct CallOptions {
   std::string ticket;
   std::string bind_ip;

@@ -7,10 +7,8 @@
 #include "sdk/call_driver.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the name is part of the C API.
-struct wovenline_call : wovenline::CallDriver {
-  using CallDriver::CallDriver;
-
-  bool is_processing_io = false;
+struct wovenline_call {
+  std::shared_ptr<wovenline::CallDriver> driver;
 };
 
 namespace wovenline {
@@ -44,7 +42,7 @@ template <typename Operation>
 wovenline_result use_call(wovenline_call* call, Operation operation) {
   return catch_errors([&] {
     require_argument(call != nullptr, "call is NULL");
-    return operation();
+    return operation(*call->driver);
   });
 }
 
@@ -86,7 +84,7 @@ std::optional<IpAddress> parse_bind_ip(const char* text, const Ticket& ticket) {
 
 wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, const wovenline_buffer* packets,
                             size_t packet_count) {
-  return use_call(call, [&] {
+  return use_call(call, [&](CallDriver& driver) {
     require_argument(packets != nullptr || packet_count == 0, "packets is NULL");
     for (const wovenline_buffer& packet : std::span(packets, packet_count)) {
       if (packet.size == 0 || packet.size > kMaxPayloadSize) {
@@ -95,7 +93,7 @@ wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, 
       }
       require_argument(packet.data != nullptr, "a payload's data is NULL");
     }
-    return call->send_frame(check_layer(layer), {packets, packet_count}) ? WOVENLINE_OK : WOVENLINE_DROPPED;
+    return driver.send_frame(check_layer(layer), {packets, packet_count}) ? WOVENLINE_OK : WOVENLINE_DROPPED;
   });
 }
 
@@ -123,11 +121,12 @@ wovenline_result wovenline_open_call(const wovenline_options* options, wovenline
     wovenline_options known_options{};
     std::memcpy(&known_options, options, std::min(options->struct_size, sizeof known_options));
     const Ticket ticket = parse_ticket(known_options.ticket);
-    auto* opened = new wovenline_call(known_options, ticket, parse_bind_ip(known_options.bind_ip, ticket));
-    // Callbacks may read *call, so it is set before the thread starts.
+    auto* opened = new wovenline_call{
+        std::make_shared<CallDriver>(known_options, ticket, parse_bind_ip(known_options.bind_ip, ticket))};
+    // A callback may read *call or close it at once, so it is set before the thread starts.
     *call = opened;
     try {
-      opened->start_call();
+      std::shared_ptr(opened->driver)->start_call();
     } catch (const std::exception&) {
       delete std::exchange(*call, nullptr);
       throw;
@@ -139,7 +138,7 @@ wovenline_result wovenline_open_call(const wovenline_options* options, wovenline
 void wovenline_close_call(wovenline_call* call, wovenline_statistics* quality_record) {
   if (call == nullptr) return;
   catch_errors([&] {
-    const wovenline_statistics statistics = call->close_call();
+    const wovenline_statistics statistics = call->driver->close_call();
     if (quality_record != nullptr) copy_statistics(statistics, quality_record);
     return WOVENLINE_OK;
   });
@@ -157,51 +156,46 @@ wovenline_result wovenline_send_frame(wovenline_call* call, wovenline_layer laye
 }
 
 wovenline_result wovenline_request_key_frame(wovenline_call* call, wovenline_layer layer) {
-  return use_call(call, [&] {
-    call->request_key_frame(check_layer(layer));
+  return use_call(call, [&](CallDriver& driver) {
+    driver.request_key_frame(check_layer(layer));
     return WOVENLINE_OK;
   });
 }
 
 wovenline_result wovenline_set_layer_paused(wovenline_call* call, wovenline_layer layer, int32_t paused) {
-  return use_call(call, [&] {
-    call->set_layer_paused(check_layer(layer), paused != 0);
+  return use_call(call, [&](CallDriver& driver) {
+    driver.set_layer_paused(check_layer(layer), paused != 0);
     return WOVENLINE_OK;
   });
 }
 
 wovenline_result wovenline_get_state(wovenline_call* call, wovenline_state* state) {
-  return use_call(call, [&] {
+  return use_call(call, [&](CallDriver& driver) {
     require_argument(state != nullptr, "state is NULL");
-    *state = call->get_state();
+    *state = driver.get_state();
     return WOVENLINE_OK;
   });
 }
 
 wovenline_result wovenline_get_statistics(wovenline_call* call, wovenline_statistics* statistics) {
-  return use_call(call, [&] {
+  return use_call(call, [&](CallDriver& driver) {
     require_argument(statistics != nullptr && statistics->struct_size > 0,
                      "statistics is NULL or its struct_size is 0");
-    copy_statistics(call->get_statistics(), statistics);
+    copy_statistics(driver.get_statistics(), statistics);
     return WOVENLINE_OK;
   });
 }
 
-int wovenline_get_fd(wovenline_call* call) { return call != nullptr ? call->get_fd() : -1; }
+int wovenline_get_fd(wovenline_call* call) { return call != nullptr ? call->driver->get_fd() : -1; }
 
-int64_t wovenline_get_timeout_us(wovenline_call* call) { return call != nullptr ? call->get_timeout().count() : 0; }
+int64_t wovenline_get_timeout_us(wovenline_call* call) { return call != nullptr ? call->driver->get_timeout().count() : 0; }
 
 wovenline_result wovenline_process_io(wovenline_call* call) {
-  return use_call(call, [&] {
-    require_argument(!call->has_own_thread(), "wovenline_process_io needs options->use_application_loop");
-    require_argument(!call->is_processing_io, "wovenline_process_io was called from a callback");
-    call->is_processing_io = true;
-    const wovenline_result result = catch_errors([&] {
-      call->process_io();
-      return WOVENLINE_OK;
-    });
-    call->is_processing_io = false;
-    return result;
+  return use_call(call, [&](CallDriver& driver) {
+    require_argument(!driver.has_own_thread(), "wovenline_process_io needs options->use_application_loop");
+    require_argument(!driver.is_in_callback(), "wovenline_process_io was called from a callback");
+    driver.shared_from_this()->process_io();
+    return WOVENLINE_OK;
   });
 }
 

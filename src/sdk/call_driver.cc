@@ -22,6 +22,17 @@ static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnre
               WOVENLINE_REASON_CALL_ENDED == static_cast<int>(StatusReason::kCallEnded) &&
               WOVENLINE_EVENT_KEY_FRAME_REQUEST == static_cast<int>(ClientEvent::Type::kKeyFrameRequested));
 
+template <typename Action>
+class ScopeExit {
+ public:
+  explicit ScopeExit(Action action) : action_(action) {}
+  ScopeExit(const ScopeExit&) = delete;
+  ~ScopeExit() { action_(); }
+
+ private:
+  Action action_;
+};
+
 wovenline_packet make_packet(Layer layer, Bytes payload, const Route& route) {
   wovenline_packet packet{static_cast<wovenline_layer>(layer), payload.data(), payload.size(), route.size()};
   std::copy(route.begin(), route.end(), packet.route);
@@ -67,14 +78,14 @@ void CallDriver::start_call() {
   if (options_.use_application_loop != 0) return;
   wake_timer_.emplace();
   // The thread inherits a full signal mask, so the application's signals never land on it.
-  struct SignalMaskGuard {
-    sigset_t previous_mask{};
-    ~SignalMaskGuard() { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); }
-  } guard;
   sigset_t all_signals;
+  sigset_t previous_mask;
   sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &guard.previous_mask);
-  thread_ = std::thread(&CallDriver::run_thread, this);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const ScopeExit restore_mask([&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); });
+  // A callback on the new thread must find thread_ assigned.
+  const std::scoped_lock lock(mutex_);
+  thread_ = std::thread(&CallDriver::run_thread, shared_from_this());
 }
 
 Instant CallDriver::read_clock() const {
@@ -119,7 +130,12 @@ void CallDriver::set_layer_paused(Layer layer, bool paused) {
 }
 
 wovenline_statistics CallDriver::close_call() {
-  stop_thread();
+  {
+    const std::scoped_lock lock(mutex_);
+    is_closed_ = true;
+    if (wake_timer_) wake_timer_->set_timeout(Duration::zero());
+  }
+  if (thread_.joinable()) is_in_callback() ? thread_.detach() : thread_.join();
   const wovenline_statistics statistics = get_statistics();
   client_.close_call(read_clock(), sockets_);
   sockets_.flush_datagrams();
@@ -152,7 +168,10 @@ Duration CallDriver::get_timeout() {
 }
 
 void CallDriver::process_io() {
+  processing_thread_ = std::this_thread::get_id();
+  const ScopeExit leave_processing([this] { processing_thread_ = std::thread::id(); });
   std::unique_lock lock(mutex_);
+  if (is_closed_) return;
   const TlsTransport::DatagramHandler handle_datagram = [this](const NetworkPath& source, MutableBytes datagram) {
     client_.receive_datagram(read_clock(), source, datagram);
   };
@@ -160,6 +179,7 @@ void CallDriver::process_io() {
   for (int batch_index = 0; has_more && batch_index < kMaxBatchesPerPass; ++batch_index) {
     has_more = sockets_.receive_datagrams(handle_datagram);
     deliver_packets(lock);
+    if (is_closed_) return;
   }
   poll_client();
   deliver_events(lock);
@@ -168,7 +188,9 @@ void CallDriver::process_io() {
 void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
   // The client's own buffer would not survive a call back into it.
   std::array<uint8_t, kMaxPayloadSize> buffer;
-  while (const std::optional<ReceivedPacket> received = client_.pop_packet(read_clock())) {
+  while (!is_closed_) {
+    const std::optional<ReceivedPacket> received = client_.pop_packet(read_clock());
+    if (!received) return;
     if (options_.on_packet == nullptr) continue;
     std::copy(received->payload.begin(), received->payload.end(), buffer.begin());
     const wovenline_packet packet =
@@ -180,7 +202,7 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
 }
 
 void CallDriver::deliver_events(std::unique_lock<std::mutex>& lock) {
-  while (!pending_events_.empty()) {
+  while (!pending_events_.empty() && !is_closed_) {
     const wovenline_event event = pending_events_.front();
     pending_events_.pop_front();
     lock.unlock();
@@ -208,7 +230,7 @@ void CallDriver::poll_client() {
   // A timer that is set too early is left alone: that costs one wake-up, whereas moving it costs a system call per
   // packet.
   const Instant wake_time = pending_events_.empty() ? next_timeout_ : now;
-  if (wake_timer_ && !is_stopping_ && wake_time < wake_time_) {
+  if (wake_timer_ && !is_closed_ && wake_time < wake_time_) {
     wake_time_ = wake_time;
     wake_timer_->set_timeout(wake_time - now);
   }
@@ -220,7 +242,7 @@ void CallDriver::run_thread() {
   for (bool has_timer_expired = true;; has_timer_expired = entries[1].revents != 0) {
     if (has_timer_expired) {
       const std::scoped_lock lock(mutex_);
-      if (is_stopping_) return;
+      if (is_closed_) return;
       wake_time_ = kNever;
     }
     try {
@@ -231,16 +253,6 @@ void CallDriver::run_thread() {
     }
     wait_until_ready(entries, kMaxTimeout);
   }
-}
-
-void CallDriver::stop_thread() {
-  if (!thread_.joinable()) return;
-  {
-    const std::scoped_lock lock(mutex_);
-    is_stopping_ = true;
-    wake_timer_->set_timeout(Duration::zero());
-  }
-  thread_.join();
 }
 
 }  // namespace wovenline

@@ -1,7 +1,9 @@
 // Drives one Client with real sockets and a real clock. c_api.cc validates the arguments.
 #pragma once
 
+#include <atomic>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -11,11 +13,11 @@
 
 namespace wovenline {
 
-// Callbacks run without the lock held, so they may call back in.
-class CallDriver {
+// Callbacks run without the lock held, so they may call back in. One may even close the call, so whoever runs process_io
+// shares the ownership.
+class CallDriver : public std::enable_shared_from_this<CallDriver> {
  public:
   CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip);
-  ~CallDriver() { stop_thread(); }
 
   // Starts the call's thread, if it is to have one.
   void start_call();
@@ -23,13 +25,14 @@ class CallDriver {
   bool send_frame(Layer layer, std::span<const wovenline_buffer> packets);
   void request_key_frame(Layer layer);
   void set_layer_paused(Layer layer, bool paused);
-  // Detaches from the relays and returns the final statistics. No other call follows.
+  // Detaches from the relays and returns the final statistics. No other call and no callback follows.
   wovenline_statistics close_call();
 
   wovenline_state get_state();
   wovenline_statistics get_statistics();
 
   bool has_own_thread() const { return wake_timer_.has_value(); }
+  bool is_in_callback() const { return processing_thread_ == std::this_thread::get_id(); }
   int get_fd() const { return sockets_.get_fd(); }
   Duration get_timeout();
   void process_io();
@@ -43,7 +46,6 @@ class CallDriver {
   void poll_client();
   wovenline_state read_state() const;
   void run_thread();
-  void stop_thread();
 
   const wovenline_options options_;
   const Instant start_time_;
@@ -53,10 +55,12 @@ class CallDriver {
   Client client_;
   std::deque<wovenline_event> pending_events_;
   Instant next_timeout_;
+  // The thread that is inside process_io.
+  std::atomic<std::thread::id> processing_thread_;
+  bool is_closed_ = false;
 
   std::optional<WakeTimer> wake_timer_;
   Instant wake_time_ = kDistantPast;
-  bool is_stopping_ = false;
   std::thread thread_;
 };
 

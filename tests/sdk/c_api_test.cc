@@ -99,6 +99,36 @@ TEST_F(CApiTest, CallbacksMaySendAndStillReadTheirPacket) {
   echo->close_call();
 }
 
+TEST_F(CApiTest, CallbackMayCloseItsCall) {
+  for (const bool use_application_loop : {false, true}) {
+    const std::array<Ticket, 2> call_tickets = mesh.make_tickets({{{0}, {1}}});
+    RecordingCaller sender(call_tickets[0]);
+    struct Receiver {
+      wovenline_call* call = nullptr;
+      std::atomic<int> callback_count = 0;
+    } receiver;
+    const std::string ticket = encode_ticket(call_tickets[1]);
+    const wovenline_options options{.struct_size = sizeof options,
+                                    .ticket = ticket.c_str(),
+                                    .use_application_loop = use_application_loop,
+                                    .user_data = &receiver,
+                                    .on_packet = [](void* user_data, const wovenline_packet* /*packet*/) {
+                                      auto& target = *static_cast<Receiver*>(user_data);
+                                      wovenline_close_call(target.call, nullptr);
+                                      ++target.callback_count;
+                                    }};
+    ASSERT_EQ(wovenline_open_call(&options, &receiver.call), WOVENLINE_OK);
+    const ByteVector bytes(20);
+    ASSERT_TRUE(wait_until([&] {
+      sender.call.send_frame(WOVENLINE_LAYER_VIDEO0, std::vector<wovenline_buffer>(3, {bytes.data(), bytes.size()}));
+      if (use_application_loop) wovenline_process_io(receiver.call);
+      return receiver.callback_count > 0;
+    }));
+    EXPECT_TRUE(wait_until([&] { return sender.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; }));
+    EXPECT_EQ(receiver.callback_count, 1);
+  }
+}
+
 TEST_F(CApiTest, ApplicationLoopChecksTheDeadlineAtEachHandoff) {
   RecordingCaller sender(tickets[0]);
   std::vector<size_t> sizes;
