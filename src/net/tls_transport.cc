@@ -47,15 +47,22 @@ void TlsTransport::flush_streams(Instant now) {
     if (peer->stream) flush_stream(*peer);
   }
   peers_to_flush_.clear();
-  if (now >= next_sweep_time_) remove_idle_peers(now);
+  if (now < next_sweep_time_) return;
+  next_sweep_time_ = now + kSweepInterval;
+  remove_idle_peers(now);
+  for (const int fd : std::exchange(paused_listener_fds_, {})) poller_.add_fd(fd, fd);
 }
 
 void TlsTransport::accept_stream(Instant now, int listener_fd) {
   KernelAddress address{};
   socklen_t address_size = sizeof address;
   FileDescriptor socket(accept4(listener_fd, &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (socket.is_open() && peers_.size() < config_.max_stream_count) {
-    add_stream(now, from_kernel_address(address), std::move(socket));
+  if (socket.is_open()) {
+    if (peers_.size() < config_.max_stream_count) add_stream(now, from_kernel_address(address), std::move(socket));
+  } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    // The connection stays in the backlog, so a level-triggered poller would report it again at once.
+    poller_.remove_fd(listener_fd);
+    paused_listener_fds_.push_back(listener_fd);
   }
 }
 
@@ -101,7 +108,6 @@ void TlsTransport::close_stream(Peer& peer) {
 }
 
 void TlsTransport::remove_idle_peers(Instant now) {
-  next_sweep_time_ = now + kSweepInterval;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;
     if (peer.stream && now - std::min(peer.last_receive_time, peer.last_send_time) > config_.idle_timeout) {

@@ -33,10 +33,11 @@ class TlsTransport {
   void handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram);
   // Returns false if the datagram is dropped.
   bool queue_datagram(Instant now, const SocketAddress& remote, Bytes datagram);
-  // Sends what is queued and closes idle streams. While there are streams, call it at least once a second.
+  // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
 
   size_t get_stream_count() const { return peers_.size(); }
+  bool is_idle() const { return peers_.empty() && paused_listener_fds_.empty(); }
 
  private:
   struct Peer {
@@ -58,6 +59,8 @@ class TlsTransport {
   TlsTransportConfig config_;
   Poller& poller_;
   std::vector<FileDescriptor> listeners_;
+  // Not watched until the next sweep, because the process is out of file descriptors or memory.
+  std::vector<int> paused_listener_fds_;
   std::unordered_map<SocketAddress, Peer> peers_;
   std::unordered_map<uint64_t, SocketAddress> remotes_by_token_;
   std::vector<Peer*> peers_to_flush_;

@@ -1,6 +1,7 @@
 #include "net/tls_transport.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "net/socket_calls.h"
 #include "support/wait_until.h"
@@ -84,6 +85,23 @@ TEST_F(TlsTransportTest, ClosesASilentStreamAndRedials) {
   EXPECT_FALSE(server.transport.queue_datagram(now, first_source, to_bytes("reply")));
   connect_client();
   EXPECT_EQ(client.transport.get_stream_count(), 1);
+}
+
+TEST_F(TlsTransportTest, StopsPollingTheListenerWhileOutOfFileDescriptors) {
+  server.process_events(now);
+  ASSERT_TRUE(client.transport.queue_datagram(now, address, to_bytes("hello")));
+  ASSERT_TRUE(wait_until_readable(server.poller.get_fd(), 20s));
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  const uint64_t token = server.poller.wait_for_events(0ms).front();
+  const TlsTransport::DatagramHandler ignore_datagram = [](const NetworkPath&, Bytes) {};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  server.transport.handle_event(now, token, ignore_datagram);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_THAT(server.poller.wait_for_events(0ms), testing::IsEmpty());
+  now += 1s;
+  EXPECT_TRUE(process_until([&] { return !server.datagrams.empty(); }));
 }
 
 TEST_F(TlsTransportTest, ClosesAStreamThatIsNotTlsAndServesTheNext) {
