@@ -23,8 +23,8 @@ union KernelAddress {
 struct MessageStorage {
   iovec payload;
   KernelAddress address;
-  // A dual-stack socket's largest set: packet information and a segment size.
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control;
+  // The largest set: packet information, a segment size and a timestamp.
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
 };
 
 inline int get_family(const IpAddress& ip) { return ip.is_ipv4() ? AF_INET : AF_INET6; }

@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
 
 #include "net/poller.h"
 #include "net/receive_batch.h"
@@ -52,6 +55,37 @@ TEST_F(GatewayTest, CarriesDatagramsByteForByteAndPrintsTheQualityRecord) {
   EXPECT_EQ(receiver.stop_process(20s), 0);
   EXPECT_THAT(read_file(get_log_file(0)), HasSubstr(R"(size="1501")"));
   EXPECT_THAT(read_file(get_log_file(1)), testing::ContainsRegex(R"("video1":\{[^}]*"delivered":[1-9])"));
+}
+
+TEST_F(GatewayTest, DropsDatagramsThatExpiredWhileItWasPaused) {
+  const SocketAddress input = make_address("127.0.0.1", find_free_port());
+  const UdpSocket tool({.address = make_address("127.0.0.1", 0)});
+  ChildProcess sender(make_options(0, {"--send", "audio=" + input.to_string()}));
+  ChildProcess receiver(make_options(1, {"--receive", "audio=" + tool.get_local_address().to_string()}));
+  const KernelAddress target = to_kernel_address(input, AF_INET);
+  const auto send_text = [&](std::string_view text) {
+    sendto(tool.get_fd(), text.data(), text.size(), 0, &target.generic, target.get_size());
+  };
+  ReceiveBatch batch;
+  std::set<std::string> received_texts;
+  const auto transfer_text = [&](const std::string& text) {
+    return wait_until([&] {
+      send_text(text);
+      wait_until_readable(tool.get_fd(), 20ms);
+      for (const ReceivedDatagram& datagram : batch.receive_datagrams(tool))
+        received_texts.emplace(to_text(datagram.payload));
+      return received_texts.contains(text);
+    });
+  };
+  ASSERT_TRUE(transfer_text("before"));
+  sender.send_signal(SIGSTOP);
+  ASSERT_EQ(waitpid(sender.get_pid(), nullptr, WUNTRACED), sender.get_pid());
+  send_text("expired");
+  std::this_thread::sleep_for(kDeliveryDeadline + 50ms);
+  sender.send_signal(SIGCONT);
+  ASSERT_TRUE(transfer_text("after"));
+  EXPECT_THAT(received_texts, testing::ElementsAre("after", "before"));
+  EXPECT_THAT(read_file(get_log_file(0)), HasSubstr("waited past its deadline"));
 }
 
 TEST_F(GatewayTest, BadArgumentsExitWithStatusTwoAndNameTheCause) {

@@ -5,6 +5,7 @@
 #include <wovenline/wovenline.hpp>
 
 #include "common/input_error.h"
+#include "net/clocks.h"
 #include "net/poller.h"
 #include "net/receive_batch.h"
 #include "runtime/support/logging.h"
@@ -36,9 +37,7 @@ class Gateway {
  public:
   explicit Gateway(const GatewayConfig& config) : config_(config) {
     for (size_t index = 0; index < kLayerCount; ++index) {
-      if (const auto& address = config.send_addresses[index]) {
-        poller_.add_fd(input_sockets_[index].emplace(UdpSocketOptions{.address = *address}).get_fd(), index);
-      }
+      if (const auto& address = config.send_addresses[index]) open_input_socket(index, *address);
       if (const auto& address = config.receive_addresses[index]) {
         output_sockets_[index] = open_socket(get_family(address->ip), SOCK_DGRAM);
         check_system_call(output_sockets_[index].get(), "cannot open a socket for a --receive address");
@@ -58,7 +57,11 @@ class Gateway {
       bool is_call_readable = false;
       for (const uint64_t token : poller_.wait_for_events(call_->get_timeout())) {
         if (token == kSignalToken) return;
-        token == kCallToken ? void(is_call_readable = true) : forward_to_call(kAllLayers[token]);
+        if (token == kCallToken) {
+          is_call_readable = true;
+        } else {
+          forward_to_call(kAllLayers[token]);
+        }
       }
       if (is_call_readable || call_->get_timeout() == Duration::zero()) call_->process_io();
     }
@@ -66,12 +69,16 @@ class Gateway {
 
   std::string close_call() {
     const wovenline_statistics record = call_->close_call();
+    uint64_t local_drop_count = record.local_drops + undelivered_count_ + expired_count_;
+    for (const std::optional<UdpSocket>& socket : input_sockets_) {
+      if (socket) local_drop_count += socket->get_receive_drop_count();
+    }
     nlohmann::ordered_json result{{"duration_s", to_seconds(Duration{record.duration_us})},
                                   {"audio_on_time_percent", 100 * record.audio_on_time_fraction},
                                   {"longest_audio_gap_ms", to_milliseconds(Duration{record.longest_audio_gap_us})},
                                   {"failovers", record.failover_count},
                                   {"late_packets", record.late_packets},
-                                  {"local_drops", record.local_drops + undelivered_count_},
+                                  {"local_drops", local_drop_count},
                                   {"invalid_size_datagrams", invalid_size_count_}};
     for (const Layer layer : kAllLayers) {
       const size_t index = to_index(layer);
@@ -84,16 +91,41 @@ class Gateway {
   }
 
  private:
-  void forward_to_call(Layer layer) {
-    frame_.clear();
-    for (const ReceivedDatagram& datagram : batch_.receive_datagrams(*input_sockets_[to_index(layer)])) {
-      if (!datagram.payload.empty() && datagram.payload.size() <= kMaxPayloadSize) {
-        frame_.push_back({datagram.payload.data(), datagram.payload.size()});
-      } else if (count_fault(invalid_size_count_)) {
+  void open_input_socket(size_t layer_index, const SocketAddress& address) {
+    if (!address.ip.is_loopback()) {
+      log_warning("a --send address is not on loopback, so other hosts can send into the call",
+                  {{"address", address.to_string()}});
+    }
+    const int fd = input_sockets_[layer_index].emplace(UdpSocketOptions{.address = address}).get_fd();
+    set_socket_option(fd, SOL_SOCKET, SO_TIMESTAMP, 1);
+    poller_.add_fd(fd, layer_index);
+  }
+
+  // Returns false for a datagram that must be dropped.
+  bool check_input(Layer layer, const ReceivedDatagram& datagram, MeshTime now) {
+    if (datagram.payload.empty() || datagram.payload.size() > kMaxPayloadSize) {
+      if (count_fault(invalid_size_count_)) {
         log_warning(
             "dropping a datagram whose size is not 1 to 1500 bytes",
             {{"layer", get_layer_name(layer)}, {"size", datagram.payload.size()}, {"count", invalid_size_count_}});
       }
+      return false;
+    }
+    // The SDK would start a new deadline for it, and a backlog would use up the admitted rate of the current media.
+    const Duration age = now - datagram.kernel_time;
+    if (age > kDeliveryDeadline && count_fault(expired_count_)) {
+      log_warning("dropping a datagram that waited past its deadline while the gateway did not run",
+                  {{"layer", get_layer_name(layer)}, {"age_ms", age / 1ms}, {"count", expired_count_}});
+    }
+    return age <= kDeliveryDeadline;
+  }
+
+  void forward_to_call(Layer layer) {
+    frame_.clear();
+    const std::span<const ReceivedDatagram> datagrams = batch_.receive_datagrams(*input_sockets_[to_index(layer)]);
+    const MeshTime now = read_wall_clock();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      if (check_input(layer, datagram, now)) frame_.push_back({datagram.payload.data(), datagram.payload.size()});
     }
     if (!call_->send_frame(static_cast<wovenline_layer>(layer), frame_) &&
         count_fault(dropped_counts_[to_index(layer)])) {
@@ -105,7 +137,12 @@ class Gateway {
   // Sends at once and not in a batch, because the deadline has just been checked.
   void forward_from_call(const wovenline_packet& packet) {
     const std::optional<SocketAddress>& target = config_.receive_addresses[packet.layer];
-    if (!target) return;
+    if (!target) {
+      if (!std::exchange(has_logged_missing_target_[packet.layer], true)) {
+        log_info("discarding a layer that has no --receive address", {{"layer", get_layer_name(kAllLayers[packet.layer])}});
+      }
+      return;
+    }
     const KernelAddress address = to_kernel_address(*target, get_family(target->ip));
     const int fd = output_sockets_[packet.layer].get();
     if (sendto(fd, packet.data, packet.size, 0, &address.generic, address.get_size()) < 0 &&
@@ -123,7 +160,9 @@ class Gateway {
   std::array<std::optional<UdpSocket>, kLayerCount> input_sockets_;
   std::array<FileDescriptor, kLayerCount> output_sockets_;
   std::array<uint64_t, kLayerCount> dropped_counts_{};
+  std::array<bool, kLayerCount> has_logged_missing_target_{};
   uint64_t invalid_size_count_ = 0;
+  uint64_t expired_count_ = 0;
   uint64_t undelivered_count_ = 0;
   std::optional<Call> call_;
 };
