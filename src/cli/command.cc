@@ -14,6 +14,13 @@ namespace {
 constexpr int kFailureStatus = 1;
 constexpr int kBadInputStatus = 2;
 
+// A result that is lost on a full disk must not look like a success. A reader that has left, such as head, is no error.
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0 && errno != EPIPE) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
 }  // namespace
 
 int Command::run_program(int argument_count, char** arguments, const std::function<void(Command)>& register_commands) {
@@ -25,7 +32,11 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
     app.parse(argument_count, arguments);
     const CLI::App* selected = &app;
     while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
-    if (const auto action = actions.find(selected); action != actions.end()) return action->second();
+    if (const auto action = actions.find(selected); action != actions.end()) {
+      const int status = action->second();
+      flush_standard_output();
+      return status;
+    }
     std::cerr << app.help();
     return kBadInputStatus;
   } catch (const CLI::ParseError& error) {

@@ -27,7 +27,8 @@ void register_key_step(Command command, const std::function<std::string(MeshKeys
   command.set_action([key_file, apply_step] {
     MeshKeys keys = load_key_file(*key_file);
     const std::string message = apply_step(keys);
-    save_key_file(*key_file, keys);
+    // Replacing a symbolic link would leave the file that the nodes read unchanged.
+    save_key_file(std::filesystem::canonical(*key_file), keys);
     std::cout << message << '\n';
     return 0;
   });

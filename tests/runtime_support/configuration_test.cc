@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "common/input_error.h"
 #include "runtime/support/files.h"
@@ -62,6 +63,18 @@ TEST(Files, FailedAtomicWriteLeavesNoTemporaryFile) {
   std::filesystem::create_directory(directory.get_path() / "target");
   EXPECT_THROW(write_file_atomically(directory.get_path() / "target", "text"), std::system_error);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
+}
+
+TEST(Files, AtomicWriteByRootKeepsTheOwner) {
+  constexpr uid_t kOtherId = 1;
+  const TemporaryDirectory directory;
+  const auto path = directory.write_file("file", "old");
+  if (geteuid() != 0 || chown(path.c_str(), kOtherId, kOtherId) != 0) GTEST_SKIP() << "chown needs root";
+  write_file_atomically(path, "new", {.is_private = true});
+  struct stat status {};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_uid, kOtherId);
+  EXPECT_EQ(read_file(path), "new");
 }
 
 TEST(KeyFile, KeepsTheActiveKeyFirstAndIsPrivate) {

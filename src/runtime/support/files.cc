@@ -66,6 +66,10 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   const FileDescriptor file(check_system_call(mkostemp(temporary_path.data(), O_CLOEXEC), operation));
   try {
     if (!options.is_private) check_system_call(fchmod(file.get(), 0644), operation);
+    // Otherwise a command run with sudo would make a service's private file unreadable to the service.
+    if (struct stat status{}; geteuid() == 0 && lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+      check_system_call(fchown(file.get(), status.st_uid, status.st_gid), operation);
+    }
     while (!contents.empty()) {
       const ssize_t size = TEMP_FAILURE_RETRY(write(file.get(), contents.data(), contents.size()));
       contents.remove_prefix(check_system_call(size, operation));

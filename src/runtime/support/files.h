@@ -29,7 +29,8 @@ struct WriteOptions {
   bool is_durable = false;
 };
 
-// A reader sees the old contents or the new, never a part. Throws std::system_error.
+// A reader sees the old contents or the new, never a part. As root, it keeps the owner of an existing file.
+// Throws std::system_error.
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options = {});
 
 }  // namespace wovenline
