@@ -169,7 +169,7 @@ function drawTables() {
 function drawPage() {
   if (!model) return;
   const filter = findElement("region-filter");
-  if (filter.length !== model.regions.length + 1) {
+  if (filter.length !== model.regions.length + 1 || model.regions.some(({name}, index) => filter[index + 1].value !== name)) {
     const selectedRegion = filter.value;
     filter.replaceChildren(new Option("All", ""),
         ...model.regions.map(({name}) => new Option(name, name, false, name === selectedRegion)));

@@ -1,6 +1,6 @@
 #include "runtime/relay/load_reporter.h"
 
-#include "runtime/relay/relay_admin.h"
+#include "runtime/relay/relay_json.h"
 #include "runtime/support/logging.h"
 #include "wire/load_report_codec.h"
 

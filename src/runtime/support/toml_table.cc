@@ -35,6 +35,8 @@ void reject_deep_keys(std::string_view text, const std::filesystem::path& path) 
   }
 }
 
+std::optional<std::string> convert_string(const toml::node& node) { return node.value_exact<std::string>(); }
+
 }  // namespace
 
 struct TomlTable::State {
@@ -66,6 +68,22 @@ struct TomlTable::State {
       reject_value(key, fmt::format("must be from {} to {}, but is {}", min, max, value));
     }
     return value;
+  }
+
+  // Converts each element of node, which belongs to key and may be null. convert returns nullopt for a wrong type.
+  template <typename Element, typename Convert>
+  std::vector<Element> convert_list(std::string_view key, const toml::node* node, std::string_view type_name,
+                                    Convert convert) const {
+    if (node == nullptr) return {};
+    const std::string reason = fmt::format("must be a list of {}", type_name);
+    if (!node->is_array()) reject_value(key, reason);
+    std::vector<Element> elements;
+    for (const toml::node& element_node : *node->as_array()) {
+      std::optional<Element> element = convert(element_node);
+      if (!element) reject_value(key, reason);
+      elements.push_back(std::move(*element));
+    }
+    return elements;
   }
 
   TomlTable make_child(std::string_view key, const toml::table& child) const {
@@ -160,44 +178,21 @@ TomlTable TomlTable::get_table(std::string_view key) const {
 
 std::vector<std::string> TomlTable::get_strings(std::string_view key) const {
   const toml::node* node = state_->read_node(key);
-  if (node == nullptr) return {};
-  if (node->is_string()) return {get_string(key)};
-  if (!node->is_array()) reject_value(key, "must be a list of strings");
-  std::vector<std::string> strings;
-  for (const toml::node& element : *node->as_array()) {
-    if (!element.is_string()) reject_value(key, "must be a list of strings");
-    strings.push_back(element.as_string()->get());
-  }
-  return strings;
+  if (node != nullptr && node->is_string()) return {get_string(key)};
+  return state_->convert_list<std::string>(key, node, "strings", convert_string);
 }
 
 std::vector<std::vector<std::string>> TomlTable::get_string_lists(std::string_view key) const {
-  constexpr std::string_view kReason = "must be a list of lists of strings";
-  const toml::node* node = state_->read_node(key);
-  if (node == nullptr) return {};
-  if (!node->is_array()) reject_value(key, kReason);
-  std::vector<std::vector<std::string>> lists;
-  for (const toml::node& list : *node->as_array()) {
-    if (!list.is_array()) reject_value(key, kReason);
-    lists.emplace_back();
-    for (const toml::node& element : *list.as_array()) {
-      if (!element.is_string()) reject_value(key, kReason);
-      lists.back().push_back(element.as_string()->get());
-    }
-  }
-  return lists;
+  constexpr std::string_view kTypeName = "lists of strings";
+  return state_->convert_list<std::vector<std::string>>(key, state_->read_node(key), kTypeName, [&](const toml::node& list) {
+    return state_->convert_list<std::string>(key, &list, kTypeName, convert_string);
+  });
 }
 
 std::vector<double> TomlTable::get_numbers(std::string_view key, double min, double max) const {
-  const toml::node* node = state_->read_node(key);
-  if (node == nullptr) return {};
-  if (!node->is_array()) reject_value(key, "must be a list of numbers");
-  std::vector<double> numbers;
-  for (const toml::node& element : *node->as_array()) {
-    const std::optional<double> number = element.value<double>();
-    if (!number) reject_value(key, "must be a list of numbers");
-    numbers.push_back(state_->check_range(key, *number, min, max));
-  }
+  std::vector<double> numbers = state_->convert_list<double>(
+      key, state_->read_node(key), "numbers", [](const toml::node& node) { return node.value<double>(); });
+  for (const double number : numbers) state_->check_range(key, number, min, max);
   return numbers;
 }
 
@@ -208,15 +203,9 @@ std::vector<SocketAddress> TomlTable::get_addresses(std::string_view key) const 
 }
 
 std::vector<TomlTable> TomlTable::get_tables(std::string_view key) const {
-  const toml::node* node = state_->read_node(key);
-  if (node == nullptr) return {};
-  if (!node->is_array()) reject_value(key, "must be a list of tables");
-  std::vector<TomlTable> tables;
-  for (const toml::node& element : *node->as_array()) {
-    if (!element.is_table()) reject_value(key, "must be a list of tables");
-    tables.push_back(state_->make_child(key, *element.as_table()));
-  }
-  return tables;
+  return state_->convert_list<TomlTable>(key, state_->read_node(key), "tables", [&](const toml::node& node) {
+    return node.is_table() ? std::optional(state_->make_child(key, *node.as_table())) : std::nullopt;
+  });
 }
 
 void TomlTable::reject_value(std::string_view key, std::string_view reason) const { state_->reject_value(key, reason); }

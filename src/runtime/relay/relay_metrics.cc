@@ -1,0 +1,77 @@
+#include "runtime/relay/relay_metrics.h"
+
+#include "runtime/support/metrics.h"
+
+namespace wovenline {
+namespace {
+
+void add_link_metrics(MetricsPage& page, const LinkMeasurement& link) {
+  const MetricLabels labels{{"neighbour", std::to_string(link.neighbour)}};
+  page.add_gauge("link_usable", "1 while the trunk is established and acknowledged.", link.usable, labels);
+  page.add_gauge("link_round_trip_seconds", "The trunk's round-trip time.", to_seconds(link.round_trip_time), labels);
+  page.add_gauge("link_loss_ratio", "Outgoing loss before repair.", link.loss_fraction, labels);
+  page.add_gauge("link_send_bytes_per_second", "Outgoing IP bytes.", link.send_rate.to_bytes_per_second(), labels);
+  page.add_gauge("link_shedding", "1 while the trunk sheds media.", link.priority_limit < kNoPriorityLimit, labels);
+  if (link.capacity) {
+    page.add_gauge("link_capacity_bytes_per_second", "The trunk's share of its bottleneck, if it has one.",
+                   link.capacity->to_bytes_per_second(), labels);
+  }
+}
+
+void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_t index) {
+  const MetricLabels labels{{"worker", std::to_string(index)}};
+  page.add_gauge("worker_load_ratio", "The share of time that the worker is busy.", worker.cpu_load, labels);
+  page.add_counter("worker_passes_total", "Iterations of the worker's loop.", worker.passes, labels);
+  page.add_counter("worker_stalls_total", "Passes that ended over 50 ms late.", worker.stalls, labels);
+  page.add_counter("udp_received_messages_total", "Kernel messages read.", worker.received_messages, labels);
+  page.add_counter("udp_receive_drops_total", "Local loss: the receive buffer was full.", worker.receive_drops, labels);
+  page.add_counter("udp_sent_messages_total", "Kernel messages sent.", worker.sent.messages, labels);
+  page.add_counter("udp_sent_datagrams_total", "Datagrams in those messages.", worker.sent.datagrams, labels);
+  page.add_counter("udp_sent_bytes_total", "UDP payload bytes sent.", worker.sent.bytes, labels);
+  page.add_counter("udp_send_drops_total", "Local loss: the kernel refused.", worker.sent.dropped_datagrams, labels);
+  page.add_counter("udp_gso_failures_total", "GSO messages resent unsegmented.", worker.sent.gso_failures, labels);
+}
+
+}  // namespace
+
+std::string render_metrics(const RelaySnapshot& snapshot) {
+  const RelayStatus& status = snapshot.status;
+  MetricsPage page;
+  page.add_gauge("relay_info", "The relay's identity.", 1,
+                 {{"id", std::to_string(snapshot.contact.id)},
+                  {"name", snapshot.contact.name},
+                  {"region", snapshot.contact.region}});
+  page.add_gauge("relay_ready", "1 once the relay has mesh time and accepts callers.", status.ready);
+  page.add_gauge("relay_draining", "1 during a drain.", status.draining);
+  page.add_gauge("relay_callers", "Attached callers.", status.primary_caller_count, {{"role", "primary"}});
+  page.add_gauge("relay_callers", "Attached callers.", status.standby_caller_count, {{"role", "standby"}});
+  page.add_gauge("relay_degraded_callers", "Primary callers that are degraded.", status.degraded_caller_count);
+  page.add_gauge("relay_clock_uncertainty_seconds", "The width of the mesh time interval.",
+                 to_seconds(status.clock_uncertainty));
+  page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls_stream_count);
+  page.add_counter("relay_tls_drops_total", "Datagrams for a closed or backlogged TLS stream.",
+                   snapshot.tls_drop_count);
+  for (size_t index = 0; index < status.counters.size(); ++index) {
+    std::string name(kRelayCounterNames[index]);
+    std::string description = name;
+    std::replace(description.begin(), description.end(), '_', ' ');
+    page.add_counter("relay_" + name + "_total", "Count of " + description + ".", status.counters[index]);
+  }
+  for (const Layer layer : kAllLayers) {
+    const MetricLabels labels{{"layer", std::string(get_layer_name(layer))}};
+    page.add_counter("relay_expected_packets_total", "Packets that this relay's callers expected.",
+                     status.expected_packets[to_index(layer)], labels);
+    page.add_counter("relay_on_time_packets_total", "Packets that this relay's callers received on time.",
+                     status.on_time_packets[to_index(layer)], labels);
+  }
+  for (const ControlNodeStatus& node : snapshot.control_nodes) {
+    page.add_gauge("relay_control_reachable", "1 if the control node accepted the last load report.", node.is_reachable,
+                   {{"url", node.url}});
+  }
+  for (const LinkMeasurement& link : status.links) add_link_metrics(page, link);
+  for (size_t index = 0; index < snapshot.workers.size(); ++index)
+    add_worker_metrics(page, snapshot.workers[index], index);
+  return page.render_text();
+}
+
+}  // namespace wovenline
