@@ -1,4 +1,4 @@
-/* Usage: echo TICKET SECONDS [BIND_IP]
+/* Usage: echo TICKET_FILE SECONDS [BIND_IP]
  * Sends every packet back to the other participant, from the application's own event loop.
  * Build: cc echo.c $(pkg-config --cflags --libs wovenline) */
 #include <poll.h>
@@ -13,12 +13,22 @@ static void echo_packet(void* user_data, const wovenline_packet* packet) {
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 3) {
-    fputs("usage: echo TICKET SECONDS [BIND_IP]\n", stderr);
+    fputs("usage: echo TICKET_FILE SECONDS [BIND_IP]\n", stderr);
     return 2;
   }
+  /* A ticket is a secret, so it does not belong on the command line, which other users can read. */
+  static char ticket[65536];
+  FILE* ticket_file = fopen(arguments[1], "r");
+  if (ticket_file == NULL) {
+    perror(arguments[1]);
+    return 2;
+  }
+  ticket[fread(ticket, 1, sizeof ticket - 1, ticket_file)] = '\0';
+  fclose(ticket_file);
+
   wovenline_call* call = NULL;
   const wovenline_options options = {.struct_size = sizeof options,
-                                     .ticket = arguments[1],
+                                     .ticket = ticket,
                                      .bind_ip = arguments[3],
                                      .use_application_loop = 1,
                                      .user_data = &call,

@@ -1,5 +1,5 @@
 // Usage: caller TICKET_FILE SECONDS [BIND_IP]
-// Sends stand-ins for audio and video on the library's own thread, and prints the call's quality record.
+// Sends dummy audio and video on the library's own thread, and prints the call's quality record.
 #include <atomic>
 #include <fstream>
 #include <iostream>
@@ -11,7 +11,9 @@ int main(int argument_count, char** arguments) try {
   std::atomic<int> audio_count = 0;
   std::atomic<int> video_count = 0;
   wovenline::CallOptions options;
-  std::ifstream(arguments[1]) >> options.ticket;
+  if (!(std::ifstream(arguments[1]) >> options.ticket)) {
+    throw std::runtime_error(std::string("cannot read a ticket from ") + arguments[1]);
+  }
   if (argument_count > 3) options.bind_ip = arguments[3];
   options.on_packet = [&](const wovenline_packet& packet) {
     // A real application hands packet.data to its jitter buffer here.

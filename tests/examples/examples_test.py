@@ -119,7 +119,7 @@ class ExamplesTest(unittest.TestCase):
         self.run_command("sh", "-c", "cc -std=c99 -Wall -Wextra -pedantic -Werror c/echo.c -o echo "
                          "$(pkg-config --static --cflags --libs wovenline | sed s/-lwovenline/-l:libwovenline.a/)")
         self.start_cluster_and_admit_call()
-        self.start_process("./echo", (self.directory / "p2.ticket").read_text(), "60", self.caller_ips[1])
+        self.start_process("./echo", "p2.ticket", "60", self.caller_ips[1])
         caller = self.start_process("python/caller.py", "p1.ticket", "5", self.caller_ips[0], stdout=subprocess.PIPE)
         self.assertGreaterEqual(read_figures(caller)["audio_packets"], 50 * 4)
 
