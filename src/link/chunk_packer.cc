@@ -27,9 +27,9 @@ PackedChunks ChunkPacker::pack_chunks(Instant now, const PackingRules& rules, Mu
       chunk.data = chunk.data.first(capacity);
     }
     writer.write_chunk(chunk);
-    const FragmentId id = queue_.take_transmission(*transmission, chunk.data.size());
-    detector_.record_fragment(id);
-    arrange_repair(now, *transmission, id, rules.allows_parity, packed);
+    const SentFragment fragment = queue_.take_transmission(*transmission, chunk.data.size());
+    detector_.record_fragment(fragment);
+    arrange_repair(now, *transmission, fragment.id, rules.allows_parity, packed);
   }
   packed.size = writer.get_size();
   if (packed.size > 0) packed.parity_penalty /= static_cast<double>(packed.size);

@@ -50,7 +50,7 @@ LossDetector::LossDetector(Instant now, const LinkSession& session, SendQueue& q
       round_trip_(now, session.round_trip_time) {}
 
 void LossDetector::record_datagram(SentDatagram datagram) {
-  datagram.first_fragment_index = std::exchange(next_fragment_index_, fragment_ids_.get_end_index());
+  datagram.first_fragment_index = std::exchange(next_fragment_index_, sent_fragments_.get_end_index());
   datagram.fragment_count = next_fragment_index_ - datagram.first_fragment_index;
   sent_.push_back(datagram);
 }
@@ -163,14 +163,14 @@ void LossDetector::record_reordering(Duration extent) {
 
 void LossDetector::acknowledge_fragments(const SentDatagram& datagram) {
   for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
-    queue_.acknowledge_fragment(fragment_ids_[datagram.first_fragment_index + offset]);
+    queue_.acknowledge_fragment(sent_fragments_[datagram.first_fragment_index + offset].id);
   }
 }
 
 void LossDetector::declare_fragments_lost(Instant now, const SentDatagram& datagram) {
   for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
-    queue_.record_lost_fragment(now, fragment_ids_[datagram.first_fragment_index + offset], retransmits_media_,
-                                budget_);
+    const SentFragment fragment = sent_fragments_[datagram.first_fragment_index + offset];
+    if (!fragment.is_repeat) queue_.record_lost_fragment(now, fragment.id, retransmits_media_, budget_);
   }
 }
 
@@ -215,7 +215,7 @@ void LossDetector::remove_old_records(Instant now) {
               }));
   const uint64_t needed_begin = gaps_.empty() ? unreported_begin_ : gaps_.front().number;
   for (; sent_.get_begin_index() < needed_begin; sent_.pop_front()) {
-    for (size_t count = sent_.front().fragment_count; count > 0; --count) fragment_ids_.pop_front();
+    for (size_t count = sent_.front().fragment_count; count > 0; --count) sent_fragments_.pop_front();
   }
 }
 
@@ -234,14 +234,15 @@ void LossDetector::repeat_overdue_fragments(Instant now, bool is_outage) {
       is_outage ? get_next_number() : std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
   for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
     for (size_t offset = 0; offset < sent_[number].fragment_count; ++offset) {
-      queue_.repeat_urgent_fragment(fragment_ids_[sent_[number].first_fragment_index + offset], is_outage, budget_);
+      queue_.repeat_urgent_fragment(sent_fragments_[sent_[number].first_fragment_index + offset].id, is_outage,
+                                    budget_);
     }
   }
 }
 
 void LossDetector::release_idle_storage() {
   sent_.release_storage_if_empty();
-  fragment_ids_.release_storage_if_empty();
+  sent_fragments_.release_storage_if_empty();
   if (gaps_.empty()) gaps_.shrink_to_fit();
 }
 

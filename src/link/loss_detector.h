@@ -35,7 +35,7 @@ class LossDetector {
 
   uint64_t get_next_number() const { return sent_.get_end_index(); }
   // Call for each fragment of the next datagram, and then record_datagram.
-  void record_fragment(FragmentId id) { fragment_ids_.push_back(id); }
+  void record_fragment(SentFragment fragment) { sent_fragments_.push_back(fragment); }
   void record_datagram(SentDatagram datagram);
 
   // Returns true if frame acknowledges a datagram newer than all before. ends_outage keeps the datagrams that it
@@ -67,7 +67,7 @@ class LossDetector {
   void release_idle_storage();
   void prefetch_storage() const {
     sent_.prefetch_ends();
-    fragment_ids_.prefetch_ends();
+    sent_fragments_.prefetch_ends();
   }
 
  private:
@@ -94,7 +94,7 @@ class LossDetector {
   SendQueue& queue_;
   RepairBudget& budget_;
   RingBuffer<SentDatagram> sent_;
-  RingBuffer<FragmentId> fragment_ids_;
+  RingBuffer<SentFragment> sent_fragments_;
   uint64_t next_fragment_index_ = 0;
   uint64_t unreported_begin_;
   // detect_outage_losses has handed the fragments of the unreported datagrams below this back to the queue.

@@ -34,7 +34,20 @@ struct RetryDelay {
   double bursts;
   double probability;
 };
-constexpr std::array<RetryDelay, 3> kRetryDelays{{{1, 0, 0.7}, {1.1, 0.3, 0.22}, {1.3, 1, 0.08}}};
+using RetryDelays = std::array<RetryDelay, 4>;
+constexpr RetryDelays kRetryDelays{{{1, 0, 0.7}, {1.1, 0, 0.22}, {1.3, 0, 0.08}}};
+
+// Under bursts, the report waits for the end of an outage of the reverse direction. The terms after the first are the
+// Gauss-Laguerre quadrature of its exponential length.
+RetryDelays make_burst_retry_delays(double loss_fraction) {
+  // Twice the loss, because that of the reverse direction is not measured.
+  const double share = std::min(2 * loss_fraction, 1.0);
+  constexpr double kRounds = 1.03;  // Allows for jitter.
+  return {{{kRounds, 0, 1 - share},
+           {kRounds, 0.416, 0.711 * share},
+           {kRounds, 2.294, 0.279 * share},
+           {kRounds, 6.29, 0.01 * share}}};
+}
 
 // What the table assumes of cheap parity: its block size, and the slack that collecting a block takes.
 constexpr size_t kAssumedBlockSize = 12;
@@ -77,6 +90,7 @@ class TableSolver {
       : loss_(kLossLevels[profile.loss_level]),
         burst_(kBurstLevels[profile.burst_level]),
         miss_cost_((burst_ > 0 ? kBurstMissCosts : kMissCosts)[static_cast<size_t>(traffic_class)]),
+        retry_delays_(burst_ > 0 ? make_burst_retry_delays(loss_) : kRetryDelays),
         has_cheap_parity_(profile.has_cheap_parity),
         round_cost_(traffic_class == TrafficClass::kAudio ? kAudioRoundCost : 0) {}
 
@@ -130,7 +144,7 @@ class TableSolver {
 
   double get_retry_cost(int hops, double slack) const {
     double cost = 0;
-    for (const RetryDelay& delay : kRetryDelays) {
+    for (const RetryDelay& delay : retry_delays_) {
       const double rounds = delay.rounds + delay.bursts * burst_;
       cost += delay.probability * (get_cost(hops, slack - rounds) + round_cost_ * rounds);
     }
@@ -140,6 +154,7 @@ class TableSolver {
   double loss_;
   double burst_;
   double miss_cost_;
+  RetryDelays retry_delays_;
   bool has_cheap_parity_;
   double round_cost_;
   Grid<double> costs_{};

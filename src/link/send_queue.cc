@@ -12,8 +12,6 @@ constexpr size_t kMaxTrunkStoredBytes = 128 << 20;
 // Bounds the records too: a message counts as at least this size, even after its release, until all older ones are
 // gone.
 constexpr size_t kMinMessageCost = 128;
-// More transmissions of one fragment than fit into the delivery deadline.
-constexpr uint8_t kMaxPendingCount = 32;
 constexpr Priority kFirstNewAudioPriority = make_priority(Layer::kAudio, 128);
 
 }  // namespace
@@ -53,13 +51,13 @@ SendQueue::Message* SendQueue::find_message(FragmentId id) {
   return message.bytes.empty() ? nullptr : &message;
 }
 
-void SendQueue::enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind) {
+void SendQueue::enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind, bool is_repeat) {
   // Copies of established audio can fill the whole pacing rate, so they must not precede the originals of new audio.
   const bool is_audio_copy = message.traffic_class == TrafficClass::kAudio && kind == TransmissionKind::kCopy;
   const size_t level = static_cast<size_t>(message.traffic_class) +
                        (message.priority >= kFirstNewAudioPriority || is_audio_copy ? 1 : 0);
   const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
-  queues_[queue_index].push_back({id, fragments_[id].size});
+  queues_[queue_index].push_back({id, is_repeat, fragments_[id].size});
   if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;
   queued_bytes_ += fragments_[id].size;
   occupied_queues_ |= 1 << queue_index;
@@ -105,7 +103,7 @@ std::optional<Transmission> SendQueue::peek_transmission(Instant now, QueueMask 
   return std::nullopt;
 }
 
-FragmentId SendQueue::take_transmission(const Transmission& transmission, size_t size) {
+SentFragment SendQueue::take_transmission(const Transmission& transmission, size_t size) {
   const size_t queue_index = std::countr_zero(transmission.queue);
   QueueEntry& entry = queues_[queue_index].front();
   const FragmentId id = entry.id;
@@ -116,8 +114,9 @@ FragmentId SendQueue::take_transmission(const Transmission& transmission, size_t
   }
   if (size == fragment.size) {
     fragment.has_queued_copy = false;
+    const SentFragment sent{id, entry.is_repeat};
     pop_entry(queue_index);
-    return id;
+    return sent;
   }
   // The old ID keeps the tail, so that the acknowledgement of an earlier, longer transmission stays true for it.
   const Fragment head{fragment.message_index, fragment.offset, static_cast<uint16_t>(size), 1, false};
@@ -125,7 +124,7 @@ FragmentId SendQueue::take_transmission(const Transmission& transmission, size_t
   fragment.size -= size;
   entry.size -= size;
   queued_bytes_ -= size;
-  return fragments_.push_back(head);
+  return {fragments_.push_back(head), false};
 }
 
 void SendQueue::schedule_copies(Instant now, FragmentId id, const RepairPlan& plan) {
@@ -168,6 +167,7 @@ void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmit
     return;
   }
   fragments_[id].pending_count = 1;
+  fragments_[id].is_repeated = false;
   enqueue_fragment(id, *message, TransmissionKind::kRetransmission);
 }
 
@@ -176,11 +176,11 @@ void SendQueue::repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudg
   if (message == nullptr || is_video(message->traffic_class)) return;
   Fragment& fragment = fragments_[id];
   const bool is_due = is_outage && message->traffic_class == TrafficClass::kAudio
-                          ? !fragment.has_queued_copy && fragment.pending_count < kMaxPendingCount
-                          : fragment.pending_count == 1;
+                          ? !fragment.has_queued_copy
+                          : fragment.pending_count == 1 && !fragment.is_repeated;
   if (!is_due || budget.charge_copies(message->traffic_class, fragment.size, 1) == 0) return;
-  ++fragment.pending_count;
-  enqueue_fragment(id, *message, TransmissionKind::kCopy);
+  fragment.is_repeated = true;
+  enqueue_fragment(id, *message, TransmissionKind::kCopy, /*is_repeat=*/true);
 }
 
 void SendQueue::visit_unacknowledged(Instant now, const MessageVisitor& visitor) const {

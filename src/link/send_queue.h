@@ -14,6 +14,13 @@ namespace wovenline {
 // Names a part of a message that is acknowledged and repaired as a unit.
 using FragmentId = uint64_t;
 
+// One transmission of a fragment.
+struct SentFragment {
+  FragmentId id : 63;
+  // A repeat after a timeout is sent on top of the planned transmissions, so no retransmission waits for its outcome.
+  bool is_repeat : 1;
+};
+
 // In scheduling order within a traffic class.
 enum class TransmissionKind : uint8_t { kOriginal, kRetransmission, kCopy };
 inline constexpr size_t kTransmissionKindCount = 3;
@@ -52,7 +59,7 @@ class SendQueue {
   // The first transmission in queues that is still useful. It stays valid until the next non-const call.
   std::optional<Transmission> peek_transmission(Instant now, QueueMask queues);
   // Dequeues the first size bytes of what peek_transmission returned; the rest stays at the head.
-  FragmentId take_transmission(const Transmission& transmission, size_t size);
+  SentFragment take_transmission(const Transmission& transmission, size_t size);
   // Queues plan.copy_count spaced copies of a fragment that was just taken.
   void schedule_copies(Instant now, FragmentId id, const RepairPlan& plan);
   // Moves the copies whose spacing has passed into their queues, and frees expired messages.
@@ -94,13 +101,15 @@ class SendQueue {
     uint64_t message_index = 0;
     uint16_t offset = 0;
     uint16_t size = 0;
-    // Transmissions that are scheduled, queued or in flight.
+    // Planned transmissions that are scheduled, queued or in flight.
     uint8_t pending_count = 0;
     bool is_acknowledged = false;
+    bool is_repeated = false;
     bool has_queued_copy = false;
   };
   struct QueueEntry {
-    FragmentId id : 48;
+    FragmentId id : 47;
+    bool is_repeat : 1;
     uint64_t size : 16;
   };
   struct ScheduledCopy {
@@ -112,7 +121,7 @@ class SendQueue {
 
   // nullptr if the fragment needs no further transmission.
   Message* find_message(FragmentId id);
-  void enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind);
+  void enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind, bool is_repeat = false);
   void pop_entry(size_t queue_index);
   void release_message(Message& message);
 

@@ -69,6 +69,15 @@ TEST(LinkRepair, VideoLostInAnOutageIsRetransmittedBeforeItsEndIsReported) {
   EXPECT_LT(latency, 165ms);
 }
 
+TEST(LinkRepair, RepeatAfterATimeoutDoesNotDelayTheRetransmission) {
+  // The slack holds two rounds. Waiting for the outcome of a repeat would leave none for the second hop.
+  LinkChain chain(
+      {.hops = std::vector<HopConfig>(2, {"delay_ms = 50\nloss_percent = 15\nburst_ms = 10"}), .deadline = 310ms});
+  chain.add_calls(2, {});
+  run_and_drain(chain, 100s);
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 2s), 99.96);
+}
+
 TEST(LinkRepair, OutagesOnAThinLinkAreNotTakenForAPolicer) {
   LinkChain chain(make_single_hop("delay_ms = 25\nloss_percent = 15\nburst_ms = 10", LinkKind::kAccess));
   chain.add_calls(1, kThreeLayers);
