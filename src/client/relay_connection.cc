@@ -12,6 +12,8 @@ constexpr int kUdpOnlyHelloCount = 3;
 constexpr Duration kRedialDelay = 300ms;
 // How often a link over TLS checks whether UDP works again.
 constexpr Duration kUdpRetryInterval = 2s;
+// Drift widens a relay's clock bounds by 0.2 ms a second. By a larger step, the relay withdraws its earlier bounds.
+constexpr Duration kMaxClockWidening = 5ms;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -64,6 +66,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   dial_.reset();
   rejection_.reset();
   state_ = {};
+  clock_width_.reset();
   heartbeat_sequence_ = 0;
   update_health();
   send_due_heartbeat();
@@ -80,6 +83,9 @@ void RelayConnection::handle_message(Bytes message) {
 
 void RelayConnection::handle_state(const RelayNotice& state) {
   if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
+    const Duration clock_width = state.latest_time - state.earliest_time;
+    if (clock_width_ && clock_width - *clock_width_ > kMaxClockWidening) context_.clock.discard_samples();
+    clock_width_ = clock_width;
     context_.clock.add_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
                               {state.earliest_time, state.latest_time}, context_.now);
   }

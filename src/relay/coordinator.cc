@@ -21,7 +21,8 @@ Coordinator::Coordinator(Worker& worker, MeshTime wall_time)
       router_({worker.shared.config.self, worker.shared.config.seeds}, worker.now, worker.random()),
       clock_({worker.shared.config.max_wall_clock_error,
               std::any_of(worker.shared.config.seeds.begin(), worker.shared.config.seeds.end(),
-                          [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; })},
+                          [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; }),
+              worker.shared.config.saved_clock_state},
              worker.now, wall_time) {}
 
 Router& Coordinator::access_router() {

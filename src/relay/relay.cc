@@ -51,6 +51,12 @@ void Relay::observe_wall_clock(Instant now, MeshTime wall_time) {
       0, [now, wall_time](Worker& worker) { worker.coordinator->observe_wall_clock(now, wall_time); });
 }
 
+void Relay::export_clock_state(std::function<void(ByteVector)> callback) {
+  implementation_->shared.post_task(0, [callback = std::move(callback)](Worker& worker) {
+    callback(worker.coordinator->get_clock().save_state(worker.now));
+  });
+}
+
 void Relay::set_keys(const MeshKeys& keys) {
   implementation_->post_to_all([keys](Worker& worker) {
     worker.keys = keys;

@@ -28,6 +28,8 @@ class Relay {
 
   // Called a few times a second.
   void observe_wall_clock(Instant now, MeshTime wall_time);
+  // Passes the value for RelayConfig::saved_clock_state to callback, on a worker's thread. Empty until ready.
+  void export_clock_state(std::function<void(ByteVector)> callback);
   void set_keys(const MeshKeys& keys);
   void begin_drain();
   // True once callers and transit traffic have left, or drain_timeout has passed.

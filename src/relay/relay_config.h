@@ -22,6 +22,8 @@ struct RelayConfig {
   // The control nodes place at most this many primary callers here.
   uint32_t capacity_callers = 10'000;
   Duration max_wall_clock_error = 5ms;
+  // From Relay::export_clock_state of an earlier process on the same monotonic clock; may be empty.
+  ByteVector saved_clock_state;
   // How long a drain waits for callers and transit traffic to leave.
   Duration drain_timeout = 10s;
   // The IP families that the driver can send on.

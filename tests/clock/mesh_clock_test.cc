@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kEpoch = 500'000h;
 
-// Relays in regions along a line. Eastward probes take 120 ms per region and westward ones 40 ms.
+// Relays in regions along a line. By default, eastward probes take 120 ms per region and westward ones 40 ms.
 class MeshClockTest : public testing::Test {
  protected:
   struct Node {
@@ -29,15 +29,31 @@ class MeshClockTest : public testing::Test {
     for (size_t region = 0; region < wall_errors.size(); ++region) {
       for (Duration error : wall_errors[region]) nodes_.push_back({static_cast<int>(region), error});
     }
-    for (size_t index = 0; index < nodes_.size(); ++index) restart_node(index);
+    for (size_t index = 0; index < nodes_.size(); ++index) reboot_node(index);
   }
 
-  void restart_node(size_t index) {
+  void reboot_node(size_t index) {
     Node& node = nodes_[index];
     node.origin = random_.draw_duration(0s, 100h);
     node.drift_ppm = random_.draw_chance(0.5) ? 100 : -100;
-    node.clock = std::make_unique<MeshClock>(MeshClockConfig{}, get_local_time(node), get_wall_time(node));
-    for (size_t peer = 0; peer < nodes_.size(); ++peer) send_probe(index, peer);
+    restart_node(index, {});
+  }
+
+  ByteVector save_state(size_t index) const { return nodes_[index].clock->save_state(get_local_time(nodes_[index])); }
+
+  void restart_node(size_t index, const ByteVector& state) {
+    Node& node = nodes_[index];
+    node.clock =
+        std::make_unique<MeshClock>(MeshClockConfig{.saved_state = state}, get_local_time(node), get_wall_time(node));
+    // As when the trunks are established anew.
+    std::erase_if(probes_,
+                  [&](const auto& entry) { return entry.second.sender == index || entry.second.receiver == index; });
+    for (size_t peer = 0; peer < nodes_.size(); ++peer) {
+      if (!nodes_[peer].clock) continue;
+      nodes_[peer].clock->remove_neighbour(index + 1);
+      send_probe(index, peer);
+      send_probe(peer, index);
+    }
   }
 
   // Calls check every 10 ms.
@@ -76,6 +92,16 @@ class MeshClockTest : public testing::Test {
     }
   }
 
+  // Checks that the bounds of each relay that is ready contain true time.
+  void expect_true_time() const {
+    for (const Node& node : nodes_) {
+      const OffsetInterval interval = get_error(node).value_or(OffsetInterval{});
+      ASSERT_TRUE(interval.contains(0s)) << "relay " << &node - nodes_.data() << " at " << to_seconds(time_)
+                                         << " s: " << to_milliseconds(interval.min) << " to "
+                                         << to_milliseconds(interval.max) << " ms";
+    }
+  }
+
   void expect_common_time() const {
     for (const Node& first : nodes_) {
       for (const Node& second : nodes_) {
@@ -88,12 +114,16 @@ class MeshClockTest : public testing::Test {
 
   std::vector<Node> nodes_;
   double loss_fraction_ = 0;
+  Duration eastward_delay_ = 120ms;
+  Duration westward_delay_ = 40ms;
+  bool are_regions_connected_ = true;
 
  private:
   struct Probe {
     size_t sender = 0;
     size_t receiver = 0;
-    std::array<uint8_t, kClockProbeSize> bytes{};
+    std::array<uint8_t, kMaxClockProbeSize> bytes{};
+    size_t size = 0;
   };
 
   Instant get_local_time(const Node& node) const {
@@ -103,12 +133,14 @@ class MeshClockTest : public testing::Test {
 
   void send_probe(size_t sender, size_t receiver) {
     const int distance = nodes_[receiver].region - nodes_[sender].region;
-    if (sender == receiver || std::abs(distance) > 1) return;
+    if (sender == receiver || std::abs(distance) > (are_regions_connected_ ? 1 : 0)) return;
     Probe probe{sender, receiver};
     ByteWriter writer(probe.bytes);
     nodes_[sender].clock->write_probe(get_local_time(nodes_[sender]), receiver + 1, writer);
     ASSERT_TRUE(writer.is_valid());
-    const Duration delay = distance == 0 ? 250us : (distance > 0 ? 120ms : 40ms) + random_.draw_duration(0ms, 5ms);
+    probe.size = writer.get_size();
+    const Duration delay =
+        distance == 0 ? 250us : (distance > 0 ? eastward_delay_ : westward_delay_) + random_.draw_duration(0ms, 5ms);
     if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay, probe);
   }
 
@@ -117,7 +149,7 @@ class MeshClockTest : public testing::Test {
     const Probe& probe = entry.mapped();
     time_ = entry.key();
     const Node& node = nodes_[probe.receiver];
-    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, probe.bytes)) {
+    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, Bytes(probe.bytes).first(probe.size))) {
       send_probe(probe.receiver, probe.sender);
     }
   }
@@ -129,7 +161,7 @@ class MeshClockTest : public testing::Test {
 
 TEST_F(MeshClockTest, HealthyMeshIsTightAndMeasuresAsymmetry) {
   start_mesh({{0ms, 1ms}, {-1ms, 0ms}});
-  run_for(10ms);
+  run_for(1s);
   loss_fraction_ = 0.3;
   run_for(60s, [&] { expect_bounds(11ms); });
   EXPECT_NEAR(nodes_[0].clock->get_forward_delay_share(4), 0.75, 0.03);
@@ -187,7 +219,7 @@ TEST_F(MeshClockTest, RestartedRelayWithWrongWallClockIsReadyAfterOneRoundTrip) 
   for (Duration error : std::initializer_list<Duration>{80ms, -1h, -kEpoch}) {
     run_for(5s);
     nodes_[1].wall_error = error;
-    restart_node(1);
+    reboot_node(1);
     EXPECT_FALSE(get_error(nodes_[1]));
     run_for(10s, [&] { expect_bounds(13ms); });
   }
@@ -224,6 +256,147 @@ TEST_F(MeshClockTest, RelayWithoutAnswersIsReadyAfterTimeoutAndFollowsCorrection
   run_for(100s, [&] { expect_bounds(32ms); });
   run_for(30s);
   expect_bounds(11ms, 1h);
+}
+
+constexpr std::array<Duration, 10> kWallClockErrors{8ms, -8ms, 30ms, -30ms, 120ms, -120ms, 300ms, -300ms, 1h, -1h};
+
+TEST_F(MeshClockTest, AllRelaysRestartWithWrongWallClocksAndOtherRoutes) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  for (Duration error : kWallClockErrors) {
+    run_for(10s, [&] { expect_true_time(); });
+    const std::array states{save_state(0), save_state(1), save_state(2)};
+    run_for(kClockStateInterval);
+    std::swap(eastward_delay_, westward_delay_);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].wall_error = index == 0 ? error : -error;
+      restart_node(index, states[index]);
+    }
+    run_for(500ms, [&] { expect_true_time(); });
+    run_for(10s, [&] { expect_bounds(15ms); });
+    for (Node& node : nodes_) node.wall_error = 0s;
+  }
+}
+
+TEST_F(MeshClockTest, RegionRebootsWithWrongWallClocks) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  for (Duration error : kWallClockErrors) {
+    run_for(30s, [&] { expect_true_time(); });
+    expect_bounds(11ms);
+    for (size_t index : {1, 2}) nodes_[index].wall_error = error;
+    for (size_t index : {1, 2}) reboot_node(index);
+    run_for(500ms, [&] { expect_true_time(); });
+    // The round trip with its jitter, and the neighbour's own width.
+    run_for(150s, [&] { expect_bounds(std::min<Duration>(182ms, 4 * std::chrono::abs(error) + 30ms)); });
+    for (Node& node : nodes_) node.wall_error = 0s;
+  }
+}
+
+TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
+  start_mesh({{0ms}, {0ms}});
+  for (const auto& [eastward, westward] : {std::pair{330ms, 3ms}, {3ms, 330ms}, {40ms, 120ms}, {330ms, 330ms}}) {
+    for (Duration error : std::initializer_list<Duration>{0ms, 25ms, -25ms, 300ms, -300ms}) {
+      run_for(60s, [&] { expect_true_time(); });
+      expect_bounds(11ms);
+      eastward_delay_ = eastward;
+      westward_delay_ = westward;
+      nodes_[1].wall_error = error;
+      reboot_node(1);
+      run_for(30s, [&] { expect_true_time(); });
+      eastward_delay_ = 120ms;
+      westward_delay_ = 40ms;
+      nodes_[1].wall_error = 0s;
+    }
+  }
+}
+
+TEST_F(MeshClockTest, WidthsDoNotAddUpOverRebootsOfDistantRelays) {
+  start_mesh({{0ms}, {0ms}});
+  for (size_t count = 0; count < 10; ++count) {
+    run_for(6s, [&] { expect_true_time(); });
+    expect_bounds(16ms);
+    reboot_node(count % 2);
+  }
+}
+
+TEST_F(MeshClockTest, CorrectRelayRebootsBesideImpreciseNeighbour) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(10s);
+  nodes_[1].wall_error = 100ms;
+  reboot_node(1);
+  run_for(10s);
+  reboot_node(0);
+  run_for(30s, [&] { expect_true_time(); });
+  EXPECT_LT(get_error(nodes_[0]).value().get_width(), 20ms);
+}
+
+TEST_F(MeshClockTest, TwoWrongRebootsEndWithOnePreciseRelay) {
+  start_mesh({{0ms}, {0ms}});
+  for (size_t index : {1, 0}) {
+    run_for(10s, [&] { expect_true_time(); });
+    nodes_[index].wall_error = index == 0 ? 60ms : -60ms;
+    reboot_node(index);
+  }
+  run_for(300s, [&] { expect_common_time(); });
+  EXPECT_LT(get_error(nodes_[0]).value().get_width() + get_error(nodes_[1]).value().get_width(), 195ms);
+}
+
+TEST_F(MeshClockTest, RegionThatRebootedInIsolationJoinsTheOlderScale) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(10s);
+  are_regions_connected_ = false;
+  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
+  for (size_t index : {1, 2}) reboot_node(index);
+  run_for(30s);
+  are_regions_connected_ = true;
+  run_for(2s);
+  run_for(200s, [&] { expect_true_time(); });
+}
+
+TEST_F(MeshClockTest, PartitionThatFollowedItsWrongWallClocksIsNotMistakenForTheOldScale) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(10s);
+  are_regions_connected_ = false;
+  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
+  run_for(200s);
+  are_regions_connected_ = true;
+  run_for(2s);
+  run_for(300s, [&] { expect_common_time(); });
+}
+
+TEST_F(MeshClockTest, SecondStepIntoAWideIntervalIsNotTrusted) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(5s);
+  nodes_[0].wall_error = 1h;
+  run_for(600s);
+  nodes_[0].wall_error = 20ms;
+  run_for(60s, [&] { expect_true_time(); });
+  nodes_[0].wall_error = 0ms;
+  run_for(30s, [&] { expect_true_time(); });
+  expect_bounds(11ms);
+}
+
+TEST_F(MeshClockTest, NewRelayInANewRegionTrustsItsWallClock) {
+  start_mesh({{0ms, 0ms}});
+  run_for(10s);
+  nodes_.push_back({.region = 1});
+  reboot_node(2);
+  run_for(1250ms, [&] { expect_true_time(); });
+  expect_bounds(11ms);
+}
+
+TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
+  const Instant save_time{1h};
+  const ByteVector state = MeshClock({.expects_neighbours = false}, save_time, MeshTime{kEpoch}).save_state(save_time);
+  const auto is_restored = [&](const ByteVector& saved_state, Instant now) {
+    const MeshClock clock({.expects_neighbours = false, .saved_state = saved_state}, now, MeshTime{});
+    return clock.get_reading(now).value().offset == kEpoch - 1h;
+  };
+  EXPECT_TRUE(is_restored(state, save_time + 9min));
+  EXPECT_FALSE(is_restored(state, save_time + 11min));
+  EXPECT_FALSE(is_restored(state, save_time - 1s));
+  for (size_t size = 0; size < state.size(); ++size) {
+    EXPECT_FALSE(is_restored({state.begin(), state.begin() + size}, save_time)) << size;
+  }
 }
 
 TEST(MeshClockInputTest, SingleRelayIsReadyAtOnceAndIgnoresRandomProbes) {

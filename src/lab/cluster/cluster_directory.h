@@ -33,6 +33,9 @@ class ClusterDirectory {
   std::filesystem::path get_log_file(const std::string& program) const { return root_ / "nodes" / (program + ".log"); }
   std::filesystem::path get_config_file(LabNodeIndex node) const { return get_node_directory(node) / "config.toml"; }
   std::filesystem::path get_log_file(LabNodeIndex node) const { return get_node_directory(node) / "log"; }
+  std::filesystem::path get_clock_state_file(LabNodeIndex node) const {
+    return get_node_directory(node) / "clock_state";
+  }
   std::filesystem::path get_clock_offset_file(LabNodeIndex node) const {
     return get_node_directory(node) / "clock_offset";
   }

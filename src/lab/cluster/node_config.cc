@@ -53,6 +53,7 @@ toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addre
   config.insert("control_urls", std::move(control_urls));
   config.insert("control_bind_ip", listen_ip.to_string());
   config.insert("workers", scenario.relay_worker_count);
+  config.insert("clock_state_file", "clock_state");
   config.insert("wall_clock_offset_file", "clock_offset");
   if (!scenario.tuning_text.empty()) config.insert("tuning", toml::parse(scenario.tuning_text));
   if (scenario.relay_capacity_calls) config.insert("capacity_callers", *scenario.relay_capacity_calls);

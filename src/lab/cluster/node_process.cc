@@ -114,7 +114,12 @@ void NodeProcess::save_old_disk() {
 
 void NodeProcess::replace_disk() {
   const DiskState disk = std::exchange(next_disk_, DiskState::kKeep);
-  if (config_.is_relay || disk == DiskState::kKeep) return;
+  if (disk == DiskState::kKeep) return;
+  if (config_.is_relay) {
+    // Another disk implies a reboot, after which no saved clock state is valid.
+    std::filesystem::remove(directory_.get_clock_state_file(config_.index));
+    return;
+  }
   std::filesystem::remove_all(directory_.get_disk(config_.index));
   if (disk == DiskState::kOld)
     copy_directory(directory_.get_old_disk(config_.index), directory_.get_disk(config_.index));

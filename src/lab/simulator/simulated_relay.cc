@@ -1,5 +1,6 @@
 #include "lab/simulator/simulated_relay.h"
 
+#include "link/clock/mesh_clock.h"
 #include "wire/datagram_header.h"
 
 namespace wovenline {
@@ -19,9 +20,10 @@ SimulatedRelay::SimulatedRelay(const SkewedClock& clock, uint64_t seed, std::fun
 void SimulatedRelay::start_relay() {
   if (relay_ || stop_count_ > 0) return;
   close_socket();
-  const RelayConfig config = make_config_();
+  RelayConfig config = make_config_();
+  config.saved_clock_state = saved_clock_state_;
   worker_poll_times_.assign(config.worker_count, get_time());
-  periodic_work_time_ = report_time_ = get_time() + kPeriodicWorkInterval;
+  periodic_work_time_ = report_time_ = clock_save_time_ = get_time() + kPeriodicWorkInterval;
   relay_ = std::make_unique<Relay>(config, get_local_time(), get_wall_time(), entropy_,
                                    [this](size_t worker_index) { wake_worker(worker_index); });
   relay_->set_black_hole(black_hole_count_ > 0);
@@ -41,6 +43,8 @@ void SimulatedRelay::apply_event(const Event& event, bool is_undo) {
     case EventAction::kDrain:
       stop_count_ += sign;
       if (is_undo) {
+        // Another disk implies a reboot, after which no saved clock state is valid.
+        if (event.disk != DiskState::kKeep) saved_clock_state_.clear();
         start_relay();
       } else if (event.action == EventAction::kKill) {
         stop_relay();
@@ -94,6 +98,7 @@ void SimulatedRelay::process_timer() {
 void SimulatedRelay::run_periodic_work() {
   periodic_work_time_ = get_time() + kPeriodicWorkInterval;
   relay_->observe_wall_clock(get_local_time(), get_wall_time());
+  if (get_time() >= clock_save_time_) save_clock_state();
   if (get_time() >= report_time_) {
     report_time_ = get_time() + kLoadReportInterval;
     send_report_(get_time(), relay_->build_load_report());
@@ -102,6 +107,14 @@ void SimulatedRelay::run_periodic_work() {
     stop_relay();
     start_relay();
   }
+}
+
+void SimulatedRelay::save_clock_state() {
+  relay_->export_clock_state([this](ByteVector state) {
+    if (state.empty()) return;
+    saved_clock_state_ = std::move(state);
+    clock_save_time_ = get_time() + kClockStateInterval;
+  });
 }
 
 void SimulatedRelay::update_timer() {

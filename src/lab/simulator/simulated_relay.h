@@ -29,6 +29,7 @@ class SimulatedRelay final : public SimulatedProcess {
   void process_timer() override;
   void stop_relay();
   void run_periodic_work();
+  void save_clock_state();
   void wake_worker(size_t worker_index);
   void update_timer();
   MeshTime get_wall_time() const { return kSimulationEpoch + get_time() + wall_clock_offset_; }
@@ -39,6 +40,8 @@ class SimulatedRelay final : public SimulatedProcess {
   std::vector<Duration> worker_poll_times_;
   Duration periodic_work_time_{};
   Duration report_time_{};
+  Duration clock_save_time_{};
+  ByteVector saved_clock_state_;
   Duration wall_clock_offset_{};
   // The active kill and drain events, and the active black_hole events.
   int stop_count_ = 0;

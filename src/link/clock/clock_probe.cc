@@ -3,10 +3,28 @@
 namespace wovenline {
 namespace {
 
-enum Flag : uint8_t { kHasEcho = 1, kHasClaim = 2, kRequestsReply = 4, kIsEstablished = 8 };
+enum Flag : uint8_t {
+  kHasEcho = 1,
+  kHasClaim = 2,
+  kRequestsReply = 4,
+  // All that a relay which sends no scale age states, or reads, about it.
+  kIsEstablished = 8,
+  kIsPrecise = 16,
+  kHasScaleAge = 32,
+  kHasBaseline = 64,
+};
+
+// The scale age from which such relays set kIsEstablished.
+constexpr Duration kEstablishedAge = 3s;
 
 // 16 bits of this unit reach 3.2 s, far past the widest interval with which a packet can be delivered.
 using MarginUnits = std::chrono::duration<int64_t, std::ratio<50, 1'000'000>>;
+using AgeUnits = std::chrono::duration<int64_t, std::deci>;
+
+// Saturates at 35 minutes, where a baseline confirms nothing.
+void write_distance(ByteWriter& writer, Duration distance) {
+  writer.write<int32_t>(std::clamp<int64_t>(distance.count(), INT32_MIN, INT32_MAX));
+}
 
 }  // namespace
 
@@ -20,7 +38,9 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   const bool has_claim = probe.claim && std::max(lower_margin, upper_margin) <= UINT16_MAX;
 
   writer.write<uint8_t>((has_echo ? kHasEcho : 0) | (has_claim ? kHasClaim : 0) |
-                        (probe.requests_reply ? kRequestsReply : 0) | (claim.is_established ? kIsEstablished : 0));
+                        (probe.requests_reply ? kRequestsReply : 0) |
+                        (claim.scale_age >= kEstablishedAge ? kIsEstablished : 0) |
+                        (claim.is_precise ? kIsPrecise : 0) | kHasScaleAge | (probe.baseline ? kHasBaseline : 0));
   writer.write<int64_t>(probe.send_time.time_since_epoch().count());
   writer.write<int64_t>(echo.send_time.time_since_epoch().count());
   writer.write<uint32_t>(echo.hold_time.count());
@@ -30,6 +50,11 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   writer.write<int32_t>(std::clamp<int64_t>(deviation_ms, INT32_MIN, INT32_MAX));
   writer.write<uint16_t>(claim.generation);
   writer.write<uint8_t>(claim.support_percent);
+  writer.write<uint16_t>(std::chrono::floor<AgeUnits>(std::min(claim.scale_age, kMaxScaleAge)).count());
+  if (!probe.baseline) return;
+  write_distance(writer, probe.baseline->window.min - claim.estimate);
+  write_distance(writer, probe.baseline->window.max - claim.estimate);
+  write_distance(writer, probe.baseline->drift);
 }
 
 std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
@@ -37,16 +62,22 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   const auto flags = reader.read<uint8_t>();
   const Duration send_time{reader.read<int64_t>()};
   const ClockProbe::Echo echo{Instant{Duration{reader.read<int64_t>()}}, Duration{reader.read<uint32_t>()}};
-  ClockClaim claim{.estimate = Duration{reader.read<int64_t>()}, .is_established = (flags & kIsEstablished) != 0};
+  ClockClaim claim{.estimate = Duration{reader.read<int64_t>()}, .is_precise = (flags & kIsPrecise) != 0};
   if (!is_in_clock_range(send_time) || !is_in_clock_range(claim.estimate)) return std::nullopt;
   claim.interval.min = claim.estimate - MarginUnits{reader.read<uint16_t>()};
   claim.interval.max = claim.estimate + MarginUnits{reader.read<uint16_t>()};
   claim.wall_clock_deviation = std::chrono::milliseconds{reader.read<int32_t>()};
   claim.generation = reader.read<uint16_t>();
   claim.support_percent = reader.read<uint8_t>();
-  if (!reader.is_valid()) return std::nullopt;
+  if (flags & kIsEstablished) claim.scale_age = kMaxScaleAge;
+  if (flags & kHasScaleAge) claim.scale_age = AgeUnits{reader.read<uint16_t>()};
 
   ClockProbe probe{.send_time = Instant{send_time}, .requests_reply = (flags & kRequestsReply) != 0};
+  if (flags & kHasBaseline) {
+    const OffsetInterval distances{Duration{reader.read<int32_t>()}, Duration{reader.read<int32_t>()}};
+    probe.baseline = {distances.shift_by(claim.estimate), Duration{reader.read<uint32_t>()}};
+  }
+  if (!reader.is_valid()) return std::nullopt;
   if (flags & kHasEcho) probe.echo = echo;
   if (flags & kHasClaim) probe.claim = claim;
   return probe;

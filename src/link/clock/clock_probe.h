@@ -8,7 +8,10 @@
 
 namespace wovenline {
 
-inline constexpr size_t kClockProbeSize = 40;
+// With a baseline; 42 bytes without.
+inline constexpr size_t kMaxClockProbeSize = 54;
+// The largest scale_age that the format holds.
+inline constexpr Duration kMaxScaleAge = 100ms * UINT16_MAX;
 
 // What a relay states about mesh time, as offsets from one monotonic clock.
 struct ClockClaim {
@@ -20,8 +23,19 @@ struct ClockClaim {
   uint16_t generation = 0;
   // The share of the relay's neighbours that agree with it.
   uint8_t support_percent = 0;
-  // Neighbours have confirmed this clock for some time, so it outweighs those of relays that have just started.
-  bool is_established = false;
+  // How long relays have shared this time scale. An older scale overrides generations and votes, since callers already
+  // depend on it.
+  Duration scale_age{};
+  // The interval is about as narrow as that of a trusted wall clock.
+  bool is_precise = false;
+};
+
+// Where a relay saw a neighbour's estimate while that was precise, as offsets from the relay's own monotonic clock.
+struct LinkBaseline {
+  // From the estimate minus the incoming delay to the estimate plus the outgoing delay.
+  OffsetInterval window;
+  // How far the monotonic clock may have drifted from mesh time since.
+  Duration drift{};
 };
 
 struct ClockProbe {
@@ -37,6 +51,8 @@ struct ClockProbe {
   std::optional<Echo> echo;
   // Absent if its interval is too wide for the format.
   std::optional<ClockClaim> claim;
+  // The sender's baseline of the receiver. It is sent only with a claim.
+  std::optional<LinkBaseline> baseline;
   bool requests_reply = false;
 };
 

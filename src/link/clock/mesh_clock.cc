@@ -5,29 +5,32 @@
 #include <map>
 #include <vector>
 
-#include "link/clock/neighbour_clock.h"
+#include "link/clock/clock_serialization.h"
+#include "link/clock/link_baselines.h"
+#include "link/clock/local_clock.h"
 
 namespace wovenline {
 namespace {
 
-constexpr Duration kStartupTimeout = 1s;   // A handshake and a probe exchange on the longest path.
+// A relay with no state waits for a neighbour on an older time scale: for a handshake on the longest path, and longer
+// while a probe exchange is under way.
+constexpr Duration kMinStartupDuration = 900ms;
+constexpr Duration kMaxStartupDuration = 2s;
 constexpr Duration kReadingLifetime = 2s;  // Twice what MeshClockReading promises.
-// Relays that start together have exchanged probes by then.
-constexpr Duration kEstablishmentDelay = 3s;
-// One established clock outweighs all neighbours that have just started, since callers already depend on it.
-constexpr int kEstablishedWeight = 1000;
+// Ages that differ by less are of one time scale, since a probe may be this old.
+constexpr Duration kScaleAgeTolerance = 2s;
 // A relay that is outvoted corrects itself and reports so within two probe intervals.
 constexpr Duration kDisputeTimeout = 3s;
-// A larger change between two observations is a step: NTP slews by at most 500 ppm.
-constexpr Duration kWallClockStepThreshold = 1ms;
 // How long wall clocks must agree on another time before it is followed. Intervals widen by 12 ms meanwhile.
 constexpr Duration kCorrectionDelay = 120s;
 // Both time scales stay in the interval until the generation has spread and callers' old samples have expired.
 constexpr Duration kTransitionDuration = 2 * OffsetFilter::kWindow + 10s;
 // Past this change, a packet stamped on the other scale appears late or from the future, and is dropped either way.
 constexpr Duration kMaxTransitionDistance = 2s;
+// The interval of an older state has grown by over 60 ms on each side, so the neighbours' baselines are more precise.
+constexpr Duration kMaxStateAge = 10min;
+constexpr uint8_t kStateVersion = 1;
 
-int get_vote_weight(const ClockClaim& claim) { return claim.is_established ? kEstablishedWeight : 1; }
 bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<int16_t>(first - second) > 0; }
 
 }  // namespace
@@ -35,144 +38,189 @@ bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<i
 class MeshClock::Implementation {
  public:
   Implementation(const MeshClockConfig& config, Instant now, MeshTime wall_time)
-      : max_wall_clock_error_(config.max_wall_clock_error),
-        ready_time_(config.expects_neighbours ? now + kStartupTimeout : kDistantPast),
-        update_time_(now),
-        observation_time_(now),
-        wall_offset_(wall_time.time_since_epoch() - now.time_since_epoch()) {
-    adopt_wall_clock();
+      : start_time_(now), is_ready_(!config.expects_neighbours), local_(config.max_wall_clock_error, now, wall_time) {
+    if (restore_state(now, config.saved_state)) observe_wall_clock(now, wall_time);
   }
 
   void observe_wall_clock(Instant now, MeshTime wall_time) {
-    advance_time(now);
-    const Duration offset = wall_time.time_since_epoch() - now.time_since_epoch();
-    const bool has_stepped = std::chrono::abs(offset - wall_offset_) > kWallClockStepThreshold;
-    const Duration max_slew = 2 * get_max_drift(now - observation_time_);
-    wall_offset_ = offset;
-    observation_time_ = now;
-
-    // An estimate that has drifted toward a stepped wall clock confirms nothing, so it must be as precise as one.
-    const bool is_estimate_precise =
-        local_.interval.get_width() <= 2 * (max_wall_clock_error_ + kWallClockStepThreshold);
-    if (!trusts_wall_clock_ && has_stepped && local_.interval.contains(offset)) adopt_wall_clock();
-    trusts_wall_clock_ = (trusts_wall_clock_ || is_estimate_precise) &&
-                         std::chrono::abs(offset - local_.estimate) <= max_wall_clock_error_;
-    if (trusts_wall_clock_) {
-      // The limit on the slew leaves behind a wall clock that drifts faster than an oscillator can.
-      local_.estimate += std::clamp(offset - local_.estimate, -max_slew, max_slew);
-      local_.interval = OffsetInterval::from_point(local_.estimate).widen_by(max_wall_clock_error_);
-    }
+    const Duration elapsed = local_.observe_wall_clock(now, wall_time);
     compare_with_neighbours(now);
+    follow_local_clock(elapsed);
   }
 
-  void write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
-    advance_time(now);
-    local_.wall_clock_deviation = wall_offset_ - local_.estimate;
-    write_clock_probe(writer, neighbours_[neighbour].create_probe(now, local_));
+  void write_probe(Instant now, RelayId id, ByteWriter& writer) {
+    local_.advance_time(now);
+    NeighbourClock& neighbour = neighbours_[id];
+    ClockProbe probe = neighbour.create_probe(now, {.estimate = local_.get_estimate(),
+                                                    .interval = local_.get_interval(),
+                                                    .wall_clock_deviation = local_.get_wall_clock_deviation(),
+                                                    .generation = generation_,
+                                                    .support_percent = support_percent_,
+                                                    .scale_age = get_scale_age(now),
+                                                    .is_precise = local_.is_precise()});
+    if (!is_precise_on_local_scale(now, neighbour.get_claim(now))) probe.baseline = baselines_.find_baseline(now, id);
+    write_clock_probe(writer, probe);
   }
 
-  bool receive_probe(Instant now, RelayId neighbour, Bytes bytes) {
+  bool receive_probe(Instant now, RelayId id, Bytes bytes) {
     const std::optional<ClockProbe> probe = read_clock_probe(bytes);
-    if (!probe || !neighbours_[neighbour].receive_probe(now, *probe)) return false;
-    advance_time(now);
+    if (!probe || !neighbours_[id].receive_probe(now, *probe)) return false;
+    local_.advance_time(now);
     compare_with_neighbours(now);
+    const std::optional<NeighbourClaim> claim = neighbours_[id].get_claim(now);
+    if (claim && is_precise_on_local_scale(now, claim)) {
+      baselines_.record_window(now, id, claim->estimate_window,
+                               local_.is_precise() ? std::optional(local_.get_estimate()) : std::nullopt);
+    }
     return probe->requests_reply;
   }
 
   void remove_neighbour(RelayId neighbour) { neighbours_.erase(neighbour); }
 
   std::optional<MeshClockReading> get_reading(Instant now) const {
-    if (now < ready_time_) return std::nullopt;
-    OffsetInterval interval = local_.interval;
-    if (trusts_wall_clock_) interval = interval.extend_to(get_wall_clock_interval());
+    if (!is_ready_) return std::nullopt;
+    OffsetInterval interval = local_.get_interval_at(now);
     if (tied_interval_) interval = interval.extend_to(*tied_interval_);
     if (now < transition_end_time_) interval = interval.extend_to(previous_interval_);
-    interval = interval.widen_by(get_max_drift(now - update_time_) + get_max_drift(kReadingLifetime));
-    return MeshClockReading{interval.min, interval.max, local_.estimate};
+    interval = interval.widen_by(get_max_drift(kReadingLifetime));
+    return MeshClockReading{interval.min, interval.max, local_.get_estimate()};
   }
 
   double get_forward_delay_share(RelayId neighbour) const {
     const auto entry = neighbours_.find(neighbour);
-    return entry == neighbours_.end() ? 0.5 : entry->second.get_forward_delay_share(local_.estimate);
+    return entry == neighbours_.end() ? 0.5 : entry->second.get_forward_delay_share(local_.get_estimate());
+  }
+
+  ByteVector save_state(Instant now) const {
+    if (!is_ready_) return {};
+    ByteVector state(sizeof kStateVersion + sizeof generation_ + sizeof(int64_t) + LocalClock::kStateSize +
+                     baselines_.get_state_size());
+    ByteWriter writer(state);
+    writer.write<uint8_t>(kStateVersion);
+    writer.write<uint16_t>(generation_);
+    write_duration(writer, get_scale_age(now));
+    local_.write_state(writer);
+    baselines_.write_state(writer);
+    return state;
   }
 
  private:
-  OffsetInterval get_wall_clock_interval() const {
-    return OffsetInterval::from_point(wall_offset_).widen_by(max_wall_clock_error_);
+  bool restore_state(Instant now, Bytes state) {
+    ByteReader reader(state);
+    if (reader.read<uint8_t>() != kStateVersion) return false;
+    const auto generation = reader.read<uint16_t>();
+    const Duration scale_age = read_duration(reader);
+    LocalClock local = local_;
+    local.read_state(reader);
+    LinkBaselines baselines;
+    baselines.read_state(reader);
+    const Duration state_age = now - local.get_update_time();
+    if (!reader.is_complete() || state_age < 0us || state_age > kMaxStateAge) return false;
+    generation_ = generation;
+    if (scale_age > 0us) scale_start_time_ = local.get_update_time() - scale_age;
+    has_checked_scale_ = scale_age > 0us;
+    local_ = local;
+    baselines_ = std::move(baselines);
+    return true;
   }
 
-  void adopt_wall_clock() {
-    local_.estimate = wall_offset_;
-    local_.interval = get_wall_clock_interval();
-    trusts_wall_clock_ = true;
+  Duration get_scale_age(Instant now) const { return std::clamp(now - scale_start_time_, 0us, kMaxScaleAge); }
+
+  bool is_on_local_scale(Instant now, const ClockClaim& claim) const {
+    return claim.generation == generation_ && claim.scale_age + kScaleAgeTolerance >= get_scale_age(now);
   }
 
-  void adopt_claim(const ClockClaim& claim) {
-    trusts_wall_clock_ = false;
-    local_.estimate = claim.estimate;
-    local_.interval = claim.interval;
+  bool is_precise_on_local_scale(Instant now, const std::optional<NeighbourClaim>& claim) const {
+    return claim && claim->is_precise && is_on_local_scale(now, *claim);
   }
 
-  void advance_time(Instant now) {
-    if (now <= update_time_) return;
-    const Duration drift = get_max_drift(now - update_time_);
-    local_.interval = local_.interval.widen_by(drift);
-    previous_interval_ = previous_interval_.widen_by(drift);
-    update_time_ = now;
+  void follow_local_clock(Duration elapsed) {
+    baselines_.follow_local_clock(elapsed,
+                                  local_.trusts_wall_clock() ? std::optional(local_.get_estimate()) : std::nullopt);
   }
 
   void compare_with_neighbours(Instant now) {
+    const bool trusted_wall_clock = local_.trusts_wall_clock();
+    const uint16_t old_generation = generation_;
     collect_claims(now);
-    hold_vote();
-    resolve_lasting_dispute(now);
-    if (!trusts_wall_clock_) narrow_interval();
-    follow_wall_clock_correction(now);
+    const Duration startup_duration = claims_.size() < neighbours_.size() ? kMaxStartupDuration : kMinStartupDuration;
+    if (now - start_time_ >= startup_duration) is_ready_ = is_startup_complete_ = true;
 
-    const auto supporter_count = std::count_if(claims_.begin(), claims_.end(), [&](const ClockClaim& claim) {
-      return claim.interval.contains(local_.estimate);
-    });
-    local_.support_percent = claims_.empty() ? 0 : 100 * supporter_count / claims_.size();
-    if (supporter_count > 0 && !tied_interval_) {
-      ready_time_ = std::min(ready_time_, now);
-      confirmation_time_ = std::min(confirmation_time_, now);
+    for (const NeighbourClaim& claim : claims_) local_.narrow_interval(claim);
+    hold_vote();
+    // Any baseline takes precedence over the assumption that the wall clock is correct.
+    for (const bool has_baseline : {true, false}) {
+      for (const NeighbourClaim& claim : claims_) {
+        if (claim.recovered_estimates.has_value() == has_baseline) local_.check_wall_clock(claim, is_startup_complete_);
+      }
     }
-    local_.is_established = now - confirmation_time_ >= kEstablishmentDelay;
+    resolve_lasting_dispute(now);
+    follow_wall_clock_correction(now);
+    if (local_.trusts_wall_clock() != trusted_wall_clock || generation_ != old_generation) follow_local_clock(0us);
+
+    const int supporter_count = count_votes(local_.get_estimate());
+    support_percent_ = claims_.empty() ? 0 : 100 * supporter_count / claims_.size();
+    if (supporter_count == 0 || tied_interval_) return;
+    scale_start_time_ = std::min(scale_start_time_, now);
+    // Neighbours that have just started too may share the error of the wall clock.
+    is_ready_ = is_ready_ || has_checked_scale_;
   }
 
-  // Joins the newest generation, and fills claims_ with the claims of that generation.
+  // Joins the oldest time scale and its newest generation, and fills claims_ with the claims on that scale.
   void collect_claims(Instant now) {
     claims_.clear();
     for (const auto& entry : neighbours_) {
-      const std::optional<ClockClaim> claim = entry.second.get_claim(now);
-      if (!claim) continue;
-      if (is_newer_generation(claim->generation, local_.generation)) {
-        start_generation(now, claim->generation, claim->estimate);
-        if (claim->interval.contains(wall_offset_)) {
-          adopt_wall_clock();
-        } else {
-          adopt_claim(*claim);
-        }
+      const std::optional<NeighbourClaim> claim = entry.second.get_claim(now);
+      if (!claim || claim->scale_age + kScaleAgeTolerance < get_scale_age(now)) continue;
+      if (claim->scale_age > get_scale_age(now) + kScaleAgeTolerance) {
+        join_older_scale(*claim);
+      } else if (is_newer_generation(claim->generation, generation_)) {
+        join_generation(now, *claim);
       }
-      if (claim->generation == local_.generation) claims_.push_back(*claim);
+      if (claim->generation != generation_) continue;
+      if (claim->scale_age > 0us) scale_start_time_ = std::min(scale_start_time_, now - claim->scale_age);
+      claims_.push_back(*claim);
     }
   }
 
-  void start_generation(Instant now, uint16_t generation, Duration new_estimate) {
-    local_.generation = generation;
-    claims_.clear();
-    dispute_start_time_ = correction_start_time_ = kNever;
-    if (now < ready_time_ || std::chrono::abs(new_estimate - local_.estimate) > kMaxTransitionDistance) {
+  void join_older_scale(const ClockClaim& claim) {
+    set_generation(claim.generation);
+    local_.adopt_claim(claim, true);
+    baselines_ = {};
+    transition_end_time_ = kDistantPast;
+    has_checked_scale_ = true;
+  }
+
+  void join_generation(Instant now, const NeighbourClaim& claim) {
+    if (!claim.has_moved && claim.interval.contains(local_.get_estimate())) return set_generation(claim.generation);
+    start_generation(now, claim.generation, claim.interval);
+    local_.adopt_claim(claim, local_.trusts_wall_clock() || local_.may_assume_wall_clock());
+  }
+
+  // For a generation that moves mesh time to somewhere in new_interval.
+  void start_generation(Instant now, uint16_t generation, const OffsetInterval& new_interval) {
+    set_generation(generation);
+    const Duration distance = new_interval.extend_to(local_.get_interval()).get_width();
+    baselines_.add_drift(distance);
+    if (!is_ready_ || distance > kMaxTransitionDistance) {
       transition_end_time_ = kDistantPast;
       return;
     }
-    previous_interval_ = now < transition_end_time_ ? previous_interval_.extend_to(local_.interval) : local_.interval;
+    const OffsetInterval interval = local_.get_interval();
+    previous_interval_ = (now < transition_end_time_ ? previous_interval_.extend_to(interval) : interval)
+                             .widen_by(get_max_drift(kTransitionDuration));
     transition_end_time_ = now + kTransitionDuration;
   }
 
+  void set_generation(uint16_t generation) {
+    generation_ = generation;
+    claims_.clear();
+    dispute_start_time_ = correction_start_time_ = kNever;
+  }
+
   int count_votes(Duration offset) const {
-    int vote_count = 0;
-    for (const ClockClaim& claim : claims_) vote_count += claim.interval.contains(offset) ? get_vote_weight(claim) : 0;
-    return vote_count;
+    return std::count_if(claims_.begin(), claims_.end(),
+                         [&](const ClockClaim& claim) { return claim.interval.contains(offset); });
   }
 
   // Each neighbour votes for every offset in its interval, so a distant one, which cannot tell two offsets apart,
@@ -181,7 +229,7 @@ class MeshClock::Implementation {
     const ClockClaim* challenger = nullptr;
     int challenger_votes = 0;
     for (const ClockClaim& claim : claims_) {
-      if (claim.interval.contains(local_.estimate)) continue;
+      if (claim.interval.contains(local_.get_estimate())) continue;
       const int vote_count =
           std::max({count_votes(claim.interval.min), count_votes(claim.estimate), count_votes(claim.interval.max)});
       if (!challenger || vote_count > challenger_votes ||
@@ -192,8 +240,8 @@ class MeshClock::Implementation {
     }
     tied_interval_.reset();
     if (!challenger) return;
-    const int local_votes = get_vote_weight(local_) + count_votes(local_.estimate);
-    if (challenger_votes > local_votes) adopt_claim(*challenger);
+    const int local_votes = 1 + count_votes(local_.get_estimate());
+    if (challenger_votes > local_votes) local_.adopt_claim(*challenger, true);
     if (challenger_votes == local_votes) tied_interval_ = challenger->interval;
   }
 
@@ -201,26 +249,17 @@ class MeshClock::Implementation {
   // then the one with the earlier time, under which no ticket expires early.
   void resolve_lasting_dispute(Instant now) {
     const bool prevails = std::any_of(claims_.begin(), claims_.end(), [&](const ClockClaim& claim) {
-      if (claim.interval.overlaps(local_.interval)) return false;
-      if (claim.support_percent != local_.support_percent) return local_.support_percent > claim.support_percent;
-      return local_.estimate < claim.estimate;
+      if (claim.interval.overlaps(local_.get_interval())) return false;
+      if (claim.support_percent != support_percent_) return support_percent_ > claim.support_percent;
+      return local_.get_estimate() < claim.estimate;
     });
     dispute_start_time_ = prevails ? std::min(dispute_start_time_, now) : kNever;
-    if (now - dispute_start_time_ >= kDisputeTimeout) start_generation(now, local_.generation + 1, local_.estimate);
-  }
-
-  // Without a wall clock the interval grows by the drift, until that of an agreeing neighbour is narrower.
-  void narrow_interval() {
-    for (const ClockClaim& claim : claims_) {
-      if (claim.interval.contains(local_.estimate) && claim.interval.get_width() < local_.interval.get_width()) {
-        adopt_claim(claim);
-      }
-    }
+    if (now - dispute_start_time_ >= kDisputeTimeout) set_generation(generation_ + 1);
   }
 
   // One dissenter is tolerated among four or more relays, so that one broken wall clock cannot block a correction.
   bool do_wall_clocks_agree() const {
-    const Duration deviation = wall_offset_ - local_.estimate;
+    const Duration deviation = local_.get_wall_clock_deviation();
     const Duration tolerance = std::chrono::abs(deviation) / 2;
     const auto dissenter_count = std::count_if(claims_.begin(), claims_.end(), [&](const ClockClaim& claim) {
       const Duration saturation = std::chrono::milliseconds{INT32_MAX};
@@ -229,27 +268,38 @@ class MeshClock::Implementation {
     return dissenter_count <= (claims_.size() >= 3 ? 1 : 0);
   }
 
-  void follow_wall_clock_correction(Instant now) {
-    const bool is_pending = !trusts_wall_clock_ && do_wall_clocks_agree();
-    correction_start_time_ = is_pending ? std::min(correction_start_time_, now) : kNever;
-    if (now - correction_start_time_ < kCorrectionDelay) return;
-    start_generation(now, local_.generation + 1, wall_offset_);
-    adopt_wall_clock();
+  // If no relay trusts a wall clock, all intervals grow without limit. The narrowest then starts a new time scale.
+  bool is_best_of_imprecise_clocks() const {
+    const OffsetInterval& interval = local_.get_interval();
+    return !local_.is_precise() && interval.contains(local_.get_estimate() + local_.get_wall_clock_deviation()) &&
+           std::all_of(claims_.begin(), claims_.end(), [&](const NeighbourClaim& claim) {
+             return !claim.is_precise && claim.source_width > interval.get_width();
+           });
   }
 
-  const Duration max_wall_clock_error_;
-  Instant ready_time_;
-  Instant confirmation_time_ = kNever;
-  // local_.interval and previous_interval_ hold at this time.
-  Instant update_time_;
-  ClockClaim local_;
+  void follow_wall_clock_correction(Instant now) {
+    const bool is_pending = !local_.trusts_wall_clock() && (do_wall_clocks_agree() || is_best_of_imprecise_clocks());
+    correction_start_time_ = is_pending ? std::min(correction_start_time_, now) : kNever;
+    if (now - correction_start_time_ < kCorrectionDelay) return;
+    start_generation(now, generation_ + 1,
+                     OffsetInterval::from_point(local_.get_estimate() + local_.get_wall_clock_deviation()));
+    local_.adopt_wall_clock();
+  }
 
-  Instant observation_time_;
-  Duration wall_offset_;
-  bool trusts_wall_clock_ = true;
+  const Instant start_time_;
+  bool is_ready_;
+  bool is_startup_complete_ = false;
+  // The time scale comes from a saved state or from an older neighbour, and not only from the wall clock.
+  bool has_checked_scale_ = false;
+  LocalClock local_;
+  // When a neighbour first confirmed the time scale, on any relay.
+  Instant scale_start_time_ = kNever;
+  uint16_t generation_ = 0;
+  uint8_t support_percent_ = 0;
 
   std::map<RelayId, NeighbourClock> neighbours_;
-  std::vector<ClockClaim> claims_;
+  LinkBaselines baselines_;
+  std::vector<NeighbourClaim> claims_;
   std::optional<OffsetInterval> tied_interval_;
   Instant dispute_start_time_ = kNever;
   Instant correction_start_time_ = kNever;
@@ -275,5 +325,7 @@ std::optional<MeshClockReading> MeshClock::get_reading(Instant now) const { retu
 double MeshClock::get_forward_delay_share(RelayId neighbour) const {
   return implementation_->get_forward_delay_share(neighbour);
 }
+
+ByteVector MeshClock::save_state(Instant now) const { return implementation_->save_state(now); }
 
 }  // namespace wovenline

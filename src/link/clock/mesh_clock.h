@@ -10,11 +10,16 @@
 
 namespace wovenline {
 
+// How often a relay saves its clock's state. An older state is as valid, but its interval is wider.
+inline constexpr Duration kClockStateInterval = 5s;
+
 struct MeshClockConfig {
   // The largest error of a wall clock that NTP keeps in order. It is charged to each packet's deadline.
   Duration max_wall_clock_error = 5ms;
   // False for a relay that is configured as the whole mesh, and so has no neighbour to wait for.
   bool expects_neighbours = true;
+  // From save_state of an earlier process on the same monotonic clock. Ignored if it is malformed or too old.
+  ByteVector saved_state;
 };
 
 // Converts local time to mesh time. A copy stays correct for at least a second, so workers can hold their own.
@@ -44,12 +49,15 @@ class MeshClock {
   void write_probe(Instant now, RelayId neighbour, ByteWriter& writer);
   // Returns true if a probe should be sent back at once.
   bool receive_probe(Instant now, RelayId neighbour, Bytes probe);
+  // Discards the probe exchange, but not the link's baseline.
   void remove_neighbour(RelayId neighbour);
 
   // nullopt until the clock has been checked; the relay accepts no caller until then.
   std::optional<MeshClockReading> get_reading(Instant now) const;
   // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
   double get_forward_delay_share(RelayId neighbour) const;
+  // Empty until there is a reading.
+  ByteVector save_state(Instant now) const;
 
  private:
   class Implementation;

@@ -39,24 +39,32 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
                                .remote_upper_bound = remote_receive_time.time_since_epoch(),
                                .remote_lower_bound = probe.send_time.time_since_epoch(),
                                .reply_time = now});
+  has_moved_ = !claim_ || !probe.claim || std::chrono::abs(probe.claim->estimate - claim_->estimate) > 1ms;
   claim_ = probe.claim;
+  claim_time_ = now;
+  baseline_ = probe.baseline;
   return true;
 }
 
-std::optional<ClockClaim> NeighbourClock::get_claim(Instant now) const {
+std::optional<NeighbourClaim> NeighbourClock::get_claim(Instant now) const {
   const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
   if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
-  ClockClaim claim = *claim_;
+  NeighbourClaim claim{*claim_, claim_->interval.get_width(), offset->shift_by(claim_->estimate), has_moved_};
+  claim.scale_age = std::min(claim.scale_age + (now - claim_time_), kMaxScaleAge);
   claim.estimate += offset->get_midpoint();
   claim.interval = (claim.interval + *offset).widen_by(get_max_drift(now - exchange_time_));
+  if (baseline_) {
+    claim.recovered_estimates = OffsetInterval::from_point(baseline_->window.min + offset->max)
+                                    .extend_to(OffsetInterval::from_point(baseline_->window.max + offset->min));
+    claim.baseline_drift = baseline_->drift;
+  }
   return claim;
 }
 
 double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {
   // The fastest recent probe in each direction, since one that was queued or retransmitted says nothing of the path.
   OffsetInterval offset = recent_offsets_.front();
-  for (const OffsetInterval& other : recent_offsets_)
-    offset = {std::max(offset.min, other.min), std::min(offset.max, other.max)};
+  for (const OffsetInterval& other : recent_offsets_) offset = offset.intersect_with(other);
   if (!claim_ || offset.get_width() <= 0us) return 0.5;
   const Duration forward_delay = offset.max + claim_->estimate - local_estimate;
   const double share = to_seconds(forward_delay) / to_seconds(offset.get_width());

@@ -7,6 +7,19 @@
 
 namespace wovenline {
 
+// A neighbour's claim on the local monotonic clock. The interval includes the uncertainty of the translation.
+struct NeighbourClaim : ClockClaim {
+  // The width of the interval at the neighbour.
+  Duration source_width{};
+  // From the estimate minus the incoming delay to the estimate plus the outgoing delay.
+  OffsetInterval estimate_window;
+  // The estimate changed by over a millisecond from the previous claim, or there was none.
+  bool has_moved = true;
+  // By the neighbour's baseline: the local estimate if the outgoing delay is unchanged, and if the incoming one is.
+  std::optional<OffsetInterval> recovered_estimates;
+  Duration baseline_drift{};
+};
+
 // The probe exchange with one neighbour. It translates the neighbour's claim to the local monotonic clock.
 class NeighbourClock {
  public:
@@ -14,8 +27,8 @@ class NeighbourClock {
   // Returns false for a duplicated or reordered probe, which is ignored.
   bool receive_probe(Instant now, const ClockProbe& probe);
 
-  // The interval includes the uncertainty of the translation. nullopt without a recent claim.
-  std::optional<ClockClaim> get_claim(Instant now) const;
+  // nullopt without a recent claim.
+  std::optional<NeighbourClaim> get_claim(Instant now) const;
   double get_forward_delay_share(Duration local_estimate) const;
 
  private:
@@ -30,6 +43,9 @@ class NeighbourClock {
   // The start of the newest exchange, which precedes claim_.
   Instant exchange_time_ = kDistantPast;
   std::optional<ClockClaim> claim_;
+  Instant claim_time_ = kDistantPast;
+  bool has_moved_ = true;
+  std::optional<LinkBaseline> baseline_;
 };
 
 }  // namespace wovenline

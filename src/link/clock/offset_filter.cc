@@ -39,9 +39,7 @@ void OffsetFilter::add_exchange(const TimestampExchange& exchange) {
 
 std::optional<OffsetInterval> OffsetFilter::get_interval(Instant local_time) const {
   if (!windows_) return std::nullopt;
-  const OffsetInterval current = windows_->front().get_interval(local_time);
-  const OffsetInterval previous = windows_->back().get_interval(local_time);
-  return OffsetInterval{std::max(current.min, previous.min), std::min(current.max, previous.max)};
+  return windows_->front().get_interval(local_time).intersect_with(windows_->back().get_interval(local_time));
 }
 
 }  // namespace wovenline

@@ -35,6 +35,11 @@ struct OffsetInterval {
   OffsetInterval extend_to(const OffsetInterval& other) const {
     return {std::min(min, other.min), std::max(max, other.max)};
   }
+  // The width is negative if other does not overlap.
+  OffsetInterval intersect_with(const OffsetInterval& other) const {
+    return {std::max(min, other.min), std::min(max, other.max)};
+  }
+  OffsetInterval shift_by(Duration distance) const { return {min + distance, max + distance}; }
   OffsetInterval operator+(const OffsetInterval& other) const { return {min + other.min, max + other.max}; }
 };
 

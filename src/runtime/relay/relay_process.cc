@@ -6,6 +6,7 @@
 
 #include "common/input_error.h"
 #include "net/clocks.h"
+#include "runtime/relay/clock_state_file.h"
 #include "runtime/relay/relay_admin.h"
 #include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
@@ -92,15 +93,18 @@ std::vector<UdpSockets> open_worker_sockets(const RelayProcessConfig& config) {
 
 class RelayProcess {
  public:
-  explicit RelayProcess(const RelayProcessConfig& config) : config_(config) {
+  explicit RelayProcess(const RelayProcessConfig& config)
+      : config_(config), clock_state_file_(config.clock_state_file) {
     std::vector<UdpSockets> worker_sockets = open_worker_sockets(config);
     if (config.has_tls_fallback) tls_listener_ = std::make_unique<TlsListener>(config.listen_addresses);
     for (UdpSockets& sockets : worker_sockets) {
       workers_.push_back(std::make_unique<RelayWorker>(workers_.size(), std::move(sockets), config.receive_batch_delay,
                                                        tls_listener_.get()));
     }
+    RelayConfig relay_config = config.relay;
+    relay_config.saved_clock_state = clock_state_file_.load_state();
     const ClockReading reading = read_clocks(config.wall_clock_offset_file);
-    relay_.emplace(config.relay, reading.now, reading.wall_time, entropy_,
+    relay_.emplace(relay_config, reading.now, reading.wall_time, entropy_,
                    [this](size_t index) { workers_[index]->wake_worker(); });
     reporter_.emplace(config, *relay_);
     if (config.admin_address) start_admin_server(*config.admin_address);
@@ -117,6 +121,7 @@ class RelayProcess {
     for (bool is_draining = false; !is_draining || !relay_->is_drained();) {
       const ClockReading reading = read_clocks(config_.wall_clock_offset_file);
       relay_->observe_wall_clock(reading.now, reading.wall_time);
+      clock_state_file_.save_state_if_due(reading.now, *relay_);
       if (reading.now >= next_report_time) {
         reporter_->send_report();
         log_stalls();
@@ -206,6 +211,7 @@ class RelayProcess {
   const RelayProcessConfig& config_;
   SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP};
   SystemEntropy entropy_;
+  ClockStateFile clock_state_file_;
   std::unique_ptr<TlsListener> tls_listener_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
   std::vector<uint64_t> logged_stall_counts_;

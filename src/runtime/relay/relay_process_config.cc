@@ -101,6 +101,14 @@ void read_control_settings(const TomlTable& root, RelayProcessConfig& config) {
   }
 }
 
+// systemd names a writable directory, and keeps the configuration's read-only.
+std::filesystem::path choose_clock_state_file(const TomlTable& root, const std::filesystem::path& config_file) {
+  if (root.has_key("clock_state_file")) return root.get_path("clock_state_file");
+  const char* runtime_directory = secure_getenv("RUNTIME_DIRECTORY");
+  const std::filesystem::path directory = runtime_directory != nullptr ? runtime_directory : config_file.parent_path();
+  return directory / (config_file.stem().string() + ".clock");
+}
+
 }  // namespace
 
 RelayProcessConfig load_relay_config(const std::filesystem::path& path) {
@@ -113,6 +121,7 @@ RelayProcessConfig load_relay_config(const std::filesystem::path& path) {
   read_socket_settings(root, config);
   read_control_settings(root, config);
   if (root.has_key("admin_listen")) config.admin_address = root.get_address("admin_listen");
+  config.clock_state_file = choose_clock_state_file(root, path);
   config.wall_clock_offset_file = root.get_optional_path("wall_clock_offset_file");
   config.key_file = root.get_path("key_file");
   root.reject_unknown_keys();

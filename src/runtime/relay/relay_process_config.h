@@ -19,6 +19,7 @@ struct RelayProcessConfig {
   std::vector<std::string> control_urls;
   HttpClientConfig control_client;
   std::optional<SocketAddress> admin_address;
+  std::filesystem::path clock_state_file;
   std::filesystem::path wall_clock_offset_file;
 };
 

@@ -11,6 +11,7 @@ struct FaultSearchOptions {
   size_t thread_count = 1;
   // It exists, and gets seed-N.toml for each failing seed.
   std::filesystem::path output_directory;
+  bool adds_clock_faults = false;
 };
 
 // Plays one scenario on one thread.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "common/random.h"
@@ -23,7 +24,7 @@ constexpr int kMaxEventCount = 6;
 // Each statement draws at most once, because the order in which function arguments are evaluated is unspecified.
 class ScenarioGenerator {
  public:
-  explicit ScenarioGenerator(uint64_t seed) : random_(seed) {
+  ScenarioGenerator(uint64_t seed, bool adds_clock_faults) : random_(seed) {
     add_line("duration_s = {}\nwarmup_s = 3\nseed = {}", kDurationSeconds, seed);
     add_regions();
     add_mesh();
@@ -31,6 +32,7 @@ class ScenarioGenerator {
     group_count_ = draw_integer(1, kMaxGroupCount);
     for (int group = 0; group < group_count_; ++group) add_group(group);
     for (int count = draw_integer(1, kMaxEventCount); count > 0; --count) add_event();
+    if (adds_clock_faults) add_clock_faults();
   }
 
   const std::string& get_text() const { return text_; }
@@ -163,14 +165,12 @@ class ScenarioGenerator {
   void add_event() {
     // A quarter of the faults start together with the one before.
     if (start_tenths_ == 0 || !random_.draw_chance(0.25)) start_tenths_ = draw_integer(10, 10 * kLastFaultStartSeconds);
-    add_line("\n[[events]]\nat_s = {}", start_tenths_ / 10.0);
     const auto action = draw_element<std::string_view>(
         {"set_link", "set_link", "set_link", "cut_link", "cut_link", "cut_link", "kill", "kill", "kill", "pause",
          "drain", "brownout", "partition", "set_access", "rebind", "step_clock", "black_hole"});
-    if (action != "rebind" && random_.draw_chance(0.7)) {
-      add_line("until_s = {}", (start_tenths_ + draw_integer(2, 90)) / 10.0);
-    }
-    add_line("action = \"{}\"", action);
+    std::optional<int> end_tenths;
+    if (action != "rebind" && random_.draw_chance(0.7)) end_tenths = start_tenths_ + draw_integer(2, 90);
+    start_event(action, start_tenths_, end_tenths);
     if (action == "set_link" || action == "cut_link") {
       add_link_names();
     } else if (action == "brownout") {
@@ -186,6 +186,61 @@ class ScenarioGenerator {
     if (action == "set_link" || action == "brownout" || action == "set_access") add_fault_conditions();
   }
 
+  // Times are in tenths of a second. An event without end_tenths is never undone.
+  void start_event(std::string_view action, int start_tenths, std::optional<int> end_tenths) {
+    add_line("\n[[events]]\nat_s = {}", start_tenths / 10.0);
+    if (end_tenths) add_line("until_s = {}", *end_tenths / 10.0);
+    add_line("action = \"{}\"", action);
+  }
+
+  std::optional<int> draw_end_time(double chance, int earliest_tenths) {
+    if (!random_.draw_chance(chance)) return std::nullopt;
+    return earliest_tenths + draw_integer(1, 60);
+  }
+
+  // One or two restarts, one after the other, so that a neighbour outlives each reboot.
+  void add_clock_faults() {
+    int time_tenths = draw_integer(10, 50);
+    for (int count = draw_integer(1, 2); count > 0; --count) time_tenths = add_wrong_clock_restart(time_tenths) + 30;
+  }
+
+  // Returns the time at which the relays start again.
+  int add_wrong_clock_restart(int stop_tenths) {
+    const int start_tenths = stop_tenths + draw_integer(2, 30);
+    const int region = random_.draw_below(relay_counts_.size());
+    const std::string target = random_.draw_chance(0.7) ? get_region_name(region) : draw_relay(region);
+    for (int count = draw_element<int>({0, 1, 1, 1, 2}); count > 0; --count) {
+      const int step_tenths = draw_integer(0, start_tenths - 1);
+      start_event("step_clock", step_tenths, draw_end_time(0.3, start_tenths));
+      const int size_ms = random_.draw_chance(0.2) ? draw_element<int>({1500, 3'600'000}) : draw_integer(5, 300);
+      add_line("target = \"{}\"\noffset_ms = {}", target, random_.draw_chance(0.5) ? size_ms : -size_ms);
+    }
+    const bool is_drain = random_.draw_chance(0.15);
+    start_event(is_drain ? "drain" : "kill", stop_tenths, start_tenths);
+    add_line("target = \"{}\"", target);
+    if (!is_drain && random_.draw_chance(0.5)) add_line("disk = \"empty\"");
+    if (random_.draw_chance(0.8)) add_delay_near_deadline(region, start_tenths);
+    return start_tenths;
+  }
+
+  // A wrong clock shows only on a packet that is slightly late. The routes change before, during or after the outage.
+  void add_delay_near_deadline(int region, int restart_tenths) {
+    const int start_tenths = draw_integer(0, restart_tenths + 40);
+    const std::optional<int> end_tenths = draw_end_time(0.5, std::max(start_tenths, restart_tenths));
+    const int long_delay_ms = draw_integer(300, 420);
+    const int other_delay_ms = draw_element<int>({3, 30, 120, long_delay_ms});
+    const bool is_outgoing_longer = random_.draw_chance(0.5);
+    const int jitter_ms = draw_element<int>({0, 10, 90});
+    for (const auto& [first, second] : links_) {
+      if (first != region && second != region) continue;
+      start_event("set_link", start_tenths, end_tenths);
+      add_line(R"(between = ["{}", "{}"])", get_region_name(region), get_region_name(first + second - region));
+      add_line("delay_ms = {}\nreverse_delay_ms = {}\njitter_ms = {}",
+               is_outgoing_longer ? long_delay_ms : other_delay_ms, is_outgoing_longer ? other_delay_ms : long_delay_ms,
+               jitter_ms);
+    }
+  }
+
   Random random_;
   std::string text_;
   std::vector<int> relay_counts_;
@@ -197,6 +252,8 @@ class ScenarioGenerator {
 
 }  // namespace
 
-std::string generate_scenario(uint64_t seed) { return ScenarioGenerator(seed).get_text(); }
+std::string generate_scenario(uint64_t seed, bool adds_clock_faults) {
+  return ScenarioGenerator(seed, adds_clock_faults).get_text();
+}
 
 }  // namespace wovenline

@@ -1,0 +1,79 @@
+#include "link/clock/link_baselines.h"
+
+#include "link/clock/clock_serialization.h"
+
+namespace wovenline {
+namespace {
+
+// Outlasts a reboot. A relay that is absent for longer may be another machine, with other routes.
+constexpr Duration kBaselineLifetime = 1h;
+// Five times the neighbours of a relay in the largest mesh.
+constexpr size_t kMaxEntryCount = 256;
+constexpr size_t kEntryStateSize = sizeof(RelayId) + 1 + 6 * sizeof(int64_t);
+
+}  // namespace
+
+void LinkBaselines::record_window(Instant now, RelayId neighbour, const OffsetInterval& window,
+                                  std::optional<Duration> local_estimate) {
+  Entry& entry = entries_[neighbour] = {.baseline = {window}, .contact_time = now};
+  if (local_estimate) entry.delays = window.shift_by(-*local_estimate);
+  if (entries_.size() <= kMaxEntryCount) return;
+  entries_.erase(std::min_element(entries_.begin(), entries_.end(), [](const auto& first, const auto& second) {
+    return first.second.contact_time < second.second.contact_time;
+  }));
+}
+
+void LinkBaselines::follow_local_clock(Duration elapsed, std::optional<Duration> trusted_estimate) {
+  add_drift(get_max_drift(elapsed));
+  if (!trusted_estimate) return;
+  for (auto& [neighbour, entry] : entries_) {
+    if (entry.delays) entry.baseline = {entry.delays->shift_by(*trusted_estimate)};
+  }
+}
+
+void LinkBaselines::add_drift(Duration distance) {
+  // The limit prevents an overflow; a baseline confirms nothing long before it.
+  for (auto& [neighbour, entry] : entries_) {
+    entry.baseline.drift = std::min<Duration>(entry.baseline.drift + distance, 1h);
+  }
+}
+
+std::optional<LinkBaseline> LinkBaselines::find_baseline(Instant now, RelayId neighbour) {
+  const auto entry = entries_.find(neighbour);
+  if (entry == entries_.end()) return std::nullopt;
+  if (now - entry->second.contact_time > kBaselineLifetime) {
+    entries_.erase(entry);
+    return std::nullopt;
+  }
+  entry->second.contact_time = now;
+  return entry->second.baseline;
+}
+
+size_t LinkBaselines::get_state_size() const { return sizeof(uint16_t) + entries_.size() * kEntryStateSize; }
+
+void LinkBaselines::write_state(ByteWriter& writer) const {
+  writer.write<uint16_t>(entries_.size());
+  for (const auto& [neighbour, entry] : entries_) {
+    writer.write<RelayId>(neighbour);
+    write_interval(writer, entry.baseline.window);
+    write_duration(writer, entry.baseline.drift);
+    write_duration(writer, entry.contact_time.time_since_epoch());
+    writer.write<uint8_t>(entry.delays ? 1 : 0);
+    write_interval(writer, entry.delays.value_or(OffsetInterval{}));
+  }
+}
+
+void LinkBaselines::read_state(ByteReader& reader) {
+  const size_t entry_count = reader.read<uint16_t>();
+  if (entry_count > kMaxEntryCount) return reader.invalidate();
+  for (size_t index = 0; index < entry_count; ++index) {
+    Entry& entry = entries_[reader.read<RelayId>()];
+    entry.baseline = {read_interval(reader), read_duration(reader)};
+    entry.contact_time = Instant{read_duration(reader)};
+    const bool has_delays = reader.read<uint8_t>() != 0;
+    const OffsetInterval delays = read_interval(reader);
+    if (has_delays) entry.delays = delays;
+  }
+}
+
+}  // namespace wovenline
