@@ -130,9 +130,7 @@ std::optional<pid_t> NodeProcess::get_pid() const {
 }
 
 Duration NodeProcess::read_cpu_time() {
-  clockid_t clock_id{};
-  const bool has_clock = process_ && clock_getcpuclockid(process_->get_pid(), &clock_id) == 0;
-  return ended_cpu_time_ + (has_clock ? read_clock(clock_id) : 0us);
+  return ended_cpu_time_ + (process_ ? read_process_cpu_time(process_->get_pid()) : 0us);
 }
 
 double NodeProcess::read_peak_memory_mib() {

@@ -1,12 +1,11 @@
 #include <fmt/core.h>
 
-#include <fstream>
 #include <iostream>
 
 #include "common/input_error.h"
 #include "lab/checker/record_codec.h"
+#include "lab/cluster/machine_results.h"
 #include "lab/cluster/scenario_session.h"
-#include "lab/report/report.h"
 #include "lab/scenario/scenario_parser.h"
 
 namespace wovenline {
@@ -16,30 +15,6 @@ using nlohmann::json;
 
 // The shell's exit status after signal N is this plus N.
 constexpr int kSignalStatusBase = 128;
-// From here on, the hypervisor is a likely cause of lateness.
-constexpr double kNotableStealPercent = 5;
-
-// The CPU time that the hypervisor has withheld since boot, per core: the eighth number of /proc/stat.
-Duration read_steal_time() {
-  std::ifstream statistics("/proc/stat");
-  std::string label;
-  std::array<double, 8> ticks{};
-  statistics >> label;
-  for (double& value : ticks) statistics >> value;
-  return from_seconds(ticks.back() / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN));
-}
-
-// Adds up the local relays.
-RelayResourceUsage read_relay_usage(Cluster& cluster) {
-  RelayResourceUsage usage;
-  for (RelayIndex relay = 0; relay < cluster.get_scenario().relays.size(); ++relay) {
-    if (NodeProcess* process = cluster.find_node(relay)) {
-      usage.cpu_seconds += to_seconds(process->read_cpu_time());
-      usage.max_memory_mib = std::max(usage.max_memory_mib, process->read_peak_memory_mib());
-    }
-  }
-  return usage;
-}
 
 // Plays the scenario, and returns this machine's record and the rest of its results.
 std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
@@ -50,25 +25,16 @@ std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
     if (session.has_load_ended()) record = session.take_record();
   };
   while (cluster.get_scenario_time() < 0us) run_once(0us);
-  const RelayResourceUsage start_usage = read_relay_usage(cluster);
-  const Duration start_steal_time = read_steal_time();
+  const MachineUsage start_usage = read_machine_usage(cluster);
   while (cluster.get_scenario_time() < cluster.get_scenario().duration) run_once(cluster.get_scenario().duration);
-  const RelayResourceUsage end_usage = read_relay_usage(cluster);
-  std::vector<std::string> warnings = cluster.get_warnings();
-  const double steal_percent = 100.0 * (read_steal_time() - start_steal_time) / cluster.get_scenario().duration;
-  if (steal_percent >= kNotableStealPercent) {
-    warnings.push_back(fmt::format("The hypervisor withheld {:.0f}% of machine {}'s CPU time", steal_percent,
-                                   cluster.get_layout().get_local_index()));
-  }
+  json results = describe_machine(cluster, start_usage, read_machine_usage(cluster));
   while (!record) run_once(Duration::max());
   // The other machines' callers need this machine's nodes until they have checked their admissions.
   cluster.get_machines().gather_values("load", "");
   cluster.get_machines().broadcast_value("load", "");
-  return {std::move(*record), json{{"emulator", cluster.get_emulator().post_request("/results")},
-                                   {"relay_cpu_seconds", end_usage.cpu_seconds - start_usage.cpu_seconds},
-                                   {"max_relay_mib", end_usage.max_memory_mib},
-                                   {"clock_error_ms", to_milliseconds(cluster.get_machines().get_max_clock_error())},
-                                   {"warnings", warnings}}};
+  results["emulator"] = cluster.get_emulator().post_request("/results");
+  results["load_health"] = record->load_health;
+  return {std::move(*record), std::move(results)};
 }
 
 // Machine 0 ends up with the records of all machines in record.
@@ -81,39 +47,6 @@ void gather_records(Cluster& cluster, RunRecord& record) {
       throw std::runtime_error(fmt::format("machine {} was lost with its callers' record", machine));
     record.merge_record(decode_run_record(*std::exchange(contents[machine], {})));
   }
-}
-
-void merge_machine_results(const std::vector<std::optional<std::string>>& shares, WireCounters& wire,
-                           RunResults& results) {
-  results.wire = &wire;
-  RelayResourceUsage& usage = results.resource_usage.emplace();
-  double emulator_cpu_seconds = 0;
-  double clock_error_ms = 0;
-  for (MachineIndex machine = 0; machine < shares.size(); ++machine) {
-    if (!shares[machine]) {
-      results.wire = nullptr;
-      results.notes.push_back(fmt::format(
-          "Machine {} was lost. The wire fields are null, routes are not verified, and its relays' CPU is missing.",
-          machine));
-      continue;
-    }
-    const json share = json::parse(*shares[machine]);
-    wire.merge_json(share.at("emulator").at("wire"));
-    results.emulator_health.merge_health(share.at("emulator").at("health").get<ToolHealth>());
-    emulator_cpu_seconds += share.at("emulator").at("cpu_seconds").get<double>();
-    usage.cpu_seconds += share.at("relay_cpu_seconds").get<double>();
-    usage.max_memory_mib = std::max(usage.max_memory_mib, share.at("max_relay_mib").get<double>());
-    clock_error_ms = std::max(clock_error_ms, share.at("clock_error_ms").get<double>());
-    for (const json& warning : share.at("warnings")) results.notes.push_back(warning.get<std::string>() + ".");
-  }
-  results.extra_fields["machines"] = {{"count", shares.size()},
-                                      {"clock_error_bound_ms", clock_error_ms},
-                                      {"emulator_cpu_seconds", emulator_cpu_seconds},
-                                      {"emulator_datagram_count", results.emulator_health.packet_count}};
-  if (shares.size() == 1) return;
-  results.notes.push_back(
-      fmt::format("{} machines, each within {:.2f} ms of machine 0's clock. Both callers of a call read one clock.",
-                  shares.size(), clock_error_ms));
 }
 
 }  // namespace
@@ -138,7 +71,9 @@ int run_scenario(const ClusterOptions& options) {
     merge_machine_results(shares, wire, results);
     if (options.bypasses_emulator) {
       results.wire = nullptr;
-      results.notes.emplace_back("Datagrams bypassed the emulator. No link condition applied to them, the wire fields are null, and routes are not verified.");
+      results.notes.emplace_back(
+          "Datagrams bypassed the emulator. No link condition applied to them, the wire fields are null, and routes "
+          "are not verified.");
     }
   } catch (const Interruption& interruption) {
     std::cerr << "interrupted; no report was written\n";

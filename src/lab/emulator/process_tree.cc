@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "net/clocks.h"
+
 namespace wovenline {
 namespace {
 
@@ -37,6 +39,11 @@ bool has_open_socket(pid_t pid, ino_t inode) {
     std::error_code error;
     return std::filesystem::read_symlink(descriptor, error) == link_target;
   });
+}
+
+Duration read_process_cpu_time(pid_t pid) {
+  clockid_t clock_id{};
+  return clock_getcpuclockid(pid, &clock_id) == 0 ? read_clock(clock_id) : 0us;
 }
 
 }  // namespace wovenline

@@ -5,11 +5,15 @@
 
 #include <vector>
 
+#include "common/units.h"
+
 namespace wovenline {
 
 // pid, then its descendants.
 std::vector<pid_t> list_process_tree(pid_t pid);
 
 bool has_open_socket(pid_t pid, ino_t inode);
+// User and system time; zero once the process has been reaped.
+Duration read_process_cpu_time(pid_t pid);
 
 }  // namespace wovenline

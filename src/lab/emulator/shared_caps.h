@@ -15,9 +15,9 @@
 
 namespace wovenline {
 
-// A smaller cap is applied by one machine, exactly. From this rate on, the parts of 64 machines still hold several
-// datagrams each in a queue of 50 ms.
-inline constexpr DataRate kMinSharedCapacity = DataRate::from_mbit_s(100);
+// A smaller cap is applied by one machine, exactly: about 20,000 datagrams/s beside its own work. Dividing a cap
+// lengthens the delay of a burst (journal/several-machines.md).
+inline constexpr DataRate kMinSharedCapacity = DataRate::from_mbit_s(150);
 // Well within the default queue of 50 ms, which absorbs the error of a stale rate.
 inline constexpr Duration kRateReportInterval = 20ms;
 

@@ -92,12 +92,6 @@ Json describe_span(const Scenario& scenario, const std::vector<SpanMetrics>& gro
   return fields;
 }
 
-Json describe_health(const ToolHealth& health) {
-  return {{"lateness_p99_ms", to_nullable(health.lateness.get_percentile_ms(99))},
-          {"lateness_max_ms", to_nullable(health.lateness.get_percentile_ms(100))},
-          {"lost_percent", to_nullable(Share{health.lost_packet_count, health.packet_count}.get_percent())}};
-}
-
 Json describe_resources(const std::optional<RelayResourceUsage>& usage, const CallMetrics& calls) {
   return {{"cpu",
            {{"relay_seconds", usage ? Json(usage->cpu_seconds) : Json()},
@@ -124,6 +118,12 @@ void add_measurements(Json& report, const Scenario& scenario, const RunResults& 
 }
 
 }  // namespace
+
+Json describe_health(const ToolHealth& health) {
+  return {{"lateness_p99_ms", to_nullable(health.lateness.get_percentile_ms(99))},
+          {"lateness_max_ms", to_nullable(health.lateness.get_percentile_ms(100))},
+          {"lost_percent", to_nullable(Share{health.lost_packet_count, health.packet_count}.get_percent())}};
+}
 
 Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResults& results, size_t thread_count) {
   const RunAnalysis analysis = analyze_run(scenario, plan, results.record, results.wire, thread_count);
