@@ -11,7 +11,8 @@ namespace wovenline {
 class Link::Implementation {
  public:
   Implementation(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed)
-      : cipher_(session.receive_key, session.first_number),
+      : kind_(config.kind),
+        cipher_(session.receive_key, session.first_number),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
         sender_(config, session, acks_, now, seed) {}
@@ -85,7 +86,7 @@ class Link::Implementation {
   }
 
   ParityDecoder& get_decoder(uint16_t symbol_number) {
-    if (!decoder_) decoder_ = std::make_unique<ParityDecoder>(symbol_number);
+    if (!decoder_) decoder_ = std::make_unique<ParityDecoder>(kind_, symbol_number);
     return *decoder_;
   }
 
@@ -99,6 +100,7 @@ class Link::Implementation {
     return is_valid;
   }
 
+  LinkKind kind_;
   DatagramCipher cipher_;
   AckTracker acks_;
   Reassembler reassembler_;

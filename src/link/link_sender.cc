@@ -159,7 +159,7 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   update_rates(now);
   run_probe_timers(now);
   queue_.run_timers(now);
-  if (parity_) parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
+  if (parity_) parity_->schedule_parity(now, policy_.get_conditions());
   if (queue_.get_queued_bytes() > queued_bytes || (parity_ && parity_->has_parity())) request_flush(now);
 
   const bool is_ack_due = now >= acks_.get_ack_time();
@@ -272,8 +272,10 @@ void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
 void LinkSender::update_parity_encoder() {
   const bool is_useful = tuning_.parity_mode != ParityMode::kOff && policy_.has_loss();
   if (is_useful && !parity_) {
-    parity_ = std::make_unique<ParityEncoder>(tuning_.parity_mode, next_symbol_number_, budget_);
-  } else if (!is_useful && parity_ && parity_->get_settled_number() == UINT64_MAX) {
+    parity_ = std::make_unique<ParityEncoder>(is_trunk_ ? LinkKind::kTrunk : LinkKind::kAccess, tuning_.parity_mode,
+                                              next_symbol_number_, budget_);
+  } else if (!is_useful && parity_ && parity_->empty()) {
+    next_symbol_number_ = parity_->get_end_symbol_number();
     parity_.reset();
   }
 }

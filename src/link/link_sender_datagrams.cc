@@ -49,9 +49,9 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   if (packed.is_full && unused_size <= kMaxAlignmentPadding) append_zeros(datagram, unused_size);
   if (is_protected) {
     datagram.flags |= kProtected;
-    datagram.writer.write<uint16_t>(next_symbol_number_++);
-    parity_->add_symbol(detector_.get_next_number(), chunks, packed.parity_penalty, packed.parity_due_time);
-    parity_->schedule_parity(now, policy_.get_conditions().loss_fraction);
+    datagram.writer.write<uint16_t>(
+        parity_->add_symbol(now, detector_.get_next_number(), chunks, packed.parity_penalty, packed.parity_due_time));
+    parity_->schedule_parity(now, policy_.get_conditions());
   }
 
   if (packed.needs_tail_probe &&
@@ -77,7 +77,8 @@ void LinkSender::send_parity(Instant now, DatagramSink& sink) {
   if (datagram.repair_size > datagram.writer.get_remaining_size()) return parity_->discard_parity();
   parity_->write_parity(datagram.writer);
   // The sender holds retransmissions until it hears what the last parity achieved.
-  const bool ends_block = !parity_->has_parity() && tuning_.parity_mode == ParityMode::kBlock;
+  const bool ends_block = !parity_->has_parity() && tuning_.parity_mode == ParityMode::kBlock &&
+                          !policy_.get_conditions().needs_interleaving();
   datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
   statistics_.redundant_bytes += datagram.repair_size;
   commit_datagram(now, datagram, sink);

@@ -79,7 +79,7 @@ void LossDetector::detect_outage_losses(Instant now, const AckFrame& frame) {
   outage_end_number_ = std::max(outage_end_number_, unreported_begin_);
   for (; sent_.contains(outage_end_number_); ++outage_end_number_) {
     const SentDatagram& datagram = sent_[outage_end_number_];
-    if (datagram.send_time >= sent_before || (datagram.flags & kProtected) != 0) break;
+    if (datagram.send_time >= sent_before) break;
     declare_fragments_lost(now, datagram);
   }
 }

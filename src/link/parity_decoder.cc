@@ -10,24 +10,37 @@ namespace wovenline {
 namespace {
 
 // The encoder's longest delay, plus its queue and the path's jitter.
-constexpr Duration kSymbolLifetime = 150ms;
+constexpr Duration kSymbolLifetime = kMaxInterleavedParityDelay + 80ms;
+// The parity of a block arrives while the next two sets of interleaved blocks are filled.
+constexpr size_t kStoredBlockSetCount = 4;
 // Only the low 16 bits of a symbol number matter. This offset keeps numbers before the first one positive.
 constexpr uint64_t kSymbolNumberOffset = 1 << 16;
 
 }  // namespace
 
-ParityDecoder::ParityDecoder(uint16_t first_symbol_number)
-    : symbols_(kSymbolNumberOffset + first_symbol_number - kMaxParitySpan) {}
+ParityDecoder::ParityDecoder(LinkKind kind, uint16_t first_symbol_number)
+    : symbols_(kSymbolNumberOffset + first_symbol_number - kMaxParitySpan),
+      max_capacity_(kStoredBlockSetCount * get_max_interleaving_depth(kind) * kMaxParitySpan) {}
 
 void ParityDecoder::Equation::eliminate_pivot_of(Equation& other) {
-  if (get_coefficient(other.pivot) == 0) return;
+  if (!has_term(other.pivot) || data.empty() || other.data.empty()) return;
+  end_number = std::max(end_number, other.end_number);
+  if (end_number - pivot > kMaxEquationSpan) return data.reset();
   const uint8_t factor = divide_elements(get_coefficient(other.pivot), other.get_coefficient(other.pivot));
   add_scaled_bytes(coefficients, other.coefficients, factor);
   add_scaled_bytes(data.get_bytes(), other.data.get_bytes(), factor);
+  is_changed = true;
+}
+
+uint64_t ParityDecoder::expand_symbol_number(uint16_t symbol_number) {
+  const uint64_t end_number = symbols_.get_end_index();
+  const uint64_t number = expand_number(symbol_number, end_number);
+  if (number < end_number) capacity_ = std::clamp(2 * (end_number - number), capacity_, max_capacity_);
+  return number;
 }
 
 void ParityDecoder::add_source(Instant now, uint16_t symbol_number, uint64_t packet_number, Bytes chunks) {
-  const uint64_t number = expand_number(symbol_number, symbols_.get_end_index());
+  const uint64_t number = expand_symbol_number(symbol_number);
   const bool is_reordered = number < symbols_.get_end_index();
   extend_symbols(now, number + 1);
   if (!symbols_.contains(number) || !symbols_[number].bytes.empty()) return;
@@ -35,9 +48,9 @@ void ParityDecoder::add_source(Instant now, uint16_t symbol_number, uint64_t pac
   if (!is_reordered) return;
 
   for (Equation& equation : equations_) {
-    if (const uint8_t coefficient = std::exchange(equation.get_coefficient(number), 0); coefficient != 0) {
-      add_scaled_bytes(equation.data.get_bytes(), symbol.get_bytes(), coefficient);
-    }
+    if (!equation.has_term(number)) continue;
+    add_scaled_bytes(equation.data.get_bytes(), symbol.get_bytes(), std::exchange(equation.get_coefficient(number), 0));
+    equation.is_changed = true;
   }
   const auto without_pivot = std::find_if(equations_.begin(), equations_.end(),
                                           [&](const Equation& equation) { return equation.pivot == number; });
@@ -50,7 +63,7 @@ void ParityDecoder::add_source(Instant now, uint16_t symbol_number, uint64_t pac
 }
 
 void ParityDecoder::add_parity(Instant now, const ParityFrame& frame) {
-  const uint64_t begin = expand_number(frame.first_symbol, symbols_.get_end_index());
+  const uint64_t begin = expand_symbol_number(frame.first_symbol);
   const uint64_t end = begin + frame.symbol_count;
   extend_symbols(now, end);
   if (!symbols_.contains(begin)) return;
@@ -58,7 +71,7 @@ void ParityDecoder::add_parity(Instant now, const ParityFrame& frame) {
   while (first_missing < end && !symbols_[first_missing].bytes.empty()) ++first_missing;
   if (first_missing == end) return;
 
-  Equation equation{.data = PooledBuffer(kMaxDatagramSize)};
+  Equation equation{.pivot = first_missing, .end_number = end, .data = PooledBuffer(kMaxDatagramSize)};
   const MutableBytes data = equation.data.get_bytes();
   std::fill(std::copy(frame.data.begin(), frame.data.end(), data.begin()), data.end(), 0);
   for (uint64_t number = begin; number < end; ++number) {
@@ -75,16 +88,18 @@ void ParityDecoder::add_parity(Instant now, const ParityFrame& frame) {
 
 void ParityDecoder::insert_equation(Equation equation) {
   for (Equation& other : equations_) equation.eliminate_pivot_of(other);
-  equation.pivot = symbols_.get_begin_index();
-  while (symbols_.contains(equation.pivot) && equation.get_coefficient(equation.pivot) == 0) ++equation.pivot;
-  if (!symbols_.contains(equation.pivot)) return;
+  while (equation.pivot < equation.end_number && !equation.has_term(equation.pivot)) ++equation.pivot;
+  if (equation.pivot == equation.end_number || equation.data.empty()) return;
   for (Equation& other : equations_) other.eliminate_pivot_of(equation);
   equations_.push_back(std::move(equation));
 }
 
 void ParityDecoder::collect_solutions() {
   for (Equation& equation : equations_) {
-    if (std::count(equation.coefficients.begin(), equation.coefficients.end(), 0) != kCapacity - 1) continue;
+    if (!std::exchange(equation.is_changed, false) || equation.data.empty() ||
+        std::count(equation.coefficients.begin(), equation.coefficients.end(), 0) != kMaxEquationSpan - 1) {
+      continue;
+    }
     PooledBuffer& symbol = symbols_[equation.pivot].bytes = PooledBuffer(kMaxDatagramSize);
     std::fill_n(symbol.data(), symbol.size(), 0);
     add_scaled_bytes(symbol.get_bytes(), equation.data.get_bytes(),
@@ -103,27 +118,28 @@ std::optional<Bytes> ParityDecoder::take_recovered_symbol() {
 }
 
 void ParityDecoder::extend_symbols(Instant now, uint64_t end_number) {
-  if (end_number > symbols_.get_end_index() + kCapacity) {
+  if (end_number > symbols_.get_end_index() + max_capacity_) {
     equations_.clear();
-    symbols_ = RingBuffer<Symbol>(end_number - kCapacity);
+    symbols_ = RingBuffer<Symbol>(end_number - capacity_);
   }
-  while (symbols_.get_end_index() < end_number) {
-    if (symbols_.size() == kCapacity) remove_oldest_symbol();
-    symbols_.push_back({{}, now});
-  }
+  remove_symbols_below(std::min(end_number - capacity_, symbols_.get_end_index()));
+  while (symbols_.get_end_index() < end_number) symbols_.push_back({{}, now});
 }
 
-void ParityDecoder::remove_oldest_symbol() {
-  // Only an equation whose pivot is the oldest symbol can have a term for it.
-  if (symbols_.front().bytes.empty()) {
-    std::erase_if(equations_, [&](const Equation& equation) { return equation.pivot == symbols_.get_begin_index(); });
+void ParityDecoder::remove_symbols_below(uint64_t begin_number) {
+  bool has_missing_symbol = false;
+  for (; symbols_.get_begin_index() < begin_number; symbols_.pop_front()) {
+    has_missing_symbol |= symbols_.front().bytes.empty();
+    symbols_.front().bytes.reset();
   }
-  symbols_.front().bytes.reset();
-  symbols_.pop_front();
+  if (!has_missing_symbol) return;
+  std::erase_if(equations_, [&](const Equation& equation) { return equation.pivot < begin_number; });
 }
 
 void ParityDecoder::remove_stale_symbols(Instant now) {
-  while (!symbols_.empty() && now - symbols_.front().insertion_time > kSymbolLifetime) remove_oldest_symbol();
+  uint64_t number = symbols_.get_begin_index();
+  while (symbols_.contains(number) && now - symbols_[number].insertion_time > kSymbolLifetime) ++number;
+  remove_symbols_below(number);
 }
 
 }  // namespace wovenline

@@ -4,60 +4,86 @@
 #include "link/link_config.h"
 #include "link/pooled_buffer.h"
 #include "link/repair_budget.h"
+#include "link/repair_policy.h"
 #include "link/ring_buffer.h"
 
 namespace wovenline {
 
 // Collects the datagrams that need protection, whatever their flows, and produces parity for them.
+//
+// Against bursts, block parity is interleaved: consecutive datagrams go to different blocks, and the parity of each is
+// spread over time, so that an outage takes a small part of every block. Each block has its own range of symbol
+// numbers.
 class ParityEncoder {
  public:
-  ParityEncoder(ParityMode mode, uint64_t first_symbol_number, RepairBudget& budget);
+  ParityEncoder(LinkKind kind, ParityMode mode, uint64_t first_symbol_number, RepairBudget& budget);
 
-  // penalty is the cost of losing the datagram, whose parity is due by due_time. Symbol numbers are consecutive.
-  void add_symbol(uint64_t packet_number, Bytes chunks, double penalty, Instant due_time);
-  // Sizes the parity that is due for loss_fraction, and frees the symbols that no parity will cover.
-  void schedule_parity(Instant now, double loss_fraction);
-  Instant get_due_time() const { return due_time_; }
+  // penalty is the cost of losing the datagram, whose parity is due by due_time. Returns its symbol number.
+  uint64_t add_symbol(Instant now, uint64_t packet_number, Bytes chunks, double penalty, Instant due_time);
+  // Sizes and releases the parity that is due, and frees the symbols that no parity will cover.
+  void schedule_parity(Instant now, const RepairConditions& conditions);
+  // When schedule_parity must run next.
+  Instant get_due_time() const;
 
-  bool has_parity() const { return !jobs_.empty(); }
+  bool has_parity() const { return released_job_count_ > 0; }
   // The size of the frame that write_parity would write.
   size_t get_parity_size() const { return kParityHeaderSize + jobs_.front().symbol_size; }
   void write_parity(ByteWriter& writer);
   void discard_parity();
-  // No more parity follows for the datagrams below this packet number; UINT64_MAX if none follows at all.
-  uint64_t get_settled_number() const { return symbols_.empty() ? UINT64_MAX : symbols_.front().packet_number; }
+  // Retransmissions of the datagrams below this packet number need not wait for parity; UINT64_MAX if none need to.
+  uint64_t get_settled_number() const {
+    return symbols_.empty() || is_interleaved_ ? UINT64_MAX : symbols_.front().packet_number;
+  }
+  bool empty() const { return symbols_.empty(); }
+  // Above all symbol numbers so far.
+  uint64_t get_end_symbol_number() const { return symbols_.get_end_index(); }
 
  private:
   struct Symbol {
+    // Empty for the unused numbers of an interleaved block.
     PooledBuffer bytes;
     uint64_t packet_number = 0;
     Instant due_time;
     double penalty = 0;
   };
+  // One parity symbol.
   struct Job {
     uint64_t first_symbol = 0;
-    Instant expiry_time;
+    // Neither this job nor a later one covers a symbol below this.
+    uint64_t window_begin = 0;
+    Instant release_time;
     uint16_t symbol_size = 0;
     uint8_t symbol_count = 0;
-    uint8_t parity_count = 0;
+    uint8_t row = 0;
   };
 
-  void schedule_block(Instant now, double loss_fraction);
+  Instant get_closing_time() const;
+  void schedule_blocks(Instant now, const RepairConditions& conditions);
   void schedule_sliding_window(Instant now, double loss_fraction);
-  size_t get_window_size() const { return symbols_.get_end_index() - window_begin_; }
-  double get_mean_penalty() const { return penalty_sum_ / static_cast<double>(get_window_size()); }
   void advance_window();
-  void add_job(Instant now, size_t parity_count);
+  void close_window();
+  Job make_job(size_t block_index) const;
+  // Adds up to job_count jobs as the budget allows, for each block in turn.
+  void add_jobs(Instant now, size_t job_count, Duration spread);
   void free_symbols();
 
   ParityMode mode_;
+  size_t max_depth_;
   RepairBudget& budget_;
   RingBuffer<Symbol> symbols_;
   RingBuffer<Job> jobs_;
-  // New parity covers the symbols from this one on.
+  // The first jobs, whose time has come.
+  size_t released_job_count_ = 0;
+
+  // New parity covers the symbols from this number on: source_count_ of them, in depth_ blocks.
   uint64_t window_begin_;
+  size_t source_count_ = 0;
+  size_t depth_ = 1;
+  bool is_interleaved_ = false;
   double penalty_sum_ = 0;
+  Instant opening_time_;
   Instant due_time_ = kNever;
+
   // Sliding window: the symbols added since the last call of schedule_parity, and the parity owed.
   uint32_t added_count_ = 0;
   double credit_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/parity_code.h"
+
 namespace wovenline {
 namespace {
 
@@ -20,12 +22,13 @@ constexpr Duration kMaxCopyGrace = 20ms;
 
 // Two video frames of a single call. A longer wait would gain little and delay recovered packets.
 constexpr Duration kMaxParityDelay = 70ms;
-// For a single datagram, parity costs as much as copies and arrives later.
+// For a single datagram, parity costs as much as copies and arrives later. An interleaved block takes sources for
+// half of its time.
 constexpr double kMinBlockBytes = 1800;
 // Per round: a block of a dozen datagrams then takes half a round.
 constexpr double kMinCheapParityBytes = 30'000;
-// Parity is sized for independent loss, which holds for a block that spans many bursts.
-constexpr int kMinBurstsPerBlock = 12;
+// A block that spans fewer bursts fails so often that copies of the lower layers are worth more.
+constexpr int kMinBurstsPerBlock = 8;
 
 // With less loss, a missing acknowledgement is as likely to mean a queue or a failure as an outage.
 constexpr double kMinOutageLoss = 0.025;
@@ -39,7 +42,8 @@ constexpr double kMinVideoCopyLoss = 0.02;
 RepairPolicy::RepairPolicy(const LinkConfig& config)
     : kind_(config.kind),
       uses_copies_(config.tuning.uses_copies),
-      uses_retransmission_(config.tuning.uses_retransmission) {}
+      uses_retransmission_(config.tuning.uses_retransmission),
+      interleaves_parity_(config.tuning.parity_mode == ParityMode::kBlock) {}
 
 void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   conditions_ = conditions;
@@ -74,6 +78,9 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   // Redundancy may take a share of the slack that is too short for another round; the hops ahead need the rest.
   const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + similar_hops);
   RepairPlan plan{.parity_delay = std::min(allowance * 3 / 4, kMaxParityDelay)};
+  // No retransmission waits for interleaved parity, so only the chunks that it is meant for limit its delay.
+  const bool is_interleaved = conditions_.needs_interleaving() && interleaves_parity_;
+  if (is_interleaved) plan.parity_delay = kMaxInterleavedParityDelay;
   if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
   plan.needs_tail_probe = slack >= round;
 
@@ -85,9 +92,12 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   const bool is_parity_class = is_video(traffic_class) || (traffic_class == TrafficClass::kAudio && !uses_copies_);
   if (allows_parity && is_parity_class && (choice.copy_count > 0 || slack < round)) {
     candidate_bytes_ += size;
-    const bool is_efficient = candidate_rate_.get_bytes_in(plan.parity_delay) >= kMinBlockBytes &&
-                              plan.parity_delay >= kMinBurstsPerBlock * conditions_.burst_duration;
+    const Duration delay =
+        is_interleaved ? std::min(allowance * 9 / 10, kMaxInterleavedParityDelay) : plan.parity_delay;
+    const bool is_efficient = candidate_rate_.get_bytes_in(delay) >= kMinBlockBytes * (is_interleaved ? 2 : 1) &&
+                              delay >= kMinBurstsPerBlock * conditions_.burst_duration;
     if (is_efficient || !uses_copies_) {
+      plan.parity_delay = delay;
       plan.parity_penalty = choice.loss_penalty;
       return plan;
     }

@@ -16,6 +16,9 @@ struct RepairConditions {
   Duration round_duration{};
   // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
   bool is_audio_cheap = false;
+
+  // Shorter bursts are within the noise of the estimate under independent loss.
+  bool needs_interleaving() const { return burst_duration > 2ms; }
 };
 
 struct RepairPlan {
@@ -71,6 +74,7 @@ class RepairPolicy {
   LinkKind kind_;
   bool uses_copies_;
   bool uses_retransmission_;
+  bool interleaves_parity_;
 };
 
 }  // namespace wovenline

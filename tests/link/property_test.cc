@@ -44,19 +44,21 @@ TEST(SequenceWindow, GrowsToHoldTheLastSecond) {
   EXPECT_TRUE(window.is_new(0));
 }
 
-class ParityRoundTrip : public testing::TestWithParam<ParityMode> {};
+// The mode and the burst duration.
+class ParityRoundTrip : public testing::TestWithParam<std::pair<ParityMode, Duration>> {};
 
 TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
   Random random(2);
   RepairBudget budget;
-  ParityEncoder encoder(GetParam(), 65'000, budget);
-  ParityDecoder decoder(65'000);
+  ParityEncoder encoder(LinkKind::kTrunk, GetParam().first, 65'000, budget);
+  ParityDecoder decoder(LinkKind::kTrunk, 65'000);
   std::map<uint64_t, ByteVector> missing;
   std::vector<ByteVector> sources;
   std::multimap<uint64_t, std::function<void()>> deliveries;
-  const Instant now;
+  const RepairConditions conditions{.loss_fraction = 0.15, .burst_duration = GetParam().second};
   size_t lost_count = 0;
   for (uint64_t step = 0; step < 3000; ++step) {
+    const Instant now = Instant() + static_cast<int64_t>(step) * 1ms;
     const auto transmit = [&](std::function<void()> delivery) {
       const bool is_delivered = !random.draw_chance(0.15);
       if (is_delivered) deliveries.emplace(step + (random.draw_chance(0.1) ? 20 : 0), std::move(delivery));
@@ -64,16 +66,16 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
     };
     const ByteVector& source = sources.emplace_back(draw_bytes(random, 1 + random.draw_below(1400)));
     budget.record_original(TrafficClass::kVideo0, 1400);
-    encoder.add_symbol(step, source, 1000, kNever);
-    if (!transmit([&, step] { decoder.add_source(now, 65'000 + step, step, sources[step]); })) {
+    const uint64_t symbol_number = encoder.add_symbol(now, step, source, 1000, now + 150ms);
+    if (!transmit([&, now, step, symbol_number] { decoder.add_source(now, symbol_number, step, sources[step]); })) {
       missing[step] = source;
       ++lost_count;
     }
-    for (encoder.schedule_parity(now, 0.15); encoder.has_parity();) {
+    for (encoder.schedule_parity(now, conditions); encoder.has_parity();) {
       ByteVector frame(encoder.get_parity_size());
       ByteWriter writer(frame);
       encoder.write_parity(writer);
-      transmit([&, frame] {
+      transmit([&, now, frame] {
         ByteReader reader(frame);
         decoder.add_parity(now, *read_parity_frame(reader));
       });
@@ -91,11 +93,44 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
     }
   }
   EXPECT_GT(lost_count, 400);
-  // The last block is incomplete.
-  EXPECT_EQ(std::distance(missing.begin(), missing.lower_bound(2900)), 0);
+  // The decoder learns the depth from the first interleaved blocks, and the last blocks are incomplete.
+  const uint64_t first_checked_number = conditions.needs_interleaving() ? 200 : 0;
+  const uint64_t end_checked_number = conditions.needs_interleaving() ? 2800 : 2900;
+  EXPECT_EQ(std::distance(missing.lower_bound(first_checked_number), missing.lower_bound(end_checked_number)), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Modes, ParityRoundTrip, testing::Values(ParityMode::kBlock, ParityMode::kSlidingWindow));
+INSTANTIATE_TEST_SUITE_P(Modes, ParityRoundTrip,
+                         testing::Values(std::pair{ParityMode::kBlock, 0us}, std::pair{ParityMode::kBlock, 5000us},
+                                         std::pair{ParityMode::kSlidingWindow, 0us}));
+
+TEST(ParityDecoderTest, ArbitraryFramesNeverCrashIt) {
+  Random random(3);
+  for (const LinkKind kind : {LinkKind::kAccess, LinkKind::kTrunk}) {
+    ParityDecoder decoder(kind, 0);
+    Instant now;
+    uint16_t base_number = 0;
+    size_t recovered_count = 0;
+    for (int step = 0; step < 20'000; ++step) {
+      now += 100us;
+      base_number += random.draw_chance(0.002) ? random.draw_below(65'536) : random.draw_below(3);
+      const uint16_t number = base_number - random.draw_below(random.draw_chance(0.1) ? 3000 : 100);
+      const ByteVector bytes = draw_bytes(random, 5 + random.draw_below(100));
+      if (random.draw_chance(0.6)) {
+        decoder.add_source(now, number, step, bytes);
+      } else {
+        decoder.add_parity(now, {number, static_cast<uint8_t>(1 + random.draw_below(kMaxParitySpan)),
+                                 static_cast<uint8_t>(random.draw_below(kParityRowCount)), bytes});
+      }
+      for (; const std::optional<Bytes> symbol = decoder.take_recovered_symbol(); ++recovered_count) {
+        ASSERT_EQ(symbol->size(), kMaxDatagramSize);
+      }
+      decoder.remove_stale_symbols(now);
+    }
+    EXPECT_GT(recovered_count, 0);
+    decoder.remove_stale_symbols(now + 1s);
+    EXPECT_TRUE(decoder.empty());
+  }
+}
 
 TEST(RedundancyTable, CopiesGrowAsRoundsRunOut) {
   const LossProfile profile = LossProfile::from_measurements(0.15, 0);

@@ -102,6 +102,16 @@ TEST_P(LinkParity, RepairsAHopWithNoTimeForARetransmission) {
 
 INSTANTIATE_TEST_SUITE_P(Modes, LinkParity, testing::Values(ParityMode::kBlock, ParityMode::kSlidingWindow));
 
+TEST(LinkRepair, InterleavedParityRepairsBurstsOnAHopWithNoTimeForARetransmission) {
+  for (const size_t call_count : {1, 10}) {
+    LinkChain chain({.hops = {{"delay_ms = 120\nloss_percent = 10\nburst_ms = 8"}}, .deadline = 300ms});
+    chain.add_flows(call_count, kThreeLayers, kForward);
+    run_and_drain(chain, 15s);
+    // With copies instead, the budget leaves most of video2 unprotected.
+    EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 4s), 98) << call_count << " calls";
+  }
+}
+
 TEST(LinkRepair, AudioWithNoTimeForARetransmissionSurvivesAJumpInLoss) {
   LinkChain chain(make_long_hop(""));
   chain.add_calls(20, {300});
