@@ -21,6 +21,10 @@ MIN_DELIVERED_FRACTION = 0.995
 POLL_INTERVAL_S = 0.05
 
 
+class LabError(Exception):
+    pass
+
+
 @dataclass
 class RelayMeasurement:
     # Before the first call, and at both ends of the steady interval.
@@ -52,8 +56,8 @@ class RunMeasurement:
                    for layer in LAYERS if self.report[layer]["offered"])
 
     def get_calls_per_core(self) -> float:
-        relays = self.relays.values()
-        return sum(relay.get_caller_count() for relay in relays) / 2 / sum(relay.get_cores() for relay in relays)
+        """Assumes that all calls last the whole run."""
+        return int(self.report["calls"]["admitted"]) / sum(relay.get_cores() for relay in self.relays.values())
 
 
 def sample_running_relays(relays: list[RelayProcess]) -> dict[str, RelaySample]:
@@ -71,15 +75,20 @@ class ClusterRunner:
     seconds: int
     seed: int
 
-    @contextmanager
-    def start_lab(self, name: str, scenario: str, command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
-        """Runs `wovenline COMMAND... DIRECTORY SCENARIO_FILE` with its output in DIRECTORY/lab.log."""
+    def write_scenario(self, name: str, scenario: str) -> Path:
+        """Returns the run's directory, which then holds scenario.toml and no earlier result."""
         directory = self.output_directory / name
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "scenario.toml").write_text(
             f"duration_s = {self.seconds}\nwarmup_s = {WARMUP_S}\nseed = {self.seed}\n{scenario}")
-        for stale_name in ["report.json", "cluster.json"]:
-            (directory / stale_name).unlink(missing_ok=True)
+        for result_name in ["report.json", "cluster.json"]:
+            (directory / result_name).unlink(missing_ok=True)
+        return directory
+
+    @contextmanager
+    def start_lab(self, name: str, scenario: str, command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
+        """Runs `wovenline COMMAND... DIRECTORY SCENARIO_FILE` with its output in DIRECTORY/lab.log."""
+        directory = self.write_scenario(name, scenario)
         with (directory / "lab.log").open("wb") as log, subprocess.Popen(
                 [self.program, *command, directory, directory / "scenario.toml"], stdout=log, stderr=log) as process:
             try:
@@ -90,7 +99,7 @@ class ClusterRunner:
     def wait_for_text(self, process: subprocess.Popen[bytes], file: Path, text: str) -> None:
         while not (file.exists() and text in file.read_text()):
             if process.poll() is not None:
-                raise SystemExit(f"the lab ended with status {process.returncode}; see {file.parent / 'lab.log'}")
+                raise LabError(f"the lab ended with status {process.returncode}; see {file.parent / 'lab.log'}")
             time.sleep(POLL_INTERVAL_S)
 
     @contextmanager

@@ -4,20 +4,17 @@
 import argparse
 import json
 import os
-import shlex
 import statistics
 import subprocess
-import tomllib
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
-CAPACITY_SCENARIO = tomllib.loads((Path(__file__).parents[2] / "scenarios/capacity.toml").read_text())
+from cluster_runner import MIN_DELIVERED_FRACTION, MIN_SECONDS, ClusterRunner, LabError
+from scenario_text import ACCESS_DELAY_MS, LAYERS, LOSS_PERCENT, TRUNK_DELAY_MS, format_calls, format_chain
+
 CONTENDERS = ["wovenline", "coturn", "bare"]
 TOPOLOGIES = {"two_relay": 2, "one_relay": 1}
-LAYERS = ["audio", "video0", "video1", "video2"]
-# Each layer must deliver this share of what is possible: all packets for Wovenline, which repairs, and for the
-# others those that the links do not lose. So shedding cannot pass for efficiency.
-MIN_DELIVERED_FRACTION = 0.995
 # Queueing that a call would notice.
 MAX_ADDED_MEDIAN_LATENCY_MS = 20
 FIRST_CALL_COUNT = 60
@@ -38,6 +35,8 @@ class Run:
     seed: int
     calls: int
     calls_per_core: float
+    # From report.json. For Wovenline it includes the last 1.5 s of the run, in which no call sends.
+    whole_run_calls_per_core: float
     packets_per_cpu_second: float
     cpu_load: float
     on_time_percent: dict[str, float]
@@ -46,19 +45,18 @@ class Run:
     keeps_quality: bool
 
 
-def format_scenario(relay_count: int, call_count: int, seconds: int, seed: int) -> str:
-    """Returns capacity.toml's links and media, with one worker per relay so that a relay saturates at one core."""
-    link, calls = CAPACITY_SCENARIO["links"][0], CAPACITY_SCENARIO["calls"][0]
-    regions = "ab"[:relay_count]
-    lines = [f"duration_s = {seconds}", "warmup_s = 4", f"seed = {seed}", "[mesh]", "relay_workers = 1"]
-    for region in regions:
-        lines += ["[[regions]]", f"name = '{region}'", "relays = 1"]
-    if relay_count == 2:
-        lines += ["[[links]]"] + [f"{key} = {value}" for key, value in link.items()]
-    lines += ["[[calls]]", "name = 'main'", f"count = {call_count}", "ramp_s = 1", "from = 'a'"]
-    lines += [f"to = '{regions[-1]}'", f"video_kbit_s = {calls['video_kbit_s']}"]
-    lines += [f"access.{key} = {value}" for key, value in calls["access"].items()]
-    return "\n".join(lines) + "\n"
+def play_calls(runner: ClusterRunner, name: str, contender: str, scenario: str) -> tuple[Any, float]:
+    """Returns the report and the calls per core, which every contender measures only while all its calls send."""
+    if contender == "wovenline":
+        run = runner.measure_run(name, scenario)
+        return run.report, run.get_calls_per_core()
+    directory = runner.write_scenario(name, scenario)
+    result = subprocess.run([runner.program.parent / "bench/forwarding/forwarding_peers", contender,
+                             directory / "scenario.toml", directory], capture_output=True, text=True)
+    if result.returncode != 0:
+        raise LabError(result.stderr)
+    report = json.loads((directory / "report.json").read_text())
+    return report, report["cpu"]["calls_per_core"]
 
 
 class Comparison:
@@ -69,40 +67,32 @@ class Comparison:
             json.loads(arguments.calls_from.read_text())["call_counts"] if arguments.calls_from else {})
 
     def measure_run(self, topology: str, contender: str, phase: str, call_count: int, seed: int) -> Run:
-        build_directory: Path = self.arguments.build_directory
+        build_directory: Path = self.arguments.build_directory.resolve()
         relay_count = TOPOLOGIES[topology]
-        seconds = self.arguments.seconds if phase == "final" else self.arguments.seconds // 2
-        directory = build_directory / "bench/forwarding_runs" / f"{topology}-{contender}"
-        directory.mkdir(parents=True, exist_ok=True)
-        scenario_file, report_file = directory / "scenario.toml", directory / "report.json"
-        scenario_file.write_text(format_scenario(relay_count, call_count, seconds, seed))
-        report_file.unlink(missing_ok=True)
-        command: list[str | Path]
-        if contender == "wovenline":
-            command = [build_directory / "wovenline", "run", scenario_file, "--out", directory]
-        else:
-            command = [build_directory / "bench/forwarding/forwarding_peers", contender, scenario_file, directory]
-        result = subprocess.run([*shlex.split(self.arguments.prefix), *command], capture_output=True, text=True)
-        if not report_file.exists():
+        seconds = self.arguments.seconds if phase == "final" else max(self.arguments.seconds // 2, MIN_SECONDS)
+        runner = ClusterRunner(build_directory / "wovenline", build_directory / "bench/forwarding_runs", seconds, seed)
+        # One worker per relay, so that a relay saturates at one core.
+        regions = "ab"[:relay_count]
+        try:
+            report, calls_per_core = play_calls(runner, f"{topology}-{contender}", contender,
+                                                format_chain(regions) + format_calls(call_count, "a", regions[-1]))
+        except LabError as error:
             # Under overload a contender can fail to start its calls.
-            print(f"{topology} {contender} wrote no report for {call_count} calls: {result.stderr}", flush=True)
-            self.runs.append(Run(topology, contender, phase, seed, call_count, 0, 0, 0, {}, 0, False, False))
+            print(f"{topology} {contender} wrote no report for {call_count} calls: {error}", flush=True)
+            self.runs.append(Run(topology, contender, phase, seed, call_count, 0, 0, 0, 0, {}, 0, False, False))
             return self.runs[-1]
-        report = json.loads(report_file.read_text())
 
-        links = [CAPACITY_SCENARIO["calls"][0]["access"]] * 2 + CAPACITY_SCENARIO["links"][:relay_count - 1]
-        possible_percent = 100.0
-        for link in links if contender != "wovenline" else []:
-            possible_percent *= 1 - link["loss_percent"] / 100
+        # Wovenline must repair the links' loss. The others need only pass what the links deliver.
+        possible_percent = 100 * (1 if contender == "wovenline" else (1 - LOSS_PERCENT / 100) ** (relay_count + 1))
         on_time_percent = {layer: report[layer]["on_time_percent"] or 0.0 for layer in LAYERS}
-        added_latency_ms = (report["audio"]["latency_p50_ms"] or 400) - sum(link["delay_ms"] for link in links)
-        calls_per_core = report["cpu"]["calls_per_core"]
+        link_delay_ms = 2 * ACCESS_DELAY_MS + (relay_count - 1) * TRUNK_DELAY_MS
+        added_latency_ms = (report["audio"]["latency_p50_ms"] or 400) - link_delay_ms
         packets_per_call_second = 2 * 50 * sum(report[layer]["offered"] for layer in LAYERS) / max(
             report["audio"]["offered"], 1)
-        run = Run(topology, contender, phase, seed, call_count, calls_per_core,
+        run = Run(topology, contender, phase, seed, call_count, calls_per_core, report["cpu"]["calls_per_core"],
                   calls_per_core * packets_per_call_second * relay_count, call_count / calls_per_core / relay_count,
                   on_time_percent, added_latency_ms, report["valid"],
-                  result.returncode in (0, 3) and added_latency_ms <= MAX_ADDED_MEDIAN_LATENCY_MS
+                  added_latency_ms <= MAX_ADDED_MEDIAN_LATENCY_MS
                   and not any(report.get("violations", {}).values())
                   and report.get("calls", {}).get("admitted", call_count) == call_count
                   and min(on_time_percent.values()) >= MIN_DELIVERED_FRACTION * possible_percent)
@@ -161,13 +151,14 @@ def main() -> int:
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("--seconds", type=int, default=12, help="measured time of a final run; a search run has half")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--prefix", default="", help="a command to put before each run, such as 'taskset -c 0-15'")
     parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=CONTENDERS)
     parser.add_argument("--topologies", nargs="+", choices=TOPOLOGIES, default=list(TOPOLOGIES))
     parser.add_argument("--calls", type=int, help="run this number of calls instead of searching")
     parser.add_argument("--calls-from", type=Path, help="use an earlier result's call counts instead of searching")
     parser.add_argument("--first-seed", type=int, default=2, help="of the final runs; the search uses seed 1")
     arguments = parser.parse_args()
+    if arguments.seconds < MIN_SECONDS:
+        parser.error(f"--seconds must be at least {MIN_SECONDS}, but is {arguments.seconds}")
     comparison = Comparison(arguments)
     result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count()}
     is_complete = True

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cluster_runner import ClusterRunner, RelayMeasurement, RunMeasurement
+from cluster_runner import ClusterRunner, LabError, RelayMeasurement, RunMeasurement
 from scenario_text import ACCESS_DELAY_MS, TRUNK_DELAY_MS, format_calls, format_chain, format_link, format_regions
 
 Figures = dict[str, object]
@@ -71,7 +71,7 @@ def find_rated_call_count(runner: ClusterRunner) -> int:
     """Returns the calls that two relays of one worker carry at RATED_CPU_LOAD."""
     run = measure_at_rated_load(runner, "rated_load", lambda count: format_chain("ab") + format_calls(count, "a", "b"))
     if not run.keeps_quality():
-        raise SystemExit("cannot find the rated load: the last calibration run lost quality; is the machine idle?")
+        raise LabError("cannot find the rated load: the last calibration run lost quality; is the machine idle?")
     return round(2 * RATED_CPU_LOAD * run.get_calls_per_core())
 
 

@@ -4,10 +4,11 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 LAYERS = ["audio", "video0", "video1", "video2"]
-# The layers and access delay of scenarios/capacity.toml.
+# The layers and links of scenarios/capacity.toml.
 VIDEO_KBIT_S = [300, 500, 800]
 ACCESS_DELAY_MS = 20
 TRUNK_DELAY_MS = 30
+LOSS_PERCENT = 1
 # Calls start in the first half of the warm-up, so that the measured time holds no handshake.
 WARMUP_S = 6
 
@@ -17,17 +18,19 @@ def format_regions(regions: Iterable[str], worker_count: int = 1, relay_count: i
         f"[[regions]]\nname = '{region}'\nrelays = {relay_count}\n" for region in regions)
 
 
-def format_link(first: str, second: str, loss_percent: float = 1, delay_ms: float = TRUNK_DELAY_MS) -> str:
+def format_link(first: str, second: str, loss_percent: float = LOSS_PERCENT,
+                delay_ms: float = TRUNK_DELAY_MS) -> str:
     return f"[[links]]\nbetween = ['{first}', '{second}']\ndelay_ms = {delay_ms}\nloss_percent = {loss_percent}\n"
 
 
-def format_chain(regions: str, worker_count: int = 1, relay_count: int = 1, loss_percent: float = 1) -> str:
+def format_chain(regions: str, worker_count: int = 1, relay_count: int = 1, loss_percent: float = LOSS_PERCENT) -> str:
     """Returns a chain of regions, one per character of regions."""
     return format_regions(regions, worker_count, relay_count) + "".join(
         format_link(first, second, loss_percent) for first, second in pairwise(regions))
 
 
-def format_calls(count: int, source: str, destination: str, has_video: bool = True, loss_percent: float = 1) -> str:
+def format_calls(count: int, source: str, destination: str, has_video: bool = True,
+                 loss_percent: float = LOSS_PERCENT) -> str:
     """Returns a call group named SOURCE_DESTINATION. Further keys of the group may follow it."""
     return (f"[[calls]]\nname = '{source}_{destination.replace('*', 'any')}'\ncount = {count}\n"
             f"from = '{source}'\nto = '{destination}'\nramp_s = {WARMUP_S / 2}\n"

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import relay_workloads
 from churn_workload import measure_churn
-from cluster_runner import MIN_SECONDS, ClusterRunner
+from cluster_runner import MIN_SECONDS, ClusterRunner, LabError
 from gateway_workload import measure_gateway
 from relay_workloads import Figures, measure_edge_relay, measure_latency
 from scenario_text import format_calls, format_chain
@@ -31,7 +31,7 @@ WORKLOADS: dict[str, Callable[[ClusterRunner], Figures]] = {
     "zipf_trunks": relay_workloads.measure_zipf_trunks,
     # The emulator alone would need about 15 cores for it.
     "callers_10000": partial(measure_edge_relay, name="callers_10000", bypasses_emulator=True,
-                             scenario=format_chain("a", 12) + format_calls(5000, "a", "a", has_video=False)),
+                             scenario=format_chain("a", 10) + format_calls(5000, "a", "a", has_video=False)),
     "latency_one_relay": partial(measure_latency, relay_count=1, bypasses_emulator=True),
     "latency_two_relays": partial(measure_latency, relay_count=2, bypasses_emulator=False),
     "scaling": relay_workloads.measure_scaling,
@@ -48,7 +48,7 @@ def round_floats(value: object) -> object:
     return round(value, 3) if isinstance(value, float) else value
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("names", nargs="*", help=f"any of {', '.join(WORKLOADS)}; the default is all but churn")
@@ -62,16 +62,23 @@ def main() -> None:
         parser.error(f"--seconds must be at least {MIN_SECONDS}, but is {arguments.seconds}")
     build_directory: Path = arguments.build_directory.resolve()
     result_file = build_directory / "bench/workloads.json"
+    exit_status = 0
     for name in arguments.names or [name for name in WORKLOADS if name != "churn"]:
         seconds = arguments.seconds or (CHURN_SECONDS if name == "churn" else DEFAULT_SECONDS)
         runner = ClusterRunner(build_directory / "wovenline", build_directory / "bench/workload_runs", seconds,
                                arguments.seed)
-        figures = round_floats(WORKLOADS[name](runner))
+        try:
+            figures = round_floats(WORKLOADS[name](runner))
+        except LabError as error:
+            print(name, "failed:", error, flush=True)
+            exit_status = 1
+            continue
         print(name, json.dumps(figures), flush=True)
         results = json.loads(result_file.read_text()) if result_file.exists() else {}
         results[f"{name} seed {arguments.seed}"] = figures
         result_file.write_text(json.dumps(results, indent=2) + "\n")
+    return exit_status
 
 
 if __name__ == "__main__":
-    main()
+    raise SystemExit(main())

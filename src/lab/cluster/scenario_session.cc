@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMaxSleepDuration = 20ms;
 constexpr Duration kTerminalProgressInterval = 250ms;
 constexpr Duration kLogProgressInterval = 5s;
+// A caller costs the load generator about twice what it costs a relay.
+constexpr double kLoadCoreShareWithoutEmulator = 0.7;
 // Returns to the start of the terminal's line and erases it.
 constexpr std::string_view kEraseLine = "\r\033[K";
 
@@ -29,7 +31,7 @@ ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan,
   cluster_.start_warmup();
   if (!is_endless_) player_.add_events(scenario.events, 0us);
   const std::vector<MachineIndex>& caller_machines = cluster_.get_layout().get_caller_machines();
-  const LoadConfig config{
+  LoadConfig config{
       .control_urls = cluster_.get_control_urls(),
       .api_token = cluster_.get_api_token(),
       .backend_ip = cluster_.get_addresses().get_service_ip(),
@@ -38,6 +40,7 @@ ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan,
       .share_index = static_cast<size_t>(
           std::find(caller_machines.begin(), caller_machines.end(), options.machine_index) - caller_machines.begin()),
       .share_count = caller_machines.size()};
+  if (options.bypasses_emulator) config.max_core_share = kLoadCoreShareWithoutEmulator;
   load_ = std::async(std::launch::async, [this, &plan, config] {
     return config.share_index < config.share_count ? run_load(plan, config, stop_requested_, progress_)
                                                    : RunRecord(plan);

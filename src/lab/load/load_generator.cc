@@ -27,8 +27,7 @@ size_t choose_thread_count(const CallPlan& plan, const LoadConfig& config) {
     frames_per_second += 2.0 * slot_counts[group] * profile.rate_multiplier *
                          (kAudioPacketsPerSecond + kVideoFramesPerSecond * profile.video_kbit_s.size());
   }
-  // The emulator and the nodes need the other half of the cores.
-  const size_t max_thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
+  const auto max_thread_count = static_cast<size_t>(std::max(1.0, config.max_core_share * std::thread::hardware_concurrency()));
   return std::min(1 + static_cast<size_t>(frames_per_second / config.share_count / kFramesPerSecondPerThread),
                   max_thread_count);
 }

@@ -19,6 +19,8 @@ struct LoadConfig {
   std::chrono::steady_clock::time_point start_time;
   // 0 chooses by the plan's packet rate.
   size_t thread_count = 0;
+  // The share of the cores that the chosen count may reach. The emulator and the nodes need the rest.
+  double max_core_share = 0.5;
   // For `up`: nothing is recorded, and calls that last to the end of the plan go on until the stop request.
   bool endless = false;
   // For a run on several machines: this process plays the calls with call_index % share_count == share_index. Both

@@ -1,0 +1,1 @@
+wovenline_add_python_tests(WorkloadsTest workloads_test.py)
