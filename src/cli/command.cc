@@ -3,6 +3,7 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <charconv>
 #include <iostream>
 #include <optional>
 
@@ -19,6 +20,26 @@ void flush_standard_output() {
   if (std::fflush(stdout) != 0 && errno != EPIPE) {
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
   }
+}
+
+// Declared only for their return types.
+template <typename Value>
+Value get_scalar(const Value& value);
+template <typename Value>
+Value get_scalar(const std::optional<Value>& value);
+
+// CLI11 would read "010" as octal, wrap a negative number around and saturate a large one.
+template <typename Integer>
+std::string normalize_integer(const std::string& text) {
+  Integer number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc{} || end != text.data() + text.size()) {
+    const bool is_negative = std::is_unsigned_v<Integer> && text.starts_with('-');
+    throw CLI::ValidationError(is_negative ? "must not be negative"
+                                           : "must be a decimal integer of at most " +
+                                                 std::to_string(std::numeric_limits<Integer>::max()) + ", but is '" + text + "'");
+  }
+  return std::to_string(number);
 }
 
 }  // namespace
@@ -56,11 +77,8 @@ template <typename Value>
 void Command::add_option(const std::string& name, Value& value, const std::string& description, bool required) {
   CLI::Option* option = app_->add_option(name, value, description)->required(required);
   if constexpr (std::is_arithmetic_v<Value>) option->capture_default_str();
-  // CLI11 wraps a negative argument around instead of refusing it.
-  if constexpr (std::is_unsigned_v<Value> || std::is_same_v<Value, std::optional<uint32_t>> ||
-                std::is_same_v<Value, std::optional<uint64_t>>) {
-    option->check([](const std::string& text) { return text.starts_with('-') ? "must not be negative" : ""; });
-  }
+  using Scalar = decltype(get_scalar(value));
+  if constexpr (std::is_integral_v<Scalar>) option->transform(normalize_integer<Scalar>);
 }
 
 void Command::add_flag(const std::string& name, bool& value, const std::string& description) {

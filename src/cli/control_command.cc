@@ -60,7 +60,7 @@ void register_control_command(Command root) {
   const auto add_step = [&](const std::string& name, const std::string& description) {
     Command step = control.add_subcommand(name, description);
     step.add_option("--config", arguments->config_file, "The configuration file of any control node");
-    step.add_option("--timeout", arguments->timeout_s, "Seconds to wait for the nodes at each stage (default 60)");
+    step.add_option("--timeout", arguments->timeout_s, "Seconds to wait for the nodes at each stage");
     return step;
   };
   add_step("bootstrap", "Create the cluster from running nodes with empty disks").set_action([arguments] {

@@ -42,8 +42,8 @@ void register_search_faults_command(Command root) {
   const auto arguments = std::make_shared<SearchArguments>();
   Command command = root.add_subcommand("search-faults", "Simulate random scenarios and check every promise");
   command.add_required_option("--out", arguments->output_directory, "The directory for the failing scenarios");
-  command.add_option("--seeds", arguments->options.seed_count, "How many seeds to play (default 100)");
-  command.add_option("--first-seed", arguments->options.first_seed, "The first seed (default 1)");
+  command.add_option("--seeds", arguments->options.seed_count, "How many seeds to play");
+  command.add_option("--first-seed", arguments->options.first_seed, "The first seed");
   command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
   command.add_flag("--clock-faults", arguments->options.adds_clock_faults,
                    "Add restarts and reboots with wrong wall clocks to each scenario");

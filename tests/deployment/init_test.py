@@ -82,6 +82,11 @@ class InitTest(ProcessTestCase):
             keys = tomllib.loads(self.read_files()["mesh.keys"])
             self.assertEqual((keys["active_key"], len(keys["keys"])), (active_key, key_count))
 
+    def test_integer_options_refuse_what_they_cannot_hold(self):
+        for text in ["", "-1", "1.5", "0x10", str(2 ** 64)]:
+            result = self.run_wovenline("simulate", "absent.toml", "--out", "out", "--seed", text, expected_status=2)
+            self.assertRegex(result.stderr, "--seed: must")
+
     def test_alert_rules_fire_for_faults_only(self):
         if not shutil.which("promtool"):
             self.skipTest("promtool is not installed")
