@@ -44,6 +44,7 @@ TEST(RelayConfig, NamesTheCauseOfEachMistake) {
       {"listen = '0.0.0.0:7000'", "needs 'advertise'"},
       {"listen = ['127.0.0.1:7000', '127.0.0.2:7000']", "at most one IPv4"},
       {listen + "control_urls = ['http://control.example:7401']", "must use https"},
+      {listen + "control_key_file = 'key.pem'", "needs control_certificate_file"},
       {listen + "members_file = 'absent.toml'", "absent.toml: No such file"},
       {listen + "[[seeds]]\nid = 1\nname = 'b'\nregion = 'b'\naddresses = '127.0.0.2:7000'", "already the ID of 'a'"}};
   for (const auto& [text, message] : cases) {

@@ -1,14 +1,11 @@
 #include "runtime/relay/relay_process.h"
 
-#include <absl/strings/numbers.h>
-
-#include <cmath>
-
 #include "common/input_error.h"
 #include "net/clocks.h"
 #include "runtime/relay/clock_state_file.h"
 #include "runtime/relay/relay_admin.h"
-#include "runtime/support/files.h"
+#include "runtime/relay/clock_reading.h"
+#include "runtime/relay/worker_sockets.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/signal_receiver.h"
@@ -24,72 +21,6 @@ constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kLastReportTimeout = 200ms;
 // Scrapers, probes and operators.
 constexpr size_t kMaxAdminConnectionCount = 64;
-
-struct ClockReading {
-  Instant now;
-  MeshTime wall_time;
-};
-
-Duration read_wall_clock_offset(const std::filesystem::path& path) {
-  // About 30 years, far from an overflow.
-  constexpr double kMaxOffsetMilliseconds = 1e12;
-  std::error_code error;
-  double milliseconds = 0;
-  try {
-    if (!std::filesystem::exists(path, error) || !absl::SimpleAtod(read_trimmed_file(path), &milliseconds)) return {};
-  } catch (const InputError&) {
-    return {};
-  }
-  return std::abs(milliseconds) < kMaxOffsetMilliseconds ? from_milliseconds(milliseconds) : Duration{};
-}
-
-// Reads again if the thread was preempted between the two clocks, which would look like a step of the wall clock.
-ClockReading read_clocks(const std::filesystem::path& offset_file) {
-  constexpr Duration kMaxReadingTime = 100us;
-  const Duration offset = offset_file.empty() ? Duration{} : read_wall_clock_offset(offset_file);
-  for (;;) {
-    const ClockReading reading{read_monotonic_clock(), read_wall_clock() + offset};
-    if (read_monotonic_clock() - reading.now < kMaxReadingTime) return reading;
-  }
-}
-
-// One config file then serves hosts with and without IPv6.
-void remove_unsupported_families(RelayProcessConfig& config) {
-  if (config.listen_addresses.size() > 1 && !has_kernel_support(AF_INET6)) {
-    log_warning("the kernel has no IPv6, so the relay uses IPv4 only");
-    std::erase_if(config.listen_addresses, [](const SocketAddress& address) { return !address.ip.is_ipv4(); });
-    auto& advertised = config.relay.self.addresses;
-    if (advertised.size() > 1) advertised = {advertised[0].ip.is_ipv4() ? advertised[0] : advertised[1]};
-  }
-  config.relay.has_ipv4 = config.relay.has_ipv6 = false;
-  for (const SocketAddress& address : config.listen_addresses) {
-    (address.ip.is_ipv4() ? config.relay.has_ipv4 : config.relay.has_ipv6) = true;
-  }
-}
-
-// Returns each worker's sockets.
-std::vector<UdpSockets> open_worker_sockets(const RelayProcessConfig& config) {
-  std::vector<UdpSockets> worker_sockets(config.relay.worker_count);
-  for (const SocketAddress& address : config.listen_addresses) {
-    UdpSocketOptions options = config.socket_options;
-    options.address = address;
-    // SO_REUSEPORT would silently share the port with another relay; an exclusive bind fails if there is one.
-    const size_t granted_size = UdpSocket(options).get_receive_buffer_size();
-    if (granted_size < UdpSocketOptions{}.buffer_size || granted_size < options.buffer_size) {
-      log_warning(
-          "the receive buffer is small, so bursts may be dropped; raise net.core.rmem_max and socket_buffer_bytes",
-          {{"granted_bytes", granted_size}, {"requested_bytes", options.buffer_size}});
-    }
-    options.reuse_port = worker_sockets.size() > 1;
-    for (UdpSockets& sockets : worker_sockets) sockets.push_back(std::make_unique<UdpSocket>(options));
-    if (options.reuse_port &&
-        !worker_sockets[0].back()->attach_steering_program(kSteeringByteOffset, worker_sockets.size())) {
-      log_warning("the kernel refused the steering program, so datagrams are copied between workers");
-    }
-    log_info("listening", {{"address", address.to_string()}, {"workers", worker_sockets.size()}});
-  }
-  return worker_sockets;
-}
 
 class RelayProcess {
  public:
@@ -223,7 +154,7 @@ class RelayProcess {
 }  // namespace
 
 void run_relay(RelayProcessConfig config) {
-  remove_unsupported_families(config);
+  select_ip_families(config);
   RelayProcess(config).run_until_drained();
   log_info("stopped");
 }

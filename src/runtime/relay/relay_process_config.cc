@@ -94,7 +94,11 @@ void read_control_settings(const TomlTable& root, RelayProcessConfig& config) {
   }
   config.control_client.tls = {
       root.get_optional_path("control_certificate_file"), {}, root.get_optional_path("control_ca_file")};
-  if (root.has_key("control_certificate_file")) config.control_client.tls.key_file = root.get_path("control_key_file");
+  if (root.has_key("control_certificate_file")) {
+    config.control_client.tls.key_file = root.get_path("control_key_file");
+  } else if (root.has_key("control_key_file")) {
+    root.reject_value("control_key_file", "needs control_certificate_file");
+  }
   if (root.has_key("control_bind_ip")) {
     config.control_client.bind_ip = IpAddress::parse_text(root.get_string("control_bind_ip"));
     if (!config.control_client.bind_ip) root.reject_value("control_bind_ip", "must be an IP address");

@@ -9,6 +9,7 @@
 #include "net/send_batch.h"
 #include "relay/relay.h"
 #include "runtime/relay/tls_listener.h"
+#include "runtime/relay/worker_sockets.h"
 
 namespace wovenline {
 
@@ -28,8 +29,6 @@ struct WorkerStatistics {
   uint64_t receive_drops = 0;
   SendCounters sent;
 };
-
-using UdpSockets = std::vector<std::unique_ptr<UdpSocket>>;
 
 class RelayWorker final : DatagramSink {
  public:

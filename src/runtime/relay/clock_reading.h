@@ -1,0 +1,18 @@
+// Simultaneous readings of the monotonic clock and the wall clock.
+#pragma once
+
+#include <filesystem>
+
+#include "common/units.h"
+
+namespace wovenline {
+
+struct ClockReading {
+  Instant now;
+  MeshTime wall_time;
+};
+
+// offset_file is wall_clock_offset_file, and may be empty.
+ClockReading read_clocks(const std::filesystem::path& offset_file);
+
+}  // namespace wovenline
