@@ -12,6 +12,10 @@ constexpr size_t kMaxBatchBytes = 60'000;
 constexpr double kMaxCheapAudioShare = 0.35;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
+// Audio beyond the pacing rate delays other traffic by at most this long and two datagrams.
+constexpr Duration kMaxBudgetDebt = 50ms;
+// A rate of zero would deactivate the pacer.
+constexpr DataRate kMinBudgetRate = DataRate::from_kbit_s(1);
 // The pacer wakes the link at most this often.
 constexpr Duration kPacingQuantum = 1ms;
 // Repair covers this much loss beyond what the congestion controller has accepted as random. More is likely overload.
@@ -138,14 +142,14 @@ void LinkSender::set_path(Instant now, const NetworkPath& path) {
 
 Instant LinkSender::get_next_timeout() const {
   Instant timeout = std::min(
-      {flush_time_, tail_probe_time_, acks_.get_ack_time(), detector_.get_loss_time(), liveness_.get_next_timeout()});
+      {flush_time_, tail_probe_time_, get_ack_time(), detector_.get_loss_time(), liveness_.get_next_timeout()});
   // These may share the next batch.
   Instant batched_timeout = queue_.get_copy_time();
   if (parity_) batched_timeout = std::min(batched_timeout, parity_->get_due_time());
   timeout = std::min(timeout, std::max(batched_timeout, last_flush_time_ + batch_delay_));
   if (probe_pacer_.is_active()) {
     timeout = std::min(
-        timeout, std::max({probe_pacer_.get_ready_time(), pacer_.get_ready_time(), last_poll_time_ + kPacingQuantum}));
+        timeout, std::max({probe_pacer_.get_ready_time(), get_pacer_ready_time(0), last_poll_time_ + kPacingQuantum}));
   }
   return timeout;
 }
@@ -162,7 +166,7 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   if (parity_) parity_->schedule_parity(now, policy_.get_conditions());
   if (queue_.get_queued_bytes() > queued_bytes || (parity_ && parity_->has_parity())) request_flush(now);
 
-  const bool is_ack_due = now >= acks_.get_ack_time();
+  const bool is_ack_due = now >= get_ack_time();
   if (now >= flush_time_ || is_ack_due || owes_probe_) {
     owes_ack_ = is_ack_due || acks_.has_unreported_state(now);
     flush_queues(now, sink);
@@ -186,7 +190,11 @@ void LinkSender::update_pacing(Instant now) {
   queue_.set_priority_limit(controller_.get_priority_limit());
   // A stall is paced as a collapse of capacity, unless an outage explains it. Video waits either way.
   const bool is_in_outage = controller_.is_stalled() && !controller_.get_capacity() && is_outage_likely();
-  pacer_.set_rate(now, is_in_outage ? DataRate() : controller_.get_pacing_rate().value_or(DataRate()));
+  pacer_.set_rate(now, is_in_outage ? DataRate() : controller_.get_audio_pacing_rate().value_or(DataRate()),
+                  controller_.is_policed());
+  const std::optional<DataRate> budget = is_in_outage ? std::nullopt : controller_.get_pacing_rate();
+  budget_pacer_.set_rate(now, budget ? std::max(*budget, kMinBudgetRate) : DataRate());
+  budget_pacer_.limit_debt(2 * PathMtu::kMaxPacketSize + budget_pacer_.get_rate().get_bytes_in(kMaxBudgetDebt));
   probe_pacer_.set_rate(now, liveness_.is_suspect() ? DataRate() : controller_.get_probe_rate());
 }
 
@@ -219,25 +227,45 @@ void LinkSender::run_probe_timers(Instant now) {
     if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {
-    owes_probe_ = true;
+    if (budget_pacer_.get_ready_time() <= now) owes_probe_ = true;
     --tail_probe_count_;
     tail_probe_time_ = tail_probe_count_ > 0 ? now + kTailProbeDelays[tail_probe_count_ - 1] : kNever;
   }
 }
 
+// A policer would drop an acknowledgement that closely follows a datagram, or the datagram that follows it.
+Instant LinkSender::get_ack_time() const {
+  const Instant ack_time = acks_.get_ack_time();
+  if (!pacer_.is_active() || !controller_.is_policed()) return ack_time;
+  return std::clamp(pacer_.get_ready_time(), ack_time, ack_time + kMaxAckDelay);
+}
+
+// When the first of queues may send; parity and padding are sent like video.
 Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
-  if ((queues & kControlAndAudioQueues) == 0 || controller_.is_policed()) return pacer_.get_ready_time();
-  return pacer_.get_ready_time(PathMtu::kMaxPacketSize + pacer_.get_rate().get_bytes_in(kAudioPacingLead));
+  const bool has_lead = (queues & kControlAndAudioQueues) != 0 && !controller_.is_policed();
+  const Instant ready_time =
+      pacer_.get_ready_time(has_lead ? PathMtu::kMaxPacketSize + pacer_.get_rate().get_bytes_in(kAudioPacingLead) : 0);
+  return (queues & kEssentialQueues) != 0 ? ready_time : std::max(ready_time, budget_pacer_.get_ready_time());
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
-  if (pacer_.get_ready_time() <= now && !controller_.is_stalled()) return kAllQueues;
-  return get_pacer_ready_time(kControlAndAudioQueues) <= now ? kControlAndAudioQueues : 0;
+  if (get_pacer_ready_time(0) <= now && !controller_.is_stalled()) return kAllQueues;
+  if (get_pacer_ready_time(kControlAndAudioQueues & ~kEssentialQueues) <= now) return kControlAndAudioQueues;
+  return get_pacer_ready_time(kEssentialQueues) <= now ? kEssentialQueues : 0;
+}
+
+bool LinkSender::is_mtu_probe_due(Instant now) const {
+  return now >= detector_.get_path_mtu().get_probe_time() && is_repairable() && !liveness_.is_suspect();
 }
 
 void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   const uint64_t first_number = detector_.get_next_number();
   update_parity_encoder();
+  // Behind a bottleneck, a probe that closely followed other datagrams would be dropped.
+  if (pacer_.is_active() && is_mtu_probe_due(now) && get_pacer_ready_time(0) <= now &&
+      get_paced_datagram_size() == get_max_datagram_size()) {
+    send_mtu_probe(now, sink);
+  }
   while (true) {
     const QueueMask queues = get_permitted_queues(now);
     const bool has_urgent_chunks = (queue_.get_occupied_queues() & kControlAndAudioQueues) != 0;
@@ -254,9 +282,7 @@ void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
     const Duration gap = std::min(now - last_flush_time_, tail_probe_count_ > 0 ? kTailProbeDelays[0] : kMaxAckDelay);
     mean_send_gap_ += (gap - mean_send_gap_) / 8;
     last_flush_time_ = now;
-    if (now >= detector_.get_path_mtu().get_probe_time() && is_repairable() && !liveness_.is_suspect()) {
-      send_mtu_probe(now, sink);
-    }
+    if (!pacer_.is_active() && is_mtu_probe_due(now)) send_mtu_probe(now, sink);
   }
   // A starved queue never reaches the packer, which would drop its expired and shed messages.
   for (QueueMask queues = queue_.get_occupied_queues(); queues != 0; queues &= queues - 1) {

@@ -47,6 +47,7 @@ class LinkSender {
 
   bool is_repairable() const { return path_.transport == Transport::kUdp; }
   size_t get_max_datagram_size() const;
+  size_t get_paced_datagram_size() const;
   bool is_splitting_preferred() const;
   void request_flush(Instant now);
   void apply_feedback(Instant now);
@@ -56,6 +57,8 @@ class LinkSender {
   void update_pacing(Instant now);
   void update_rates(Instant now);
   void run_probe_timers(Instant now);
+  Instant get_ack_time() const;
+  bool is_mtu_probe_due(Instant now) const;
   QueueMask get_permitted_queues(Instant now) const;
   Instant get_pacer_ready_time(QueueMask queues) const;
 
@@ -86,6 +89,8 @@ class LinkSender {
   LivenessMonitor liveness_;
   CongestionController controller_;
   Pacer pacer_;
+  // Runs at the pacing rate, which audio may exceed. Other traffic waits for both pacers.
+  Pacer budget_pacer_;
   // Runs at the probe rate; padding fills what other traffic leaves of it.
   Pacer probe_pacer_;
   // Exists while the link has measurable loss.

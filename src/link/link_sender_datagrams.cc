@@ -16,6 +16,9 @@ constexpr size_t kMaxAlignmentPadding = 40;
 constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
 // On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
 constexpr Duration kMaxPaddingDuration = 10ms;
+// So would one of media, and a short queue would drop it. The minimum keeps the headers under an eighth.
+constexpr Duration kMaxPacedDuration = 15ms;
+constexpr size_t kMinPacedSize = 500;
 
 }  // namespace
 
@@ -24,13 +27,19 @@ size_t LinkSender::get_max_datagram_size() const {
   return packet_size - path_.remote.ip.get_header_size();
 }
 
+size_t LinkSender::get_paced_datagram_size() const {
+  if (!pacer_.is_active()) return get_max_datagram_size();
+  const auto size = static_cast<size_t>(pacer_.get_rate().get_bytes_in(kMaxPacedDuration));
+  return std::min(get_max_datagram_size(), std::max(size, kMinPacedSize));
+}
+
 bool LinkSender::is_splitting_preferred() const {
   return policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
          statistics_.send_rate > kMinForcedSplittingRate || policy_.is_parity_dominant(statistics_.send_rate);
 }
 
 void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
-  const size_t max_size = get_max_datagram_size();
+  const size_t max_size = get_paced_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
   append_ack(now, datagram);
   const PackingRules rules{
@@ -85,7 +94,7 @@ void LinkSender::send_parity(Instant now, DatagramSink& sink) {
 }
 
 void LinkSender::send_padding(Instant now, DatagramSink& sink) {
-  while (std::max(probe_pacer_.get_ready_time(), pacer_.get_ready_time()) <= now) {
+  while (std::max(probe_pacer_.get_ready_time(), get_pacer_ready_time(0)) <= now) {
     if (queue_.peek_transmission(now, kAllQueues)) {
       send_chunks(now, kAllQueues, sink);
       continue;
@@ -148,10 +157,11 @@ void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSi
        .is_mtu_probe = datagram.is_mtu_probe});
   ++statistics_.sent_datagrams;
   statistics_.sent_bytes += ip_size;
+  pacer_.record_sent_bytes(ip_size);
+  budget_pacer_.record_sent_bytes(ip_size);
+  probe_pacer_.record_sent_bytes(ip_size);
   if ((datagram.flags & kAckEliciting) != 0) {
     controller_.record_sent_datagram(now, ip_size, datagram.repair_size, datagram.padding_size);
-    pacer_.record_sent_bytes(ip_size);
-    probe_pacer_.record_sent_bytes(ip_size);
     liveness_.record_eliciting_send(now);
     liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
   }

@@ -144,6 +144,7 @@ void LossDetector::record_delivery(const SentDatagram& datagram) {
   if (datagram.is_ack_eliciting()) {
     ++feedback_.delivered_datagrams;
     feedback_.delivered_bytes += datagram.ip_size;
+    feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
   }
   if (datagram.is_mtu_probe) path_mtu_.record_delivered_probe(datagram.ip_size);
   acknowledge_fragments(datagram);
@@ -154,6 +155,7 @@ void LossDetector::record_loss(const SentDatagram& datagram) {
   if (datagram.is_ack_eliciting()) {
     ++feedback_.lost_datagrams;
     feedback_.lost_bytes += datagram.ip_size;
+    feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
   }
 }
 
@@ -225,6 +227,7 @@ std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   feedback_.burst_duration = loss_.get_burst_duration();
   const LinkFeedback feedback = feedback_;
   feedback_.delivered_datagrams = feedback_.delivered_bytes = feedback_.lost_datagrams = feedback_.lost_bytes = 0;
+  feedback_.squared_bytes = 0;
   return feedback;
 }
 

@@ -11,15 +11,20 @@ class Pacer {
  public:
   bool is_active() const { return rate_ > DataRate(); }
 
-  // A zero rate deactivates the pacer.
-  void set_rate(Instant now, DataRate rate) {
+  // A zero rate deactivates the pacer. is_policed: a burst and the datagram that ends it must fit a policer's bucket.
+  void set_rate(Instant now, DataRate rate, bool is_policed = false) {
+    const double max_balance =
+        is_policed ? std::clamp(rate.get_bytes_in(kPolicerBucket) - kMaxPacketSize, 0.0, rate.get_bytes_in(kMaxBurst))
+                   : rate.get_bytes_in(kMaxBurst);
     const double refilled = balance_ + rate_.get_bytes_in(std::max(now - update_time_, Duration::zero()));
-    balance_ = is_active() ? std::min(refilled, rate.get_bytes_in(kMaxBurst)) : 0;
+    balance_ = is_active() ? std::min(refilled, max_balance) : 0;
     rate_ = rate;
     update_time_ = now;
   }
 
   void record_sent_bytes(size_t size) { balance_ -= is_active() ? static_cast<double>(size) : 0; }
+  // For a pacer that some of the recorded traffic does not obey.
+  void limit_debt(double max_debt) { balance_ = std::max(balance_, -max_debt); }
 
   // When the debt has fallen to allowed_debt bytes; kDistantPast if it already has.
   Instant get_ready_time(double allowed_debt = 0) const {
@@ -29,8 +34,11 @@ class Pacer {
   DataRate get_rate() const { return rate_; }
 
  private:
-  // Absorbs a wake-up that is 2 ms late, and stays below the 5 ms bucket of a strict policer.
+  // Absorbs a wake-up that is 2 ms late.
   static constexpr Duration kMaxBurst = 3ms;
+  // Of a strict policer. It passes a larger datagram only after a pause.
+  static constexpr Duration kPolicerBucket = 5ms;
+  static constexpr double kMaxPacketSize = 1500;
 
   DataRate rate_;
   double balance_ = 0;

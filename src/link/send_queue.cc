@@ -59,6 +59,7 @@ void SendQueue::enqueue_fragment(FragmentId id, const Message& message, Transmis
   const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
   queues_[queue_index].push_back({id, is_repeat, fragments_[id].size});
   if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;
+  if (kind == TransmissionKind::kCopy && !is_repeat) ++fragments_[id].waiting_count;
   queued_bytes_ += fragments_[id].size;
   occupied_queues_ |= 1 << queue_index;
 }
@@ -114,12 +115,13 @@ SentFragment SendQueue::take_transmission(const Transmission& transmission, size
   }
   if (size == fragment.size) {
     fragment.has_queued_copy = false;
+    if (transmission.kind == TransmissionKind::kCopy && !entry.is_repeat) --fragment.waiting_count;
     const SentFragment sent{id, entry.is_repeat};
     pop_entry(queue_index);
     return sent;
   }
   // The old ID keeps the tail, so that the acknowledgement of an earlier, longer transmission stays true for it.
-  const Fragment head{fragment.message_index, fragment.offset, static_cast<uint16_t>(size), 1, false};
+  const Fragment head{fragment.message_index, fragment.offset, static_cast<uint16_t>(size), 1};
   fragment.offset += size;
   fragment.size -= size;
   entry.size -= size;
@@ -161,12 +163,14 @@ void SendQueue::acknowledge_fragment(FragmentId id) {
 
 void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmits_media, RepairBudget& budget) {
   Message* message = find_message(id);
-  if (message == nullptr || --fragments_[id].pending_count > 0 || message->latest_departure < now) return;
+  if (message == nullptr) return;
+  // Copies that wait for the pacer may never be sent.
+  if (--fragments_[id].pending_count > fragments_[id].waiting_count || message->latest_departure < now) return;
   if (message->traffic_class != TrafficClass::kControl &&
       (!retransmits_media || !budget.charge_retransmission(message->traffic_class, fragments_[id].size))) {
     return;
   }
-  fragments_[id].pending_count = 1;
+  ++fragments_[id].pending_count;
   fragments_[id].is_repeated = false;
   enqueue_fragment(id, *message, TransmissionKind::kRetransmission);
 }

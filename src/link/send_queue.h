@@ -33,6 +33,8 @@ inline constexpr size_t kQueueCount = (kTrafficClassCount + 1) * kTransmissionKi
 using QueueMask = uint32_t;
 inline constexpr QueueMask kAllQueues = (1 << kQueueCount) - 1;
 inline constexpr QueueMask kControlAndAudioQueues = (1 << 3 * kTransmissionKindCount) - 1;
+// Those without the copies of audio.
+inline constexpr QueueMask kEssentialQueues = kControlAndAudioQueues >> 1;
 
 // The transmission at the head of a queue.
 struct Transmission {
@@ -103,6 +105,8 @@ class SendQueue {
     uint16_t size = 0;
     // Planned transmissions that are scheduled, queued or in flight.
     uint8_t pending_count = 0;
+    // The copies among them that are queued.
+    uint8_t waiting_count = 0;
     bool is_acknowledged = false;
     bool is_repeated = false;
     bool has_queued_copy = false;

@@ -206,9 +206,9 @@ TEST(LinkProperty, RandomConditionsNeverDuplicateAndRecoverAfterwards) {
       chain.run_for(random.draw_duration(50ms, 800ms));
     }
     chain.set_conditions("mtu = 1500\ndelay_ms = 20\njitter_ms = 0\nloss_percent = 0\nreorder_percent = 0");
-    // The congestion controller may have shed layers, and its own tests bound how long that lasts.
-    const Duration recovery_time = chain.get_time() + 25s;
-    run_and_drain(chain, 26s);
+    // The congestion controller may have shed layers.
+    const Duration recovery_time = chain.get_time() + 10s;
+    run_and_drain(chain, 11s);
     EXPECT_EQ(get_on_time_percent(chain, Layer::kVideo2, recovery_time), 100) << "seed " << seed;
     EXPECT_EQ(get_on_time_percent(chain, Layer::kAudio, recovery_time), 100) << "seed " << seed;
   }

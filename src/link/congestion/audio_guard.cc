@@ -5,17 +5,20 @@
 namespace wovenline {
 namespace {
 
-// Protected audio is paced at no less than these multiples of its rate: for the headers of small datagrams, for
-// repairing what congestion dropped, and with no repair while a long queue drains.
-constexpr double kHeadroom = 1.25;
-constexpr double kBackoffHeadroom = 1.5;
-constexpr double kDrainingHeadroom = 1.1;
+// Protected audio and its retransmissions may use these multiples of its rate: usually, while a long queue drains, and
+// in a stall, where the multiple applies to its cost.
+constexpr double kHeadroom = 1.8;
+constexpr double kDrainingHeadroom = 1.3;
 constexpr double kStalledHeadroom = 2.5;
+constexpr DataRate kControlRate = DataRate::from_kbit_s(30);  // Control messages and acknowledgements.
+constexpr double kHeaderFactor = 1.1;                         // Audio travels in small datagrams.
 constexpr Duration kStallHalfLife = 250ms;
 constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);  // Probes and routing messages.
 // Other links get this long to shed less important traffic before new, and then established, audio is shed.
 constexpr Duration kNewAudioProtectionTime = 900ms;
 constexpr Duration kEstablishedAudioProtectionTime = 1500ms;
+// Those times are longer by this while another trunk is known to carry video.
+constexpr Duration kSiblingYieldTime = 1500ms;
 // New audio beyond this multiple of the usual audio plus three flows is a burst, and is not protected.
 constexpr double kMaxProtectedGrowth = 1.5;
 constexpr DataRate kProtectedMargin = DataRate::from_kbit_s(250);
@@ -26,20 +29,20 @@ void AudioGuard::average_usual_rate(const LoadShedder& shedder, double weight) {
   usual_cost_ += (shedder.get_cost(std::min(shedder.get_limit(), kAllAudioLimit)) - usual_cost_) * weight;
 }
 
-void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, const Backoff* backoff) {
+void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, const Backoff* backoff,
+                                   bool is_video_carried) {
   if (is_trunk_) {
     const auto lower_limit = [this](Priority limit) { protected_limit_ = std::min(protected_limit_, limit); };
     if (backoff == nullptr) {
       protected_limit_ = kOriginalAudioLimit;
       if (shedder.get_limit() < kOriginalAudioLimit) lower_limit(kEstablishedAudioLimit);
       if (shedder.get_limit() < kEstablishedAudioLimit) lower_limit(0);
-    } else if (backoff->get_round_count() > 1) {
-      const Duration duration = now - backoff->get_start_time();
-      const DeliverySpan& span = backoff->get_signal_span();
-      if (duration > kNewAudioProtectionTime && span.has_failed_to_carry(protected_rate_ * kDrainingHeadroom)) {
+    } else {
+      const Duration duration = now - backoff->get_start_time() - (is_video_carried ? kSiblingYieldTime : 0us);
+      if (duration > kNewAudioProtectionTime && backoff->has_failed_to_carry(protected_rate_ * kHeaderFactor)) {
         lower_limit(kEstablishedAudioLimit);
       }
-      if (duration > kEstablishedAudioProtectionTime && span.has_failed_to_carry(protected_rate_)) lower_limit(0);
+      if (duration > kEstablishedAudioProtectionTime && backoff->has_failed_to_carry(protected_rate_)) lower_limit(0);
     }
     if (shedder.get_offered_rate(kOriginalAudioLimit) > usual_cost_ * kMaxProtectedGrowth + kProtectedMargin) {
       lower_limit(kEstablishedAudioLimit);
@@ -49,10 +52,9 @@ void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, cons
 }
 
 DataRate AudioGuard::get_min_pacing_rate(double random_loss_fraction, const Backoff* backoff) const {
-  double headroom = kHeadroom / (1 - random_loss_fraction);
-  if (backoff != nullptr)
-    headroom = backoff->has_long_queue() ? kDrainingHeadroom : std::max(headroom, kBackoffHeadroom);
-  return std::max(protected_rate_ * headroom, kMinPacingRate);
+  const double headroom =
+      backoff != nullptr && backoff->has_long_queue() ? kDrainingHeadroom : kHeadroom / (1 - random_loss_fraction);
+  return std::max(protected_rate_ * headroom + kControlRate, kMinPacingRate);
 }
 
 DataRate AudioGuard::get_stalled_trunk_rate(Duration stall_duration) const {

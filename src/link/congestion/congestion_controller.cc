@@ -8,7 +8,7 @@
 #include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
 #include "link/congestion/outage_filter.h"
-#include "link/congestion/overflow_monitor.h"
+#include "link/congestion/queue_length_estimator.h"
 #include "link/congestion/span_builder.h"
 #include "link/congestion/stall_detector.h"
 #include "link/congestion/tolerance.h"
@@ -33,7 +33,10 @@ constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio
 constexpr double kMinTestedDatagramRate = 2000;
 constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
-constexpr double kSevereLossMargin = 0.7;   // 1.5 standard deviations of one datagram's loss.
+constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
+// In standard deviations: the size bias that marks loss as a bottleneck's, and that is a signal without any other.
+constexpr double kMinOverflowScore = 3;
+constexpr double kMinSignalScore = 4.3;
 constexpr Duration kMaxProbeDeferral = 1s;  // A probe waits this long for a queue to drain.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
 constexpr double kProbeGoalHeadroom = 1.4;
@@ -72,13 +75,16 @@ class CongestionController::Implementation {
   void record_feedback(Instant now, const LinkFeedback& feedback) {
     std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
     if (!span) return;
-    if (!delay_.is_elevated()) {
+    size_bias_.add_sample(*span);
+    const bool has_size_bias = span->lost_count > 0 && size_bias_.get_score() > kMinOverflowScore;
+    if (!delay_.is_elevated() && size_bias_.get_score() <= kMinOverflowScore) {
       span = outages_.filter_span(now, *span, feedback.burst_duration, !is_trunk_ && is_policed_ && capacity_);
     }
     stall_.record_feedback(now, feedback);
     delay_.add_sample(feedback, *span, tolerance_.delay);
-    if (is_trunk_) check_overflow(now, *span);
-    if (backoff_) return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, delay_));
+    if (is_trunk_ && has_size_bias) queue_length_.record_overflow(now, delay_);
+    if (backoff_)
+      return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, audio_.get_protected_rate()));
 
     loss_.add_sample(*span, tolerance_.loss);
     if (delay_.is_elevated()) loss_.forget_outages();
@@ -89,6 +95,7 @@ class CongestionController::Implementation {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
       if (signal_span && is_capacity_fall(*signal_span)) return start_backoff(now, *signal_span);
       if (loss_.has_signal()) loss_.restart_run();
+      size_bias_ = {};
     } else if (feedback.send_time - span->send_duration <= probe_end_time_) {
       discard_signal();
     } else if (signal_span) {
@@ -113,7 +120,15 @@ class CongestionController::Implementation {
   }
 
   std::optional<DataRate> get_pacing_rate() const {
-    const std::optional<DataRate> rate = get_state_pacing_rate();
+    if (backoff_) return is_stalled_ ? DataRate() : backoff_->get_pacing_rate();
+    if (capacity_) return std::max(*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate());
+    if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+    return std::nullopt;
+  }
+
+  std::optional<DataRate> get_audio_pacing_rate() const {
+    std::optional<DataRate> rate = get_pacing_rate();
+    if (rate) rate = std::max(*rate, get_min_pacing_rate());
     if (!is_stalled_) return rate;
     if (!is_trunk_) return stall_duration_ > kLongStall ? get_min_pacing_rate() : rate;
     const DataRate stalled_rate = audio_.get_stalled_trunk_rate(stall_duration_);
@@ -151,13 +166,7 @@ class CongestionController::Implementation {
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
   DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
 
-  std::optional<DataRate> get_state_pacing_rate() const {
-    if (backoff_) return std::max(is_stalled_ ? DataRate() : backoff_->get_pacing_rate(), get_min_pacing_rate());
-    if (capacity_)
-      return std::max({*capacity_ * kHoldPacingGain, get_min_pacing_rate(), probe_ ? probe_->get_rate() : DataRate()});
-    if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-    return std::nullopt;
-  }
+  bool expects_bottleneck() const { return capacity_ || shared_.has_bottleneck; }
 
   // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
   Duration get_transmission_allowance() const {
@@ -165,22 +174,18 @@ class CongestionController::Implementation {
     return applies ? capacity_->get_time_for(kMaxPayloadSize) : 0us;
   }
 
-  void check_overflow(Instant now, const DeliverySpan& span) {
-    overflow_.add_sample(span);
-    if (!overflow_.has_size_bias()) return;
-    overflow_.update_queue_length(now, delay_, get_verified_loss());
-    if (backoff_ && delay_.is_elevated()) backoff_->record_full_queue();
-  }
-
   // The datagrams that show congestion, or null.
   const DeliverySpan* get_signal_span() const {
     if (delay_.has_signal()) return &delay_.get_elevated_span();
-    return loss_.has_signal() ? &loss_.get_suspect_span() : nullptr;
+    if (loss_.has_signal()) return &loss_.get_suspect_span();
+    return size_bias_.get_score() > (probe_ ? kMinOverflowScore : kMinSignalScore) ? &size_bias_.get_recent_span()
+                                                                                   : nullptr;
   }
 
   void discard_signal() {
     loss_.restart_run();
     delay_.restart_period();
+    size_bias_ = {};
   }
 
   // Tells congestion that the media alone would cause from a probe's own.
@@ -195,7 +200,9 @@ class CongestionController::Implementation {
     const bool is_thin = span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(span.send_duration);
     const bool is_severe =
         span.get_loss_fraction() > kSevereLoss + kSevereLossMargin / std::sqrt(span.get_datagram_count());
-    if (capacity_ || delay_.is_elevated() || !is_thin || is_severe) return start_backoff(now, span);
+    if (expects_bottleneck() || delay_.is_elevated() || !is_thin || is_severe ||
+        size_bias_.get_score() > kMinOverflowScore)
+      return start_backoff(now, span);
     // Repair raises the rate, which turns a policer's loss severe and leaves random loss as it is.
     if (span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime) return;
     if (span.get_loss_fraction() > kMaxUntestedLoss) return start_backoff(now, span);
@@ -204,11 +211,10 @@ class CongestionController::Implementation {
 
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
     Backoff::Context context{
-        .usual_rate = usual_rate_, .protected_rate = audio_.get_protected_rate(), .has_outages = loss_.has_outages()};
+        .usual_rate = usual_rate_, .expects_bottleneck = expects_bottleneck(), .has_outages = loss_.has_outages()};
     // Untested loss may be the mild beginning of the policer that now shows itself.
     if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
-    if (capacity_) context.bottleneck = is_policed_ ? Backoff::Bottleneck::kPolicer : Backoff::Bottleneck::kQueue;
-    backoff_.emplace(now, signal_span, delay_, context);
+    backoff_.emplace(now, signal_span, delay_, size_bias_, context);
     capacity_before_backoff_ = capacity_;
     cancel_probe();
     loss_.restart_run();
@@ -216,23 +222,22 @@ class CongestionController::Implementation {
     continue_backoff(now, Backoff::Outcome::kPending);
   }
 
-  std::optional<DataRate> get_backoff_capacity(Instant now, Backoff::Outcome outcome) const {
-    const bool was_suspected = now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_;
-    if (outcome == Backoff::Outcome::kRelieved && (was_suspected || backoff_->is_certain()))
-      return backoff_->get_throughput();
-    if (backoff_->is_certain()) return backoff_->get_confirmed_throughput();
+  bool is_backoff_conclusive(Instant now, Backoff::Outcome outcome) const {
+    if (backoff_->is_confirmed()) return true;
+    if (outcome == Backoff::Outcome::kRelieved) {
+      return now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_ || shared_.has_bottleneck;
+    }
     // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
-    const bool must_shed_audio = audio_.get_protected_limit() < kOriginalAudioLimit &&
-                                 backoff_->get_confirmed_throughput() < shedder_.get_offered_rate(kOriginalAudioLimit);
-    return must_shed_audio && outcome == Backoff::Outcome::kPending ? backoff_->get_confirmed_throughput()
-                                                                    : std::nullopt;
+    return outcome == Backoff::Outcome::kPending && backoff_->is_probable() &&
+           audio_.get_protected_limit() < kOriginalAudioLimit &&
+           backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit);
   }
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
     const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
-    const std::optional<DataRate> throughput = get_backoff_capacity(now, outcome);
-    if (throughput) {
-      capacity_ = std::max(*throughput, kMinPacingRate);
+    const bool is_conclusive = is_backoff_conclusive(now, outcome);
+    if (is_conclusive) {
+      capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     }
@@ -242,11 +247,10 @@ class CongestionController::Implementation {
     }
     if (outcome == Backoff::Outcome::kRelieved) {
       suspicion_time_ = now;
-      if (backoff_->get_overflow_delay() > 0us) delay_.set_known_queue_limit(backoff_->get_overflow_delay());
-      if (throughput && !backoff_->has_seen_queue())
-        loss_.bound_random_loss(backoff_->get_test_span().get_loss_fraction());
+      if (is_conclusive && !backoff_->has_seen_queue())
+        loss_.bound_random_loss(backoff_->get_residual_span().get_loss_fraction());
     } else if (outcome == Backoff::Outcome::kIndependent) {
-      loss_.accept_as_random(backoff_->get_test_span(), /*is_tested=*/true);
+      loss_.accept_as_random(backoff_->get_residual_span(), /*is_tested=*/true);
       if (delay_.is_elevated()) delay_.raise_base_delay();
     }
     backoff_.reset();
@@ -266,9 +270,11 @@ class CongestionController::Implementation {
     using Pace = CapacityProbe::Pace;
     const Pace queue_pace = failed_probe_count_ == 0 ? Pace::kFast : Pace::kNormal;
     loss_.restart_run();
+    delay_.accept_constant_delay();
     probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
-    probe_.emplace(now, get_carried_cost(), *capacity_, stall_.get_round_trip_time(),
-                   is_policed_ || shedder_.get_limit() < kOriginalAudioLimit ? Pace::kCautious : queue_pace);
+    probe_.emplace(
+        now, is_trunk_ ? get_carried_cost() : *capacity_ * kHoldPacingGain, *capacity_, stall_.get_round_trip_time(),
+        (is_policed_ && is_trunk_) || shedder_.get_limit() < kOriginalAudioLimit ? Pace::kCautious : queue_pace);
   }
 
   void cancel_probe() {
@@ -324,7 +330,7 @@ class CongestionController::Implementation {
   }
 
   void update_limits(Instant now) {
-    audio_.update_protection(now, shedder_, get_backoff());
+    audio_.update_protection(now, shedder_, get_backoff(), shared_.carries_video);
     const bool is_audio_burst =
         backoff_ && audio_.get_protected_limit() == kEstablishedAudioLimit && shedder_.get_limit() < kAllAudioLimit;
     const double gain = is_audio_burst ? kAudioBurstGain : kHoldPacingGain;
@@ -337,12 +343,14 @@ class CongestionController::Implementation {
     if (probe_) {
       tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
     } else if (capacity_) {
-      tolerance_ = get_hold_tolerance(shedder_.get_marginal_priority(), is_trunk_, is_policed_);
+      tolerance_ = get_hold_tolerance(
+          std::max(shedder_.get_marginal_priority(), std::min(shedder_.get_limit(), kOriginalAudioLimit)), is_trunk_,
+          is_policed_);
     } else {
       tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
     }
     tolerance_.delay.threshold =
-        overflow_.scale_threshold(now, tolerance_.delay.threshold) + get_transmission_allowance();
+        queue_length_.scale_threshold(now, tolerance_.delay.threshold) + get_transmission_allowance();
   }
 
   const bool is_trunk_;
@@ -353,7 +361,8 @@ class CongestionController::Implementation {
   DelayMonitor delay_;
   LossMonitor loss_;
   OutageFilter outages_;
-  OverflowMonitor overflow_;
+  SizeBias size_bias_;
+  QueueLengthEstimator queue_length_;
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
@@ -403,6 +412,9 @@ std::optional<DataRate> CongestionController::get_pacing_rate() const { return i
 BottleneckSummary CongestionController::get_summary() const { return implementation_->get_summary(); }
 void CongestionController::set_shared_summary(Instant now, const BottleneckSummary& summary) {
   implementation_->set_shared_summary(now, summary);
+}
+std::optional<DataRate> CongestionController::get_audio_pacing_rate() const {
+  return implementation_->get_audio_pacing_rate();
 }
 void CongestionController::prefetch_state() const { prefetch_object(*implementation_); }
 bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }

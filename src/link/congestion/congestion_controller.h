@@ -24,8 +24,11 @@ class CongestionController {
   // Called in every poll of the link, with the bytes that wait for the pacer.
   void update_state(Instant now, size_t queued_bytes);
 
-  // Bounds all traffic but bare acknowledgements; nullopt while no bottleneck is known.
+  // Video, copies and parity are sent only while all traffic stays below this rate, which may be zero. It is nullopt
+  // while no bottleneck is known.
   std::optional<DataRate> get_pacing_rate() const;
+  // Bounds all traffic but bare acknowledgements. Control messages, audio and its retransmissions obey this rate alone.
+  std::optional<DataRate> get_audio_pacing_rate() const;
   // The bottleneck drops without queueing, so audio must not be sent ahead of the pacer.
   bool is_policed() const;
   // Acknowledgements are overdue, so video must wait. Set by update_state.

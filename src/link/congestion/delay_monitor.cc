@@ -17,13 +17,23 @@ constexpr Duration kMaxJitterDelay = 44ms;
 // Changes of delay, beyond jitter, that show a queue draining and growing.
 constexpr Duration kMinFall = 5ms;
 constexpr Duration kMinGrowth = 25ms;
+// A queue whose input is 0.3% off its rate changes by more than this within a window.
+constexpr Duration kMinimumWindow = 400ms;
+constexpr Duration kMaxConstantChange = 1ms;
 
 }  // namespace
 
 void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance) {
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
   if (!has_sample_) delay_ = smoothed_delay_ = base_delay_ = delay;
+  if (!has_sample_) window_min_delays_.fill(delay);
   has_sample_ = true;
+  window_duration_ += span.send_duration;
+  if (window_duration_ >= kMinimumWindow) {
+    window_min_delays_ = {delay, window_min_delays_[0], window_min_delays_[1]};
+    window_duration_ = 0us;
+  }
+  window_min_delays_[0] = std::min(window_min_delays_[0], delay);
   // The limit keeps a step or a growing queue from being learned as jitter.
   const Duration change = std::min(std::chrono::abs(delay - delay_), 2 * jitter_ + 2ms);
   jitter_ += (change - jitter_) / kJitterSmoothing;
@@ -57,9 +67,9 @@ void DelayMonitor::raise_base_delay() {
   is_elevated_ = false;
 }
 
-bool DelayMonitor::is_at_known_queue_limit() const {
-  return known_queue_limit_ > 0us &&
-         std::chrono::abs(get_queue_delay() - known_queue_limit_) < 2 * kMinFall + get_noise_margin();
+void DelayMonitor::accept_constant_delay() {
+  if (std::chrono::abs(window_min_delays_[1] - window_min_delays_[2]) > kMaxConstantChange + jitter_) return;
+  base_delay_ = std::max(base_delay_, *std::min_element(window_min_delays_.begin(), window_min_delays_.end()));
 }
 
 bool DelayMonitor::take_base_reversal() {

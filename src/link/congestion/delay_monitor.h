@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "link/congestion/delivery_span.h"
 
 namespace wovenline {
@@ -18,6 +20,9 @@ class DelayMonitor {
   void add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance);
   // Accepts the present delay as the path's own.
   void raise_base_delay();
+  // Does so if the delay has been constant, which a partly filled queue is not while this link sends below its
+  // capacity.
+  void accept_constant_delay();
   void restart_period();
 
   Duration get_queue_delay() const { return delay_ - base_delay_; }
@@ -25,9 +30,6 @@ class DelayMonitor {
   Duration get_smoothed_queue_delay() const { return smoothed_delay_ - base_delay_; }
   // The change of delay that jitter alone rarely exceeds.
   Duration get_noise_margin() const { return 3 * jitter_; }
-  // The delay is where a queue that later drained once stopped growing, so that queue is probably full again.
-  bool is_at_known_queue_limit() const;
-  void set_known_queue_limit(Duration queue_delay) { known_queue_limit_ = queue_delay; }
   // True once after the delay has fallen back from a raised base.
   bool take_base_reversal();
   bool is_elevated() const { return is_elevated_; }
@@ -47,9 +49,11 @@ class DelayMonitor {
   Duration base_delay_{};
   Duration reversal_delay_ = Duration::min();
   Duration jitter_{};
-  Duration known_queue_limit_{};
   Duration period_start_delay_{};
   Duration period_max_delay_{};
+  // The least delay of each recent window, the current one first.
+  std::array<Duration, 3> window_min_delays_{};
+  Duration window_duration_{};
   double area_ms2_ = 0;
   DeliverySpan elevated_span_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "link/congestion/link_feedback.h"
 
@@ -23,6 +24,7 @@ struct DeliverySpan {
   double lost_count = 0;
   double delivered_bytes = 0;
   double lost_bytes = 0;
+  double squared_bytes = 0;
   Duration send_duration{};
   Duration arrival_duration{};
 
@@ -32,12 +34,26 @@ struct DeliverySpan {
     lost_count += other.lost_count;
     delivered_bytes += other.delivered_bytes;
     lost_bytes += other.lost_bytes;
+    squared_bytes += other.squared_bytes;
     send_duration += other.send_duration;
     arrival_duration += other.arrival_duration;
     return *this;
   }
 
+  // For exponentially weighted sums; feedback_count is unchanged.
+  void scale_by(double factor) {
+    delivered_count *= factor;
+    lost_count *= factor;
+    delivered_bytes *= factor;
+    lost_bytes *= factor;
+    squared_bytes *= factor;
+    send_duration = from_seconds(to_seconds(send_duration) * factor);
+    arrival_duration = from_seconds(to_seconds(arrival_duration) * factor);
+  }
+
   double get_datagram_count() const { return delivered_count + lost_count; }
+  double get_byte_count() const { return delivered_bytes + lost_bytes; }
+  double get_mean_size() const { return get_byte_count() / std::max(get_datagram_count(), 1.0); }
   double get_loss_fraction() const { return lost_count / std::max(get_datagram_count(), 1.0); }
   DataRate get_send_rate() const {
     return DataRate::from_bytes(delivered_bytes + lost_bytes, std::max(send_duration, kMinDuration));
@@ -50,12 +66,22 @@ struct DeliverySpan {
     return DataRate::from_bytes(byte_count, std::max({send_duration, arrival_duration, kMinDuration}));
   }
 
+  // By more than chance and a margin.
+  bool has_more_loss_than(double loss_fraction) const {
+    const double variance = loss_fraction * (1 - loss_fraction) / std::max(get_datagram_count(), 1.0);
+    return lost_count >= kMinLostCount &&
+           get_loss_fraction() > loss_fraction + kMinExcessLoss + kSignificantDeviations * std::sqrt(variance);
+  }
+
   // Clearly more than rate was sent, and less arrived.
   bool has_failed_to_carry(DataRate rate) const {
     return get_send_rate() > rate * kMinSendMargin && get_throughput(0) < rate;
   }
 
  private:
+  static constexpr double kMinLostCount = 3;
+  static constexpr double kMinExcessLoss = 0.03;
+  static constexpr double kSignificantDeviations = 2.5;
   static constexpr double kMinSendMargin = 1.2;
   static constexpr Duration kMinDuration = 1ms;
 };

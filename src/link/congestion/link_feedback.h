@@ -10,6 +10,8 @@ struct LinkFeedback {
   uint32_t delivered_bytes = 0;
   uint32_t lost_datagrams = 0;
   uint32_t lost_bytes = 0;
+  // The sum of the squared sizes of both kinds.
+  uint64_t squared_bytes = 0;
   // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
   // has an unknown offset, drifts by up to 200 ppm and does not wrap.
   Instant send_time;

@@ -15,6 +15,7 @@ class SpanBuilder {
     pending_.lost_count += feedback.lost_datagrams;
     pending_.delivered_bytes += feedback.delivered_bytes;
     pending_.lost_bytes += feedback.lost_bytes;
+    pending_.squared_bytes += static_cast<double>(feedback.squared_bytes);
     if (feedback.delivered_datagrams == 0 || feedback.send_time < send_time_) return std::nullopt;
     pending_.feedback_count = 1;
     if (send_time_ != kDistantPast) {
