@@ -73,6 +73,13 @@ class MachinesTest(ProcessTestCase):
         self.assertIn("Machine 2 was lost", str(report["notes"]))
         self.assertIsNone(report["wire"]["relay_pairs"])
 
+    def test_attached_callers_run_on_the_machines_of_their_relays(self):
+        report = self.run_on_machines(
+            MESH, "10.0.0.1/control+callers,10.0.0.2/relays+attached-callers,10.0.0.3/relays+attached-callers")
+        played = [machine["load_generator"]["lost_percent"] is not None for machine in report["machines"]["each"]]
+        self.assertEqual(played, [False, True, True])
+        self.assertGreater(report["audio"]["delivered"], 24 * 400)
+
     def test_a_bad_machine_list_names_the_cause(self):
         (self.directory / "scenario.toml").write_text(MESH)
         for machines, index, cause in [("127.0.0.1,localhost", 0, "is not IP or IP:PORT"),

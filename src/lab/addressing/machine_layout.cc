@@ -17,8 +17,8 @@ constexpr size_t kMaxMachineCount = 256;
 SocketAddress parse_machine_address(const std::string& text) {
   std::optional<SocketAddress> address = SocketAddress::parse_text(text);
   if (const std::optional<IpAddress> ip = IpAddress::parse_text(text)) address = {*ip, kDefaultMachinePort};
-  if (!address || address->ip.is_unspecified() || address->port == 0 || address->port > UINT16_MAX - 2) {
-    throw InputError("--machines: '" + text + "' is not IP or IP:PORT, with a port from 1 to 65533");
+  if (!address || address->ip.is_unspecified() || address->port == 0 || address->port > UINT16_MAX - 3) {
+    throw InputError("--machines: '" + text + "' is not IP or IP:PORT, with a port from 1 to 65532");
   }
   return *address;
 }
@@ -61,8 +61,11 @@ void MachineLayout::add_machine(const std::string& description) {
       control_machines_.push_back(machine);
     } else if (role == "callers") {
       caller_machines_.push_back(machine);
+    } else if (role == "attached-callers") {
+      attached_caller_machines_.push_back(machine);
     } else {
-      throw InputError("--machines: role '" + std::string(role) + "' is not relays, control or callers");
+      throw InputError("--machines: role '" + std::string(role) +
+                       "' is not relays, control, callers or attached-callers");
     }
   }
 }
@@ -76,6 +79,14 @@ std::optional<MachineIndex> MachineLayout::find_machine(const IpAddress& ip) con
     if (addresses_[machine].ip == ip) return machine;
   }
   return std::nullopt;
+}
+
+bool MachineLayout::has_attached_callers(MachineIndex machine) const {
+  return std::binary_search(attached_caller_machines_.begin(), attached_caller_machines_.end(), machine);
+}
+
+bool MachineLayout::has_callers(MachineIndex machine) const {
+  return has_attached_callers(machine) || std::binary_search(caller_machines_.begin(), caller_machines_.end(), machine);
 }
 
 // Round robin spreads the relays of a busy region over all machines.

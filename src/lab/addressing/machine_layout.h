@@ -20,15 +20,16 @@ inline LabNodeIndex get_control_node_index(const Scenario& scenario, uint32_t co
 }
 std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index);
 
-// A machine listens on three consecutive TCP ports, from the port in its description.
-enum class MachinePort : uint16_t { kCoordination, kDatagramTunnel, kStreamTunnel };
+// A machine listens on four consecutive TCP ports, from the port in its description.
+enum class MachinePort : uint16_t { kCoordination, kDatagramTunnel, kStreamTunnel, kCallHandover };
 
 class MachineLayout {
  public:
   // One machine that runs everything and opens no port to others.
   MachineLayout() = default;
-  // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control and callers; the default is all three.
-  // An empty list means one machine. Throws InputError.
+  // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control, callers and attached-callers; the
+  // default
+  // is the first three. An empty list means one machine. Throws InputError.
   MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index);
 
   size_t get_machine_count() const { return std::max<size_t>(addresses_.size(), 1); }
@@ -42,8 +43,13 @@ class MachineLayout {
   bool is_local_node(const Scenario& scenario, LabNodeIndex node_index) const {
     return get_node_machine(scenario, node_index) == local_index_;
   }
-  // They play the calls in turn. Both callers of a call run on one machine, so each latency is measured on one clock.
+  // They request the calls in turn, and play those that no other machine takes over. Both callers of a call run on one
+  // machine, so each latency is measured on one clock.
   const std::vector<MachineIndex>& get_caller_machines() const { return caller_machines_; }
+  // They take over the calls that are attached to their relays.
+  const std::vector<MachineIndex>& get_attached_caller_machines() const { return attached_caller_machines_; }
+  bool has_attached_callers(MachineIndex machine) const;
+  bool has_callers(MachineIndex machine) const;
   // The one machine that applies a small cap from source to destination, which all their relays share.
   MachineIndex get_cap_machine(const Scenario& scenario, RegionIndex source, RegionIndex destination) const;
 
@@ -56,6 +62,7 @@ class MachineLayout {
   std::vector<MachineIndex> relay_machines_{0};
   std::vector<MachineIndex> control_machines_{0};
   std::vector<MachineIndex> caller_machines_{0};
+  std::vector<MachineIndex> attached_caller_machines_;
 };
 
 }  // namespace wovenline

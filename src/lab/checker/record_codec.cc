@@ -7,8 +7,8 @@
 namespace wovenline {
 namespace {
 
-// "WVLNRUN" and the format version, 1.
-constexpr uint64_t kSignature = 0x01'4e55524e4c5657;
+// "WVLNRUN" and the format version, 2.
+constexpr uint64_t kSignature = 0x02'4e55524e4c5657;
 
 [[noreturn]] void reject_record(const std::string& cause) { throw InputError("the run record " + cause); }
 
@@ -64,6 +64,7 @@ void transfer_record(Archive& archive, Record& record) {
     transfer_vector(archive, caller.discarded_audio);
     transfer_vector(archive, caller.status_changes);
     archive.transfer_values(&caller.violations, 1);
+    archive.transfer_values(&caller.is_played, 1);
   }
   transfer_vector(archive, record.load_health.lateness.counts);
   archive.transfer_values(&record.load_health.packet_count, 1);

@@ -15,9 +15,9 @@ void RunRecord::merge_record(RunRecord&& other) {
       throw InputError("two records hold call " + format_call_id(call_index) + ": their share_index is the same");
     }
     calls[call_index] = other.calls[call_index];
-    for (CallerIndex caller_index : {get_caller_index(call_index, 0), get_caller_index(call_index, 1)}) {
-      callers[caller_index] = std::move(other.callers[caller_index]);
-    }
+  }
+  for (size_t index = 0; index < callers.size(); ++index) {
+    if (other.callers[index].is_played) callers[index] = std::move(other.callers[index]);
   }
   load_health.merge_health(other.load_health);
 }

@@ -54,6 +54,8 @@ struct CallerRecord {
   std::vector<DiscardedAudio> discarded_audio;
   std::vector<StatusChange> status_changes;
   ReceiverViolations violations;
+  // Whether this process played the caller; it need not be the one that requested the call.
+  bool is_played = false;
 };
 
 enum class AdmissionOutcome : uint32_t { kNotRequested, kUndecided, kAdmitted, kRefused };

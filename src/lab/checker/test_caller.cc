@@ -43,6 +43,7 @@ TestCaller::TestCaller(const CallPlan& plan, CallerIndex caller_index, Duration 
               start_time),
       record_(record) {
   if (record != nullptr) {
+    record->is_played = true;
     reserve_logs(*record, plan.profiles[plan.get_call(caller_index).group_index], stop_time_ - start_time);
   }
 }

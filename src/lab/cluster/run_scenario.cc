@@ -41,10 +41,11 @@ std::pair<RunRecord, json> play_scenario(ScenarioSession& session) {
 void gather_records(Cluster& cluster, RunRecord& record) {
   MachineGroup& machines = cluster.get_machines();
   auto contents = machines.gather_values("record", machines.is_coordinator() ? "" : encode_run_record(record));
-  for (const MachineIndex machine : cluster.get_layout().get_caller_machines()) {
-    if (machine == 0 || !machines.is_coordinator()) continue;
-    if (!contents[machine])
+  for (MachineIndex machine = 1; machine < contents.size(); ++machine) {
+    if (!cluster.get_layout().has_callers(machine)) continue;
+    if (!contents[machine]) {
       throw std::runtime_error(fmt::format("machine {} was lost with its callers' record", machine));
+    }
     record.merge_record(decode_run_record(*std::exchange(contents[machine], {})));
   }
 }

@@ -5,6 +5,7 @@
 
 #include <iostream>
 
+#include "lab/addressing/http_endpoints.h"
 #include "runtime/support/process_limits.h"
 
 namespace wovenline {
@@ -18,6 +19,33 @@ constexpr double kLoadCoreShareWithoutEmulator = 0.7;
 // Returns to the start of the terminal's line and erases it.
 constexpr std::string_view kEraseLine = "\r\033[K";
 
+LoadConfig make_load_config(const Cluster& cluster, const ClusterOptions& options) {
+  const MachineLayout& layout = cluster.get_layout();
+  const MachineIndex local_machine = layout.get_local_index();
+  const std::vector<MachineIndex>& requesters = layout.get_caller_machines();
+  LoadConfig config{.control_urls = cluster.get_control_urls(),
+                    .api_token = cluster.get_api_token(),
+                    .backend_ip = cluster.get_addresses().get_service_ip(),
+                    .start_time = std::chrono::steady_clock::time_point(cluster.get_start_time().time_since_epoch()),
+                    .endless = options.is_endless,
+                    .share_index = static_cast<size_t>(std::find(requesters.begin(), requesters.end(), local_machine) -
+                                                       requesters.begin()),
+                    .share_count = requesters.size(),
+                    .player_count = requesters.size()};
+  if (options.bypasses_emulator) config.max_core_share = kLoadCoreShareWithoutEmulator;
+  if (layout.get_attached_caller_machines().empty()) return config;
+  config.player_count = layout.get_attached_caller_machines().size();
+  if (layout.has_attached_callers(local_machine))
+    config.handover_address = layout.get_address(local_machine, MachinePort::kCallHandover);
+  for (RelayIndex relay = 0; relay < cluster.get_scenario().relays.size(); ++relay) {
+    const MachineIndex machine = layout.get_node_machine(cluster.get_scenario(), relay);
+    const SocketAddress address = layout.get_address(machine, MachinePort::kCallHandover);
+    const bool takes_calls = machine != local_machine && layout.has_attached_callers(machine);
+    config.handover_urls.push_back(takes_calls ? format_http_url(address.ip, address.port) : "");
+  }
+  return config;
+}
+
 }  // namespace
 
 ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan, const ClusterOptions& options,
@@ -30,20 +58,8 @@ ScenarioSession::ScenarioSession(const Scenario& scenario, const CallPlan& plan,
   reserve_file_descriptors();
   cluster_.start_warmup();
   if (!is_endless_) player_.add_events(scenario.events, 0us);
-  const std::vector<MachineIndex>& caller_machines = cluster_.get_layout().get_caller_machines();
-  LoadConfig config{
-      .control_urls = cluster_.get_control_urls(),
-      .api_token = cluster_.get_api_token(),
-      .backend_ip = cluster_.get_addresses().get_service_ip(),
-      .start_time = std::chrono::steady_clock::time_point(cluster_.get_start_time().time_since_epoch()),
-      .endless = is_endless_,
-      .share_index = static_cast<size_t>(
-          std::find(caller_machines.begin(), caller_machines.end(), options.machine_index) - caller_machines.begin()),
-      .share_count = caller_machines.size()};
-  if (options.bypasses_emulator) config.max_core_share = kLoadCoreShareWithoutEmulator;
-  load_ = std::async(std::launch::async, [this, &plan, config] {
-    return config.share_index < config.share_count ? run_load(plan, config, stop_requested_, progress_)
-                                                   : RunRecord(plan);
+  load_ = std::async(std::launch::async, [this, &plan, config = make_load_config(cluster_, options)] {
+    return run_load(plan, config, stop_requested_, progress_);
   });
 }
 

@@ -1,1 +1,1 @@
-wovenline_add_library(load wovenline_checker wovenline_http wovenline_sdk)
+wovenline_add_library(load wovenline_addressing wovenline_checker wovenline_http wovenline_sdk)

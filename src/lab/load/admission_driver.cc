@@ -30,6 +30,7 @@ AdmissionDriver::AdmissionDriver(const LoadContext& context, std::function<void(
       sent_counts_(context.config.control_urls.size()),
       client_({.bind_ip = context.config.backend_ip}) {
   const LoadConfig& config = context.config;
+  if (config.share_index == config.share_count) return;
   for (size_t index = config.share_index; index < context.plan.calls.size(); index += config.share_count) {
     scheduled_requests_.emplace(context.plan.calls[index].request_time, Request{Method::kPut, index});
   }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "lab/load/admission_driver.h"
+#include "lab/load/call_handover.h"
 #include "lab/load/media_worker.h"
 #include "runtime/support/process_limits.h"
 
@@ -27,8 +28,9 @@ size_t choose_thread_count(const CallPlan& plan, const LoadConfig& config) {
     frames_per_second += 2.0 * slot_counts[group] * profile.rate_multiplier *
                          (kAudioPacketsPerSecond + kVideoFramesPerSecond * profile.video_kbit_s.size());
   }
-  const auto max_thread_count = static_cast<size_t>(std::max(1.0, config.max_core_share * std::thread::hardware_concurrency()));
-  return std::min(1 + static_cast<size_t>(frames_per_second / config.share_count / kFramesPerSecondPerThread),
+  const auto max_thread_count =
+      static_cast<size_t>(std::max(1.0, config.max_core_share * std::thread::hardware_concurrency()));
+  return std::min(1 + static_cast<size_t>(frames_per_second / config.player_count / kFramesPerSecondPerThread),
                   max_thread_count);
 }
 
@@ -36,8 +38,8 @@ size_t choose_thread_count(const CallPlan& plan, const LoadConfig& config) {
 
 RunRecord run_load(const CallPlan& plan, const LoadConfig& config, const std::atomic<bool>& stop_requested,
                    LoadProgress& progress) {
-  if (config.control_urls.empty() || config.share_index >= config.share_count) {
-    throw std::invalid_argument("LoadConfig needs a control URL, and share_index below share_count");
+  if (config.control_urls.empty() || config.share_index > config.share_count) {
+    throw std::invalid_argument("LoadConfig needs a control URL, and share_index of at most share_count");
   }
   raise_open_file_limit();
   RunRecord record(plan);
@@ -46,14 +48,19 @@ RunRecord run_load(const CallPlan& plan, const LoadConfig& config, const std::at
   for (size_t count = choose_thread_count(plan, config); count > 0; --count) workers.emplace_back(context);
 
   size_t started_count = 0;
-  AdmissionDriver admissions(
-      context, [&](AdmittedCall call) { workers[started_count++ % workers.size()].add_call(std::move(call)); });
+  std::optional<CallHandover> handover;
+  handover.emplace(context,
+                   [&](AdmittedCall call) { workers[started_count++ % workers.size()].add_call(std::move(call)); });
+  AdmissionDriver admissions(context, [&](AdmittedCall call) { handover->start_call(std::move(call)); });
+
   const auto is_running = [&] {
     return !stop_requested && std::none_of(workers.begin(), workers.end(), std::mem_fn(&MediaWorker::has_stopped));
   };
   while (is_running() && (config.endless || admissions.has_open_requests() || context.read_time() < plan.duration)) {
     admissions.process_requests(kStopCheckInterval);
+    handover->require_success();
   }
+  handover.reset();
   for (MediaWorker& worker : workers) record.load_health.merge_health(worker.stop_worker());
   return record;
 }

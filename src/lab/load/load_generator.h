@@ -23,10 +23,16 @@ struct LoadConfig {
   double max_core_share = 0.5;
   // For `up`: nothing is recorded, and calls that last to the end of the plan go on until the stop request.
   bool endless = false;
-  // For a run on several machines: this process plays the calls with call_index % share_count == share_index. Both
-  // callers of a call read one clock, so the clock error between machines does not enter any latency.
+  // For a run on several machines: this process requests the calls with call_index % share_count == share_index, which
+  // are none if share_index is share_count.
   size_t share_index = 0;
   size_t share_count = 1;
+  // By relay: the URL of another machine that plays the calls attached to it, or empty. The list may be empty too.
+  std::vector<std::string> handover_urls;
+  // Where this process takes such calls.
+  std::optional<SocketAddress> handover_address;
+  // The number of machines that play most of the calls.
+  size_t player_count = 1;
 };
 
 // Counts since the start, which another thread may read for a progress line.
