@@ -1,5 +1,7 @@
 #include "control/capacity_planner.h"
 
+#include <utility>
+
 #include "control/placement.h"
 
 namespace wovenline {
@@ -7,7 +9,8 @@ namespace {
 
 // Half of the report interval. A refresh takes about a millisecond at 320 relays.
 constexpr Duration kRefreshInterval = 250ms;
-// The wait before a refresh for a relay that has just changed, which bounds the work while a whole mesh starts.
+// The wait before a refresh for a relay that has just changed or for a refused call, which bounds the work while a
+// whole mesh starts and during a flood of refusals.
 constexpr Duration kMinRefreshInterval = 20ms;
 
 }  // namespace
@@ -46,8 +49,9 @@ std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& re
                : make_error_reply(CallOutcome::kUnavailable, "no_relay", subject + " have no live relay");
   }
   record.placement = std::get<Placement>(result);
-  return reserve_audio(record, {static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
-                                static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))});
+  return reserve_audio(now, record,
+                       {static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
+                        static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))});
 }
 
 std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const CallRecord& current,
@@ -58,7 +62,7 @@ std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const C
     increase_kbit_s[index] = static_cast<double>(get_reserved_audio_kbit_s(changed.participants[index])) -
                              get_reserved_audio_kbit_s(current.participants[index]);
   }
-  return reserve_audio(changed, increase_kbit_s);
+  return reserve_audio(now, changed, increase_kbit_s);
 }
 
 void CapacityPlanner::refresh_view(Instant now) {
@@ -67,12 +71,22 @@ void CapacityPlanner::refresh_view(Instant now) {
   refresh_time_ = now;
   seen_change_count_ = registry_.get_change_count();
   seen_directory_ = ledger_.get_directory();
-  map_ = RegionMap(now, *seen_directory_, registry_, config_.links, map_);
-  budget_.reset();
+  const RegionMap previous = std::exchange(map_, RegionMap(now, *seen_directory_, registry_, config_.links));
+  if (!map_.has_same_regions(previous)) limits_.assign(map_.get_links().size(), {});
+  for (size_t index = 0; index < limits_.size(); ++index)
+    limits_[index].record_measurement(now, map_.get_links()[index]);
+  rebuild_budget(now);
+  for (size_t index = 0; index < limits_.size(); ++index)
+    limits_[index].record_reserved_rate(now, budget_.get_reserved_kbit_s(index));
 }
 
-std::optional<CallReply> CapacityPlanner::reserve_audio(const CallRecord& record, std::array<double, 2> kbit_s) {
-  if (!budget_) budget_.emplace(map_, ledger_.get_reservations());
+void CapacityPlanner::rebuild_budget(Instant now) {
+  budget_ = LinkBudget(map_, ledger_.get_reservations(), limits_);
+  budget_time_ = now;
+}
+
+std::optional<CallReply> CapacityPlanner::reserve_audio(Instant now, const CallRecord& record,
+                                                        std::array<double, 2> kbit_s) {
   const std::array<std::optional<RegionIndex>, 4> path{
       map_.find_region(record.participants[0].region), map_.find_region_of_relay(record.placement[0].front()),
       map_.find_region_of_relay(record.placement[1].front()), map_.find_region(record.participants[1].region)};
@@ -82,7 +96,12 @@ std::optional<CallReply> CapacityPlanner::reserve_audio(const CallRecord& record
     demands.push_back({*path[index], *path[index + 1], kbit_s[0]});
     demands.push_back({*path[index + 1], *path[index], kbit_s[1]});
   }
-  const std::optional<AudioDemand> refused = budget_->reserve_audio({demands.begin(), demands.end()});
+  std::optional<AudioDemand> refused = budget_.reserve_audio({demands.begin(), demands.end()});
+  if (refused && now - budget_time_ >= kMinRefreshInterval) {
+    // Calls may have been released since the budget was built.
+    rebuild_budget(now);
+    refused = budget_.reserve_audio({demands.begin(), demands.end()});
+  }
   if (!refused) return std::nullopt;
   return make_error_reply(CallOutcome::kRefused, "link_capacity",
                           "the links from region \"" + map_.get_regions()[refused->from].name + "\" to region \"" +

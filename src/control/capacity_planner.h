@@ -26,7 +26,8 @@ class CapacityPlanner {
   void invalidate_view() { refresh_time_ = kDistantPast; }
 
  private:
-  std::optional<CallReply> reserve_audio(const CallRecord& record, std::array<double, 2> kbit_s);
+  void rebuild_budget(Instant now);
+  std::optional<CallReply> reserve_audio(Instant now, const CallRecord& record, std::array<double, 2> kbit_s);
 
   const AdmissionConfig& config_;
   const Ledger& ledger_;
@@ -34,8 +35,10 @@ class CapacityPlanner {
   Instant start_time_;
 
   RegionMap map_;
-  // Built at the first admission after each refresh.
-  std::optional<LinkBudget> budget_;
+  // In the order of map_.get_links().
+  std::vector<AudioLimit> limits_;
+  LinkBudget budget_;
+  Instant budget_time_ = kDistantPast;
   Instant refresh_time_ = kDistantPast;
   uint64_t seen_change_count_ = 0;
   std::shared_ptr<const RelayDirectory> seen_directory_;

@@ -7,37 +7,25 @@ namespace wovenline {
 namespace {
 
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-// The rest is for feedback, routing, the error of the estimate, and uneven shares among the link's trunks.
-constexpr double kAudioShareOfCapacity = 0.75;
 // A longer path leaves too little of the deadline for both access links.
 constexpr Duration kMaxPathDelay = 300ms;
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.
 constexpr int kMaxPathsPerDemand = 8;
 
-double get_audio_capacity_kbit_s(const MeshLink& link) {
-  double capacity = kUnlimited;
-  if (link.measured_capacity) capacity = link.measured_capacity->to_kbit_s();
-  if (link.configured_capacity) capacity = std::min(capacity, link.configured_capacity->to_kbit_s());
-  return capacity * kAudioShareOfCapacity;
-}
-
 }  // namespace
 
-LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations)
+LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, std::span<const AudioLimit> limits)
     : region_count_(map.get_regions().size()) {
   for (size_t from = 0; from < region_count_; ++from) {
     for (size_t to = 0; to < region_count_; ++to) {
       const MeshLink& link = map.get_link(from, to);
       // Callers of a region without live relays cross a link that no trunk measures.
-      const bool usable =
-          link.usable || map.get_regions()[from].live_relays.empty() != map.get_regions()[to].live_relays.empty();
-      links_.push_back(
-          {usable ? link.delay : std::nullopt, from == to ? kUnlimited : get_audio_capacity_kbit_s(link), link.usable});
+      const bool usable = link.measurement.usable ||
+                          map.get_regions()[from].live_relays.empty() != map.get_regions()[to].live_relays.empty();
+      links_.push_back({.delay = usable ? link.delay : std::nullopt,
+                        .limit_kbit_s = from == to ? kUnlimited : limits[links_.size()].get_kbit_s(),
+                        .has_trunks = link.measurement.usable});
     }
-  }
-  if (std::all_of(links_.begin(), links_.end(), [](const Link& link) { return link.room_kbit_s == kUnlimited; })) {
-    links_.clear();
-    return;
   }
   refused_kbit_s_.assign(links_.size(), kUnlimited);
 
@@ -54,8 +42,9 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations)
   // Every pair has first claim on its direct link; what remains takes detours.
   std::vector<AudioDemand> remaining;
   for (size_t index = 0; index < links_.size(); ++index) {
-    const double direct = links_[index].delay ? std::min<double>(reserved_kbit_s[index], links_[index].room_kbit_s) : 0;
-    links_[index].room_kbit_s -= direct;
+    const double direct =
+        links_[index].delay ? std::min<double>(reserved_kbit_s[index], links_[index].limit_kbit_s) : 0;
+    links_[index].reserved_kbit_s = direct;
     if (direct < reserved_kbit_s[index]) {
       remaining.push_back({static_cast<RegionIndex>(index / region_count_),
                            static_cast<RegionIndex>(index % region_count_), reserved_kbit_s[index] - direct});
@@ -65,13 +54,12 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations)
 }
 
 std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand> demands) {
-  if (links_.empty()) return std::nullopt;
   std::vector<std::pair<Path, double>> reserved;
   for (const AudioDemand& demand : demands) {
     if (demand.from == demand.to || demand.kbit_s <= 0) continue;
     const uint32_t direct = demand.from * region_count_ + demand.to;
     Path path;
-    if (links_[direct].delay && links_[direct].room_kbit_s >= demand.kbit_s) {
+    if (links_[direct].delay && links_[direct].get_room_kbit_s() >= demand.kbit_s) {
       path = {direct};
     } else if (demand.kbit_s < refused_kbit_s_[direct]) {
       path = find_path(demand.from, demand.to, demand.kbit_s);
@@ -79,10 +67,10 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
     }
     if (path.empty()) {
       refused_kbit_s_[direct] = std::min(refused_kbit_s_[direct], demand.kbit_s);
-      for (const auto& [reserved_path, kbit_s] : reserved) subtract_rate(reserved_path, -kbit_s);
+      for (const auto& [reserved_path, kbit_s] : reserved) add_reserved_rate(reserved_path, -kbit_s);
       return demand;
     }
-    subtract_rate(path, demand.kbit_s);
+    add_reserved_rate(path, demand.kbit_s);
     reserved.emplace_back(path, demand.kbit_s);
   }
   return std::nullopt;
@@ -102,7 +90,8 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
       for (size_t next = 0; next < region_count_; ++next) {
         const size_t index = region * region_count_ + next;
         const Link& link = links_[index];
-        if (!link.delay || link.room_kbit_s < min_room_kbit_s || candidate.delay + *link.delay >= best[next].delay)
+        if (!link.delay || link.get_room_kbit_s() < min_room_kbit_s ||
+            candidate.delay + *link.delay >= best[next].delay)
           continue;
         if (!link.has_trunks && (region != from || next != to)) continue;
         best[next] = {candidate.delay + *link.delay, candidate.path};
@@ -119,8 +108,8 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
   return best[to].path;
 }
 
-void LinkBudget::subtract_rate(const Path& path, double kbit_s) {
-  for (uint32_t index : path) links_[index].room_kbit_s -= kbit_s;
+void LinkBudget::add_reserved_rate(const Path& path, double kbit_s) {
+  for (uint32_t index : path) links_[index].reserved_kbit_s += kbit_s;
 }
 
 void LinkBudget::route_existing_demand(const AudioDemand& demand) {
@@ -129,8 +118,8 @@ void LinkBudget::route_existing_demand(const AudioDemand& demand) {
     const Path path = find_path(demand.from, demand.to, 1);
     if (path.empty()) return;
     double kbit_s = remaining_kbit_s;
-    for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].room_kbit_s);
-    subtract_rate(path, kbit_s);
+    for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_room_kbit_s());
+    add_reserved_rate(path, kbit_s);
     remaining_kbit_s -= kbit_s;
   }
 }

@@ -9,16 +9,11 @@ namespace {
 
 // Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
 constexpr double kSaturatedCpuLoad = 0.85;
-// An admission cannot be undone, and trunks overestimate or forget a bottleneck while they probe. So a capacity stands
-// for this long against a higher estimate or none, unless the link delivers kDisprovingRateFactor times as much.
-// See journal/admission-capacity.md.
-constexpr Duration kCapacityRetention = 3s;
-constexpr double kDisprovingRateFactor = 1.2;
 
 }  // namespace
 
 RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-                     const std::vector<ConfiguredLink>& configured_links, const RegionMap& previous) {
+                     const std::vector<ConfiguredLink>& configured_links) {
   add_relays(now, directory, registry);
   for (const ConfiguredLink& link : configured_links) {
     for (const std::string& name : link.regions) add_region(name);
@@ -26,7 +21,6 @@ RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRe
   links_.resize(regions_.size() * regions_.size());
   add_measured_links(now, registry);
   for (const ConfiguredLink& link : configured_links) add_configured_link(link);
-  retain_capacities(now, previous);
   for (size_t index = 0; index < regions_.size(); ++index) list_neighbours(index);
 }
 
@@ -97,14 +91,8 @@ void RegionMap::add_measured_links(Instant now, const RelayRegistry& registry) {
     }
   }
   for (size_t index = 0; index < links_.size(); ++index) {
-    const LinkMeasurement measurement = totals[index].get_measurement();
-    MeshLink& link = links_[index];
-    link.usable = measurement.usable;
-    if (totals[index].has_delay()) link.delay = measurement.delay;
-    link.delivered_rate = measurement.send_rate * (1 - measurement.loss_fraction);
-    link.loss_fraction = measurement.loss_fraction;
-    if (measurement.capacity) link.measured_capacity = *measurement.capacity * (1 - measurement.loss_fraction);
-    link.capacity_time = now;
+    links_[index].measurement = totals[index].get_measurement();
+    if (totals[index].has_delay()) links_[index].delay = links_[index].measurement.delay;
   }
 }
 
@@ -113,23 +101,8 @@ void RegionMap::add_configured_link(const ConfiguredLink& configured) {
   const std::optional<RegionIndex> second = find_region(configured.regions[1]);
   if (!first || !second) return;
   for (MeshLink* link : {&get_mutable_link(*first, *second), &get_mutable_link(*second, *first)}) {
-    if (configured.capacity) link->configured_capacity = *configured.capacity * (1 - link->loss_fraction);
+    if (configured.capacity) link->configured_capacity = configured.capacity;
     if (!link->delay) link->delay = configured.delay;
-  }
-}
-
-void RegionMap::retain_capacities(Instant now, const RegionMap& previous) {
-  for (size_t index = 0; index < previous.links_.size(); ++index) {
-    const MeshLink& earlier = previous.links_[index];
-    if (!earlier.measured_capacity || now - earlier.capacity_time > kCapacityRetention) continue;
-    const std::optional<RegionIndex> from = find_region(previous.regions_[index / previous.regions_.size()].name);
-    const std::optional<RegionIndex> to = find_region(previous.regions_[index % previous.regions_.size()].name);
-    if (!from || !to) continue;
-    MeshLink& link = get_mutable_link(*from, *to);
-    if (link.delivered_rate > *earlier.measured_capacity * kDisprovingRateFactor) continue;
-    if (link.measured_capacity && link.measured_capacity <= earlier.measured_capacity) continue;
-    link.measured_capacity = earlier.measured_capacity;
-    link.capacity_time = earlier.capacity_time;
   }
 }
 
@@ -145,7 +118,7 @@ void RegionMap::list_neighbours(RegionIndex index) {
   for (const auto& [delay, other] : by_delay) {
     region.known_neighbours.push_back(other);
     // Without a live relay nothing measures the region's links, so the last measurement stands.
-    const bool is_reachable = region.live_relays.empty() || get_link(index, other).usable;
+    const bool is_reachable = region.live_relays.empty() || get_link(index, other).measurement.usable;
     if (is_reachable && !regions_[other].live_relays.empty()) region.neighbours.push_back(other);
   }
 }

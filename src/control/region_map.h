@@ -36,29 +36,26 @@ struct MeshRegion {
 struct MeshLink {
   // The usable trunks between live relays, as indexes into the two regions' relays.
   std::vector<std::pair<uint16_t, uint16_t>> trunks;
-  bool usable = false;
+  // Of all its trunks together.
+  LinkMeasurement measurement;
   // The lowest that was last measured or configured, whether or not the link is usable now.
   std::optional<Duration> delay;
-  DataRate delivered_rate;
-  double loss_fraction = 0;
-  // Both capacities are what remains after loss, which repair must make up for. nullopt while no bottleneck is known.
-  std::optional<DataRate> measured_capacity;
-  // When measured_capacity was last reported.
-  Instant capacity_time;
   std::optional<DataRate> configured_capacity;
 };
 
 class RegionMap {
  public:
   RegionMap() = default;
-  // previous supplies the capacities that were measured a moment ago.
   RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-            const std::vector<ConfiguredLink>& configured_links, const RegionMap& previous);
+            const std::vector<ConfiguredLink>& configured_links);
 
   const std::vector<MeshRegion>& get_regions() const { return regions_; }
   std::optional<RegionIndex> find_region(std::string_view name) const;
   std::optional<RegionIndex> find_region_of_relay(RelayId relay) const;
   const MeshLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
+  // Row by row: the link from `from` to `to` has the index from * region count + to.
+  const std::vector<MeshLink>& get_links() const { return links_; }
+  bool has_same_regions(const RegionMap& other) const { return region_indexes_ == other.region_indexes_; }
   bool has_live_relay() const;
 
  private:
@@ -72,7 +69,6 @@ class RegionMap {
   void add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry);
   void add_measured_links(Instant now, const RelayRegistry& registry);
   void add_configured_link(const ConfiguredLink& configured);
-  void retain_capacities(Instant now, const RegionMap& previous);
   void list_neighbours(RegionIndex index);
 
   std::vector<MeshRegion> regions_;

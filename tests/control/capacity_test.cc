@@ -193,6 +193,50 @@ TEST_F(LinkCapacityTest, BriefOverestimateAdmitsNothingButALastingRiseDoes) {
   EXPECT_THAT(offer_calls(10), SizeIs(10));
 }
 
+TEST_F(LinkCapacityTest, ReleasedAudioIsCreditedBeforeTheNextRefresh) {
+  report_bottleneck("a", "b", 12, 4);
+  start_leader();
+  execute_request({CallMethod::kDelete, offer_calls(200).at(0).call_name});
+  now_ += 20ms;
+  EXPECT_THAT(offer_calls(10), SizeIs(1));
+}
+
+TEST_F(LinkCapacityTest, BriefUnderestimateDoesNotRefuseTheHeldLoadButALastingFallDoes) {
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(105);
+  run_for(1s);
+  report_bottleneck("a", "b", 3, 4);
+  for (size_t index = 0; index < 50; ++index) execute_request({CallMethod::kDelete, records[index].call_name});
+  run_for(8s);
+  EXPECT_THAT(offer_calls(100), SizeIs(50 + 10));
+  for (size_t index = 50; index < 100; ++index) execute_request({CallMethod::kDelete, records[index].call_name});
+  run_for(3s);
+  EXPECT_THAT(offer_calls(10), SizeIs(0));
+}
+
+TEST_F(LinkCapacityTest, HeldLoadIncludesTransit) {
+  mesh_.add_region("c", 1);
+  mesh_.link_regions("b", "c", 20ms);
+  start_leader();
+  offer_calls(105, "a", "c");
+  run_for(1s);
+  report_bottleneck("b", "c", 3, 2);
+  run_for(1s);
+  EXPECT_THAT(offer_calls(100, "a", "c"), SizeIs(10));
+}
+
+TEST_F(LinkCapacityTest, LastingSheddingOfAudioRefusesTheHeldLoad) {
+  start_leader();
+  offer_calls(400);
+  run_for(1s);
+  report_bottleneck("a", "b", 12, 4);
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) { link.priority_limit = kEstablishedAudioLimit; });
+  run_for(2s);
+  EXPECT_THAT(offer_calls(1), SizeIs(1));
+  run_for(2s);
+  EXPECT_THAT(offer_calls(1), SizeIs(0));
+}
+
 TEST_F(LinkCapacityTest, CutLinkRefusesNothing) {
   report_bottleneck("a", "b", 0.1, 4);
   start_leader();
