@@ -72,7 +72,7 @@ class HistoryRecorder {
 
     RecordedOperation operation{method, static_cast<int>(random.draw_below(2)), read_monotonic_clock()};
     const std::string body = method == CallMethod::kPut ? make_call_body("a", "b", 300 + operation.body_number) : "";
-    // Some clients give up early, and others outwait a pause and so get the answer of a deposed leader.
+    // Most timeouts are short; the others are longer than a pause, so their clients get the answer of a deposed leader.
     const Duration timeout = random.draw_chance(0.1) ? 5s : 200ms;
     const HttpResult result = cluster_.send_request(random.draw_below(cluster_.get_node_count()), method_name,
                                                     get_target(name), body, timeout);
@@ -105,7 +105,7 @@ class HistoryRecorder {
 // Each fault damages the disks of at most a minority, and the cluster is whole again before the next one.
 class FaultInjector {
  public:
-  FaultInjector(ControlCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {}
+  FaultInjector(ControlCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed), damaged_disk_count_(seed) {}
 
   void inject_every_fault() {
     std::vector<void (FaultInjector::*)()> faults{
@@ -120,17 +120,31 @@ class FaultInjector {
       std::shuffle(nodes_.begin(), nodes_.end(), random_);
       std::iter_swap(nodes_.begin(), std::find(nodes_.begin(), nodes_.end(), cluster_.wait_for_leader()));
       minority_.assign(nodes_.begin(), nodes_.begin() + nodes_.size() / 2);
+      admit_lasting_call();
       (this->*fault)();
       cluster_.wait_until_ready();
       sleep_randomly(200ms, 500ms);
     }
   }
 
+  // No client touches these calls, so an undecided DELETE cannot explain the loss of one.
+  void expect_lasting_calls_present() {
+    for (const auto& [target, body] : lasting_calls_) EXPECT_EQ(cluster_.send_until_decided("GET", target).body, body);
+  }
+
  private:
+  void admit_lasting_call() {
+    const std::string target = fmt::format("/v1/calls/lasting-{}", lasting_calls_.size());
+    const HttpResponse response = cluster_.send_until_decided("PUT", target, make_call_body());
+    EXPECT_LT(response.status, 300) << response.body;
+    lasting_calls_[target] = response.body;
+  }
+
   void sleep_randomly(Duration low, Duration high) { std::this_thread::sleep_for(random_.draw_duration(low, high)); }
 
+  // The two kinds alternate, so that every seed has both.
   void damage_disk(size_t node) {
-    random_.draw_chance(0.5) ? cluster_.erase_disk(node) : cluster_.restore_saved_disk(node);
+    damaged_disk_count_++ % 2 == 0 ? cluster_.erase_disk(node) : cluster_.restore_saved_disk(node);
   }
 
   void start_stopped_nodes() {
@@ -165,6 +179,7 @@ class FaultInjector {
     for (size_t node : minority_) cluster_.save_disk(node);
     for (size_t index = minority_.size() + 1; index < nodes_.size(); ++index) cluster_.kill_node(nodes_[index]);
     sleep_randomly(1s, 1500ms);
+    admit_lasting_call();
     cluster_.kill_node(holder);
     for (size_t node : minority_) cluster_.kill_node(node);
     for (size_t node : minority_) cluster_.restore_saved_disk(node);
@@ -192,6 +207,9 @@ class FaultInjector {
 
   ControlCluster& cluster_;
   Random random_;
+  size_t damaged_disk_count_;
+  // The bodies of the replies, by target.
+  std::map<std::string, std::string> lasting_calls_;
   std::vector<size_t> nodes_;
   std::vector<size_t> minority_;
 };
@@ -206,6 +224,7 @@ TEST_P(HistoryTest, IsLinearizableUnderKillsPausesPartitionsAndDamagedDisks) {
   HistoryRecorder recorder(cluster, seed);
   FaultInjector injector(cluster, seed);
   for (uint64_t round = read_setting("WOVENLINE_HISTORY_ROUNDS", 1); round > 0; --round) injector.inject_every_fault();
+  injector.expect_lasting_calls_present();
 
   std::map<int, size_t> outcome_counts;
   for (const std::vector<RecordedOperation>& history : recorder.finish_histories()) {

@@ -1,9 +1,11 @@
 // Restarts with kept, old and empty disks, and the operator's commands, on real etcd members.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
 
 #include "control_support/control_cluster.h"
+#include "control_support/released_ledger.h"
 #include "runtime/control/supervisor/etcd_disk.h"
 #include "runtime/support/files.h"
 
@@ -58,6 +60,18 @@ class SupervisionTest : public testing::Test {
     cluster_->wait_until("the node reports: " + text, [&] {
       return cluster_->fetch_status(node)["problem"].dump().find(text) != std::string::npos;
     });
+  }
+
+  std::unique_ptr<EtcdClient> create_etcd_client(size_t node) const {
+    const SocketAddress address{*IpAddress::parse_text(HttpUrl::parse_text(cluster_->get_url(node))->host),
+                                kLabEtcdClientPort};
+    return std::make_unique<EtcdClient>(EtcdConfig{.client_listen = address, .election_timeout = 10s});
+  }
+
+  void insert_setting(size_t node, const std::string& next_text, const std::string& setting) const {
+    const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(node) + ".toml");
+    std::string config = read_file(path);
+    write_file_atomically(path, config.insert(config.find(next_text), setting));
   }
 
   void TearDown() override {
@@ -251,11 +265,6 @@ TEST_F(SupervisionTest, DiskReaderAgreesWithEtcdAfterSnapshotsAndMembershipChang
   cluster_->kill_node(0);
   cluster_->start_node(0);
   wait_for_voter_count(3);
-  const auto create_etcd_client = [&](size_t node) {
-    const SocketAddress address{*IpAddress::parse_text(HttpUrl::parse_text(cluster_->get_url(node))->host),
-                                kLabEtcdClientPort};
-    return std::make_unique<EtcdClient>(EtcdConfig{.client_listen = address, .election_timeout = 10s});
-  };
   // More entries than --snapshot-count.
   std::vector<std::jthread> writers;
   writers.reserve(16);
@@ -315,11 +324,8 @@ TEST_F(SupervisionTest, NodesWorkOverTlsAndExitCleanly) {
 TEST_F(SupervisionTest, SecondProcessOfARunningNodeExitsWithoutRemovingItsMember) {
   create_cluster();
   const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
-  const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(follower) + ".toml");
   // With the same data_directory, the directory's lock would stop the second process.
-  std::string config = read_file(path);
-  config.insert(config.find(".disk'"), ".copy");
-  write_file_atomically(path, config);
+  insert_setting(follower, ".disk'", ".copy");
   const CommandResult result = cluster_->run_command({}, follower);
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.output, HasSubstr("cannot bind"));
@@ -334,8 +340,7 @@ TEST_F(SupervisionTest, LowDiskSpaceRefusesAdmissionsAndLosesNone) {
   admitted_calls_.erase("deleted");
   kill_nodes({0, 1, 2});
   for (size_t node = 0; node < 3; ++node) {
-    const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(node) + ".toml");
-    write_file_atomically(path, "min_free_disk_mib = 1000000000\n" + read_file(path));
+    insert_setting(node, "[etcd]", "min_free_disk_mib = 1000000000\n");
     cluster_->start_node(node);
   }
   wait_for_voter_count(3);
@@ -346,6 +351,81 @@ TEST_F(SupervisionTest, LowDiskSpaceRefusesAdmissionsAndLosesNone) {
   });
   expect_all_calls_present();
   EXPECT_EQ(cluster_->send_until_decided("DELETE", "/v1/calls/deleted").status, 204);
+}
+
+// Every restart gives a node a new member ID, so the member that raised an alarm may no longer exist.
+TEST_F(SupervisionTest, SpaceAlarmOfAFormerMemberIsCleared) {
+  create_cluster();
+  const MemberId former_id = create_etcd_client(2)->fetch_status().member_id;
+  cluster_->kill_node(2);
+  cluster_->start_node(2);
+  wait_for_voter_count(3);
+  const nlohmann::json alarm{{"action", "ACTIVATE"}, {"memberID", std::to_string(former_id)}, {"alarm", "NOSPACE"}};
+  ASSERT_THAT(create_etcd_client(0)->call_method("maintenance/alarm", alarm.dump()).dump(), HasSubstr("NOSPACE"));
+  admit_call("first");
+}
+
+// etcd would refuse to start with the first variable, and would keep its log outside the data directory with the
+// second.
+TEST_F(SupervisionTest, EtcdVariablesOfTheEnvironmentAreIgnored) {
+  const TemporaryDirectory log_directory;
+  create_cluster({.environment = {"ETCD_NAME=other", "ETCD_WAL_DIR=" + log_directory.get_path().string()}});
+  admit_call("first");
+  EXPECT_TRUE(std::filesystem::is_empty(log_directory.get_path()));
+  EXPECT_THAT(read_file(cluster_->get_directory() / "control-0.log"), HasSubstr("ETCD_WAL_DIR"));
+}
+
+// The keys are spelled out here because they are part of the stored format.
+TEST_F(SupervisionTest, ClusterStartsFromTheKeysOfTheReleasedLedger) {
+  create_cluster();
+  const ReleasedLedger released = load_released_ledger();
+  const auto etcd = create_etcd_client(0);
+  const auto put_value = [&](const std::string& key, const std::string& value) {
+    etcd->call_method("kv/put",
+                      nlohmann::json{{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}.dump());
+  };
+  for (size_t node = 0; node < 3; ++node) cluster_->get_process(node).send_signal(SIGSTOP);
+  // This fences an append that is still in flight.
+  put_value("wovenline/v1/leader", R"({"incarnation":1,"node":"control-0","raft_term":1})");
+  uint64_t sequence = released.first_sequence;
+  for (const std::string& batch : released.batches)
+    put_value(fmt::format("wovenline/v1/log/{:016x}", sequence++), batch);
+  put_value("wovenline/v1/head", fmt::format(R"({{"first":{},"last":{}}})", released.first_sequence, sequence - 1));
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  for (const auto& [name, tickets] : released.tickets)
+    EXPECT_EQ(cluster_->send_until_decided("GET", "/v1/calls/" + encode_percent_escapes(name)).status, 200) << name;
+  admit_call("first");
+}
+
+// WOVENLINE_NEXT_ETCD names a newer etcd than the one on PATH. Without it, each node restarts with the same program.
+TEST_F(SupervisionTest, EtcdIsUpgradedOneNodeAtATimeAndThenRestartsFromItsDisks) {
+  const char* program = std::getenv("WOVENLINE_NEXT_ETCD");  // NOLINT(concurrency-mt-unsafe)
+  create_cluster();
+  for (size_t node = 0; node < 3; ++node) {
+    admit_call("before-" + std::to_string(node));
+    EXPECT_EQ(cluster_->get_process(node).stop_process(60s), 0);
+    insert_setting(node, "client_listen", fmt::format("program = '{}'\n", program != nullptr ? program : "etcd"));
+    cluster_->start_node(node);
+    wait_for_voter_count(3);
+  }
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+}
+
+TEST_F(SupervisionTest, EtcdVersionsThatLoseDataOrAreUnknownAreRefused) {
+  cluster_.emplace(ControlClusterOptions{.node_count = 1});
+  cluster_->kill_node(0);
+  const std::filesystem::path program = cluster_->get_directory() / "etcd";
+  insert_setting(0, "client_listen", fmt::format("program = '{}'\n", program.string()));
+  for (const std::string version : {"3.3.27", "3.4.13", "3.5.2", "3.7.0", "4.5.6", "unknown"}) {
+    write_file_atomically(program, fmt::format("#!/bin/sh\necho 'etcd Version: {}'\n", version));
+    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+    const CommandResult result = cluster_->run_command({});
+    EXPECT_EQ(result.exit_status, 2) << version;
+    EXPECT_THAT(result.output, HasSubstr("but it reports: etcd Version: " + version));
+  }
 }
 
 }  // namespace

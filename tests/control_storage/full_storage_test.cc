@@ -14,7 +14,7 @@ constexpr size_t kClientCount = 16;
 
 class FullStorageTest : public testing::Test {
  protected:
-  // Long names make each admission take more room.
+  // Long names make each admission take more space.
   static std::string get_target(size_t number) { return fmt::format("/v1/calls/{:0128}", number); }
 
   static void run_clients(const std::function<bool()>& send_next_request) {
@@ -33,6 +33,7 @@ class FullStorageTest : public testing::Test {
       const size_t number = offered_count_++;
       const HttpResult result = cluster.send_request(number % 3, "PUT", get_target(number), make_call_body());
       const std::scoped_lock lock(mutex_);
+      EXPECT_TRUE(!result.response || result.has_status(201) || result.has_status(503)) << result.response->body;
       if (result.has_status(201)) acknowledged_.push_back(number);
       if (should_stop(result) || number > kMaxOfferedCalls) is_stopping = true;
       return !is_stopping;
@@ -80,9 +81,9 @@ TEST_F(FullStorageTest, DiskFillsWithoutWarningAndEtcdCrashes) {
     cluster.bootstrap_nodes();
     offer_calls(cluster, [&](const HttpResult&) { return acknowledged_.size() >= 200; });
 
-    const std::filesystem::path ballast = mount_point.get_path() / "ballast";
+    const std::filesystem::path filler_file = mount_point.get_path() / "filler";
     {
-      const FileDescriptor file(open(ballast.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
+      const FileDescriptor file(open(filler_file.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
       const std::string block(1 << 20, '\0');
       while (write(file.get(), block.data(), block.size()) > 0) continue;
     }
@@ -93,7 +94,7 @@ TEST_F(FullStorageTest, DiskFillsWithoutWarningAndEtcdCrashes) {
              cluster.read_logs().find("etcd exited") != std::string::npos;
     });
     std::this_thread::sleep_for(3s);
-    std::filesystem::remove(ballast);
+    std::filesystem::remove(filler_file);
     cluster.wait_until_ready();
     expect_status_of_each_call(cluster, "GET", 200);
     EXPECT_LT(cluster.send_until_decided("PUT", "/v1/calls/afterwards", make_call_body()).status, 300);

@@ -106,7 +106,8 @@ void ControlCluster::start_node(size_t node) {
   const fs::path prefix = get_directory() / get_name(node);
   processes_[node] = std::make_unique<ChildProcess>(
       ChildProcessOptions{.arguments = {WOVENLINE_BINARY, "control", "--config", prefix.string() + ".toml"},
-                          .log_file = prefix.string() + ".log"});
+                          .log_file = prefix.string() + ".log",
+                          .environment = options_.environment});
   if (emulator_) emulator_->get_stream_proxy().set_node_process(kFirstControlIndex + node, processes_[node]->get_pid());
 }
 

@@ -23,6 +23,8 @@ struct ControlClusterOptions {
   std::string settings;
   std::string etcd_settings;
   std::string admission_settings;
+  // NAME=VALUE entries for the control processes.
+  std::vector<std::string> environment;
   // The parent of the data directories; by default, that of the configuration files.
   std::filesystem::path disk_directory;
   // By default the regions a and b, with two relays each.

@@ -187,6 +187,7 @@ class ControlNode {
 void run_control_process(const std::filesystem::path& config_file) {
   SignalReceiver signals({SIGINT, SIGTERM, SIGHUP});
   raise_open_file_limit();
+  remove_etcd_variables();
   ControlNode node(load_control_config(config_file));
   for (;;) {
     const std::optional<int> signal_number = signals.wait_for_signal(1h);

@@ -7,19 +7,21 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <charconv>
+#include <regex>
 
 #include "common/input_error.h"
 #include "runtime/support/files.h"
+#include "runtime/support/logging.h"
 
 namespace wovenline {
 namespace {
 
 namespace fs = std::filesystem;
 
-// 3.4 introduced learners. etcd_disk.cc reads files whose format is declared the same up to 3.6.
-constexpr int kOldestMinorVersion = 4;
-constexpr int kNewestKnownMinorVersion = 6;
+// For each supported minor version of etcd 3, the oldest usable patch version. Before 3.4.14, --force-new-cluster
+// panics if the log has a learner. 3.5.0 to 3.5.2 can lose a committed write in a crash. etcd_disk.cc knows no later
+// format.
+constexpr std::array<std::pair<int, int>, 3> kOldestVersions{{{4, 14}, {5, 3}, {6, 0}}};
 
 fs::path get_previous_directory(const ControlConfig& config) { return config.data_directory / "etcd.previous"; }
 
@@ -34,16 +36,16 @@ std::string read_version_output(const std::string& program) try {
 }
 
 void check_version(const std::string& program) {
-  constexpr std::string_view kPrefix = "etcd Version: 3.";
   const std::string output = read_version_output(program);
-  const size_t offset = output.find(kPrefix);
-  int minor_version = 0;
-  if (offset != std::string::npos) {
-    std::from_chars(output.data() + offset + kPrefix.size(), output.data() + output.size(), minor_version);
-  }
-  if (minor_version < kOldestMinorVersion || minor_version > kNewestKnownMinorVersion) {
-    throw InputError(fmt::format("etcd.program '{}' must be etcd 3.{} to 3.{}, but it reports: {}", program,
-                                 kOldestMinorVersion, kNewestKnownMinorVersion, output.substr(0, output.find('\n'))));
+  std::smatch match;
+  const auto is_supported = [&](std::pair<int, int> oldest) {
+    return std::stoi(match[1]) == oldest.first && std::stoi(match[2]) >= oldest.second;
+  };
+  if (!std::regex_search(output, match, std::regex(R"(etcd Version: 3\.(\d{1,3})\.(\d{1,3}))")) ||
+      std::none_of(kOldestVersions.begin(), kOldestVersions.end(), is_supported)) {
+    throw InputError(
+        fmt::format("etcd.program '{}' must be etcd 3.4 from 3.4.14, 3.5 from 3.5.3, or 3.6, but it reports: {}",
+                    program, output.substr(0, output.find('\n'))));
   }
 }
 
@@ -99,6 +101,20 @@ std::vector<std::string> build_arguments(const ControlConfig& config, const Star
 }  // namespace
 
 fs::path get_etcd_directory(const ControlConfig& config) { return config.data_directory / "etcd"; }
+
+void remove_etcd_variables() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::string_view name = text.substr(0, text.find('='));
+    // etcd 3.4 needs that one to run on ARM.
+    if (name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH") names.emplace_back(name);
+  }
+  for (const std::string& name : names) {
+    log_warning("ignoring an environment variable of etcd", {{"name", name}});
+    unsetenv(name.c_str());  // NOLINT(concurrency-mt-unsafe)
+  }
+}
 
 FileDescriptor prepare_data_directory(const ControlConfig& config) {
   std::error_code error;

@@ -27,6 +27,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartOrder, mode, members, cluster_token)
 
 std::filesystem::path get_etcd_directory(const ControlConfig& config);
 
+// etcd reads each of its flags from an ETCD_* variable too, which could move its log or turn off fsync. Call this
+// before the process has other threads.
+void remove_etcd_variables();
+
 // Creates and locks the data directory, and checks the etcd program's version. Throws InputError.
 // The lock lasts as long as the result.
 FileDescriptor prepare_data_directory(const ControlConfig& config);

@@ -236,9 +236,7 @@ void MemberSupervisor::maintain_storage() {
     if (etcd_status.used_database_bytes < clearing_bytes)
       etcd_.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
   } else {
-    const json request{
-        {"action", "DEACTIVATE"}, {"memberID", std::to_string(etcd_status.member_id)}, {"alarm", "NOSPACE"}};
-    etcd_.call_method("maintenance/alarm", request.dump());
+    etcd_.clear_space_alarms(etcd_status.member_id);
   }
 }
 
