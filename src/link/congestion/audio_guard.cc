@@ -17,8 +17,6 @@ constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);  // Probes and 
 // Other links get this long to shed less important traffic before new, and then established, audio is shed.
 constexpr Duration kNewAudioProtectionTime = 900ms;
 constexpr Duration kEstablishedAudioProtectionTime = 1500ms;
-// Those times are longer by this while another trunk is known to carry video.
-constexpr Duration kSiblingYieldTime = 1500ms;
 // New audio beyond this multiple of the usual audio plus three flows is a burst, and is not protected.
 constexpr double kMaxProtectedGrowth = 1.5;
 constexpr DataRate kProtectedMargin = DataRate::from_kbit_s(250);
@@ -33,18 +31,21 @@ void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, cons
                                    bool is_video_carried) {
   if (is_trunk_) {
     const auto lower_limit = [this](Priority limit) { protected_limit_ = std::min(protected_limit_, limit); };
-    if (backoff == nullptr) {
+    if (is_video_carried) {
+      protected_limit_ = kOriginalAudioLimit;
+    } else if (backoff == nullptr) {
       protected_limit_ = kOriginalAudioLimit;
       if (shedder.get_limit() < kOriginalAudioLimit) lower_limit(kEstablishedAudioLimit);
       if (shedder.get_limit() < kEstablishedAudioLimit) lower_limit(0);
     } else {
-      const Duration duration = now - backoff->get_start_time() - (is_video_carried ? kSiblingYieldTime : 0us);
+      const Duration duration = now - backoff->get_start_time();
       if (duration > kNewAudioProtectionTime && backoff->has_failed_to_carry(protected_rate_ * kHeaderFactor)) {
         lower_limit(kEstablishedAudioLimit);
       }
       if (duration > kEstablishedAudioProtectionTime && backoff->has_failed_to_carry(protected_rate_)) lower_limit(0);
     }
-    if (shedder.get_offered_rate(kOriginalAudioLimit) > usual_cost_ * kMaxProtectedGrowth + kProtectedMargin) {
+    if (!is_video_carried &&
+        shedder.get_offered_rate(kOriginalAudioLimit) > usual_cost_ * kMaxProtectedGrowth + kProtectedMargin) {
       lower_limit(kEstablishedAudioLimit);
     }
   }

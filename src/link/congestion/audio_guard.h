@@ -16,7 +16,8 @@ class AudioGuard {
 
   // weight is the share of the average that the present rate replaces.
   void average_usual_rate(const LoadShedder& shedder, double weight);
-  // backoff is null outside a backoff. is_video_carried: a trunk between the same regions has video left to shed.
+  // backoff is null outside a backoff. is_video_carried: a trunk between the same regions has a bottleneck and video
+  // left to shed.
   void update_protection(Instant now, const LoadShedder& shedder, const Backoff* backoff, bool is_video_carried);
 
   // Priorities below this are neither shed nor paced below their rate.

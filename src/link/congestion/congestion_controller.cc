@@ -120,7 +120,8 @@ class CongestionController::Implementation {
   }
 
   std::optional<DataRate> get_pacing_rate() const {
-    if (backoff_) return is_stalled_ ? DataRate() : backoff_->get_pacing_rate();
+    if (is_stalled_ && (backoff_ || stall_.is_lagging())) return DataRate();
+    if (backoff_) return backoff_->get_pacing_rate();
     if (capacity_) return std::max(*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate());
     if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
     return std::nullopt;
@@ -150,7 +151,7 @@ class CongestionController::Implementation {
     return {.has_bottleneck = capacity_.has_value(),
             .is_policed = capacity_ && is_policed_,
             .is_audio_at_risk = backoff_ && !carries_video,
-            .carries_video = carries_video,
+            .carries_video = carries_video && (capacity_ || backoff_),
             .random_loss_percent = static_cast<uint8_t>(100 * get_verified_loss())};
   }
 
@@ -227,9 +228,12 @@ class CongestionController::Implementation {
     if (outcome == Backoff::Outcome::kRelieved) {
       return now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_ || shared_.has_bottleneck;
     }
+    if (outcome == Backoff::Outcome::kIndependent) {
+      return shared_.has_bottleneck && !capacity_before_backoff_ &&
+             backoff_->get_residual_span().get_loss_fraction() > kMaxUntestedLoss;
+    }
     // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
-    return outcome == Backoff::Outcome::kPending && backoff_->is_probable() &&
-           audio_.get_protected_limit() < kOriginalAudioLimit &&
+    return backoff_->is_probable() && audio_.get_protected_limit() < kOriginalAudioLimit &&
            backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit);
   }
 
