@@ -1,6 +1,7 @@
 """The workloads that `wovenline run` plays. docs/performance.md explains each figure."""
 
 from collections.abc import Callable
+from itertools import combinations
 
 from cluster_runner import ClusterRunner, LabError, RelayMeasurement, RunMeasurement
 from scenario_text import ACCESS_DELAY_MS, TRUNK_DELAY_MS, format_calls, format_chain, format_link, format_regions
@@ -18,6 +19,8 @@ MAX_CALIBRATION_RUN_COUNT = 4
 # With 8 workers, the lab and both relays together then fit on 32 cores.
 SCALING_CALLS_PER_WORKER = 100
 SCALING_WORKER_COUNTS = [2, 4, 8]
+# Three pairs of edge relays at about 45% load take the transit relay to about half a core.
+TRANSIT_CALLS_PER_PAIR = 170
 ZIPF_TRUNK_COUNT = 46
 
 
@@ -82,10 +85,11 @@ def measure_idle(runner: ClusterRunner) -> Figures:
 
 
 def measure_transit(runner: ClusterRunner) -> Figures:
-    """The callers' standbys are in the sibling region, so relay t-0 has no caller."""
-    scenario = (format_regions("abtcd") + "".join(format_link("t", region) for region in "abcd")
-                + format_link("a", "b", delay_ms=2) + format_link("c", "d", delay_ms=2)
-                + format_calls(250, "a", "c") + format_calls(250, "b", "d"))
+    """Each side has three close regions, which hold its callers' two standbys, so that relay t-0 has no caller."""
+    sides = ["abc", "xyz"]
+    scenario = (format_regions("t" + "".join(sides)) + "".join(format_link("t", region) for region in "".join(sides))
+                + "".join(format_link(*pair, delay_ms=2) for side in sides for pair in combinations(side, 2))
+                + "".join(format_calls(TRANSIT_CALLS_PER_PAIR, *pair) for pair in zip(*sides)))
     run = runner.measure_run("transit", scenario)
     relay = run.relays["t-0"]
     return summarize_run(run) | {
