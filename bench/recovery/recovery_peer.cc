@@ -1,5 +1,6 @@
 // Plays the media of a chain scenario through the link emulator and one peer transport, and prints the figures of the
 // scenario's first window as JSON. The access links, which are clean, count only as their delay.
+#include <future>
 #include <iostream>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -20,8 +21,9 @@ constexpr uint16_t kFirstPort = 20'000;
 // A stream is one direction of this many calls. Sharing a connection lets a peer detect loss sooner, but one SRT
 // connection cannot keep up with 100 calls.
 constexpr size_t kCallsPerStream = 10;
-// Unbatched transports need far more of the emulator than the scenario's rate suggests.
-constexpr size_t kCallsPerEmulatorWorker = 20;
+// Unbatched transports need far more of the emulator than the scenario's rate suggests. With 20 calls per worker, SRT
+// per hop overloaded it, and its retransmissions then delivered under 1%.
+constexpr size_t kCallsPerEmulatorWorker = 7;
 
 using TransportFactory = std::function<std::unique_ptr<PeerTransport>(const TransportConfig&)>;
 
@@ -138,8 +140,9 @@ nlohmann::json measure_peer(const Scenario& scenario, const TransportFactory& ma
   emulator.start_workers();
 
   std::atomic<Instant> start_time;
-  std::vector<std::unique_ptr<PeerTransport>> transports(packets.size());
-  for (size_t stream = 0; stream < transports.size(); ++stream) {
+  // Each handshake takes round trips, so the streams connect at the same time.
+  std::vector<std::future<std::unique_ptr<PeerTransport>>> connections;
+  for (size_t stream = 0; stream < packets.size(); ++stream) {
     TransportConfig config{.slack = kDeliveryDeadline - access_delay - chain_delay};
     for (size_t relay = 0; relay < scenario.relays.size(); ++relay) {
       config.relays.push_back(
@@ -150,8 +153,11 @@ nlohmann::json measure_peer(const Scenario& scenario, const TransportFactory& ma
       Duration& arrival_time = packets[stream].at(ByteReader(payload).read<uint32_t>()).arrival_time;
       arrival_time = std::min(arrival_time, read_monotonic_clock() - start_time.load());
     };
-    transports[stream] = make_transport(config);
+    connections.push_back(std::async(std::launch::async, make_transport, config));
   }
+  std::vector<std::unique_ptr<PeerTransport>> transports;
+  transports.reserve(connections.size());
+  for (auto& connection : connections) transports.push_back(connection.get());
 
   start_time = read_monotonic_clock() + scenario.warmup;
   emulator.get_context().clock.set_start_time(start_time.load().time_since_epoch());
