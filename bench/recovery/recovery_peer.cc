@@ -101,7 +101,9 @@ nlohmann::json summarize_window(const Scenario& scenario, const std::vector<std:
       payload_bytes += packet.size;
     }
   }
-  nlohmann::json summary{{"valid", results.health.is_valid()}};
+  nlohmann::json summary{{"valid", results.health.is_valid()},
+                         {"emulator_lateness_p99_ms", results.health.lateness.get_percentile_ms(99).value_or(0)},
+                         {"emulator_lost_packets", results.health.lost_packet_count}};
   for (const Layer layer : kAllLayers) {
     summary[get_layer_name(layer)]["on_time_percent"] = 100 * on_time[to_index(layer)] / offered[to_index(layer)];
   }

@@ -127,6 +127,7 @@ void LinkSender::update_repair_conditions() {
     conditions.loss_fraction =
         std::min(observed_loss, controller_.get_random_loss_fraction() + (pacer_.is_active() ? 0 : kMaxUnverifiedLoss));
     conditions.is_audio_cheap = statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
+    conditions.is_audio_constrained = budget_pacer_.is_active() && !conditions.is_audio_cheap;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
   }
   policy_.set_conditions(conditions);

@@ -16,10 +16,11 @@ constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 3000, 160, 100,
 constexpr std::array<double, kTrafficClassCount> kBurstMissCosts{200, 20'000, 160, 120, 100};
 // The cost of delaying audio by one round. It makes audio travel twice from about 6% loss on.
 constexpr double kAudioRoundCost = 16;
-constexpr int kMaxCopyCount = 4;
+// With no round left, seven transmissions miss 0.4% at 45% loss.
+constexpr int kMaxCopyCount = 6;
 
-constexpr std::array<double, 19> kLossLevels{0,     0.001, 0.002, 0.004, 0.007, 0.01, 0.015, 0.022, 0.033, 0.047,
-                                             0.065, 0.085, 0.11,  0.135, 0.165, 0.2,  0.25,  0.3,   0.4};
+constexpr std::array<double, 21> kLossLevels{0,     0.001, 0.002, 0.004, 0.007, 0.01, 0.015, 0.022, 0.033, 0.047, 0.065,
+                                             0.085, 0.11,  0.135, 0.165, 0.2,   0.25, 0.3,   0.35,  0.42,  0.5};
 constexpr std::array<double, 9> kBurstLevels{0, 0.02, 0.035, 0.06, 0.1, 0.15, 0.23, 0.35, 0.55};
 constexpr std::array<float, 6> kSpacings{0.25, 0.5, 1, 1.5, 2, 3};
 

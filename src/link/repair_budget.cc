@@ -6,9 +6,9 @@
 namespace wovenline {
 namespace {
 
-// Repair bytes allowed per original byte. Audio may need four copies. Video needs 0.43 at 30% loss before any
+// Repair bytes allowed per original byte. Audio may need six copies. Video needs 0.43 at 30% loss before any
 // redundancy, and never more than doubles.
-constexpr std::array<double, 2> kRepairRatios{6, 1};
+constexpr std::array<double, 2> kRepairRatios{8, 1};
 // Lets a link that has sent little repair a few datagrams, per second.
 constexpr double kBaseBudgetBytes = 12'000;
 // The share of the budget that redundancy leaves to retransmission, and what each further copy or layer adds to it.

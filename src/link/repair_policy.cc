@@ -88,7 +88,10 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   // Without the floor, the first round trip of a jump in loss would go unrepaired.
   static const uint8_t kRetransmissionLevel = LossProfile::from_measurements(kMinRetransmissionLoss, 0).loss_level;
   profile.loss_level = std::max<uint8_t>(profile.loss_level, is_retransmission ? kRetransmissionLevel : 1);
-  const RedundancyChoice choice = choose_redundancy(profile, traffic_class, slack_rounds, similar_hops);
+  // At the lower miss cost of video0, audio gets copies in its last rounds only, where they are worth most.
+  const bool is_constrained = traffic_class == TrafficClass::kAudio && conditions_.is_audio_constrained;
+  const RedundancyChoice choice =
+      choose_redundancy(profile, is_constrained ? TrafficClass::kVideo0 : traffic_class, slack_rounds, similar_hops);
   const bool is_parity_class = is_video(traffic_class) || (traffic_class == TrafficClass::kAudio && !uses_copies_);
   if (allows_parity && is_parity_class && (choice.copy_count > 0 || slack < round)) {
     candidate_bytes_ += size;

@@ -16,6 +16,8 @@ struct RepairConditions {
   Duration round_duration{};
   // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
   bool is_audio_cheap = false;
+  // Audio fills much of a bottleneck, which has room for only the most valuable copies.
+  bool is_audio_constrained = false;
 
   // Shorter bursts are within the noise of the estimate under independent loss.
   bool needs_interleaving() const { return burst_duration > 2ms; }

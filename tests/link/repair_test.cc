@@ -123,6 +123,22 @@ TEST(LinkRepair, AudioWithNoTimeForARetransmissionSurvivesAJumpInLoss) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 2400ms), 99.5);
 }
 
+TEST(LinkRepair, AudioWithNoTimeForARetransmissionSurvivesFortyPercentLoss) {
+  LinkChain chain(make_long_hop("loss_percent = 40"));
+  chain.add_calls(1, kThreeLayers);
+  run_and_drain(chain, 40s);
+  // Five transmissions would miss 1%.
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 5s), 99.4);
+}
+
+TEST(LinkRepair, NarrowLinkSpendsItsCopiesOnTheLastRound) {
+  LinkChain chain({.hops = {{"delay_ms = 50\ncapacity_mbit_s = 1\nloss_percent = 30"}}, .deadline = 310ms});
+  chain.add_calls(4, {});
+  run_and_drain(chain, 40s);
+  // Three transmissions without copies miss 2.7%.
+  EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 5s), 98.5);
+}
+
 TEST(LinkRepair, RedundancyEndsAfterTheLoss) {
   LinkChain chain(make_four_hops("loss_percent = 15"));
   chain.add_calls(2, kThreeLayers);
