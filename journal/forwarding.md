@@ -106,6 +106,46 @@ at twice the capacity 160 refusals and 17% of video0. `callers_10000` was invali
 but only 57% of audio was on time, with the relay's 12 workers about 60% loaded. Whether the lab or the relay caused that is
 not known.
 
+## Faults in the measurement
+
+- **The comparison was biased against us.** The report divides the seconds in which calls sent by the relays' CPU time for
+  the whole run, and senders stop 1.5 s early. The peers were measured only while they sent. In one run of 8 s with 250 calls
+  the report gave 193 calls per core, and the relays' CPU clocks over the steady 5.5 s gave 205. The comparison now samples
+  every contender while it sends, and keeps the report's figure beside that. The explanation above, that the measured time
+  includes the handshakes, was wrong: the ramp is in the warm-up.
+- **Transit was a difference of two runs,** two relays against three, at a load at which wake-ups matter: 0.27 million packets
+  per CPU-second. The transit relay's own CPU clock and counter give 0.38 million at 400 calls under `perf`, and 0.53 million
+  at 500 calls. In both it was also the callers' second standby, so the workload now gives each side three regions.
+- **Latency included the emulator,** three crossings of it. `run --bypass-emulator` leaves the relay and the two SDKs: 1.4 ms
+  at p50 and 3.5 ms at p99.
+- **10,000 callers did not fit the machine.** The load generator takes 13 cores and the relay 6.6, and the emulator would
+  carry a million datagrams a second. Without the emulator, the run needs 20 cores. It was still invalid at a load average
+  of 50 (load generator 57 and 72 ms late at p99).
+- **Scaling mixed the relay with the lab,** whose threads grow with the calls and share caches with the workers. The workload now
+  has a control: as many separate one-worker relays under the same total load.
+- **`nice` did nothing** against other shells' work, because the kernel's autogroups weigh sessions, not processes. A run in
+  its own session with a lower value in `/proc/self/autogroup` was valid at a load average of 60. Nothing helps against steal time.
+- **A relay that sheds looks efficient:** 406 calls per core with 5% of video2. Each workload now reports `keeps_quality`.
+
+## A second profile
+
+`perf record -g` on one relay, Linux 7.3, a busy machine. The shares are applied to 4,880 µs per call-second, from a valid
+run without `perf` at 250 calls (coturn: about 10,300; bare loop: 2,560), and to 2.6 µs per transit packet under `perf`.
+
+| Part | Two relays, µs per call-second | One relay, share | Transit, ns per packet | What would reduce it (untried) |
+|---|---|---|---|---|
+| Kernel send, half of it loopback delivery | 1,210 | 35% | 410 | 82 messages per caller-second at 7.3 µs; audio alone needs 50. Defer video at every load. |
+| Kernel receive | 710 | 15% | 170 | 250 messages at 1.4 µs. Fewer only if the SDK packs a frame's layers together. |
+| Sleeping and other kernel work | 90 | 3% | 100 | |
+| AES-GCM | 440 | 7% | 360 | At its roofline. |
+| Copies and the buffer pool | 470 | 5% | 530 | Stores that bypass the cache, or an earlier prefetch, for the retransmission store. |
+| Send queue and packer | 580 | 9% | 340 | A path for whole messages without a fragment record. |
+| Link timeouts, connection table, congestion control | 680 | 14% | 260 | Cache misses: prefetch one datagram ahead, and cache the link's timeout. |
+| Relay logic, repair policy, acknowledgements, loss detection | 690 | 13% | 460 | Reuse one packet's decisions for the rest of its frame. |
+
+The kernel and the cipher alone take 2,450 µs of the 2,580 that 4 times coturn allows. The changes in the last column might
+reach 3,500 µs, or 2.9 times; that is an estimate.
+
 ## What remains
 
 Both goals are missed. In µs of relay CPU per call-second, from the medians above:
