@@ -33,6 +33,7 @@ class Client::Implementation final : private RelayListener {
                 .entropy = entropy,
                 .random = Random(entropy.draw_integer()),
                 .now = now},
+        start_time_(now),
         maintenance_time_(now) {
     target = compute_target();
   }
@@ -213,7 +214,8 @@ class Client::Implementation final : private RelayListener {
             .downlink_layer_count = get_service().downlink_layer_count,
             .access_round_trip_time = sender.get_access_round_trip_time(),
             .last_sequences = sender.get_last_sequences(),
-            .key_frame_counters = key_frame_counters};
+            .key_frame_counters = key_frame_counters,
+            .uptime = std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX)};
   }
 
   bool is_report_due() const {
@@ -236,6 +238,7 @@ class Client::Implementation final : private RelayListener {
     sender.send_payload(Stream::kReport, encode_message(last_report_, buffer));
   }
 
+  const Instant start_time_;
   Instant maintenance_time_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;

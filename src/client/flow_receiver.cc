@@ -50,6 +50,9 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
       monitor_.record_sent(context_.now, arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
     queue_opened_packet(header, arrival.send_time);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
+    if (const uint8_t uptime = arrival.report->uptime.value_or(UINT8_MAX); uptime < UINT8_MAX) {
+      monitor_.record_peer_start(arrival.local_send_time - uptime * kUptimeUnit);
+    }
     for (Layer layer : kAllLayers) {
       monitor_.record_sent(context_.now, arrival.local_send_time, layer,
                            arrival.report->last_sequences[to_index(layer)]);

@@ -35,6 +35,8 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   }
 }
 
+void ReceptionMonitor::record_peer_start(Instant start_time) { peer_start_time_ = start_time; }
+
 void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t sequence) {
   ++counts_.on_time_packets[to_index(layer)];
   if (layer != Layer::kAudio) return;
@@ -45,8 +47,10 @@ void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t seque
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
-  std::erase_if(missing_audio_,
-                [&](const MissingPacket& packet) { return now - packet.latest_send_time > kLossWindow; });
+  std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
+    const Duration peer_uptime = packet.latest_send_time - peer_start_time_;
+    return now - packet.latest_send_time > kLossWindow || (peer_uptime >= 0s && peer_uptime < kSetUpTime);
+  });
   return missing_audio_.size() >= kDegradedLossCount &&
          now - missing_audio_[kDegradedLossCount - 1].latest_send_time >= kDeliveryDeadline;
 }

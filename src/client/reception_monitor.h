@@ -17,6 +17,8 @@ class ReceptionMonitor {
   void start_epoch() { highest_sequences_ = {}; }
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
+  // The peer started at about start_time, or later. Its losses during its own set-up are not counted either.
+  void record_peer_start(Instant start_time);
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
 
   bool is_audio_degraded(Instant now);
@@ -29,6 +31,7 @@ class ReceptionMonitor {
   };
 
   Instant start_time_;
+  Instant peer_start_time_ = kDistantPast;
   std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;

@@ -8,6 +8,8 @@ namespace wovenline {
 // How well a caller hears its peer, from best to worst.
 enum class Reception : uint8_t { kGood, kDegraded, kUnreachable };
 
+inline constexpr Duration kUptimeUnit = 10ms;
+
 // What one caller tells the other, sealed end to end, four times a second and after each change.
 struct PeerReport {
   AttachmentList relays;
@@ -23,12 +25,15 @@ struct PeerReport {
   std::array<uint16_t, kLayerCount> last_sequences{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
+  // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX. Empty
+  // from a caller of the first release.
+  std::optional<uint8_t> uptime;
   // Set while the peer's audio has stopped arriving: the sequence number of the newest packet that did arrive.
   std::optional<uint16_t> last_received_audio_sequence;
 
   auto tie_fields() {
     return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, downlink_layer_count,
-                    access_round_trip_time, last_sequences, key_frame_counters, last_received_audio_sequence);
+                    access_round_trip_time, last_sequences, key_frame_counters, uptime, last_received_audio_sequence);
   }
 };
 

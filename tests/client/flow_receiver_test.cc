@@ -99,5 +99,22 @@ TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
   }
 }
 
+TEST(ReceptionMonitorTest, LossesInTheFirstSecondOfARestartedPeerDoNotDegrade) {
+  for (const Duration outage_end : {800ms, 1200ms}) {
+    ReceptionMonitor monitor(Instant{-10s});
+    monitor.record_peer_start(Instant{});
+    bool was_degraded = false;
+    for (uint16_t sequence = 0; sequence < 200; ++sequence) {
+      const Instant now{sequence * 20ms};
+      if (sequence == 0 || now >= Instant{outage_end}) {
+        monitor.record_sent(now, now, Layer::kAudio, sequence);
+        monitor.record_delivered(now, Layer::kAudio, sequence);
+      }
+      was_degraded = monitor.is_audio_degraded(now) || was_degraded;
+    }
+    EXPECT_EQ(was_degraded, outage_end > 1s);
+  }
+}
+
 }  // namespace
 }  // namespace wovenline
