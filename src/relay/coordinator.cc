@@ -168,8 +168,6 @@ void Coordinator::receive_bottleneck_message(RelayId sender, Bytes body) {
   }
 }
 
-void Coordinator::observe_wall_clock(Instant time, MeshTime wall_time) { clock_.observe_wall_clock(time, wall_time); }
-
 Instant Coordinator::poll() {
   if (router_timeout_ <= worker_.now) {
     router_timeout_ = router_.poll(worker_.now, *this);

@@ -25,8 +25,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput {
   void redial_lane(LaneKey key);
   void receive_trunk_message(RelayId neighbour, Bytes message);
 
-  void observe_wall_clock(Instant time, MeshTime wall_time);
-  const MeshClock& get_clock() const { return clock_; }
+  MeshClock& access_clock() { return clock_; }
   // For calls into the router; the next poll runs it.
   Router& access_router();
 

@@ -46,14 +46,15 @@ void Relay::set_cpu_load(size_t worker_index, double load) {
   implementation_->workers[worker_index]->cpu_limit.record_load(load);
 }
 
-void Relay::observe_wall_clock(Instant now, MeshTime wall_time) {
-  implementation_->shared.post_task(
-      0, [now, wall_time](Worker& worker) { worker.coordinator->observe_wall_clock(now, wall_time); });
+void Relay::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {
+  implementation_->shared.post_task(0, [now, wall_time, ntp_error_bound](Worker& worker) {
+    worker.coordinator->access_clock().observe_wall_clock(now, wall_time, ntp_error_bound);
+  });
 }
 
 void Relay::export_clock_state(std::function<void(ByteVector)> callback) {
   implementation_->shared.post_task(0, [callback = std::move(callback)](Worker& worker) {
-    callback(worker.coordinator->get_clock().save_state(worker.now));
+    callback(worker.coordinator->access_clock().save_state(worker.now));
   });
 }
 

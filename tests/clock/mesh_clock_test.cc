@@ -21,6 +21,9 @@ class MeshClockTest : public testing::Test {
     Duration wall_error{};
     Duration origin{};
     int64_t drift_ppm = 0;
+    std::optional<Duration> ntp_error_bound;
+    // Without NTP, the wall clock drifts with the monotonic clock.
+    bool has_drifting_wall_clock = false;
     std::unique_ptr<MeshClock> clock;
   };
 
@@ -65,7 +68,10 @@ class MeshClockTest : public testing::Test {
       time_ = step_end;
       for (size_t index = 0; index < nodes_.size(); ++index) {
         Node& node = nodes_[index];
-        if (time_ % 250ms == 0s) node.clock->observe_wall_clock(get_local_time(node), get_wall_time(node));
+        if (node.has_drifting_wall_clock) node.wall_error += Duration{10ms} * node.drift_ppm / 1'000'000;
+        if (time_ % 250ms == 0s) {
+          node.clock->observe_wall_clock(get_local_time(node), get_wall_time(node), node.ntp_error_bound);
+        }
         for (size_t peer = 0; (time_ + index * 70ms) % 1s == 0s && peer < nodes_.size(); ++peer)
           send_probe(index, peer);
       }
@@ -382,6 +388,48 @@ TEST_F(MeshClockTest, NewRelayInANewRegionTrustsItsWallClock) {
   reboot_node(2);
   run_for(1250ms, [&] { expect_true_time(); });
   expect_bounds(11ms);
+}
+
+TEST_F(MeshClockTest, NewRelayWaitsForNtpBesideSynchronizedNeighbours) {
+  start_mesh({{0ms}});
+  nodes_[0].ntp_error_bound = 2ms;
+  nodes_.push_back({.region = 0, .ntp_error_bound = 2ms});
+  reboot_node(1);
+  run_for(10s);
+  nodes_.push_back({.region = 1, .wall_error = 30ms});
+  reboot_node(2);
+  run_for(300s, [&] { expect_true_time(); });
+  nodes_[2].wall_error = 0ms;
+  nodes_[2].ntp_error_bound = 2ms;
+  run_for(2s);
+  expect_bounds(11ms);
+}
+
+TEST_F(MeshClockTest, DistantRelayThatLosesNtpCoversItsDrift) {
+  start_mesh({{0ms}, {0ms}});
+  for (Node& node : nodes_) node.ntp_error_bound = 2ms;
+  run_for(10s);
+  nodes_[1].ntp_error_bound.reset();
+  nodes_[1].has_drifting_wall_clock = true;
+  run_for(1h, [&] { expect_bounds(185ms); });
+  nodes_[1].ntp_error_bound = 2ms;
+  nodes_[1].has_drifting_wall_clock = false;
+  nodes_[1].wall_error = 0ms;
+  run_for(3s, [&] { expect_true_time(); });
+  expect_bounds(11ms);
+}
+
+TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchangedRoutes) {
+  start_mesh({{0ms}, {0ms}});
+  for (Node& node : nodes_) node.ntp_error_bound = 2ms;
+  run_for(10s);
+  eastward_delay_ = 330ms;
+  reboot_node(1);
+  run_for(30s);
+  expect_bounds(11ms);
+  nodes_[1].wall_error = 30ms;
+  reboot_node(1);
+  run_for(300s, [&] { expect_true_time(); });
 }
 
 TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {

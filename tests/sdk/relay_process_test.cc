@@ -5,6 +5,7 @@
 
 #include "common/input_error.h"
 #include "net/send_batch.h"
+#include "runtime/relay/clock_state_file.h"
 #include "runtime/relay/relay_process_config.h"
 #include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
@@ -51,6 +52,25 @@ TEST(RelayConfig, NamesTheCauseOfEachMistake) {
     const auto path =
         directory.write_file("relay.toml", "id = 1\nname = 'a'\nregion = 'a'\nkey_file = 'keys'\n" + text);
     EXPECT_THAT([&] { load_relay_config(path); }, testing::ThrowsMessage<InputError>(HasSubstr(message)));
+  }
+}
+
+TEST(RelayProcess, SavesItsClockStateBesideTheConfigForThisBootOnly) {
+  TestMesh mesh({TestRelayOptions{}});
+  const std::filesystem::path path = load_relay_config(mesh.get_relay(0).config_file).clock_state_file;
+  ASSERT_TRUE(wait_until([&] { return !ClockStateFile(path).load_state().empty(); }));
+  const nlohmann::json contents = nlohmann::json::parse(read_file(path));
+  const auto is_loaded = [&](const std::string& text) {
+    return !ClockStateFile(mesh.get_directory().write_file("copy.clock", text)).load_state().empty();
+  };
+  EXPECT_TRUE(is_loaded(contents.dump()));
+  EXPECT_FALSE(is_loaded(contents.dump().substr(0, 40)));
+  const nlohmann::json changes{
+      {"monotonic_clock", "another boot"}, {"suspended_ms", -1000}, {"version", 2}, {"state", 7}};
+  for (const auto& change : changes.items()) {
+    nlohmann::json changed = contents;
+    changed[change.key()] = change.value();
+    EXPECT_FALSE(is_loaded(changed.dump())) << change.key();
   }
 }
 

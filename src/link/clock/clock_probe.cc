@@ -12,6 +12,7 @@ enum Flag : uint8_t {
   kIsPrecise = 16,
   kHasScaleAge = 32,
   kHasBaseline = 64,
+  kIsSynchronized = 128,
 };
 
 // The scale age from which such relays set kIsEstablished.
@@ -37,10 +38,10 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   const bool has_echo = probe.echo && echo.hold_time.count() <= UINT32_MAX;
   const bool has_claim = probe.claim && std::max(lower_margin, upper_margin) <= UINT16_MAX;
 
-  writer.write<uint8_t>((has_echo ? kHasEcho : 0) | (has_claim ? kHasClaim : 0) |
-                        (probe.requests_reply ? kRequestsReply : 0) |
-                        (claim.scale_age >= kEstablishedAge ? kIsEstablished : 0) |
-                        (claim.is_precise ? kIsPrecise : 0) | kHasScaleAge | (probe.baseline ? kHasBaseline : 0));
+  writer.write<uint8_t>(
+      (has_echo ? kHasEcho : 0) | (has_claim ? kHasClaim : 0) | (probe.requests_reply ? kRequestsReply : 0) |
+      (claim.scale_age >= kEstablishedAge ? kIsEstablished : 0) | (claim.is_precise ? kIsPrecise : 0) | kHasScaleAge |
+      (probe.baseline ? kHasBaseline : 0) | (claim.is_synchronized ? kIsSynchronized : 0));
   writer.write<int64_t>(probe.send_time.time_since_epoch().count());
   writer.write<int64_t>(echo.send_time.time_since_epoch().count());
   writer.write<uint32_t>(echo.hold_time.count());
@@ -62,7 +63,9 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   const auto flags = reader.read<uint8_t>();
   const Duration send_time{reader.read<int64_t>()};
   const ClockProbe::Echo echo{Instant{Duration{reader.read<int64_t>()}}, Duration{reader.read<uint32_t>()}};
-  ClockClaim claim{.estimate = Duration{reader.read<int64_t>()}, .is_precise = (flags & kIsPrecise) != 0};
+  ClockClaim claim{.estimate = Duration{reader.read<int64_t>()},
+                   .is_precise = (flags & kIsPrecise) != 0,
+                   .is_synchronized = (flags & kIsSynchronized) != 0};
   if (!is_in_clock_range(send_time) || !is_in_clock_range(claim.estimate)) return std::nullopt;
   claim.interval.min = claim.estimate - MarginUnits{reader.read<uint16_t>()};
   claim.interval.max = claim.estimate + MarginUnits{reader.read<uint16_t>()};

@@ -28,6 +28,8 @@ struct ClockClaim {
   Duration scale_age{};
   // The interval is about as narrow as that of a trusted wall clock.
   bool is_precise = false;
+  // The relay's kernel reports that NTP keeps its wall clock synchronized.
+  bool is_synchronized = false;
 };
 
 // Where a relay saw a neighbour's estimate while that was precise, as offsets from the relay's own monotonic clock.

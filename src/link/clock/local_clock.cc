@@ -19,6 +19,7 @@ enum StateFlag : uint8_t {
   kHasWallClockMargin = 4,
   kMayAssumeWallClock = 8,
   kIsWallClockRefuted = 16,
+  kWasSynchronized = 32,
 };
 
 }  // namespace
@@ -37,20 +38,24 @@ void LocalClock::advance_time(Instant now) {
   update_time_ = now;
 }
 
-Duration LocalClock::observe_wall_clock(Instant now, MeshTime wall_time) {
+Duration LocalClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {
   advance_time(now);
+  ntp_error_bound_ = ntp_error_bound;
+  was_synchronized_ = was_synchronized_ || is_synchronized();
   const Duration elapsed = now - std::exchange(observation_time_, now);
   const Duration offset = wall_time.time_since_epoch() - now.time_since_epoch();
   const Duration change = std::chrono::abs(offset - std::exchange(wall_offset_, offset));
   const Duration max_slew = 2 * get_max_drift(elapsed);
   if (wall_clock_margin_ && change > max_slew) *wall_clock_margin_ += change - max_slew;
+  if (wall_clock_margin_ && lacks_synchronization()) *wall_clock_margin_ += get_max_drift(elapsed);
   if (change > kWallClockStepThreshold && !trusts_wall_clock_) {
     is_wall_clock_refuted_ = false;
     const bool has_stepped_back = trusted_estimate_ && get_wall_clock_interval(0us).contains(*trusted_estimate_);
-    if (has_stepped_back && interval_.contains(offset)) adopt_wall_clock();
+    if (has_stepped_back && !has_lost_synchronization() && interval_.contains(offset)) adopt_wall_clock();
   }
   // An estimate that has drifted toward a stepped wall clock confirms nothing, so it must be as precise as one.
-  trusts_wall_clock_ = (trusts_wall_clock_ || is_precise()) && get_wall_clock_interval(0us).contains(estimate_);
+  trusts_wall_clock_ = (trusts_wall_clock_ || is_precise()) && !has_lost_synchronization() &&
+                       get_wall_clock_interval(0us).contains(estimate_);
   if (trusts_wall_clock_) {
     // The limit on the slew leaves behind a wall clock that drifts faster than an oscillator can.
     estimate_ += std::clamp(offset - estimate_, -max_slew, max_slew);
@@ -96,14 +101,22 @@ void LocalClock::check_wall_clock(const NeighbourClaim& claim, bool has_heard_ne
     const OffsetInterval& estimates = *claim.recovered_estimates;
     const Duration delay_change = std::max(estimates.max - wall_offset_, wall_offset_ - estimates.min);
     margin = kDelayChangeFactor * delay_change + claim.baseline_drift;
-  } else if (may_assume_wall_clock_ && has_heard_neighbours && !is_wall_clock_refuted_) {
+    if (ntp_error_bound_) {
+      // A changed round trip explains a discrepancy of its own size. Only the remainder contradicts NTP.
+      const Duration unexplained_change = delay_change - 2 * estimates.get_width() - claim.baseline_drift;
+      margin = std::min(
+          margin, std::max({*ntp_error_bound_ - max_wall_clock_error_, kDelayChangeFactor * unexplained_change, 0us}));
+    }
+  } else if (may_assume_wall_clock_ && has_heard_neighbours && !is_wall_clock_refuted_ && !lacks_synchronization()) {
     // The neighbour may share the wall clock's error, so the result is no more certain than it is.
     margin = claim.is_precise ? 0us : std::max(claim.source_width / 2 - max_wall_clock_error_, 0us);
   } else {
     return;
   }
   wall_clock_margin_ = std::min(margin, wall_clock_margin_.value_or(margin));
-  if (margin <= max_wall_clock_error_ && interval_.contains(wall_offset_)) return adopt_wall_clock();
+  if (margin <= max_wall_clock_error_ && !has_lost_synchronization() && interval_.contains(wall_offset_)) {
+    return adopt_wall_clock();
+  }
   intersect_interval(get_wall_clock_interval(*wall_clock_margin_));
 }
 
@@ -129,10 +142,10 @@ OffsetInterval LocalClock::get_wall_clock_interval(Duration margin) const {
 }
 
 void LocalClock::write_state(ByteWriter& writer) const {
-  writer.write<uint8_t>((trusts_wall_clock_ ? kTrustsWallClock : 0) | (trusted_estimate_ ? kHasTrustedEstimate : 0) |
-                        (wall_clock_margin_ ? kHasWallClockMargin : 0) |
-                        (may_assume_wall_clock_ ? kMayAssumeWallClock : 0) |
-                        (is_wall_clock_refuted_ ? kIsWallClockRefuted : 0));
+  writer.write<uint8_t>(
+      (trusts_wall_clock_ ? kTrustsWallClock : 0) | (trusted_estimate_ ? kHasTrustedEstimate : 0) |
+      (wall_clock_margin_ ? kHasWallClockMargin : 0) | (may_assume_wall_clock_ ? kMayAssumeWallClock : 0) |
+      (is_wall_clock_refuted_ ? kIsWallClockRefuted : 0) | (was_synchronized_ ? kWasSynchronized : 0));
   write_duration(writer, update_time_.time_since_epoch());
   write_duration(writer, estimate_);
   write_interval(writer, interval_);
@@ -147,6 +160,7 @@ void LocalClock::read_state(ByteReader& reader) {
   trusts_wall_clock_ = (flags & kTrustsWallClock) != 0;
   may_assume_wall_clock_ = (flags & kMayAssumeWallClock) != 0;
   is_wall_clock_refuted_ = (flags & kIsWallClockRefuted) != 0;
+  was_synchronized_ = (flags & kWasSynchronized) != 0;
   update_time_ = Instant{read_duration(reader)};
   estimate_ = read_duration(reader);
   interval_ = read_interval(reader);

@@ -16,7 +16,9 @@ class LocalClock {
 
   void advance_time(Instant now);
   // Returns the time since the previous observation.
-  Duration observe_wall_clock(Instant now, MeshTime wall_time);
+  Duration observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound);
+  // Some hosts never report synchronization, so its absence counts only beside a neighbour that does report it.
+  void set_has_synchronized_neighbour(bool value) { has_synchronized_neighbour_ = value; }
 
   void adopt_wall_clock();
   // Moves to the time scale of claim. With may_assume_wall_clock, check_wall_clock accepts a wall clock about which no
@@ -38,6 +40,10 @@ class LocalClock {
   bool trusts_wall_clock() const { return trusts_wall_clock_; }
   bool may_assume_wall_clock() const { return may_assume_wall_clock_; }
   bool is_precise() const;
+  bool is_synchronized() const { return ntp_error_bound_.has_value(); }
+  bool lacks_synchronization() const { return !ntp_error_bound_ && has_synchronized_neighbour_; }
+  // The wall clock may now drift together with the monotonic clock.
+  bool has_lost_synchronization() const { return was_synchronized_ && lacks_synchronization(); }
 
   static constexpr size_t kStateSize = 8 * sizeof(int64_t) + 1;
   void write_state(ByteWriter& writer) const;
@@ -63,6 +69,10 @@ class LocalClock {
   bool may_assume_wall_clock_ = false;
   // The wall clock has been outside the interval since its last step.
   bool is_wall_clock_refuted_ = false;
+
+  std::optional<Duration> ntp_error_bound_;
+  bool was_synchronized_ = false;
+  bool has_synchronized_neighbour_ = false;
 };
 
 }  // namespace wovenline

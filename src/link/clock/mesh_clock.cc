@@ -16,6 +16,8 @@ namespace {
 // while a probe exchange is under way.
 constexpr Duration kMinStartupDuration = 900ms;
 constexpr Duration kMaxStartupDuration = 2s;
+// In a longer interval the process was paused, and its neighbours had no chance to answer.
+constexpr Duration kMaxObservationInterval = 400ms;
 constexpr Duration kReadingLifetime = 2s;  // Twice what MeshClockReading promises.
 // Ages that differ by less are of one time scale, since a probe may be this old.
 constexpr Duration kScaleAgeTolerance = 2s;
@@ -38,12 +40,13 @@ bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<i
 class MeshClock::Implementation {
  public:
   Implementation(const MeshClockConfig& config, Instant now, MeshTime wall_time)
-      : start_time_(now), is_ready_(!config.expects_neighbours), local_(config.max_wall_clock_error, now, wall_time) {
-    if (restore_state(now, config.saved_state)) observe_wall_clock(now, wall_time);
+      : is_ready_(!config.expects_neighbours), local_(config.max_wall_clock_error, now, wall_time) {
+    if (restore_state(now, config.saved_state)) follow_local_clock(local_.observe_wall_clock(now, wall_time, {}));
   }
 
-  void observe_wall_clock(Instant now, MeshTime wall_time) {
-    const Duration elapsed = local_.observe_wall_clock(now, wall_time);
+  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {
+    const Duration elapsed = local_.observe_wall_clock(now, wall_time, ntp_error_bound);
+    running_duration_ += std::min(elapsed, kMaxObservationInterval);
     compare_with_neighbours(now);
     follow_local_clock(elapsed);
   }
@@ -51,13 +54,15 @@ class MeshClock::Implementation {
   void write_probe(Instant now, RelayId id, ByteWriter& writer) {
     local_.advance_time(now);
     NeighbourClock& neighbour = neighbours_[id];
-    ClockProbe probe = neighbour.create_probe(now, {.estimate = local_.get_estimate(),
-                                                    .interval = local_.get_interval(),
-                                                    .wall_clock_deviation = local_.get_wall_clock_deviation(),
-                                                    .generation = generation_,
-                                                    .support_percent = support_percent_,
-                                                    .scale_age = get_scale_age(now),
-                                                    .is_precise = local_.is_precise()});
+    ClockProbe probe =
+        neighbour.create_probe(now, {.estimate = local_.get_estimate(),
+                                     .interval = local_.get_interval(),
+                                     .wall_clock_deviation = local_.get_wall_clock_deviation(),
+                                     .generation = generation_,
+                                     .support_percent = support_percent_,
+                                     .scale_age = get_scale_age(now),
+                                     .is_precise = local_.is_precise() && !local_.has_lost_synchronization(),
+                                     .is_synchronized = local_.is_synchronized()});
     if (!is_precise_on_local_scale(now, neighbour.get_claim(now))) probe.baseline = baselines_.find_baseline(now, id);
     write_clock_probe(writer, probe);
   }
@@ -143,8 +148,10 @@ class MeshClock::Implementation {
     const bool trusted_wall_clock = local_.trusts_wall_clock();
     const uint16_t old_generation = generation_;
     collect_claims(now);
+    local_.set_has_synchronized_neighbour(
+        std::any_of(claims_.begin(), claims_.end(), [](const ClockClaim& claim) { return claim.is_synchronized; }));
     const Duration startup_duration = claims_.size() < neighbours_.size() ? kMaxStartupDuration : kMinStartupDuration;
-    if (now - start_time_ >= startup_duration) is_ready_ = is_startup_complete_ = true;
+    if (running_duration_ >= startup_duration) is_ready_ = is_startup_complete_ = true;
 
     for (const NeighbourClaim& claim : claims_) local_.narrow_interval(claim);
     hold_vote();
@@ -278,7 +285,8 @@ class MeshClock::Implementation {
   }
 
   void follow_wall_clock_correction(Instant now) {
-    const bool is_pending = !local_.trusts_wall_clock() && (do_wall_clocks_agree() || is_best_of_imprecise_clocks());
+    const bool is_pending = !local_.trusts_wall_clock() && !local_.lacks_synchronization() &&
+                            (do_wall_clocks_agree() || is_best_of_imprecise_clocks());
     correction_start_time_ = is_pending ? std::min(correction_start_time_, now) : kNever;
     if (now - correction_start_time_ < kCorrectionDelay) return;
     start_generation(now, generation_ + 1,
@@ -286,7 +294,7 @@ class MeshClock::Implementation {
     local_.adopt_wall_clock();
   }
 
-  const Instant start_time_;
+  Duration running_duration_{};
   bool is_ready_;
   bool is_startup_complete_ = false;
   // The time scale comes from a saved state or from an older neighbour, and not only from the wall clock.
@@ -311,8 +319,8 @@ MeshClock::MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_t
     : implementation_(std::make_unique<Implementation>(config, now, wall_time)) {}
 MeshClock::~MeshClock() = default;
 
-void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time) {
-  implementation_->observe_wall_clock(now, wall_time);
+void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {
+  implementation_->observe_wall_clock(now, wall_time, ntp_error_bound);
 }
 void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
   implementation_->write_probe(now, neighbour, writer);

@@ -41,8 +41,8 @@ class MeshClock {
   MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_time);
   ~MeshClock();
 
-  // Called a few times a second.
-  void observe_wall_clock(Instant now, MeshTime wall_time);
+  // Called a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as synchronized.
+  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound = {});
 
   // A probe is sent to each neighbour when its trunk comes up and about once a second afterwards. Probes can be lost,
   // delayed and reordered.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "common/units.h"
 
@@ -10,6 +11,8 @@ namespace wovenline {
 struct ClockReading {
   Instant now;
   MeshTime wall_time;
+  // The kernel's bound on the error of wall_time. Absent unless an NTP daemon keeps it synchronized.
+  std::optional<Duration> ntp_error_bound;
 };
 
 // offset_file is wall_clock_offset_file, and may be empty.

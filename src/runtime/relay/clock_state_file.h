@@ -19,9 +19,10 @@ class ClockStateFile {
   // Called a few times a second. Requests the state when it is due, and writes the one that has arrived. A failure is
   // logged once. relay must stop before this object is destroyed.
   void save_state_if_due(Instant now, Relay& relay);
-  void write_state(Bytes state);
 
  private:
+  void write_state(Bytes state);
+
   const std::filesystem::path path_;
   Instant next_save_time_ = kDistantPast;
   bool has_failed_ = false;

@@ -2,9 +2,9 @@
 
 #include "common/input_error.h"
 #include "net/clocks.h"
+#include "runtime/relay/clock_reading.h"
 #include "runtime/relay/clock_state_file.h"
 #include "runtime/relay/relay_admin.h"
-#include "runtime/relay/clock_reading.h"
 #include "runtime/relay/worker_sockets.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
@@ -51,7 +51,7 @@ class RelayProcess {
     Instant next_report_time = kDistantPast;
     for (bool is_draining = false; !is_draining || !relay_->is_drained();) {
       const ClockReading reading = read_clocks(config_.wall_clock_offset_file);
-      relay_->observe_wall_clock(reading.now, reading.wall_time);
+      relay_->observe_wall_clock(reading.now, reading.wall_time, reading.ntp_error_bound);
       clock_state_file_.save_state_if_due(reading.now, *relay_);
       if (reading.now >= next_report_time) {
         reporter_->send_report();
