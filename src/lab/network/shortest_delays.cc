@@ -40,9 +40,12 @@ std::vector<std::optional<Duration>> compute_shortest_delays(const Scenario& sce
   for (RegionIndex region = 0; region < count; ++region)
     endpoints[region] = list_endpoints(scenario, region, !state.has_relay_events());
   std::vector<std::optional<Duration>> delays(count * count);
-  for (size_t index = 0; index < delays.size(); ++index)
-    delays[index] = find_direct_delay(state, endpoints[index / count], endpoints[index % count]);
-  for (size_t via = 0; via < count; ++via) {
+  for (size_t source = 0; source < count; ++source) {
+for (size_t destination = 0; destination < count; ++destination) {
+delays[source * count + destination] = find_direct_delay(state, endpoints[source], endpoints[destination]);
+}
+}
+for (size_t via = 0; via < count; ++via) {
     if (scenario.regions[via].relay_count == 0) continue;
     for (size_t source = 0; source < count; ++source) {
       for (size_t destination = 0; destination < count; ++destination) {
