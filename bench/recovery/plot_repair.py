@@ -8,23 +8,53 @@ import json
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from matplotlib import pyplot, rcParams  # type: ignore
 
 LOSS_PERCENTS = [0, 2, 5, 10, 15, 20, 30]
-# The one-way delay of each hop in ms.
-PATHS = {"Four hops of 30 ms": [30, 30, 30, 30], "One hop of 140 ms, no time for a retry": [140]}
-# Retransmission, copies, parity.
+CALL_COUNT = 12
+
+
+@dataclass(frozen=True)
+class Topology:
+    """Two disjoint paths between the same regions. The second is slightly longer, so that flows prefer the first."""
+
+    # The one-way delay of each hop in ms. A hop of 0 ms has no loss.
+    paths: tuple[list[int], list[int]]
+    burst_ms: int = 0
+
+
+@dataclass(frozen=True)
+class Tuning:
+    """The keys of a scenario's [tuning] table."""
+
+    retransmission: bool = False
+    copies: bool = False
+    parity: str = "off"
+    two_path_copies: str = "off"
+    protect_long_paths: bool = False
+
+
+TOPOLOGIES = {
+    "Four hops of 30 ms": Topology(([30] * 4, [32] * 4)),
+    "Four hops of 30 ms, outages of 40 ms": Topology(([30] * 4, [32] * 4), burst_ms=40),
+    "One hop of 140 ms": Topology(([140], [145, 0])),
+    "One hop of 140 ms, outages of 10 ms": Topology(([140], [145, 0]), burst_ms=10),
+}
 MECHANISMS = {
-    "retransmission only": (True, False, "off"),
-    "copies only": (False, True, "off"),
-    "block parity only": (False, False, "block"),
-    "sliding-window parity only": (False, False, "sliding_window"),
-    "retransmission + copies": (True, True, "off"),
-    "all, block parity": (True, True, "block"),
-    "all, sliding-window parity": (True, True, "sliding_window"),
+    "retransmission only": Tuning(retransmission=True),
+    "copies on one path only": Tuning(copies=True),
+    "copies on two paths only": Tuning(two_path_copies="always"),
+    "block parity only": Tuning(parity="block"),
+    "sliding-window parity only": Tuning(parity="sliding_window"),
+    "retransmission + copies on one path": Tuning(True, True),
+    "retransmission + copies on two paths": Tuning(True, two_path_copies="always"),
+    "all on one path, block parity": Tuning(True, True, "block"),
+    "all on one path, sliding-window parity": Tuning(True, True, "sliding_window"),
+    "all, always two paths": Tuning(True, True, "block", "always"),
+    "default: all, two paths as needed": Tuning(True, True, "block", "adaptive", True),
 }
 # Where a result of zero is drawn on the logarithmic axis: a fifth of the weight of one missed packet.
 ZERO_PERCENT = 0.001
@@ -32,7 +62,7 @@ ZERO_PERCENT = 0.001
 
 @dataclass(frozen=True)
 class Case:
-    path: str
+    topology: str
     mechanism: str
     loss_percent: int
 
@@ -45,20 +75,24 @@ class Result:
 
 
 def format_scenario(case: Case) -> str:
-    delays = PATHS[case.path]
-    retransmission, copies, parity = MECHANISMS[case.mechanism]
+    topology = TOPOLOGIES[case.topology]
     lines = ["duration_s = 23"]
-    for index in range(len(delays) + 1):
-        lines += ["[[regions]]", f'name = "r{index}"', "relays = 1"]
-    for index, delay in enumerate(delays):
-        between = f'between = ["r{index}", "r{index + 1}"]'
-        lines += ["[[links]]", between, f"delay_ms = {delay}"]
-        lines += ["[[events]]", "at_s = 0", 'action = "set_link"', between, f"loss_percent = {case.loss_percent}"]
-    lines += ["[[calls]]", 'name = "main"', "count = 12", 'from = "r0"', f'to = "r{len(delays)}"',
+    regions = ["source", "destination"]
+    for path_index, delays in enumerate(topology.paths):
+        transit_regions = [f"transit{path_index}{index}" for index in range(len(delays) - 1)]
+        regions += transit_regions
+        for first, second, delay in zip(["source", *transit_regions], [*transit_regions, "destination"], delays):
+            between = f'between = ["{first}", "{second}"]'
+            lines += ["[[links]]", between, f"delay_ms = {delay}"]
+            if delay > 0:
+                lines += ["[[events]]", "at_s = 0", 'action = "set_link"', between,
+                          f"loss_percent = {case.loss_percent}", f"burst_ms = {topology.burst_ms}"]
+    for region in regions:
+        lines += ["[[regions]]", f'name = "{region}"', "relays = 1"]
+    lines += ["[[calls]]", 'name = "main"', f"count = {CALL_COUNT}", 'from = "source"', 'to = "destination"',
               "video_kbit_s = [300, 500, 800]", "access = { delay_ms = 20 }",
-              "[[windows]]", 'name = "lossy"', "from_s = 3", "until_s = 23",
-              "[tuning]", f"retransmission = {json.dumps(retransmission)}", f"copies = {json.dumps(copies)}",
-              f'parity = "{parity}"']
+              "[[windows]]", 'name = "lossy"', "from_s = 3", "until_s = 23", "[tuning]"]
+    lines += [f"{key} = {json.dumps(value)}" for key, value in asdict(MECHANISMS[case.mechanism]).items()]
     return "\n".join(lines) + "\n"
 
 
@@ -75,28 +109,30 @@ def simulate_case(program: Path, case: Case) -> Result:
 
 def draw_plot(results: dict[Case, Result], output_file: Path) -> None:
     rcParams["svg.fonttype"] = "none"
-    figure, axes = pyplot.subplots(2, len(PATHS), figsize=(11, 8.5), sharey=True, layout="constrained")
-    for row, layer in zip(axes, ["audio", "video2"]):
-        for axis, path in zip(row, PATHS):
-            for mechanism, marker in zip(MECHANISMS, "osv^Dx+"):
-                points = [results[Case(path, mechanism, loss)] for loss in LOSS_PERCENTS]
+    figure, axes = pyplot.subplots(len(TOPOLOGIES), 2, figsize=(11, 15), sharey=True, layout="constrained")
+    colors = [*pyplot.get_cmap("tab10").colors, "black"]
+    for row, topology in zip(axes, TOPOLOGIES):
+        for axis, layer in zip(row, ["audio", "video2"]):
+            for mechanism, marker, color in zip(MECHANISMS, "osv^D<>x+p*", colors):
+                points = [results[Case(topology, mechanism, loss)] for loss in LOSS_PERCENTS]
                 wire = [point.wire_bytes_per_payload_byte for point in points]
                 missed = [max(getattr(point, f"missed_{layer}_percent"), ZERO_PERCENT) for point in points]
-                axis.plot(wire, missed, marker=marker, linewidth=1, label=mechanism)
-            axis.set(title=path, yscale="log", xlim=(1, 2.8), ylabel=f"Missed {layer}, % (none drawn at 0.001)",
+                axis.plot(wire, missed, marker=marker, color=color, linewidth=1, label=mechanism)
+            axis.set(title=topology, yscale="log", xlim=(1, 3), ylabel=f"Missed {layer}, % (none drawn at 0.001)",
                      xlabel="Wire bytes per delivered payload byte")
             axis.grid(alpha=0.3)
     axes[0][0].legend(fontsize=8)
-    figure.suptitle(f"Simulated, 12 calls. Points along each line: {', '.join(map(str, LOSS_PERCENTS))}% loss per hop")
+    loss_list = ", ".join(map(str, LOSS_PERCENTS))
+    figure.suptitle(f"Simulated, {CALL_COUNT} calls. Points along each line: {loss_list}% loss per hop")
     figure.savefig(output_file, metadata={"Date": None})
 
 
 def print_table(results: dict[Case, Result]) -> None:
-    for path in PATHS:
-        print(f"\n| {path} |", " | ".join(f"{loss}%" for loss in LOSS_PERCENTS), "|")
+    for topology in TOPOLOGIES:
+        print(f"\n| {topology} |", " | ".join(f"{loss}%" for loss in LOSS_PERCENTS), "|")
         print("|---" * (len(LOSS_PERCENTS) + 1) + "|")
         for mechanism in MECHANISMS:
-            points = [results[Case(path, mechanism, loss)] for loss in LOSS_PERCENTS]
+            points = [results[Case(topology, mechanism, loss)] for loss in LOSS_PERCENTS]
             cells = [f"{point.missed_audio_percent:.2f} / {point.missed_video2_percent:.2f} / "
                      f"{point.wire_bytes_per_payload_byte:.2f}" for point in points]
             print(f"| {mechanism} |", " | ".join(cells), "|")
@@ -108,7 +144,8 @@ def main() -> None:
     parser.add_argument("output_file", type=Path, help="an .svg file")
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
-    cases = [Case(path, mechanism, loss) for path in PATHS for mechanism in MECHANISMS for loss in LOSS_PERCENTS]
+    cases = [Case(topology, mechanism, loss)
+             for topology in TOPOLOGIES for mechanism in MECHANISMS for loss in LOSS_PERCENTS]
     with ThreadPoolExecutor(arguments.jobs) as executor:
         outcomes = executor.map(lambda case: simulate_case(arguments.build_directory / "wovenline", case), cases)
         results = dict(zip(cases, outcomes))

@@ -161,7 +161,7 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   return best;
 }
 
-void CandidatePaths::update_choices(Instant now) {
+void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
   const bool is_egress_suspect = std::none_of(paths_.begin(), paths_.end(), [&](const CandidatePath& path) {
     return path.probes.get_answered_send_time() >= last_failure_time_;
   });
@@ -171,7 +171,8 @@ void CandidatePaths::update_choices(Instant now) {
     const bool needs_copy =
         !path.is_shedding_audio() && (!path.is_healthy() || path.metrics.miss_probability > kCopyMissProbability ||
                                       path.metrics.max_loss_fraction >= kSevereLossFraction);
-    const CandidatePath* copy = needs_copy ? choose_copy_path(path) : nullptr;
+    const bool uses_copy = copy_mode == TwoPathCopyMode::kAdaptive ? needs_copy : copy_mode == TwoPathCopyMode::kAlways;
+    const CandidatePath* copy = uses_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
     choice.longest_hop_delay = from_milliseconds(path.metrics.longest_hop_ms);

@@ -69,7 +69,7 @@ class CandidatePaths {
   // Derives each path's health from its metrics and probes. Returns true if that of a path in use became worse.
   bool update_health(Instant now);
   // Fills in each path's PathChoice.
-  void update_choices(Instant now);
+  void update_choices(Instant now, TwoPathCopyMode copy_mode);
   // Whether probes of path are due. All paths are probed at the full rate while is_alert holds.
   bool is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const;
 

@@ -225,7 +225,7 @@ class PathSelector::Implementation {
       egress.splitter.evacuate_paths(now);
       egress.splitter.relieve_paths(now);
     }
-    candidates.update_choices(now);
+    candidates.update_choices(now, config_.two_path_copies);
     const bool is_reachable = has_path(egress, [](const CandidatePath& path) { return path.metrics.usable; });
     egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
   }

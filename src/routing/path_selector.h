@@ -12,6 +12,8 @@
 
 namespace wovenline {
 
+enum class TwoPathCopyMode : uint8_t { kOff, kAdaptive, kAlways };
+
 struct PathSelectorConfig {
   // Puts every flow on the path that is cheapest now. That gives the lowest latency while no link is full, and is off
   // because all ingresses then overload the same detour and oscillate. Turn it on only to reproduce that herd; see
@@ -20,6 +22,10 @@ struct PathSelectorConfig {
   // Sends audio on a second route all the time when its path is too long to fail over within the deadline. That about
   // doubles the trunk bytes of such audio; see journal/failover.md.
   bool protect_long_paths = true;
+  // kAdaptive copies audio to a second path while its own is suspect or too lossy to repair. kAlways also bridges long
+  // outages from their start, but doubles audio's trunk bytes; turn it on if links often fail for 50 ms or more. kOff
+  // is for comparisons; see journal/link-repair.md.
+  TwoPathCopyMode two_path_copies = TwoPathCopyMode::kAdaptive;
 };
 
 struct PathChoice {

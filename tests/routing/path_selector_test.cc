@@ -170,6 +170,17 @@ TEST_F(PathSelectorTest, UnrepairablePathCopiesAudioAndLosesItsFlows) {
   EXPECT_LT(count_flows(kEgress), kFlowCount * 0.05);
 }
 
+TEST_F(PathSelectorTest, TwoPathCopyModeOverridesTheNeedForCopies) {
+  selector_.emplace(PathSelectorConfig{.two_path_copies = TwoPathCopyMode::kAlways}, kIngress, 1);
+  run_for(1s);
+  EXPECT_FALSE(last_choice_->audio_copy_route.empty());
+  selector_.emplace(PathSelectorConfig{.two_path_copies = TwoPathCopyMode::kOff}, kIngress, 1);
+  run_for(1s);
+  builder_.get_link(kIngress, kEgress).loss_percent = 45;
+  run_for(kStep);
+  EXPECT_TRUE(last_choice_->audio_copy_route.empty());
+}
+
 TEST_F(PathSelectorTest, DrainingTransitRelayLosesItsFlowsAtOnce) {
   cut_link(kIngress, kEgress);
   run_for(1s);

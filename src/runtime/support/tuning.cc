@@ -12,6 +12,15 @@ ParityMode read_parity_mode(const TomlTable& table, ParityMode default_mode) {
   table.reject_value("parity", R"(must be "off", "block" or "sliding_window")");
 }
 
+TwoPathCopyMode read_two_path_copy_mode(const TomlTable& table, TwoPathCopyMode default_mode) {
+  if (!table.has_key("two_path_copies")) return default_mode;
+  const std::string name = table.get_string("two_path_copies");
+  if (name == "off") return TwoPathCopyMode::kOff;
+  if (name == "adaptive") return TwoPathCopyMode::kAdaptive;
+  if (name == "always") return TwoPathCopyMode::kAlways;
+  table.reject_value("two_path_copies", R"(must be "off", "adaptive" or "always")");
+}
+
 }  // namespace
 
 void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& paths) {
@@ -25,6 +34,7 @@ void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& p
       table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
   paths.protect_long_paths = table.get_boolean("protect_long_paths", paths.protect_long_paths);
   link.video_deferral_cpu_load = table.get_number("video_deferral_cpu_load", 0, 1, link.video_deferral_cpu_load);
+  paths.two_path_copies = read_two_path_copy_mode(table, paths.two_path_copies);
   paths.always_best_path = table.get_boolean("always_best_path", paths.always_best_path);
 }
 
