@@ -38,6 +38,44 @@ calls. `scenarios/extra/churn_without_bottleneck.toml` has no cap. Bursts of 15%
 and 34 to 54 with 3 s. From load reports alone this cannot be told from a real fall in capacity, so the rest belongs to the
 congestion controller. Real runs on a machine too loaded to be valid refused calls for the same reason.
 
+## Dips of the estimate
+
+The conclusion above, that the rest belongs to the congestion controller, was wrong, and one scenario hid the size of the
+problem. 60 generated scenarios of 25 s with churn refused calls in 35 runs: 40 without a cap, under random loss, jitter,
+pauses, cuts and crashes, and 20 with video on a cap that the audio fills to 60%. The second kind refused in every run.
+After a crash or a pause the trunks' shares add up to half of the link for a few seconds, and taking the lowest of 3 s
+picked out exactly those moments.
+
+A report cannot tell a dip from a fall, but a link's recent load can: `AudioLimit` keeps admitting what the link held
+within its estimate in the last T seconds, times a factor, until audio has been shed for S seconds. Seed 1, about 12,900
+requests:
+
+| T | Factor | S | Refused (runs) |
+|---|---|---|---|
+| 0, as before | | | 1,242 (35) |
+| 5, 10, 20 | 1.25 | 2 | 216 (18), 206 (14), 186 (12) |
+| 10 | 1.25 | 0, 3, 4, never | 533 (24), 165 (12), 102 (12), 11 (5) |
+| 10 | 1.1 | 3 | 223 (34) |
+| 10, and a refusal rebuilds the budget | 1.05, **1.1**, 1.25 | 3 | 140 (25), **112 (10)**, 122 (10) |
+
+- S cannot be infinite: `overload_burst` admits 450 calls before any report, and that must not count as held.
+- The factor is what a real fall pays. With 50 calls on a link that falls to 5.5 Mbit/s, 1.25 admitted 12 more and raised
+  the bad windows of the first 50 from 17% to 31%; 1.1 admits 5 and leaves them at 17%, although those 5 have 18% too. An
+  audio-only ramp into a 6 Mbit/s link admitted 88 calls before, 108 with 1.25 and 94 with 1.1.
+- 1.1 alone refused a few calls in most runs, because releases were credited only every 250 ms.
+- Not built: ignoring a bottleneck until it has lasted some seconds. A fast ramp of video calls would pass the limit
+  meanwhile.
+
+On seed 2, which was not used for tuning:
+
+| Refused | No cap, 7,600 requests | Cap, 5,290 requests |
+|---|---|---|
+| Before | 462 | 775 |
+| `AudioLimit` | 25 | 55 |
+| The same, with a later congestion controller | 2 | 88 |
+
+Most of what remains on seed 1 is refused while the trunks do shed audio, so that a new call would get none.
+
 ## Detours
 
 Counting only the direct link would refuse calls that routing can carry elsewhere. An exact multi-commodity flow per

@@ -29,9 +29,23 @@ have joined, the ledger has one copy. It is used only by `recover`, when too few
 ## Reading etcd's files
 
 The voter set is the newest committed snapshot's, plus the configuration entries up to the recorded commit index, because
-that is what etcd restarts with. A test compares the result with a live etcd after snapshots and membership changes. Only
-3.4 was available to test; 3.5 and 3.6 are accepted on the assumption that the format is unchanged, and the record
-checksums make a different one fail loudly.
+that is what etcd restarts with. A test compares the result with a live etcd after snapshots and membership changes.
+
+## Newer etcd
+
+The supervision, history, storage and API tests passed unchanged on Debian's builds of 3.5.16 and 3.5.30, the first time. No build of 3.6
+was available, so it was checked by reading: its gateway keeps the field names and drops only the `error` field, which is
+not read; every flag in use remains; and it restarts from the same snapshot and log.
+
+| Finding | Change |
+|---|---|
+| A `NOSPACE` alarm belongs to a member ID, and every restart here changes the ID. A node that restarted under its alarm left all writes stopped for good (reproduced). | Nodes also clear the alarms of removed members. |
+| The quota test then failed in 4 of 5 runs on 3.5. Admissions stopped at 70% of the quota, and the checkpoints that deletions cause took the live data to 93% before the first truncation. Nothing could be written, so nothing could be freed. | Admissions stop at 40%. |
+| etcd reads every flag from `ETCD_*` variables too. A conflicting one stops it (reproduced), and `ETCD_WAL_DIR` would keep an old log through an empty restart. | They are removed, with a warning. |
+| 3.5.0 to 3.5.2 can skip a committed write after a crash, and before 3.4.14 `--force-new-cluster` panics on a log with a learner. | Refused. |
+| 3.5 before 3.5.26 can keep promoted learners and removed members in the store that 3.6 reads. | The manual states the upgrade path. |
+
+CI runs only its distribution's etcd, because a newer one needs a bootstrap of another Debian release.
 
 ## Limits
 

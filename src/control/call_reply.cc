@@ -21,6 +21,10 @@ std::vector<RelayContact> list_contacts(const RelayList& relays, const RelayDire
 
 }  // namespace
 
+CallReply make_error_reply(CallOutcome outcome, std::string code, std::string message) {
+  return {.outcome = outcome, .error = {std::move(code), std::move(message)}};
+}
+
 std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys) {
   const CallRecord& record = reply.record;
   const MeshKey* recorded_key = keys.find_key(record.key_id);

@@ -19,6 +19,9 @@ struct CallReply {
   std::shared_ptr<const RelayDirectory> directory;
 };
 
+// A reply that denies a request.
+CallReply make_error_reply(CallOutcome outcome, std::string code, std::string message);
+
 // For a reply of kOk or kCreated. Equal records, directories and keys give equal tickets. Thread-safe.
 std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys);
 

@@ -15,22 +15,18 @@ constexpr Duration kMinRefreshInterval = 20ms;
 
 }  // namespace
 
-CallReply make_error_reply(CallOutcome outcome, std::string code, std::string message) {
-  return {.outcome = outcome, .error = {std::move(code), std::move(message)}};
-}
-
 std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& record) {
   refresh_view(now);
   if (!map_.has_live_relay()) {
     return make_error_reply(CallOutcome::kUnavailable, "no_relay", "no relay has reported that it is ready");
   }
   // A node that has just started cannot yet tell a dead relay from one whose first report is still to come.
-  const bool heard_all_relays = now - start_time_ > kSilenceTimeout;
+  const bool has_all_reports = now - start_time_ > kSilenceTimeout;
   std::array<RegionIndex, 2> regions{};
   for (size_t index = 0; index < regions.size(); ++index) {
     const std::string& name = record.participants[index].region;
     const std::optional<RegionIndex> region = map_.find_region(name);
-    if (!heard_all_relays && (!region || map_.get_regions()[*region].live_relays.empty())) {
+    if (!has_all_reports && (!region || map_.get_regions()[*region].live_relays.empty())) {
       return make_error_reply(CallOutcome::kUnavailable, "no_relay",
                               "no relay of region \"" + name + "\" has reported yet");
     }

@@ -1,13 +1,10 @@
-// Decides whether the mesh has room for a call, and on which relays.
+// Decides whether the mesh has capacity for a call, and on which relays.
 #pragma once
 
 #include "control/ledger.h"
 #include "control/link_budget.h"
 
 namespace wovenline {
-
-// A reply that denies a request.
-CallReply make_error_reply(CallOutcome outcome, std::string code, std::string message);
 
 class CapacityPlanner {
  public:

@@ -59,7 +59,7 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
     if (demand.from == demand.to || demand.kbit_s <= 0) continue;
     const uint32_t direct = demand.from * region_count_ + demand.to;
     Path path;
-    if (links_[direct].delay && links_[direct].get_room_kbit_s() >= demand.kbit_s) {
+    if (links_[direct].delay && links_[direct].get_headroom_kbit_s() >= demand.kbit_s) {
       path = {direct};
     } else if (demand.kbit_s < refused_kbit_s_[direct]) {
       path = find_path(demand.from, demand.to, demand.kbit_s);
@@ -76,7 +76,7 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
   return std::nullopt;
 }
 
-LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_room_kbit_s) const {
+LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s) const {
   struct Candidate {
     Duration delay = kMaxPathDelay;
     Path path;
@@ -90,7 +90,7 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
       for (size_t next = 0; next < region_count_; ++next) {
         const size_t index = region * region_count_ + next;
         const Link& link = links_[index];
-        if (!link.delay || link.get_room_kbit_s() < min_room_kbit_s ||
+        if (!link.delay || link.get_headroom_kbit_s() < min_headroom_kbit_s ||
             candidate.delay + *link.delay >= best[next].delay)
           continue;
         if (!link.has_trunks && (region != from || next != to)) continue;
@@ -118,7 +118,7 @@ void LinkBudget::route_existing_demand(const AudioDemand& demand) {
     const Path path = find_path(demand.from, demand.to, 1);
     if (path.empty()) return;
     double kbit_s = remaining_kbit_s;
-    for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_room_kbit_s());
+    for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_headroom_kbit_s());
     add_reserved_rate(path, kbit_s);
     remaining_kbit_s -= kbit_s;
   }

@@ -1,4 +1,4 @@
-// The room for more audio on the links between regions, after all reservations. Video needs none: it is shed.
+// The headroom for more audio on the links between regions, after all reservations. Video needs none: it is shed.
 #pragma once
 
 #include "control/audio_limit.h"
@@ -34,13 +34,14 @@ class LinkBudget {
     // False for a link that only callers cross, which is no part of a detour.
     bool has_trunks = false;
 
-    double get_room_kbit_s() const { return limit_kbit_s - reserved_kbit_s; }
+    double get_headroom_kbit_s() const { return limit_kbit_s - reserved_kbit_s; }
   };
   // Indexes into links_.
   using Path = InlineVector<uint32_t, kMaxRouteLength - 1>;
 
-  // The path of least delay whose links all have min_room_kbit_s; empty if none fits the hop limit and the deadline.
-  Path find_path(RegionIndex from, RegionIndex to, double min_room_kbit_s) const;
+  // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and the
+  // deadline.
+  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s) const;
   void add_reserved_rate(const Path& path, double kbit_s);
   void route_existing_demand(const AudioDemand& demand);
 

@@ -35,36 +35,36 @@ class Placer {
   }
 
  private:
-  uint32_t get_room(const RegionRelay& relay) const {
+  uint32_t get_headroom(const RegionRelay& relay) const {
     return relay.caller_limit - std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
   }
 
   // The share of its capacity that relay would use with added_callers more.
   double get_load(const RegionRelay& relay, uint32_t added_callers) const {
-    return static_cast<double>(relay.capacity_callers - get_room(relay) + added_callers) / relay.capacity_callers;
+    return static_cast<double>(relay.capacity_callers - get_headroom(relay) + added_callers) / relay.capacity_callers;
   }
 
   // peer_region already serves the other caller, whose reservation does not exist yet.
   std::optional<RegionIndex> find_serving_region(RegionIndex home, std::optional<RegionIndex> peer_region) const {
-    const auto has_room = [&](RegionIndex index) {
-      uint64_t room = 0;
-      for (const RegionRelay& relay : regions_[index].relays) room += get_room(relay);
-      return room >= (peer_region == index ? 2U : 1U);
+    const auto has_headroom = [&](RegionIndex index) {
+      uint64_t headroom = 0;
+      for (const RegionRelay& relay : regions_[index].relays) headroom += get_headroom(relay);
+      return headroom >= (peer_region == index ? 2U : 1U);
     };
-    if (has_room(home)) return home;
+    if (has_headroom(home)) return home;
     const bool home_is_live = !regions_[home].live_relays.empty();
     for (RegionIndex neighbour : regions_[home].neighbours) {
       if (home_is_live && map_.get_link(home, neighbour).delay > kMaxSpillDelay) break;
-      if (has_room(neighbour)) return neighbour;
+      if (has_headroom(neighbour)) return neighbour;
     }
     return std::nullopt;
   }
 
-  RelayId find_least_loaded(const MeshRegion& region, uint32_t needed_room, RelayId excluded = kNoRelay) const {
+  RelayId find_least_loaded(const MeshRegion& region, uint32_t needed_headroom, RelayId excluded = kNoRelay) const {
     const RegionRelay* best = nullptr;
     for (const RegionRelay& relay : region.relays) {
-      if (relay.id == excluded || get_room(relay) < needed_room) continue;
-      if (best == nullptr || get_load(relay, needed_room) < get_load(*best, needed_room)) best = &relay;
+      if (relay.id == excluded || get_headroom(relay) < needed_headroom) continue;
+      if (best == nullptr || get_load(relay, needed_headroom) < get_load(*best, needed_headroom)) best = &relay;
     }
     return best != nullptr ? best->id : kNoRelay;
   }
@@ -82,7 +82,7 @@ class Placer {
     for (const auto& [first_index, second_index] : map_.get_link(serving[0], serving[1]).trunks) {
       const RegionRelay& near = first.relays[first_index];
       const RegionRelay& far = second.relays[second_index];
-      if (near.id == far.id || get_room(near) == 0 || get_room(far) == 0) continue;
+      if (near.id == far.id || get_headroom(near) == 0 || get_headroom(far) == 0) continue;
       const double load =
           first_index % plane_count == second_index % plane_count
               ? get_load(near, 1) + get_load(far, 1)

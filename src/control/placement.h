@@ -1,4 +1,4 @@
-// Chooses the relays of a new call from reservations, so that stale load reports cannot pile calls onto one relay.
+// Chooses the relays of a new call from reservations, so that stale load reports cannot concentrate calls on one relay.
 #pragma once
 
 #include <variant>

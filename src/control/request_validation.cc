@@ -5,9 +5,9 @@
 namespace wovenline {
 namespace {
 
-using Problem = std::optional<std::string>;
+using ValidationError = std::optional<std::string>;
 
-Problem check_text(std::string_view field, std::string_view text, size_t max_size) {
+ValidationError check_text(std::string_view field, std::string_view text, size_t max_size) {
   if (text.empty() || text.size() > max_size) {
     return std::string(field) + " must have 1 to " + std::to_string(max_size) + " bytes, not " +
            std::to_string(text.size());
@@ -18,12 +18,12 @@ Problem check_text(std::string_view field, std::string_view text, size_t max_siz
   return std::nullopt;
 }
 
-Problem check_audio_rate(uint32_t rate) {
+ValidationError check_audio_rate(uint32_t rate) {
   if (rate >= 1 && rate <= kMaxAudioKbitS) return std::nullopt;
   return "audio_kbit_s must be from 1 to " + std::to_string(kMaxAudioKbitS) + ", not " + std::to_string(rate);
 }
 
-Problem check_video_rates(std::span<const uint32_t> rates) {
+ValidationError check_video_rates(std::span<const uint32_t> rates) {
   for (size_t index = 0; index < rates.size(); ++index) {
     if (rates[index] > kMaxVideoKbitS) {
       return "video_kbit_s[" + std::to_string(index) + "] must be at most " + std::to_string(kMaxVideoKbitS) +
@@ -36,25 +36,26 @@ Problem check_video_rates(std::span<const uint32_t> rates) {
   return std::nullopt;
 }
 
-Problem check_participant(const Participant& participant) {
-  if (Problem problem = check_text("id", participant.id, kMaxParticipantIdSize)) return problem;
-  if (Problem problem = check_text("region", participant.region, kMaxNameSize)) return problem;
-  if (Problem problem = check_audio_rate(participant.rates_kbit_s[0])) return problem;
+ValidationError check_participant(const Participant& participant) {
+  if (ValidationError error = check_text("id", participant.id, kMaxParticipantIdSize)) return error;
+  if (ValidationError error = check_text("region", participant.region, kMaxNameSize)) return error;
+  if (ValidationError error = check_audio_rate(participant.rates_kbit_s[0])) return error;
   return check_video_rates(std::span(participant.rates_kbit_s).subspan(1));
 }
 
-Problem check_rate_change(const RateChange& change) {
-  if (Problem problem = check_text("id", change.participant_id, kMaxParticipantIdSize)) return problem;
+ValidationError check_rate_change(const RateChange& change) {
+  if (ValidationError error = check_text("id", change.participant_id, kMaxParticipantIdSize)) return error;
   if (!change.audio_kbit_s && !change.video_kbit_s) return "audio_kbit_s or video_kbit_s is required";
-  if (Problem problem = check_audio_rate(change.audio_kbit_s.value_or(kDefaultAudioKbitS))) return problem;
+  if (ValidationError error = check_audio_rate(change.audio_kbit_s.value_or(kDefaultAudioKbitS))) return error;
   return change.video_kbit_s ? check_video_rates(*change.video_kbit_s) : std::nullopt;
 }
 
 template <typename List, typename Check, typename Id>
-Problem check_participant_list(const List& list, Check check_element, Id id_member) {
+ValidationError check_participant_list(const List& list, Check check_element, Id id_member) {
   if (list.empty() || list.size() > 2) return "participants must have 1 or 2 elements";
   for (size_t index = 0; index < list.size(); ++index) {
-    if (Problem problem = check_element(list[index])) return "participants[" + std::to_string(index) + "]." + *problem;
+    if (ValidationError error = check_element(list[index]))
+      return "participants[" + std::to_string(index) + "]." + *error;
   }
   if (list.size() == 2 && list[0].*id_member == list[1].*id_member) {
     return "participants[1].id must differ from participants[0].id";
@@ -65,7 +66,7 @@ Problem check_participant_list(const List& list, Check check_element, Id id_memb
 }  // namespace
 
 std::optional<std::string> find_invalid_field(const CallRequest& request) {
-  if (Problem problem = check_text("call_id", request.call_name, kMaxCallNameSize)) return problem;
+  if (ValidationError error = check_text("call_id", request.call_name, kMaxCallNameSize)) return error;
   if (request.method == CallMethod::kPut) {
     return check_participant_list(request.participants, check_participant, &Participant::id);
   }

@@ -164,7 +164,7 @@ void LedgerReplicator::apply_page(const LogPage& page) {
   }
 }
 
-// Polls are counted instead of time, so that a node that was itself paused does not blame the leader.
+// Polls are counted instead of time, so that a node that was itself paused does not count the leader as stalled.
 bool LedgerReplicator::should_claim(const MemberStatus& member) const {
   if (claim_.incarnation == incarnation_) return false;
   if (member.is_raft_leader && member.raft_term > claim_.raft_term) return true;

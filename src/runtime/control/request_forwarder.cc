@@ -20,7 +20,7 @@ constexpr Duration kIdleInterval = 100ms;
 
 // Requests wait this long for an election. A node that has had no leader for longer refuses at once, so that clients
 // move to another node.
-Duration get_election_wait(const ControlConfig& config) { return 200ms + 2 * config.etcd.election_timeout; }
+Duration get_leader_wait_timeout(const ControlConfig& config) { return 200ms + 2 * config.etcd.election_timeout; }
 // Two appends at their timeout.
 Duration get_forward_timeout(const ControlConfig& config) { return 2s + 4 * config.etcd.election_timeout; }
 
@@ -137,7 +137,8 @@ Duration RequestForwarder::dispatch_requests() {
          sent_groups_.size() < kMaxSentGroups) {
     send_group(leader->url);
   }
-  for (; !waiting_.empty() && now - std::min(waiting_.front().arrival_time, leader_time_) > get_election_wait(*config);
+  for (; !waiting_.empty() &&
+         now - std::min(waiting_.front().arrival_time, leader_time_) > get_leader_wait_timeout(*config);
        waiting_.pop_front()) {
     waiting_.front().respond(make_unavailable_response("this node cannot reach a leader"));
   }

@@ -62,17 +62,4 @@ std::vector<EtcdMember> EtcdClient::list_members() {
   return parse_etcd_members(call_method("cluster/member/list", "{}").at("members"));
 }
 
-void EtcdClient::clear_space_alarms(MemberId own_id) {
-  const json alarms = call_method("maintenance/alarm", R"({"action": "GET"})").value("alarms", json::array());
-  const std::vector<EtcdMember> members = list_members();
-  for (const json& alarm : alarms) {
-    const MemberId id = get_etcd_integer(alarm, "memberID");
-    const bool is_member =
-        std::any_of(members.begin(), members.end(), [&](const EtcdMember& member) { return member.id == id; });
-    if (alarm.value("alarm", "") != "NOSPACE" || (is_member && id != own_id)) continue;
-    call_method("maintenance/alarm",
-                json{{"action", "DEACTIVATE"}, {"memberID", std::to_string(id)}, {"alarm", "NOSPACE"}}.dump());
-  }
-}
-
 }  // namespace wovenline

@@ -57,8 +57,6 @@ class EtcdClient {
   // A linearizable read: it succeeds only if a quorum has a leader that has committed an entry of its own term.
   void confirm_quorum();
   std::vector<EtcdMember> list_members();
-  // Clears the NOSPACE alarms of own_id and of members that have been removed. Every other member clears its own.
-  void clear_space_alarms(MemberId own_id);
 
  private:
   std::string url_;

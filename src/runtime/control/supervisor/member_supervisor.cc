@@ -4,6 +4,7 @@
 
 #include "net/clocks.h"
 #include "runtime/control/supervisor/restart_round.h"
+#include "runtime/control/supervisor/storage_maintenance.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
@@ -25,13 +26,8 @@ constexpr DataRate kTransferRate = DataRate::from_mbit_s(20);
 constexpr Duration kBaseStartTimeout = 3s;
 constexpr Duration kBaseJoinTimeout = 15s;
 constexpr Duration kShutdownTimeout = 3s;
-// Admissions stop at this share of etcd's quota; the rest is for releases, which are writes too.
-constexpr double kFullQuotaShare = 0.7;
-// Below this share, clearing the alarm lets a useful number of releases through.
-constexpr double kAlarmClearingShare = 0.9;
-// etcd allocates its log in files of 64 MB, and keeps one in reserve; a third leaves room to grow.
+// etcd allocates its log in files of 64 MB, and keeps one in reserve; a third allows for growth.
 constexpr uint64_t kLogFileBytes = 192 << 20;
-constexpr Duration kDefragmentTimeout = 60s;
 
 }  // namespace
 
@@ -155,7 +151,7 @@ void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const Memb
   const std::scoped_lock lock(transition_mutex_);
   if (const MemberStatus status = get_status(); !status.may_stop || status.state == MemberState::kServing) return;
   stop_member();
-  // Giving up this copy of the data is pointless while there is no room for a new one.
+  // The present data is kept unless the disk has space for a new copy.
   const uint64_t needed_bytes = kLogFileBytes + leader_status.database_bytes;
   if (measure_free_space(*config) + measure_etcd_data(*config) < needed_bytes) {
     throw ClusterError(fmt::format("the disk is too full to join: etcd needs {} MiB", needed_bytes >> 20));
@@ -220,24 +216,13 @@ void MemberSupervisor::maintain_storage() {
   remove_previous_data(*config);
   editor_.refresh_voter_count();
   const EtcdStatus etcd_status = etcd_.fetch_status();
-  const auto full_bytes = static_cast<uint64_t>(kFullQuotaShare * config->etcd.quota_bytes);
-  const bool is_full = measure_free_space(*config) < config->min_free_disk_bytes || etcd_status.has_space_alarm ||
-                       etcd_status.used_database_bytes > full_bytes;
+  const bool is_full = is_storage_full(*config, etcd_status);
   {
     const std::scoped_lock lock(status_mutex_);
-    if (is_full != status_.is_storage_full) log_warning(is_full ? "storage is full" : "storage has room again");
+    if (is_full != status_.is_storage_full) log_warning(is_full ? "storage is full" : "storage is no longer full");
     status_.is_storage_full = is_full;
   }
-  if (!etcd_status.has_space_alarm) return;
-  // The alarm stops all writes until it is cleared, and the quota applies to the file, which only defragmenting
-  // shrinks.
-  const auto clearing_bytes = static_cast<uint64_t>(kAlarmClearingShare * config->etcd.quota_bytes);
-  if (etcd_status.database_bytes >= clearing_bytes) {
-    if (etcd_status.used_database_bytes < clearing_bytes)
-      etcd_.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
-  } else {
-    etcd_.clear_space_alarms(etcd_status.member_id);
-  }
+  if (etcd_status.has_space_alarm) recover_from_space_alarm(etcd_, config->etcd, etcd_status);
 }
 
 void MemberSupervisor::set_problem(const std::string& problem) {
