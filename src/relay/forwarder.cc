@@ -13,10 +13,6 @@ constexpr Duration kMinQueueTime = 5ms;
 constexpr Duration kDefaultRepairTime = 100ms;
 // Audio also stays on a suspect hop for this long, so that a false alarm costs nothing.
 constexpr Duration kSuspectCopyTime = 400ms;
-// A detour's first hop can be suspect too, before the path selector knows. This bounds the recursion.
-constexpr int kMaxDetourDepth = 3;
-// Assumed for the receiver's access link when a detour replaces the estimate in the header.
-constexpr Duration kAssumedAccessDelay = 20ms;
 // A link's suspicion delay, plus the extra delay of a typical detour.
 constexpr Duration kFailureDetectionTime = 100ms;
 // Three audio packets, half of what takes a 5 s window under 98%.
@@ -44,7 +40,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
     PathChoice path{.route = {self}};
     if (egress != self) {
       const PathChoice* choice = worker_.paths.select_path(worker_.now, egress, header.call_id + header.sender,
-                                                           get_stream_layer(header.stream), packet.body.size());
+                                                           header.get_priority(), packet.body.size());
       if (choice == nullptr && egress == targets.front() && !is_video_packet) worker_.request_path(egress);
       if (choice == nullptr) continue;
       path = *choice;
@@ -75,16 +71,19 @@ void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, 
   Packet copy = packet;
   copy.header.rank = get_copy_rank(header.rank);
   const RelayId standby = header.alternates.empty() ? kNoRelay : header.alternates.front();
-  // A caller sends through a standby when its primary has failed, and the receiver's may have failed with it.
+  const RelayId egress = path.route.back();
   // On a nearly full path, lost probes mean congestion, which copies would add to.
-  const bool is_egress_suspect =
-      (path.is_egress_suspect && !is_nearly_full(path)) || worker_.trunks.has_failed_recently(path.route.back());
+  Instant failure_time = path.is_egress_suspect && !is_nearly_full(path) ? path.failure_time : kDistantPast;
+  if (worker_.trunks.has_failed_recently(egress)) {
+    failure_time = std::max(failure_time, worker_.trunks.get_neighbour(egress).failure_time);
+  }
   copy.header.route = {path.route.front()};
   for (RelayId alternate : header.alternates) {
-    if (is_egress_suspect || (is_from_standby && alternate == standby)) {
-      Packet standby_copy = copy;
-      standby_copy.header.alternates = {};
-      send_to_relay(standby_copy, alternate, path.route.back());
+    // A caller sends through a standby when its primary has failed, and the receiver's may have failed with it.
+    if (is_from_standby && alternate == standby) {
+      worker_.detours.copy_to_standby(copy, alternate, egress, kNever);
+    } else if (failure_time != kDistantPast) {
+      worker_.detours.copy_to_standby(copy, alternate, egress, failure_time);
     }
   }
   std::optional<Detour> second_path;
@@ -136,9 +135,9 @@ void Forwarder::forward_packet(Packet& packet) {
       !worker_.relay_messages.pass_probe(packet, is_lane_usable ? &lane->get_link() : nullptr, probe_buffer)) {
     return;
   }
-  if (is_lane_usable && lane->is_overloaded()) copy_around_bottleneck(packet);
+  if (is_lane_usable && lane->is_overloaded()) worker_.detours.copy_around_bottleneck(packet);
   if (is_lane_usable) return send_on_lane(*lane, packet, neighbour.delay);
-  const bool is_detoured = send_around_hop(packet);
+  const bool is_detoured = worker_.detours.send_around_hop(packet, lane != nullptr ? &lane->get_link() : nullptr);
   if (lane != nullptr &&
       (!is_detoured || (!is_video(header.stream) && lane->get_suspect_duration() < kSuspectCopyTime))) {
     send_on_lane(*lane, packet, neighbour.delay);
@@ -165,65 +164,9 @@ void Forwarder::deliver_packet(Packet& packet) {
   // The receiver has left this relay, or this relay has restarted.
   for (RelayId alternate : AttachmentList(header.alternates)) {
     header.alternates = remove_relay(header.alternates, alternate);
-    if (!header.route.contains(alternate) && send_to_relay(packet, alternate, kNoRelay)) return;
+    if (!header.route.contains(alternate) && worker_.detours.send_to_relay(packet, alternate, kNoRelay)) return;
   }
   worker_.increment_counter(RelayCounter::kUndeliverablePackets);
-}
-
-void Forwarder::reroute_sent_packet(Packet& packet) {
-  if (packet.header.hop_index == 0) return;
-  --packet.header.hop_index;
-  send_around_hop(packet);
-}
-
-void Forwarder::copy_around_bottleneck(const Packet& packet) {
-  const PacketHeader& header = packet.header;
-  if (header.stream != Stream::kAudio) return;
-  Route crossed = header.route;
-  crossed.truncate(header.hop_index + 1);
-  const RelayId next_hop = header.route[header.hop_index + 1];
-  const std::optional<Detour> detour =
-      worker_.paths.find_detour(worker_.now, crossed, header.route.back(), next_hop, header.call_id);
-  if (detour && detour->bypasses_bottleneck) send_to_relay(packet, header.route.back(), next_hop);
-}
-
-// When the failed hop ends at the egress, the egress itself may be dead. Video then goes to the receiver's next relay,
-// and audio to all of them.
-bool Forwarder::send_around_hop(const Packet& packet) {
-  const PacketHeader& header = packet.header;
-  const RelayId next_hop = header.route[header.hop_index + 1];
-  const RelayId egress = header.route.back();
-  if (next_hop != egress && send_to_relay(packet, egress, next_hop)) return true;
-  Packet copy = packet;
-  copy.header.alternates = {};
-  bool is_sent = false;
-  for (RelayId alternate : header.alternates) {
-    is_sent |= send_to_relay(copy, alternate, next_hop);
-    if (is_sent && is_video(header.stream)) return true;
-  }
-  return (next_hop == egress && send_to_relay(copy, egress, next_hop)) || is_sent;
-}
-
-// Replaces the part of the route after this relay.
-bool Forwarder::send_to_relay(Packet packet, RelayId destination, RelayId avoided_next_hop) {
-  if (detour_depth_ >= kMaxDetourDepth) return false;
-  PacketHeader& header = packet.header;
-  header.route.truncate(header.hop_index + 1);
-  header.delay_ahead = kAssumedAccessDelay;
-  if (!is_video(header.stream)) header.rank = get_copy_rank(header.rank);
-  if (destination != header.route.back()) {
-    if (header.route.contains(destination)) return false;
-    const std::optional<Detour> detour =
-        worker_.paths.find_detour(worker_.now, header.route, destination, avoided_next_hop, header.call_id);
-    if (!detour) return false;
-    header.route = detour->route;
-    header.delay_ahead += detour->delay;
-  }
-  worker_.increment_counter(RelayCounter::kDetouredPackets);
-  ++detour_depth_;
-  forward_packet(packet);
-  --detour_depth_;
-  return true;
 }
 
 Duration Forwarder::get_time_left(const PacketHeader& header) const {

@@ -1,4 +1,4 @@
-// Moves packets: into the mesh, along their routes, around failed hops, and out to callers.
+// Moves packets: into the mesh, along their routes, and out to callers.
 #pragma once
 
 #include "link/link.h"
@@ -29,29 +29,21 @@ class Forwarder {
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.
   void forward_packet(Packet& packet);
-  // The packet is as it was sent to a next hop that has since become suspect.
-  void reroute_sent_packet(Packet& packet);
-  // Sends a copy of audio whose next hop is overloaded, if a detour does not share that hop's bottleneck.
-  void copy_around_bottleneck(const Packet& packet);
 
   // Returns nullopt, and counts the packet, if it can no longer arrive in time.
   std::optional<MessageOptions> get_message_options(const PacketHeader& header);
+  // The time that the packet can spend on repair and detours.
+  Duration get_time_left(const PacketHeader& header) const;
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
   void send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby);
   bool needs_protection(const PacketHeader& header, const PathChoice& path) const;
-  // The time that the packet can spend on repair and detours.
-  Duration get_time_left(const PacketHeader& header) const;
   void deliver_packet(Packet& packet);
   void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
-  bool send_around_hop(const Packet& packet);
-  bool send_to_relay(Packet packet, RelayId destination, RelayId avoided_next_hop);
 
   Worker& worker_;
   Instant last_media_time_ = kDistantPast;
-  // How many detours the packet in hand has taken on this relay.
-  int detour_depth_ = 0;
 };
 
 }  // namespace wovenline

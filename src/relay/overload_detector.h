@@ -29,6 +29,9 @@ class OverloadDetector {
   Instant busy_since_ = kDistantPast;
   Instant overload_since_ = kNever;
   Instant last_evidence_time_ = kDistantPast;
+  Instant acknowledged_send_time_ = kDistantPast;
+  Instant progress_time_ = kDistantPast;
+  bool has_capacity_ = false;
   Duration min_round_trip_time_{};
   double peak_loss_fraction_ = 0;
   bool is_thick_ = false;

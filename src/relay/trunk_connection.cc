@@ -68,9 +68,7 @@ void TrunkConnection::handle_suspicion_change() {
   request_maintenance(worker_.now + kRedialDelay);
   // The detours below must already avoid this hop; the coordinator's update comes later.
   worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
-  link_.hand_over_unacknowledged(worker_.now, [this](Bytes message, const MessageOptions& /*options*/) {
-    if (std::optional<Packet> packet = parse_packet(message)) worker_.forwarder.reroute_sent_packet(*packet);
-  });
+  worker_.detours.reroute_unacknowledged(link_);
 }
 
 void TrunkConnection::check_overload() {
@@ -78,15 +76,7 @@ void TrunkConnection::check_overload() {
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
-  if (!is_onset || link_.is_suspect()) return;
-  const auto copy_message = [this](Bytes message, const MessageOptions& /*options*/) {
-    std::optional<Packet> packet = parse_packet(message);
-    if (!packet || packet->header.hop_index == 0) return;
-    --packet->header.hop_index;
-    worker_.forwarder.copy_around_bottleneck(*packet);
-  };
-  // A dead hop looks overloaded just before it is suspect, and its failover needs all of these messages.
-  link_.visit_unacknowledged(worker_.now, copy_message);
+  if (is_onset && !link_.is_suspect()) worker_.detours.copy_unacknowledged(link_);
 }
 
 Instant TrunkConnection::run_maintenance() {

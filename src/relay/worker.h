@@ -6,6 +6,7 @@
 #include "relay/connection_table.h"
 #include "relay/coordinator.h"
 #include "relay/cpu_limit.h"
+#include "relay/detour_sender.h"
 #include "relay/forwarder.h"
 #include "relay/relay_message_handler.h"
 #include "relay/shared_state.h"
@@ -59,6 +60,7 @@ struct Worker {
   CallerTable callers{*this};
   TrunkTable trunks{*this};
   Forwarder forwarder{*this};
+  DetourSender detours{*this};
   RelayMessageHandler relay_messages{*this};
   // Only on worker 0.
   std::unique_ptr<Coordinator> coordinator;

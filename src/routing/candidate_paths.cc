@@ -15,6 +15,8 @@ constexpr float kSilentPartCost = 300;
 // One lost probe is covered by the answer to the next; two in a row make the path suspect.
 constexpr Duration kSuspectOverdueTime = 130ms;
 constexpr Duration kSilentOverdueTime = 350ms;
+// The queues that a failover builds in both directions of its detour.
+constexpr Duration kAnswerMargin = 80ms;
 // A little under the 100 ms between every second tick of the selector, so a late tick skips no probe.
 constexpr Duration kActiveProbeInterval = 90ms;
 constexpr Duration kBackupProbeInterval = 1s;
@@ -57,6 +59,10 @@ size_t count_shared_parts(const CandidatePath& first, const CandidatePath& secon
 
 Duration CandidatePath::get_overdue_time(Instant now) const {
   return probes.get_overdue_time(now, from_milliseconds(metrics.round_trip_ms));
+}
+
+Duration CandidatePath::get_queue_delay(Instant now) const {
+  return probes.get_latest_round_trip(now) - from_milliseconds(metrics.round_trip_ms);
 }
 
 CandidatePath* CandidatePaths::find_path(const Route& route) {
@@ -130,7 +136,11 @@ bool CandidatePaths::update_health(Instant now) {
       if (path.health == PathHealth::kHealthy) path.failure_start = now;
       if (path.slot_count > 0 && health > path.health) {
         has_new_failure = true;
-        if (health >= PathHealth::kSilent) last_failure_time_ = now;
+        if (health >= PathHealth::kSilent) {
+          // A further failure before the egress has answered does not give it more time.
+          if (egress_check_.answered_send_time >= last_failure_time_) last_failure_start_ = path.failure_start;
+          last_failure_time_ = now;
+        }
       }
       path.failure_end = now;
     }
@@ -162,9 +172,12 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
 }
 
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
-  const bool is_egress_suspect = std::none_of(paths_.begin(), paths_.end(), [&](const CandidatePath& path) {
-    return path.probes.get_answered_send_time() >= last_failure_time_;
-  });
+  float round_trip_ms = 0;
+  for (const CandidatePath& path : paths_) {
+    egress_check_.answered_send_time = std::max(egress_check_.answered_send_time, path.probes.get_answered_send_time());
+    if (path.slot_count > 0 && path.is_healthy()) round_trip_ms = std::max(round_trip_ms, path.metrics.round_trip_ms);
+  }
+  egress_check_.answer_due_time = last_failure_start_ + from_milliseconds(round_trip_ms) + kAnswerMargin;
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
     // The relay in front of a hop that sheds audio makes its own copies.
@@ -179,12 +192,14 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
-    choice.is_egress_suspect = is_egress_suspect;
+    choice.is_egress_suspect = egress_check_.answered_send_time < last_failure_time_;
+    choice.failure_time = last_failure_time_;
   }
 }
 
 bool CandidatePaths::is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const {
   if (path.is_free() || !path.metrics.usable) return false;
+  if (path.is_healthy() && path.probes.get_last_send_time() < last_failure_time_) return true;
   const bool is_in_doubt = path.is_healthy() ? is_alert || path.get_overdue_time(now) > 20ms
                                              : now - path.failure_start < kFailureProbeDuration;
   const Duration interval = path.slot_count > 0 || is_in_doubt ? kActiveProbeInterval : kBackupProbeInterval;

@@ -57,6 +57,8 @@ struct CandidatePath {
   // What counts for moving flows onto the path.
   float get_target_cost() const { return metrics.cost + metrics.risk; }
   Duration get_overdue_time(Instant now) const;
+  // Of both directions together.
+  Duration get_queue_delay(Instant now) const;
 };
 
 class CandidatePaths {
@@ -73,6 +75,7 @@ class CandidatePaths {
   // Whether probes of path are due. All paths are probed at the full rate while is_alert holds.
   bool is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const;
 
+  const EgressCheck& get_egress_check() const { return egress_check_; }
   CandidatePath* find_path(const Route& route);
   std::vector<CandidatePath>& get_paths() { return paths_; }
   const std::vector<CandidatePath>& get_paths() const { return paths_; }
@@ -86,6 +89,9 @@ class CandidatePaths {
   std::vector<CandidatePath> paths_;
   // When a path in use last failed.
   Instant last_failure_time_ = kDistantPast;
+  // When that path was first suspect.
+  Instant last_failure_start_ = kDistantPast;
+  EgressCheck egress_check_;
 };
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);

@@ -27,8 +27,8 @@ Route get_remainder(const Route& route, const Route& crossed) {
 
 }  // namespace
 
-DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Route& crossed, RelayId destination,
-                                                    RelayId avoided_next_hop) {
+DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const DetourRequest& request) {
+  const auto& [crossed, destination, avoided_next_hop, avoids_region_pair] = request;
   DetourList detours;
   if (finder.get_topology() == nullptr || crossed.empty()) return detours;
   const Directory& directory = finder.get_topology()->get_directory();
@@ -36,7 +36,8 @@ DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Ro
   const RegionPair avoided_pair = make_region_pair(own_region, directory.find_region(avoided_next_hop));
   SearchPenalties penalties{.excluded_next_hop = avoided_next_hop};
   if (avoided_next_hop != kNoRelay) {
-    penalties.add_route({crossed.back(), avoided_next_hop}, 0, kFailedRegionPairCost, kFailedRelayCost);
+    penalties.add_route({crossed.back(), avoided_next_hop}, 0, avoids_region_pair ? kFailedRegionPairCost : 0,
+                        kFailedRelayCost);
   }
   std::vector<RegionPair> used_pairs;
   float first_cost = 0;
@@ -56,19 +57,18 @@ DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const Ro
       break;
     }
     detours.push_back({*route, from_milliseconds(metrics.delay_ms), bypasses_bottleneck});
-    if (pairs.empty() || metrics.delay_ms > kMaxSpreadDelayMs) break;
+    if (!avoids_region_pair || pairs.empty() || metrics.delay_ms > kMaxSpreadDelayMs) break;
     used_pairs.insert(used_pairs.end(), pairs.begin(), pairs.end());
     penalties.add_route(remainder, 0, kFailedRegionPairCost, 0);
   }
   return detours;
 }
 
-void DetourCache::refresh_entry(Instant now, PathFinder& finder, const Route& crossed, RelayId destination,
-                                RelayId avoided_next_hop, Entry& entry) const {
+void DetourCache::refresh_entry(Instant now, PathFinder& finder, const DetourRequest& request, Entry& entry) const {
   if (std::exchange(entry.checked_generation, generation_) != generation_) {
     DetourList usable;
     for (Detour detour : entry.detours) {
-      const PathMetrics metrics = finder.evaluate_route(get_remainder(detour.route, crossed));
+      const PathMetrics metrics = finder.evaluate_route(get_remainder(detour.route, request.crossed));
       detour.bypasses_bottleneck &= metrics.priority_limit >= kRanksPerLayer;
       if (metrics.usable) usable.push_back(detour);
     }
@@ -79,18 +79,19 @@ void DetourCache::refresh_entry(Instant now, PathFinder& finder, const Route& cr
   if (now - entry.search_time < interval ||
       !finder.has_budget(now, entry.detours.empty() ? SearchNeed::kEssential : SearchNeed::kOptional))
     return;
-  entry = {search_detours(finder, crossed, destination, avoided_next_hop), generation_, generation_, now};
+  entry = {search_detours(finder, request), generation_, generation_, now};
 }
 
-std::optional<Detour> DetourCache::find_detour(Instant now, PathFinder& finder, const Route& crossed,
-                                               RelayId destination, RelayId avoided_next_hop, uint64_t flow_hash) {
+std::optional<Detour> DetourCache::find_detour(Instant now, PathFinder& finder, const DetourRequest& request,
+                                               uint64_t flow_hash) {
   Key key{};
-  std::copy(crossed.begin(), crossed.end(), key.begin());
-  key[kMaxRouteLength] = destination;
-  key[kMaxRouteLength + 1] = avoided_next_hop;
+  std::copy(request.crossed.begin(), request.crossed.end(), key.begin());
+  key[kMaxRouteLength] = request.destination;
+  key[kMaxRouteLength + 1] = request.avoided_next_hop;
+  key[kMaxRouteLength + 2] = request.avoids_region_pair;
   if (entries_.size() >= kMaxEntryCount) entries_.clear();
   Entry& entry = entries_[key];
-  if (entry.search_generation != generation_) refresh_entry(now, finder, crossed, destination, avoided_next_hop, entry);
+  if (entry.search_generation != generation_) refresh_entry(now, finder, request, entry);
   const DetourList& detours = entry.detours;
   if (detours.empty()) return std::nullopt;
   return detours[mix_bits(flow_hash) % detours.size()];

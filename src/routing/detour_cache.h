@@ -8,17 +8,24 @@
 
 namespace wovenline {
 
+// See PathSelector::find_detour.
+struct DetourRequest {
+  Route crossed;
+  RelayId destination = kNoRelay;
+  RelayId avoided_next_hop = kNoRelay;
+  // Whether the other links between the regions of the avoided hop are taken to have failed with it.
+  bool avoids_region_pair = true;
+};
+
 class DetourCache {
  public:
-  // See PathSelector::find_detour.
-  std::optional<Detour> find_detour(Instant now, PathFinder& finder, const Route& crossed, RelayId destination,
-                                    RelayId avoided_next_hop, uint64_t flow_hash);
+  std::optional<Detour> find_detour(Instant now, PathFinder& finder, const DetourRequest& request, uint64_t flow_hash);
   // Each entry is checked against the new topology at its next use.
   void invalidate_entries() { ++generation_; }
 
  private:
-  // The crossed relays, padded with kNoRelay, then the destination and the avoided next hop.
-  using Key = std::array<RelayId, kMaxRouteLength + 2>;
+  // The crossed relays, padded with kNoRelay, then the other fields of the request.
+  using Key = std::array<RelayId, kMaxRouteLength + 3>;
   using DetourList = InlineVector<Detour, 3>;
 
   struct Entry {
@@ -30,10 +37,8 @@ class DetourCache {
     bool is_damaged = false;
   };
 
-  void refresh_entry(Instant now, PathFinder& finder, const Route& crossed, RelayId destination,
-                     RelayId avoided_next_hop, Entry& entry) const;
-  static DetourList search_detours(PathFinder& finder, const Route& crossed, RelayId destination,
-                                   RelayId avoided_next_hop);
+  void refresh_entry(Instant now, PathFinder& finder, const DetourRequest& request, Entry& entry) const;
+  static DetourList search_detours(PathFinder& finder, const DetourRequest& request);
 
   absl::flat_hash_map<Key, Entry> entries_;
   uint64_t generation_ = 1;

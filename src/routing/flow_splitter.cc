@@ -1,16 +1,13 @@
 #include "routing/flow_splitter.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <utility>
 
+#include "routing/decay.h"
+
 namespace wovenline {
 namespace {
-
-// About 2 s without a packet.
-constexpr uint8_t kMaxIdleIntervalCount = 8;
-constexpr Duration kDemandHalfLife = 10s;
 
 // Capacity is unknown until a link is full, so a forced move is spread evenly over the backups within this much of the
 // cheapest, and less up to twice as much. An ingress below kHerdRate cannot fill a link and spreads in proportion.
@@ -68,49 +65,10 @@ bool shares_known_bottleneck(const CandidatePath& path, const CandidatePath& use
   return (used.metrics.headroom || used.priority_limit < kNoPriorityLimit) && crosses_bottleneck(path, used);
 }
 
-float get_decay(Duration age, Duration half_life) {
-  return static_cast<float>(std::exp2(-to_seconds(age) / to_seconds(half_life)));
-}
-
 }  // namespace
 
-FlowSplitter::FlowSplitter(std::vector<CandidatePath>& paths, Instant now, uint64_t seed)
-    : paths_(paths), random_(seed), rate_time_(now) {}
-
-void FlowSplitter::update_rates(Instant now) {
-  const Duration interval = std::max<Duration>(now - std::exchange(rate_time_, now), 1ms);
-  const auto seconds = static_cast<float>(to_seconds(interval));
-  double total = 0;
-  for (Slot& slot : slots_) {
-    const float sample = static_cast<float>(std::exchange(slot.byte_count, 0)) / seconds;
-    slot.bytes_per_second = slot.bytes_per_second == 0 ? sample : (slot.bytes_per_second + sample) / 2;
-    slot.idle_interval_count = sample > 0 ? 0 : slot.idle_interval_count + 1;
-    if (slot.idle_interval_count >= kMaxIdleIntervalCount) {
-      assign_slot(slot, kNoPath);
-      slot = {};
-    }
-    total += slot.bytes_per_second;
-  }
-  rate_ = DataRate::from_bytes_per_second(total);
-  const bool is_shedding = std::any_of(paths_.begin(), paths_.end(), [](const CandidatePath& path) {
-    return path.slot_count > 0 && path.priority_limit < kNoPriorityLimit;
-  });
-  const float decay = is_shedding ? get_decay(interval, kDemandHalfLife) : 0.5F;
-  for (size_t layer = 0; layer < kLayerCount; ++layer) {
-    const float sample = static_cast<float>(std::exchange(layer_byte_counts_[layer], 0)) / seconds;
-    layer_demands_[layer] = std::max(sample, layer_demands_[layer] * decay);
-  }
-}
-
-float FlowSplitter::get_shed_fraction(const CandidatePath& path) const {
-  if (path.priority_limit >= kNoPriorityLimit) return 0;
-  float shed = 0;
-  for (size_t layer = 0; layer < kLayerCount; ++layer) {
-    const float carried = static_cast<float>(path.priority_limit) / kRanksPerLayer - static_cast<float>(layer);
-    shed += layer_demands_[layer] * (1 - std::clamp(carried, 0.0F, 1.0F));
-  }
-  return shed / std::max(1.0F, std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
-}
+FlowSplitter::FlowSplitter(std::vector<CandidatePath>& paths, SlotTable& slots, uint64_t seed)
+    : paths_(paths), slots_(slots), random_(seed) {}
 
 const CandidatePath* FlowSplitter::find_overloaded_path(Instant now, const CandidatePath& path) const {
   if (now < path.hold_down_end) return &path;
@@ -137,35 +95,41 @@ float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) c
 std::optional<DataRate> FlowSplitter::estimate_room(Instant now, const CandidatePath& path) const {
   const CandidatePath* overloaded = find_overloaded_path(now, path);
   if (overloaded == nullptr) return path.metrics.headroom;
-  DataRate room = overloaded->carried_rate;
-  for (const Slot& slot : slots_) {
-    if (slot.path == &path - paths_.data() || slot.path == overloaded - paths_.data())
-      room = room - DataRate::from_bytes_per_second(slot.bytes_per_second);
-  }
-  return std::max(room, DataRate());
+  const DataRate rate =
+      slots_.get_path_rate(path) + (overloaded == &path ? DataRate() : slots_.get_path_rate(*overloaded));
+  return std::max(overloaded->carried_rate - rate, DataRate());
 }
 
 float FlowSplitter::get_spread_tolerance() const {
   return kSpreadTolerance * static_cast<float>(std::min(1.0, ingress_rate_ / kHerdRate));
 }
 
-std::optional<FlowSplitter::Weights> FlowSplitter::choose_targets(Instant now, float tolerance, DataRate moved_rate,
-                                                                  const PathFilter& is_eligible) const {
-  Weights costs;
+std::optional<PathWeights> FlowSplitter::choose_targets(Instant now, float tolerance, DataRate moved_rate,
+                                                        const PathFilter& is_eligible) const {
+  PathWeights costs;
   costs.fill(kInfiniteCost);
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].is_free() && is_eligible(paths_[index])) costs[index] = get_placement_cost(now, paths_[index]);
   }
   const auto cheapest = std::min_element(costs.begin(), costs.end());
   if (*cheapest == kInfiniteCost) return std::nullopt;
-  Weights weights{};
+  PathWeights weights{};
   weights[cheapest - costs.begin()] = 1;
   if (tolerance <= 0) return weights;
 
   for (size_t index = 0; index < paths_.size(); ++index) {
     weights[index] = std::clamp(2 - (costs[index] - *cheapest) / tolerance, 0.0F, 1.0F);
   }
-  const Weights unshared = weights;
+  // A path that only adds relays to another one adds no capacity.
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    for (size_t other = 0; other < paths_.size(); ++other) {
+      if (costs[other] < costs[index] && paths_[other].choice.route.size() < paths_[index].choice.route.size() &&
+          paths_[other].metrics.region_pairs == paths_[index].metrics.region_pairs) {
+        weights[index] = 0;
+      }
+    }
+  }
+  const PathWeights unshared = weights;
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (weights[index] == 0) continue;
     // Paths through the same region pair share its capacity, so together they get the weight of one.
@@ -183,65 +147,25 @@ std::optional<FlowSplitter::Weights> FlowSplitter::choose_targets(Instant now, f
   return weights;
 }
 
-std::vector<FlowSplitter::Slot*> FlowSplitter::list_slots(const CandidatePath& path) {
-  std::vector<Slot*> slots;
-  for (Slot& slot : slots_) {
-    if (slot.path == &path - paths_.data()) slots.push_back(&slot);
-  }
-  std::stable_sort(slots.begin(), slots.end(),
-                   [](auto* left, auto* right) { return left->move_time < right->move_time; });
-  return slots;
-}
-
-DataRate FlowSplitter::sum_rates(const std::vector<Slot*>& slots) {
-  double total = 0;
-  for (const Slot* slot : slots) total += slot->bytes_per_second;
-  return DataRate::from_bytes_per_second(total);
-}
-
-void FlowSplitter::assign_slot(Slot& slot, PathIndex path) {
-  if (slot.path != kNoPath) --paths_[slot.path].slot_count;
-  if (path != kNoPath) ++paths_[path].slot_count;
-  slot.path = path;
-}
-
-// Systematic sampling: the split of the rate is exact to one slot, and unbiased even for a single slot.
-void FlowSplitter::move_slots(Instant now, const std::vector<Slot*>& slots, const Weights& weights) {
-  const double total = sum_rates(slots).to_bytes_per_second() + static_cast<double>(slots.size());
-  double position = 0;
-  for (Slot* slot : slots) {
-    const double width = (slot->bytes_per_second + 1) / total;
-    double point = position + width * random_.draw_fraction();
-    position += width;
-    PathIndex target = kNoPath;
-    for (size_t index = 0; index < paths_.size() && (point >= 0 || target == kNoPath); ++index) {
-      if (weights[index] > 0) target = index;
-      point -= weights[index];
-    }
-    if (slot->path != kNoPath && slot->path != target) slot->move_time = now;
-    assign_slot(*slot, target);
-  }
-}
-
 PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
   const float tolerance = now - last_forced_move_time_ < kSpreadDuration ? get_spread_tolerance() : 0;
   const auto weights =
       choose_targets(now, tolerance, {}, [](const CandidatePath& path) { return path.metrics.usable; });
   if (!weights) return kNoPath;
-  Slot& slot = slots_[flow_hash % kSlotCount];
-  move_slots(now, {&slot}, *weights);
+  FlowSlot& slot = slots_.get_slot(flow_hash);
+  slots_.move_slots(now, {&slot}, *weights);
   if (tolerance > 0) slot.move_time = last_forced_move_time_;
   return slot.path;
 }
 
 void FlowSplitter::undo_false_alarms(Instant now) {
-  for (Slot& slot : slots_) {
+  for (FlowSlot& slot : slots_.get_slots()) {
     if (slot.evacuated_path == kNoPath) continue;
     const CandidatePath& path = paths_[slot.evacuated_path];
     if (now - path.failure_start > kFalseAlarmWindow) {
       slot.evacuated_path = kNoPath;
     } else if (path.is_healthy()) {
-      assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
+      slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
       slot.move_time = kDistantPast;
     }
   }
@@ -251,7 +175,7 @@ void FlowSplitter::evacuate_paths(Instant now) {
   if (now - last_evacuation_time_ < 2 * kFalseAlarmWindow) undo_false_alarms(now);
   for (CandidatePath& path : paths_) {
     if (path.slot_count == 0 || (path.health < PathHealth::kSilent && !path.metrics.crosses_draining_relay)) continue;
-    const std::vector<Slot*> slots = list_slots(path);
+    const SlotList slots = slots_.list_slots(path);
     const auto weights =
         choose_targets(now, get_spread_tolerance(), sum_rates(slots), [&](const CandidatePath& target) {
           if (!path.metrics.usable) return target.metrics.usable;
@@ -264,10 +188,10 @@ void FlowSplitter::evacuate_paths(Instant now) {
                  target.metrics.cost < path.metrics.cost;
         });
     if (!weights) continue;
-    for (Slot* slot : slots) {
+    for (FlowSlot* slot : slots) {
       if (slot->evacuated_path == kNoPath && path.health == PathHealth::kDown) slot->evacuated_path = slot->path;
     }
-    move_slots(now, slots, *weights);
+    slots_.move_slots(now, slots, *weights);
     last_evacuation_time_ = last_forced_move_time_ = now;
   }
 }
@@ -286,7 +210,7 @@ bool FlowSplitter::can_relieve(Instant now, const CandidatePath& path, const Can
 
 void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const float shed_fraction = get_shed_fraction(path);
-  std::vector<Slot*> slots = list_slots(path);
+  SlotList slots = slots_.list_slots(path);
   const DataRate rate = sum_rates(slots);
   const auto weights = choose_targets(now, kSpreadTolerance, rate * shed_fraction,
                                       [&](const CandidatePath& target) { return can_relieve(now, path, target); });
@@ -312,7 +236,7 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const double fraction = std::max<double>(fitting, (shed_fraction - target_shed_fraction) * kEqualizationGain);
   const auto move_count = static_cast<size_t>(fraction * static_cast<double>(slots.size()) + random_.draw_fraction());
   slots.resize(std::min(slots.size(), move_count));
-  move_slots(now, slots, *weights);
+  slots_.move_slots(now, slots, *weights);
   last_forced_move_time_ = now;
   path.carried_rate = rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin);
   path.next_relief_time = now + random_.draw_duration(kReliefInterval, kReliefInterval * 3 / 2);
@@ -353,8 +277,8 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
   const Instant inferior_start = std::exchange(path.inferior_start, std::min(path.inferior_start, now));
   if (now - inferior_start < (gain >= kLargeGain ? 0ms : kGainDuration)) return;
 
-  std::vector<Slot*> slots = list_slots(path);
-  std::erase_if(slots, [&](const Slot* slot) {
+  SlotList slots = slots_.list_slots(path);
+  std::erase_if(slots, [&](const FlowSlot* slot) {
     const float stickiness = (kStickiness + kCostUncertainty * (path.metrics.cost - path.metrics.delay_ms)) *
                              get_decay(now - slot->move_time, kStickinessHalfLife);
     return gain < min_gain + stickiness || !random_.draw_chance(std::min(kMaxMoveFraction, gain * kFractionPerGain));
@@ -369,7 +293,7 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
     if ((*weights)[index] == 0 || !headroom) continue;
     while (!slots.empty() && sum_rates(slots) > *headroom * kHeadroomShare) slots.pop_back();
   }
-  move_slots(now, slots, *weights);
+  slots_.move_slots(now, slots, *weights);
 }
 
 void FlowSplitter::improve_paths(Instant now) {
@@ -386,8 +310,8 @@ void FlowSplitter::move_to_best_path(Instant now) {
   const auto weights = choose_targets(now, 0, {}, [](const CandidatePath& path) { return path.metrics.usable; });
   if (!weights) return;
   const auto best = static_cast<PathIndex>(std::max_element(weights->begin(), weights->end()) - weights->begin());
-  for (Slot& slot : slots_) {
-    if (slot.path != kNoPath) assign_slot(slot, best);
+  for (FlowSlot& slot : slots_.get_slots()) {
+    if (slot.path != kNoPath) slots_.assign_slot(slot, best);
   }
 }
 

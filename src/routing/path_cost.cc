@@ -26,6 +26,16 @@ constexpr float kFailedRegionPairRisk = 40;
 
 }  // namespace
 
+RegionPairList list_region_pairs(const Directory& directory, const Route& route) {
+  RegionPairList pairs;
+  for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
+    const RegionSlot from = directory.find_region(route[hop]);
+    const RegionSlot to = directory.find_region(route[hop + 1]);
+    if (from != to) pairs.push_back(make_region_pair(from, to));
+  }
+  return pairs;
+}
+
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
                            const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
@@ -99,15 +109,13 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     if (const std::optional<DataRate> headroom = decode_headroom(links.back().headroom_code)) {
       metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
     }
-    const RegionSlot from_region = directory.nodes[from].region;
-    const RegionSlot to_region = directory.nodes[to].region;
-    if (from_region != to_region) metrics.region_pairs.push_back(make_region_pair(from_region, to_region));
     if (links.back().priority_limit < metrics.priority_limit) {
       metrics.priority_limit = links.back().priority_limit;
-      metrics.bottleneck = make_region_pair(from_region, to_region);
+      metrics.bottleneck = make_region_pair(directory.nodes[from].region, directory.nodes[to].region);
     }
   }
   metrics.usable = true;
+  metrics.region_pairs = list_region_pairs(directory, route);
   metrics.cost = compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
   const float slack_ms = kMeshBudgetMs - metrics.delay_ms;
   for (const LinkEstimate& link : links) {

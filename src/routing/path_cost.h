@@ -23,6 +23,11 @@ inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
 using RegionPair = uint16_t;
 constexpr RegionPair make_region_pair(RegionSlot from, RegionSlot to) { return from * kRegionIndexCount + to; }
 
+using RegionPairList = InlineVector<RegionPair, kMaxRouteLength>;
+
+// The region pairs of the links of route that join two regions.
+RegionPairList list_region_pairs(const Directory& directory, const Route& route);
+
 struct LinkEstimate {
   float delay_ms = 0;
   float loss_fraction = 0;
@@ -63,8 +68,7 @@ struct PathMetrics {
   // Of the link with the lowest limit, if any link sheds.
   std::optional<RegionPair> bottleneck;
   std::optional<DataRate> headroom;
-  // Of the links between regions.
-  InlineVector<RegionPair, kMaxRouteLength> region_pairs;
+  RegionPairList region_pairs;
 };
 
 PathMetrics evaluate_path(const Topology& topology, const Route& route);

@@ -31,10 +31,11 @@ constexpr Duration kLastRouteGrace = 300ms;
 constexpr Duration kProbeLifetime = 2s;
 
 struct Egress {
-  Egress(RelayId self, RelayId egress, Instant now, uint64_t seed)
+  Egress(RelayId self, RelayId egress, CarriedLoad& load, Instant now, uint64_t seed)
       : id(egress),
         candidates(self, egress),
-        splitter(candidates.get_paths(), now, seed),
+        slots(candidates.get_paths(), load, now, combine_hashes(seed, 1)),
+        splitter(candidates.get_paths(), slots, seed),
         last_active_time(now),
         next_balance_time(now + kBalanceInterval / 2) {}
 
@@ -45,6 +46,7 @@ struct Egress {
   // From this time the last route's grace is over and select_path returns null.
   Instant unreachable_time = kNever;
   CandidatePaths candidates;
+  SlotTable slots;
   FlowSplitter splitter;
   Instant last_active_time;
   Instant last_search_time = kDistantPast;
@@ -89,11 +91,13 @@ class PathSelector::Implementation {
     invalidate_paths();
   }
 
-  void set_neighbour_usable(RelayId neighbour, bool usable) {
-    if (finder_.set_neighbour_usable(neighbour, usable)) invalidate_paths();
+  void set_neighbour_usable(Instant now, RelayId neighbour, bool usable) {
+    if (!finder_.set_neighbour_usable(neighbour, usable)) return;
+    invalidate_paths();
+    if (!usable && !egresses_.empty()) next_tick_time_ = now;
   }
 
-  const PathChoice* select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Layer layer, size_t size) {
+  const PathChoice* select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Priority priority, size_t size) {
     Egress* egress = find_egress(egress_id);
     if (egress == nullptr) [[unlikely]] {
       egress = add_egress(now, egress_id);
@@ -101,7 +105,7 @@ class PathSelector::Implementation {
     }
     if (egress->metrics_generation != generation_) [[unlikely]]
       update_egress(now, *egress, false);
-    PathIndex path = egress->splitter.record_packet(flow_hash, layer, size);
+    PathIndex path = egress->slots.record_packet(flow_hash, priority, size);
     if (now >= egress->unreachable_time) [[unlikely]]
       return nullptr;
     if (path == kNoPath) [[unlikely]] {
@@ -113,12 +117,34 @@ class PathSelector::Implementation {
 
   std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash) {
-    return detours_.find_detour(now, finder_, crossed, destination, avoided_next_hop, flow_hash);
+    return detours_.find_detour(now, finder_, {crossed, destination, avoided_next_hop}, flow_hash);
+  }
+
+  std::optional<Detour> find_video_detour(Instant now, const Route& route, size_t hop_index, RelayId destination,
+                                          uint64_t flow_hash) {
+    DetourRequest request{route, destination, route[hop_index + 1]};
+    request.crossed.truncate(hop_index + 1);
+    for (const bool avoids_region_pair : {true, false}) {
+      request.avoids_region_pair = avoids_region_pair;
+      const std::optional<Detour> detour = detours_.find_detour(now, finder_, request, flow_hash);
+      if (!detour) break;
+      const Directory& directory = finder_.get_topology()->get_directory();
+      if (load_.can_take_over(list_region_pairs(directory, route), list_region_pairs(directory, detour->route)))
+        return detour;
+    }
+    return std::nullopt;
   }
 
   std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby) {
     if (!config_.protect_long_paths) return std::nullopt;
     return protection_routes_.find_route(now, finder_, route, standby);
+  }
+
+  EgressCheck get_egress_check(Instant now, RelayId egress_id) {
+    Egress* egress = find_egress(egress_id);
+    if (egress == nullptr) return {};
+    if (egress->metrics_generation != generation_) update_egress(now, *egress, false);
+    return egress->candidates.get_egress_check();
   }
 
   void record_probe_result(Instant now, const PathProbeResult& result) {
@@ -144,14 +170,16 @@ class PathSelector::Implementation {
     while (!sent_probes_.empty() && now - sent_probes_.front().send_time > kProbeLifetime) sent_probes_.pop_front();
     remove_idle_egresses(now);
     DataRate ingress_rate;
-    for (const auto& egress : egresses_) ingress_rate += egress->splitter.get_rate();
+    for (const auto& egress : egresses_) ingress_rate += egress->slots.get_rate();
     routine_search_count_ = 0;
     for (const auto& egress : egresses_) {
       egress->splitter.set_ingress_rate(ingress_rate);
       if (now >= egress->next_balance_time) balance_egress(now, *egress);
       update_egress(now, *egress, true);
+      egress->slots.advance_ramps(now);
       send_probes(now, *egress, probes);
     }
+    if (now >= next_load_time_) measure_load(now);
     next_tick_time_ = egresses_.empty() ? kNever : now + kTickInterval;
   }
 
@@ -163,7 +191,7 @@ class PathSelector::Implementation {
   // Only members get an entry, which bounds the table.
   Egress* add_egress(Instant now, RelayId relay) {
     if (relay == self_ || finder_.get_topology() == nullptr || !finder_.get_topology()->is_live(relay)) return nullptr;
-    egresses_.push_back(std::make_unique<Egress>(self_, relay, now, random_()));
+    egresses_.push_back(std::make_unique<Egress>(self_, relay, load_, now, random_()));
     if (relay >= egress_by_id_.size()) egress_by_id_.resize(relay + 1);
     next_tick_time_ = std::min(next_tick_time_, now + kTickInterval);
     return egress_by_id_[relay] = egresses_.back().get();
@@ -171,7 +199,7 @@ class PathSelector::Implementation {
 
   void remove_idle_egresses(Instant now) {
     std::erase_if(egresses_, [&](const auto& egress) {
-      if (now - egress->last_active_time < kIdleEgressTimeout || egress->splitter.get_rate() > DataRate()) return false;
+      if (now - egress->last_active_time < kIdleEgressTimeout || egress->slots.get_rate() > DataRate()) return false;
       egress_by_id_[egress->id] = nullptr;
       return true;
     });
@@ -183,9 +211,16 @@ class PathSelector::Implementation {
     detours_.invalidate_entries();
   }
 
+  void measure_load(Instant now) {
+    load_.start_measurement();
+    for (const auto& egress : egresses_) egress->slots.report_load();
+    load_.finish_measurement(now);
+    next_load_time_ = now + kBalanceInterval;
+  }
+
   void balance_egress(Instant now, Egress& egress) {
-    egress.splitter.update_rates(now);
-    if (egress.splitter.get_rate() > DataRate()) egress.last_active_time = now;
+    egress.slots.update_rates(now);
+    if (egress.slots.get_rate() > DataRate()) egress.last_active_time = now;
     if (!config_.always_best_path && egress.metrics_generation != 0) egress.splitter.improve_paths(now);
     egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
   }
@@ -210,7 +245,10 @@ class PathSelector::Implementation {
   void update_egress(Instant now, Egress& egress, bool is_tick) {
     CandidatePaths& candidates = egress.candidates;
     if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
-    egress.has_new_failure |= candidates.update_health(now);
+    if (candidates.update_health(now)) {
+      egress.has_new_failure = true;
+      next_tick_time_ = now;
+    }
     if (is_search_due(now, egress, is_tick)) {
       egress.has_new_failure = false;
       egress.was_search_wide = is_in_trouble(egress) && finder_.has_budget(now, SearchNeed::kOptional);
@@ -249,6 +287,8 @@ class PathSelector::Implementation {
   uint64_t generation_ = 1;
   std::vector<Egress*> egress_by_id_;
   std::vector<std::unique_ptr<Egress>> egresses_;
+  CarriedLoad load_;
+  Instant next_load_time_ = kDistantPast;
   DetourCache detours_;
   // Consecutive probe IDs, ending before next_probe_id_.
   std::deque<SentProbe> sent_probes_;
@@ -264,20 +304,28 @@ PathSelector::~PathSelector() = default;
 void PathSelector::set_topology(Instant /*now*/, std::shared_ptr<const Topology> topology) {
   implementation_->set_topology(std::move(topology));
 }
-void PathSelector::set_neighbour_usable(Instant /*now*/, RelayId neighbour, bool usable) {
-  implementation_->set_neighbour_usable(neighbour, usable);
+void PathSelector::set_neighbour_usable(Instant now, RelayId neighbour, bool usable) {
+  implementation_->set_neighbour_usable(now, neighbour, usable);
 }
-const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_t flow_hash, Layer layer, size_t size) {
-  return implementation_->select_path(now, egress, flow_hash, layer, size);
+const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority,
+                                            size_t size) {
+  return implementation_->select_path(now, egress, flow_hash, priority, size);
 }
 std::optional<Detour> PathSelector::find_detour(Instant now, const Route& crossed, RelayId destination,
                                                 RelayId avoided_next_hop, uint64_t flow_hash) {
   return implementation_->find_detour(now, crossed, destination, avoided_next_hop, flow_hash);
 }
+std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& route, size_t hop_index,
+                                                      RelayId destination, uint64_t flow_hash) {
+  return implementation_->find_video_detour(now, route, hop_index, destination, flow_hash);
+}
 std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby) {
   return implementation_->find_protection_route(now, route, standby);
 }
 
+EgressCheck PathSelector::get_egress_check(Instant now, RelayId egress) {
+  return implementation_->get_egress_check(now, egress);
+}
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
   implementation_->record_probe_result(now, result);
 }

@@ -39,8 +39,18 @@ struct PathChoice {
   Duration audio_copy_delay{};
   // A path to the egress has failed and none has answered a probe since, so the egress itself may be dead.
   bool is_egress_suspect = false;
+  // When a path to the egress last failed under flows.
+  Instant failure_time = kDistantPast;
   // A failure of this hop is noticed only after twice its delay.
   Duration longest_hop_delay{};
+};
+
+// Whether an egress has survived the failure of a path to it.
+struct EgressCheck {
+  // The send time of the newest probe that the egress has answered, on any path.
+  Instant answered_send_time = kDistantPast;
+  // By this time a live egress has answered the probes that followed the last failure.
+  Instant answer_due_time = kDistantPast;
 };
 
 struct Detour {
@@ -76,7 +86,7 @@ class PathSelector {
 
   // Called for every packet that enters the mesh here for another relay, shed ones included. Returns null if egress
   // is unreachable. The result is valid until the next call of any method.
-  const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Layer layer, size_t size);
+  const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority, size_t size);
 
   // The cheapest way on to destination for a packet that has crossed `crossed`, which ends with this relay. It repeats
   // no relay, stays within kMaxRouteLength and does not start with a hop to avoided_next_hop, which may be kNoRelay.
@@ -85,10 +95,17 @@ class PathSelector {
   std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash = 0);
 
+  // The same for a video packet whose next hop on route has failed. It takes only a detour that is known to have room,
+  // because video that overflows a narrow detour destroys the audio that needs it.
+  std::optional<Detour> find_video_detour(Instant now, const Route& route, size_t hop_index, RelayId destination,
+                                          uint64_t flow_hash);
+
   // A route to the egress of `route` that shares no other relay with it where possible. Its last transit relay is
   // standby, which is near the egress, so it notices the egress's failure quickly and can deliver in its place.
   std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby);
 
+  // Only the egresses of flows that enter here are probed; for any other both times are kDistantPast.
+  EgressCheck get_egress_check(Instant now, RelayId egress);
   void record_probe_result(Instant now, const PathProbeResult& result);
   // Appends the probes that are due, and moves flows between paths.
   void poll(Instant now, std::vector<PathProbe>& probes);

@@ -36,6 +36,10 @@ Duration ProbeMonitor::get_overdue_time(Instant now, Duration expected_round_tri
   return now - unanswered_.front() - std::max(expected_round_trip, smoothed_round_trip_);
 }
 
+Duration ProbeMonitor::get_latest_round_trip(Instant now) const {
+  return std::max(answer_time_ - answered_send_time_, unanswered_.empty() ? 0us : now - unanswered_.front());
+}
+
 Priority ProbeMonitor::get_priority_limit(Instant now) const {
   return now - answer_time_ < kLimitLifetime ? priority_limit_ : kNoPriorityLimit;
 }

@@ -17,6 +17,8 @@ class ProbeMonitor {
 
   // How long the oldest probe that no later answer covers has been overdue; negative while none is.
   Duration get_overdue_time(Instant now, Duration expected_round_trip) const;
+  // The round trip of the newest answer, or the age of an unanswered probe if that is more.
+  Duration get_latest_round_trip(Instant now) const;
   // True from a rejection until a later probe is answered.
   bool is_rejected() const { return rejected_send_time_ > answered_send_time_; }
   // The send time of the newest answered probe, or kDistantPast.

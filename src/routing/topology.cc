@@ -21,6 +21,13 @@ const RelayContact* Topology::find_contact(RelayId relay) const {
   return node == kNoNode ? nullptr : adverts_[node]->contact.get();
 }
 
+Duration Topology::get_region_delay(RelayId from, RelayId to) const {
+  const RegionSlot from_region = get_directory().find_region(from);
+  const RegionSlot to_region = get_directory().find_region(to);
+  const RegionPairState& links = get_region_graph().get_link(from_region, to_region);
+  return from_region == to_region || links.usable_link_count == 0 ? 0us : from_milliseconds(links.min_delay_ms);
+}
+
 bool Topology::is_live(RelayId relay) const {
   const NodeIndex node = directory_->find_node(relay);
   return node != kNoNode && reachable_[node];

@@ -31,6 +31,8 @@ class Topology {
   // The count live relays with the highest rendezvous hash for key.
   std::vector<RelayId> list_rendezvous_relays(uint64_t key, size_t count) const;
 
+  // The least delay from the region of one relay to that of another; zero if they are equal or have no link.
+  Duration get_region_delay(RelayId from, RelayId to) const;
   // True if usable links, any number of them, lead from the owner to relay.
   bool is_live(RelayId relay) const;
   const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;

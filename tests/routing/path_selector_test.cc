@@ -44,8 +44,9 @@ class PathSelectorTest : public testing::Test {
 
   void send_packets() {
     for (size_t flow = 0; flow < kFlowCount; ++flow) {
-      selector_->select_path(now_, kEgress, mix_bits(flow), Layer::kVideo0, 850);
-      const PathChoice* choice = selector_->select_path(now_, kEgress, mix_bits(flow), Layer::kAudio, 150);
+      selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, 0), 850);
+      const PathChoice* choice =
+          selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kAudio, 0), 150);
       last_choice_ = choice != nullptr ? std::optional(*choice) : std::nullopt;
       const RelayId next_hop = choice != nullptr ? choice->route[1] : kNoRelay;
       move_counts_[flow] += next_hops_[flow] != kNoRelay && next_hops_[flow] != next_hop;

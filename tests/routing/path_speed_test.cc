@@ -51,7 +51,7 @@ TEST(PathSpeedTest, DISABLED_SelectionAndSearch) {
     selector.set_topology({}, topology);
     Instant now;
     const auto select_path = [&](RelayId egress, uint64_t flow_hash) {
-      ASSERT_NE(selector.select_path(now, egress, flow_hash, Layer::kAudio, 150), nullptr);
+      ASSERT_NE(selector.select_path(now, egress, flow_hash, make_priority(Layer::kAudio, 0), 150), nullptr);
     };
     const double first_ns = measure_nanoseconds(relay_count - 1, [&](size_t index) {
       now += 100ms;

@@ -90,7 +90,7 @@ bool run_routing_message(Bytes input) {
   PathSelector selector({}, 1, 1);
   selector.set_topology(now, router.get_topology());
   for (RelayId destination = 2; destination <= kRelayCount + 1; ++destination) {
-    if (const PathChoice* choice = selector.select_path(now, destination, 1, Layer::kAudio, 120)) {
+    if (const PathChoice* choice = selector.select_path(now, destination, 1, make_priority(Layer::kAudio, 0), 120)) {
       check_route(choice->route, destination);
     }
     if (const auto detour = selector.find_detour(now, {1}, destination, 2)) check_route(detour->route, destination);

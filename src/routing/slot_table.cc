@@ -1,0 +1,181 @@
+#include "routing/slot_table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "routing/decay.h"
+
+namespace wovenline {
+namespace {
+
+// About 2 s without a packet.
+constexpr uint8_t kMaxIdleIntervalCount = 8;
+constexpr Duration kDemandHalfLife = 10s;
+
+// The moved rate doubles in the path's round trip plus this time, in which a queue shows in a probe.
+constexpr Duration kRampFeedbackDelay = 100ms;
+// On a path with a queue the ramp continues at this pace, so that the link's own priority limit takes over.
+constexpr Duration kCongestedDoublingTime = 2s;
+// Above the jitter of a wired path, and near the delay at which a link starts to back off.
+constexpr Duration kMaxRampQueueDelay = 25ms;
+// A flow's audio is at least this share of a ramp's start, so that a ramp has at most five doublings.
+constexpr float kMinMovedShare = 1.0 / 32;
+
+bool is_congested(Instant now, const CandidatePath& path) {
+  return !path.is_healthy() || path.priority_limit < kNoPriorityLimit || path.get_queue_delay(now) > kMaxRampQueueDelay;
+}
+
+}  // namespace
+
+DataRate sum_rates(const SlotList& slots) {
+  double total = 0;
+  for (const FlowSlot* slot : slots) total += slot->bytes_per_second;
+  return DataRate::from_bytes_per_second(total);
+}
+
+SlotTable::SlotTable(std::vector<CandidatePath>& paths, CarriedLoad& load, Instant now, uint64_t seed)
+    : paths_(paths), load_(load), random_(seed), rate_time_(now) {}
+
+SlotList SlotTable::list_slots(const CandidatePath& path) {
+  SlotList slots;
+  for (FlowSlot& slot : slots_) {
+    if (slot.path == get_index(path)) slots.push_back(&slot);
+  }
+  std::stable_sort(slots.begin(), slots.end(),
+                   [](auto* left, auto* right) { return left->move_time < right->move_time; });
+  return slots;
+}
+
+void SlotTable::update_rates(Instant now) {
+  const Duration interval = std::max<Duration>(now - std::exchange(rate_time_, now), 1ms);
+  const auto seconds = static_cast<float>(to_seconds(interval));
+  double total = 0;
+  for (FlowSlot& slot : slots_) {
+    const float sample = static_cast<float>(std::exchange(slot.byte_count, 0)) / seconds;
+    slot.bytes_per_second = slot.bytes_per_second == 0 ? sample : (slot.bytes_per_second + sample) / 2;
+    slot.idle_interval_count = sample > 0 ? 0 : slot.idle_interval_count + 1;
+    if (slot.idle_interval_count >= kMaxIdleIntervalCount) {
+      assign_slot(slot, kNoPath);
+      slot = {};
+    }
+    total += slot.bytes_per_second;
+  }
+  rate_ = DataRate::from_bytes_per_second(total);
+  const bool is_shedding = std::any_of(paths_.begin(), paths_.end(), [](const CandidatePath& path) {
+    return path.slot_count > 0 && path.priority_limit < kNoPriorityLimit;
+  });
+  const float decay = is_shedding ? get_decay(interval, kDemandHalfLife) : 0.5F;
+  for (size_t layer = 0; layer < kLayerCount; ++layer) {
+    const float sample = static_cast<float>(std::exchange(layer_byte_counts_[layer], 0)) / seconds;
+    layer_demands_[layer] = std::max(sample, layer_demands_[layer] * decay);
+  }
+}
+
+DataRate SlotTable::get_path_rate(const CandidatePath& path) const {
+  double total = 0;
+  for (const FlowSlot& slot : slots_) {
+    if (slot.path == get_index(path)) total += slot.bytes_per_second * slot.moved_share;
+  }
+  return DataRate::from_bytes_per_second(total);
+}
+
+float SlotTable::get_shed_fraction(Priority limit) const {
+  if (limit >= kNoPriorityLimit) return 0;
+  float shed = 0;
+  for (size_t layer = 0; layer < kLayerCount; ++layer) {
+    const float carried = static_cast<float>(limit) / kRanksPerLayer - static_cast<float>(layer);
+    shed += layer_demands_[layer] * (1 - std::clamp(carried, 0.0F, 1.0F));
+  }
+  return shed / std::max(1.0F, std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
+}
+
+void SlotTable::report_load() const {
+  for (const CandidatePath& path : paths_) {
+    if (path.slot_count == 0 || !path.is_healthy()) continue;
+    load_.add_path_rate(path.metrics.region_pairs, get_path_rate(path), path.priority_limit == kNoPriorityLimit);
+  }
+}
+
+void SlotTable::assign_slot(FlowSlot& slot, PathIndex path) {
+  if (slot.path != kNoPath) --paths_[slot.path].slot_count;
+  if (path != kNoPath) ++paths_[path].slot_count;
+  slot.path = path;
+  set_moved_share(slot, 1);
+}
+
+// The inverse of get_shed_fraction. Ranks are uniform, so the share holds for the sum of many slots and ingresses.
+void SlotTable::set_moved_share(FlowSlot& slot, float share) const {
+  const float total = std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F);
+  slot.moved_share = total > 0 ? std::clamp(share, std::max(kMinMovedShare, layer_demands_[0] / total), 1.0F) : 1;
+  if (slot.moved_share == 1) {
+    slot.moved_limit = kNoPriorityLimit;
+    slot.previous_path = kNoPath;
+    return;
+  }
+  float remainder = std::max(0.0F, slot.moved_share * total - layer_demands_[0]);
+  size_t layer = 1;
+  for (; layer + 1 < kLayerCount && remainder > layer_demands_[layer]; ++layer) remainder -= layer_demands_[layer];
+  const float carried = std::min(1.0F, remainder / std::max(1.0F, layer_demands_[layer]));
+  slot.moved_limit = static_cast<Priority>((static_cast<float>(layer) + carried) * kRanksPerLayer);
+}
+
+// A slot that moves again during a ramp leaves its video where most of it is known to fit.
+void SlotTable::start_ramp(FlowSlot& slot, PathIndex path, float confirmed_share) {
+  const PathIndex previous_path = slot.previous_path != kNoPath ? slot.previous_path : slot.path;
+  const float carried_share = slot.moved_share;
+  assign_slot(slot, path);
+  if (previous_path == kNoPath || previous_path == path) return;
+  slot.previous_path = previous_path;
+  set_moved_share(slot, confirmed_share * carried_share);
+}
+
+// Systematic sampling: the split of the rate is exact to one slot, and unbiased even for a single slot.
+void SlotTable::move_slots(Instant now, const SlotList& slots, const PathWeights& weights) {
+  const double total = sum_rates(slots).to_bytes_per_second() + static_cast<double>(slots.size());
+  std::array<SlotList, kMaxPathCount> moves;
+  double position = 0;
+  for (FlowSlot* slot : slots) {
+    const double width = (slot->bytes_per_second + 1) / total;
+    double point = position + width * random_.draw_fraction();
+    position += width;
+    PathIndex target = kNoPath;
+    for (size_t index = 0; index < paths_.size() && (point >= 0 || target == kNoPath); ++index) {
+      if (weights[index] > 0) target = index;
+      point -= weights[index];
+    }
+    if (slot->path == kNoPath) assign_slot(*slot, target);
+    if (slot->path != target) moves[target].push_back(slot);
+  }
+  for (size_t target = 0; target < paths_.size(); ++target) {
+    if (moves[target].empty()) continue;
+    const RegionPairList& source_pairs = paths_[moves[target].front()->path].metrics.region_pairs;
+    const RegionPairList& target_pairs = paths_[target].metrics.region_pairs;
+    const DataRate rate = sum_rates(moves[target]);
+    const double share = load_.get_confirmed_share(source_pairs, target_pairs, rate);
+    load_.reserve_rate(source_pairs, target_pairs, rate);
+    for (FlowSlot* slot : moves[target]) {
+      start_ramp(*slot, target, static_cast<float>(share));
+      slot->move_time = now;
+    }
+    ramp_time_ = std::min(ramp_time_, now);
+  }
+}
+
+void SlotTable::advance_ramps(Instant now) {
+  if (ramp_time_ == kNever) return;
+  const Duration elapsed = now - std::exchange(ramp_time_, kNever);
+  for (FlowSlot& slot : slots_) {
+    if (slot.previous_path == kNoPath) continue;
+    ramp_time_ = now;
+    paths_[slot.previous_path].last_needed_time = now;
+    const CandidatePath& path = paths_[slot.path];
+    const bool is_clear = !is_congested(now, path) && path.probes.get_answered_send_time() >= slot.move_time;
+    const Duration doubling_time =
+        is_clear ? from_milliseconds(path.metrics.round_trip_ms) + kRampFeedbackDelay : kCongestedDoublingTime;
+    set_moved_share(slot, slot.moved_share / get_decay(elapsed, doubling_time));
+  }
+}
+
+}  // namespace wovenline
