@@ -43,7 +43,7 @@ double CarriedLoad::get_confirmed_share(const RegionPairList& source, const Regi
                                         DataRate rate) const {
   double share = 1;
   for (RegionPair pair : target) {
-    if (source.contains(pair)) continue;
+    if (source.contains(pair) || !needs_confirmation_) continue;
     const PairLoad load = get_load(pair);
     const DataRate spare_rate = (load.peak_rate - load.rate) * kRateTolerance;
     share = std::min(share, std::max(0.0, spare_rate.to_bytes_per_second()) / (rate.to_bytes_per_second() + 1));
@@ -52,6 +52,7 @@ double CarriedLoad::get_confirmed_share(const RegionPairList& source, const Regi
 }
 
 bool CarriedLoad::can_take_over(const RegionPairList& source, const RegionPairList& target) const {
+  if (!needs_confirmation_) return true;
   DataRate rate;
   for (RegionPair pair : source) rate = std::max(rate, get_load(pair).rate);
   return std::all_of(target.begin(), target.end(), [&](RegionPair pair) {

@@ -10,6 +10,9 @@ namespace wovenline {
 
 class CarriedLoad {
  public:
+  // Without needs_confirmation, every rate is taken to fit everywhere.
+  explicit CarriedLoad(bool needs_confirmation) : needs_confirmation_(needs_confirmation) {}
+
   // A measurement is start_measurement, add_path_rate for each path in use, and finish_measurement.
   void start_measurement();
   // The path has delivered rate without congestion if is_confirmed.
@@ -34,6 +37,7 @@ class CarriedLoad {
 
   PairLoad get_load(RegionPair pair) const;
 
+  bool needs_confirmation_;
   absl::flat_hash_map<RegionPair, PairLoad> loads_;
 };
 

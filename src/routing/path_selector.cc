@@ -83,7 +83,7 @@ bool is_in_trouble(const Egress& egress) {
 class PathSelector::Implementation {
  public:
   Implementation(const PathSelectorConfig& config, RelayId self, uint64_t seed)
-      : config_(config), self_(self), random_(seed), next_probe_id_(random_()) {}
+      : config_(config), self_(self), random_(seed), load_(config.ramp_moved_video), next_probe_id_(random_()) {}
 
   void set_topology(std::shared_ptr<const Topology> topology) {
     if (topology.get() == finder_.get_topology()) return;

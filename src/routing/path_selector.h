@@ -26,6 +26,10 @@ struct PathSelectorConfig {
   // outages from their start, but doubles audio's trunk bytes; turn it on if links often fail for 50 ms or more. kOff
   // is for comparisons; see journal/link-repair.md.
   TwoPathCopyMode two_path_copies = TwoPathCopyMode::kAdaptive;
+  // Video follows its audio to another region pair only as far as it is known to fit. Without this a failover loses no
+  // video where the detour is wide, and loses audio where it is narrow. Turn it off if every link has ample capacity;
+  // see journal/failover-load.md.
+  bool ramp_moved_video = true;
 };
 
 struct PathChoice {

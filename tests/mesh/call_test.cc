@@ -54,16 +54,56 @@ TEST(CallTest, BothCallersLearnOfAOneWayOutageWithinASecondAndRecover) {
   EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
 }
 
-TEST(CallTest, CutOfABusyTrunkLosesNeitherAudioNorVideo) {
-  MemoryMesh mesh({{}, {}, {}});
-  for (CallId call_id = 1; call_id < 4; ++call_id) mesh.add_call(call_id).first.payload_sizes = {120, 700, 1200, 1500};
-  auto [first, second] = mesh.add_call(5);
-  first.payload_sizes = {120, 700, 1200, 1500};
-  mesh.run_for(2s);
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    return datagram.source != mesh.get_address(1) || datagram.destination != mesh.get_address(2);
-  };
-  EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));
+// Four calls between relays 1 and 2, with a detour through relay 3.
+class BusyTrunkTest : public testing::Test {
+ protected:
+  void start_calls(const RelayConfig& config) {
+    mesh_.emplace(std::vector<RelayConfig>(3, config));
+    for (CallId call_id : {1, 2, 3, 5}) {
+      auto [first, second] = mesh_->add_call(call_id);
+      first.payload_sizes = {120, 700, 1200, 1500};
+      sender_ = &first;
+      receiver_ = &second;
+    }
+    mesh_->run_for(2s);
+  }
+
+  void cut_link(RelayId from, RelayId to) {
+    mesh_->filter = [this, from, to](const MemoryMesh::Datagram& datagram) {
+      return datagram.source != mesh_->get_address(from) || datagram.destination != mesh_->get_address(to);
+    };
+  }
+
+  std::array<double, kLayerCount> measure_delivery() { return mesh_->measure_delivery(*sender_, *receiver_, 1s); }
+
+  std::optional<MemoryMesh> mesh_;
+  MemoryMesh::Caller* sender_ = nullptr;
+  MemoryMesh::Caller* receiver_ = nullptr;
+};
+
+TEST_F(BusyTrunkTest, CutWithoutTheVideoRampLosesNeitherAudioNorVideo) {
+  RelayConfig config;
+  config.path_selection.ramp_moved_video = false;
+  start_calls(config);
+  cut_link(1, 2);
+  EXPECT_THAT(measure_delivery(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST_F(BusyTrunkTest, CutOntoAnUntriedDetourLosesNoAudioAndVideoReturnsWithinASecond) {
+  start_calls({});
+  cut_link(1, 2);
+  EXPECT_EQ(measure_delivery()[0], 1);
+  EXPECT_THAT(measure_delivery(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST_F(BusyTrunkTest, CutOntoAPathThatHasCarriedTheRateLosesNeitherAudioNorVideo) {
+  start_calls({});
+  cut_link(1, 2);
+  mesh_->run_for(2s);
+  mesh_->filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh_->run_for(3s);
+  cut_link(1, 3);
+  EXPECT_THAT(measure_delivery(), ElementsAre(1, 1, 1, 1));
 }
 
 TEST(CallTest, SenderLearnsOfAOneWayTrunkCutWithinASecond) {
