@@ -74,6 +74,10 @@ On seed 2, which was not used for tuning:
 | `AudioLimit` | 25 | 55 |
 | The same, with a later congestion controller | 2 | 88 |
 
+On seed 3, with later changes to routing too, the two columns fell from 434 and 712 to 4 and 2.
+`scenarios/extra/churn_behind_bottleneck.toml` is one of the capped scenarios; it refused 42 to 96 calls before, and none
+on 12 seeds now. Its audio is as bad with the refusals as without (43% and 41% bad windows).
+
 Most of what remains on seed 1 is refused while the trunks do shed audio, so that a new call would get none.
 
 ## Detours

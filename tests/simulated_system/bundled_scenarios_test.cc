@@ -29,7 +29,8 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
                                          "overload", "overload_burst", "region_loss"),
                          [](const auto& info) { return info.param; });
 
-INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario, testing::Values("extra/region_without_relays"));
+INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
+                         testing::Values("extra/churn_behind_bottleneck", "extra/region_without_relays"));
 
 TEST(FaultSearch, FirstSeedsBreakNoPromise) {
   const TemporaryDirectory directory;
