@@ -24,6 +24,10 @@ constexpr std::array<Duration, 2> kRepeatDelays{10ms, 3ms};
 // a retransmission can still be in time.
 constexpr Duration kGapMemory = 2s;
 constexpr Duration kMaxReportedSilence = 250ms;
+// A link with longer silences carries no media, whose audio comes every 20 ms.
+constexpr Duration kMaxUsualSilence = 60ms;
+// A trunk's batches are 1 ms apart, and somewhat more after a late wake-up.
+constexpr Duration kMinSilenceReportInterval = 4ms;
 
 // Lists window from its end down to required_floor, and further while there are fewer than min_count ranges.
 void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_t min_count, RangeList& ranges) {
@@ -50,9 +54,12 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
   const uint64_t expected_number = received_.get_end();
   received_.insert_number(now, number);
   lowest_reported_[ack_index_] = std::min(lowest_reported_[ack_index_], number);
-  if (number >= expected_number) largest_arrival_time_ = now;
   if (number > expected_number) last_gap_time_ = now;
-  if (now - last_gap_time_ < kGapMemory) silence_report_end_time_ = now + kMaxReportedSilence;
+  if (number >= expected_number) {
+    if (now - last_gap_time_ < kGapMemory) record_silence(now);
+    largest_arrival_time_ = now;
+    schedule_silence_report(now);
+  }
   ++unreported_count_;
   if ((flags & kAckEliciting) == 0) return;
 
@@ -71,6 +78,17 @@ void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
 
 void AckTracker::schedule_prompt_ack(Instant now) { ack_time_ = std::min(ack_time_, now + prompt_delay_); }
 
+void AckTracker::record_silence(Instant now) {
+  const Duration silence = std::min(now - largest_arrival_time_, kMaxReportedSilence);
+  usual_silence_ += (silence - usual_silence_) * silence.count() / (2 * kMaxReportedSilence).count();
+  if (usual_silence_ < kMaxUsualSilence) silence_report_end_time_ = now + kMaxReportedSilence;
+}
+
+void AckTracker::schedule_silence_report(Instant now) {
+  const Instant time = now + std::max(2 * usual_silence_, kMinSilenceReportInterval);
+  silence_report_time_ = time < silence_report_end_time_ ? time : kNever;
+}
+
 uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& writer) {
   AckFrame frame;
   frame.arrival_timestamp = static_cast<uint32_t>(largest_arrival_time_.time_since_epoch().count());
@@ -86,6 +104,7 @@ uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& wri
   unreported_count_ = 0;
   repeat_count_ = loss_fraction >= kRepeatLossFraction && repeat_count_ > 0 ? repeat_count_ - 1 : 0;
   ack_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
+  schedule_silence_report(now);
   return write_ack_frame(writer, frame);
 }
 

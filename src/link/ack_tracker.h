@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "link/frames.h"
 #include "link/link_config.h"
 #include "link/sequence_window.h"
@@ -19,7 +21,7 @@ class AckTracker {
   void record_recovered_datagram(Instant now, uint64_t number);
 
   // When an acknowledgement must be sent even without other traffic.
-  Instant get_ack_time() const { return ack_time_; }
+  Instant get_ack_time() const { return std::min(ack_time_, silence_report_time_); }
   // Whether a datagram that is sent anyway should carry an acknowledgement.
   bool has_unreported_state(Instant now) const {
     return unreported_count_ > 0 || repeat_count_ > 0 || now < silence_report_end_time_;
@@ -33,6 +35,8 @@ class AckTracker {
   static constexpr size_t kRedundantAckCount = 8;
 
   void schedule_prompt_ack(Instant now);
+  void record_silence(Instant now);
+  void schedule_silence_report(Instant now);
 
   SequenceWindow received_;
   // Created by the first recovery.
@@ -41,8 +45,12 @@ class AckTracker {
   Instant largest_arrival_time_;
   Instant ack_time_ = kNever;
   Instant last_gap_time_ = kDistantPast;
+  // The mean time between arrivals, weighted by its length.
+  Duration usual_silence_{};
   // Until this time, an acknowledgement with nothing new is useful too: its hold time reports an outage in progress.
   Instant silence_report_end_time_ = kDistantPast;
+  // When such a report is due if no other traffic carries one.
+  Instant silence_report_time_ = kNever;
   // For each recent acknowledgement, the lowest number that it was the first to report on.
   std::array<uint64_t, kRedundantAckCount + 1> lowest_reported_;
   uint32_t unreported_count_ = 0;

@@ -180,11 +180,13 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   if (probe_pacer_.is_active()) send_padding(now, sink);
 }
 
-bool LinkSender::is_outage_likely() const {
+bool LinkSender::is_outage_possible() const {
   // A policer that has run out of tokens looks the same, and repeats would prolong that.
-  return policy_.expects_outages() && !controller_.is_policed() &&
+  return policy_.has_had_outages() && !controller_.is_policed() &&
          liveness_.get_timeout_count() <= kMaxOutageRepeatCount;
 }
+
+bool LinkSender::is_outage_likely() const { return policy_.expects_outages() && is_outage_possible(); }
 
 void LinkSender::update_pacing(Instant now) {
   controller_.update_state(now, paced_backlog_bytes_);
@@ -224,7 +226,8 @@ void LinkSender::run_probe_timers(Instant now) {
   const uint32_t timeout_count = liveness_.get_timeout_count();
   if (liveness_.take_probe(now)) owes_probe_ = true;
   if (liveness_.get_timeout_count() > timeout_count && is_repairable() && tuning_.uses_retransmission) {
-    const bool is_outage = is_outage_likely();
+    // Long outages are too rare to keep the loss estimate up, so an earlier one suffices unless the link is full.
+    const bool is_outage = is_outage_likely() || (is_outage_possible() && !controller_.get_capacity());
     if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {

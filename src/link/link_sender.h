@@ -53,6 +53,7 @@ class LinkSender {
   void apply_feedback(Instant now);
   void update_repair_conditions();
   bool detects_outage_losses() const;
+  bool is_outage_possible() const;
   bool is_outage_likely() const;
   void update_pacing(Instant now);
   void update_rates(Instant now);

@@ -54,8 +54,10 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
 }
 
+bool RepairPolicy::has_had_outages() const { return conditions_.burst_duration >= kMinOutageDuration; }
+
 bool RepairPolicy::expects_outages() const {
-  return conditions_.audio_loss_fraction >= kMinOutageLoss && conditions_.burst_duration >= kMinOutageDuration;
+  return conditions_.audio_loss_fraction >= kMinOutageLoss && has_had_outages();
 }
 
 void RepairPolicy::finish_rate_interval(Duration elapsed) {

@@ -44,6 +44,8 @@ class RepairPolicy {
   void set_conditions(const RepairConditions& conditions);
   const RepairConditions& get_conditions() const { return conditions_; }
   bool has_loss() const { return profile_.loss_level > 0; }
+  // Whether the latest losses, however old, came in outages long enough for a timeout to notice.
+  bool has_had_outages() const;
   // Whether a missing acknowledgement probably means an outage that will end soon. Audio is then repeated until it is
   // acknowledged, because waiting for a report of its loss would add a round trip to the outage.
   bool expects_outages() const;

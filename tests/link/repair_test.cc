@@ -69,6 +69,14 @@ TEST(LinkRepair, VideoLostInAnOutageIsRetransmittedBeforeItsEndIsReported) {
   EXPECT_LT(latency, 165ms);
 }
 
+TEST(LinkRepair, OutagesAreReportedWithoutReverseMedia) {
+  LinkChain chain(make_four_hops("loss_percent = 15\nburst_ms = 10"));
+  chain.add_flows(8, kThreeLayers, kForward);
+  run_and_drain(chain, 40s);
+  // Reports that only ride on other traffic deliver 99.1%.
+  EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 3s), 99.25);
+}
+
 TEST(LinkRepair, RepeatAfterATimeoutDoesNotDelayTheRetransmission) {
   // The slack holds two rounds. Waiting for the outcome of a repeat would leave none for the second hop.
   LinkChain chain(
