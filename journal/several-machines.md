@@ -9,7 +9,7 @@ checker decides a 400 ms deadline, and no agent or remote shell is allowed.
 |---|---|---|
 | Where do callers run? | Both callers of a call on one machine, so no clock error enters any latency. | With their regions' relays: every latency would carry the clock error, and `violations.late` could not be exact. |
 | Where do relays run? | Round robin. | Whole regions per machine hides the real network better, but the first of 40 Zipf regions has 23% of the calls. |
-| Who applies a cap? | One machine per link direction, at the price of a second tunnel hop. | A share of the cap per machine would punish the uneven splits that routing is meant to find. |
+| Who applies a cap? | One machine per link direction, at the price of a second tunnel hop; large caps are divided by offered rate (below). | A fixed share of the cap per machine would punish the uneven splits that routing is meant to find. |
 | Tunnel | TCP: no loss or reordering of its own, and any MTU. | UDP would need fragmentation, and its losses would invalidate runs. |
 | Coordination | Every launcher runs the same steps; machine 0 stores values that the others put and get. | A coordinator that sends commands is an agent. |
 | `control-leader` | Machine 0 chooses and publishes the index. | Each machine looking for itself can kill two leaders: the second looks after the first has acted. |
@@ -61,3 +61,43 @@ The 60-machine collapse suggested that copies of copies multiply when every hop 
 branch changed nothing in a simulation of 24 relays that each pause for 80 to 250 ms in turn (3.442 against 3.440 wire
 bytes per payload byte, audio 99.32% against 99.26%), so it was not kept. The cause of the collapse under CPU starvation is
 not known beyond the path searches.
+
+## Second round: the causes of the two invalid runs
+
+| Cause | Change |
+|---|---|
+| Each of 110 machines opened up to 64 connections to each control node, and the emulator needs two descriptors for one. A request's timeout ran while it waited for a connection, so the burst closed and reopened them all, and each new one was looked up in `/proc`. | 1,024 connections over all machines. Requests wait outside their timeout, and the backend is recognised by its address. The scenario ramps its admissions over 8 s. |
+| Each of 4 workers had a tunnel to each machine, in each direction. These VMs' network is a user-space tunnel that cost 0.3 to 0.6 cores at 4,000 to 9,000 packets/s. | One connection per pair of machines, so that acknowledgements ride on data, and a hold of half the delay instead of a quarter. With 14 peers a machine sent 2,500 packets/s. |
+| With calls dealt in turn, every tunnel carries access traffic, so packets per machine grow with the number of machines. | The role `attached-callers`: a call is played where its primary relay runs. |
+| One machine carried all traffic of a capped link. | Caps from 150 Mbit/s are divided by offered rate. |
+
+The changes went in together, so their separate gains are not known.
+
+### Dividing a cap
+
+| Option | Verdict |
+|---|---|
+| Send only each datagram's size and time to one machine, and wait for its verdict | Exact, but two more tunnel crossings do not fit in a 20 ms link. Not built. |
+| One fluid model of the queue on every machine | Its loss is independent of size, whereas a real full queue favours small datagrams, and the relays use that. Not built. |
+| Each machine runs the real queue with a part of the capacity, in proportion to its offered rate | Built. |
+
+60 calls of 2.5 Mbit/s over a cap of 100 Mbit/s, real processes, two runs each, alternating:
+
+| | video1 on time | video2 on time | Audio latency p99, ms |
+|---|---|---|---|
+| One queue, one machine | 93.8%, 97.9% | 20.1%, 21.3% | 73.8, 69.2 |
+| Divided among 4 namespaces | 85.0%, 79.8% | 24.0%, 25.7% | 74.6, 75.1 |
+
+A key frame drains more slowly through a quarter of the capacity, and we take that to be the cause of the difference. So the
+threshold moved from 100 to 150 Mbit/s, and smaller caps stay exact.
+
+### Rehearsals
+
+herding_audio scaled down, at the density of the full run on 512 cores. Both were invalid.
+
+| Machines | Callers | Audio on time | Emulator lateness p99 | Cores per 1,000 callers |
+|---|---|---|---|---|
+| 14 of 2 cores, calls dealt in turn; 9 to 22% steal | 3,500 | 8.4% | 3,076 ms | Saturated |
+| 4 of 8 cores with `attached-callers`, and 3 for transit | 4,000 | 84.3% | 490 ms | Load generator 2.0 to 2.6, emulator 1.6 to 1.8, relay 1.0, the VMs' network 0.5 |
+
+The lab costs nearly four times as much as the relays that it measures.
