@@ -19,6 +19,10 @@ constexpr Duration kMaxPaddingDuration = 10ms;
 // So would one of media, and a short queue would drop it. The minimum keeps the headers under an eighth.
 constexpr Duration kMaxPacedDuration = 15ms;
 constexpr size_t kMinPacedSize = 500;
+// A datagram that exceeds a policer's bucket is dropped whenever another link has just sent, and blocks the others in
+// turn. The minimum holds one audio packet.
+constexpr Duration kMaxPolicedDuration = 4ms;
+constexpr size_t kMinPolicedSize = 280;
 
 }  // namespace
 
@@ -29,8 +33,10 @@ size_t LinkSender::get_max_datagram_size() const {
 
 size_t LinkSender::get_paced_datagram_size() const {
   if (!pacer_.is_active()) return get_max_datagram_size();
-  const auto size = static_cast<size_t>(pacer_.get_rate().get_bytes_in(kMaxPacedDuration));
-  return std::min(get_max_datagram_size(), std::max(size, kMinPacedSize));
+  const bool is_policed = controller_.is_policed();
+  const auto size =
+      static_cast<size_t>(pacer_.get_rate().get_bytes_in(is_policed ? kMaxPolicedDuration : kMaxPacedDuration));
+  return std::min(get_max_datagram_size(), std::max(size, is_policed ? kMinPolicedSize : kMinPacedSize));
 }
 
 bool LinkSender::is_splitting_preferred() const {
@@ -99,7 +105,7 @@ void LinkSender::send_padding(Instant now, DatagramSink& sink) {
       send_chunks(now, kAllQueues, sink);
       continue;
     }
-    OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+    OpenDatagram datagram = open_datagram(sink, get_paced_datagram_size());
     datagram.flags |= kAckEliciting;
     datagram.padding_size = std::min(datagram.writer.get_remaining_size(),
                                      static_cast<size_t>(probe_pacer_.get_rate().get_bytes_in(kMaxPaddingDuration)));

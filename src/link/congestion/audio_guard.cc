@@ -7,7 +7,7 @@ namespace {
 
 // Protected audio and its retransmissions may use these multiples of its rate: usually, while a long queue drains, and
 // in a stall, where the multiple applies to its cost.
-constexpr double kHeadroom = 1.8;
+constexpr double kHeadroom = 2.4;
 constexpr double kDrainingHeadroom = 1.3;
 constexpr double kStalledHeadroom = 2.5;
 constexpr DataRate kControlRate = DataRate::from_kbit_s(30);  // Control messages and acknowledgements.

@@ -31,10 +31,13 @@ constexpr double kMinRoundRatio = 0.6;
 // Throughputs further apart than this ratio are from before and after a change of capacity.
 constexpr double kChangeRatio = 1.35;
 
-constexpr double kMaxReducedRatio = 0.93;  // Half of the smallest reduction.
 // Behind a bottleneck: the 15% that repair is designed for, and a margin for small samples.
 constexpr double kMaxQuicklyAcceptedLoss = 0.22;
+// A link that sends less than this share of its usual rate has paused its video.
+constexpr double kMaxPausedShare = 0.5;
+
 constexpr double kMinLossFall = 0.03;
+constexpr double kMinExplainedShare = 0.5;  // Other links through the bottleneck may slow down more than this one.
 // In standard deviations: what shows that a bottleneck exists, and that a known one is still overloaded.
 constexpr double kConfirmingScore = 3.3;
 constexpr double kSupportingScore = 2.2;
@@ -45,14 +48,17 @@ constexpr Duration kShortTestTime = 500ms;
 constexpr Duration kSharedTestTime = 1200ms;
 constexpr Duration kFullQueueTestTime = 3s;
 
-// The fall of the loss fraction from before to after, in standard deviations.
+// The fall of the loss fraction from before to after in standard deviations, or zero if the fall of the rate is too
+// small to explain it.
 double get_loss_fall_score(const DeliverySpan& before, const DeliverySpan& after) {
-  const double loss = (DeliverySpan(before) += after).get_loss_fraction();
-  const double variance =
-      loss * (1 - loss) *
-      (1 / std::max(before.get_datagram_count(), 1.0) + 1 / std::max(after.get_datagram_count(), 1.0));
   const double fall = before.get_loss_fraction() - after.get_loss_fraction();
-  return fall > kMinLossFall ? fall / std::sqrt(variance) : 0;
+  const double expected_fall = (1 - before.get_loss_fraction()) * (before.get_send_rate() / after.get_send_rate() - 1);
+  if (fall < kMinLossFall || expected_fall < fall * kMinExplainedShare) return 0;
+  const double loss = (DeliverySpan(before) += after).get_loss_fraction();
+  const double dispersion = std::max(before.get_loss_dispersion(), after.get_loss_dispersion());
+  const double inverse_count =
+      1 / std::max(before.get_datagram_count(), 1.0) + 1 / std::max(after.get_datagram_count(), 1.0);
+  return fall / std::sqrt(loss * (1 - loss) * dispersion * inverse_count);
 }
 
 }  // namespace
@@ -70,6 +76,10 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 }
 
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate) {
+  if (delay_.is_stall_end() && !has_excess_loss(signal_span_)) {
+    is_confirmed_ = has_lossy_queue_ = false;
+    return Outcome::kTransient;
+  }
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
     if (residual_span_.feedback_count == 0) response_queue_delay_ = delay_.get_smoothed_queue_delay();
@@ -143,18 +153,21 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span) {
 
 void Backoff::evaluate_signal() {
   capacity_span_ = reference_span_ = signal_span_;
-  throughput_ = get_capacity();
   const bool has_loss = has_excess_loss(signal_span_);
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
   has_lossy_queue_ = has_lossy_queue_ || (has_loss && delay_.is_elevated());
   is_confirmed_ = is_confirmed_ || delay_.has_grown_from(initial_delay_) || size_bias_.get_score() > kConfirmingScore;
-  // Without growth or loss, the span may merely lie between two video frames.
-  if (!is_probable() && !has_loss && delay_.get_queue_delay() < kLongQueueDelay) {
-    throughput_ = min_capacity_ = std::max(throughput_, context_.usual_rate);
-  } else {
-    min_capacity_ = {};
-    throughput_ = get_capacity();
+  min_capacity_ = {};
+  if (!has_loss && signal_span_.get_send_rate() < context_.usual_rate * kMaxPausedShare) {
+    // Video was waiting, so the span measures the bottleneck only if it arrived from a draining queue.
+    const bool is_draining = signal_span_.arrival_duration < signal_span_.send_duration * 3 / 4;
+    min_capacity_ = is_draining ? std::min(signal_span_.get_arrival_rate(), context_.usual_rate)
+                                : context_.usual_rate * kMaxPacingGain;
+  } else if (!is_probable() && !has_loss && delay_.get_queue_delay() < kLongQueueDelay) {
+    // Without growth or loss, the span may merely lie between two video frames.
+    min_capacity_ = context_.usual_rate;
   }
+  throughput_ = get_capacity();
 }
 
 bool Backoff::has_excess_loss(const DeliverySpan& span) const {
@@ -180,8 +193,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
   const bool has_size_bias = size_bias_.get_score() > score;
 
   const bool had_loss = has_excess_loss(reference_span_);
-  const bool was_reduced = residual_span_.get_send_rate() < reference_span_.get_send_rate() * kMaxReducedRatio;
-  const bool has_loss_fallen = had_loss && was_reduced && get_loss_fall_score(reference_span_, residual_span_) > score;
+  const bool has_loss_fallen = had_loss && get_loss_fall_score(reference_span_, residual_span_) > score;
   const bool has_loss = has_excess_loss(residual_span_) ||
                         (had_loss && residual_span_.get_loss_fraction() >
                                          (reference_span_.get_loss_fraction() + context_.random_loss_fraction) / 2);
@@ -199,7 +211,10 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
   if (has_loss_fallen) saturation_rate_ = reference_span_.get_throughput(0);
   is_confirmed_ =
       is_confirmed_ || has_size_bias || has_delay_fallen || has_delay_risen || (has_loss_fallen && is_fall_conclusive);
-  if (!has_queue && !has_loss) return had_loss || is_confirmed_ ? Outcome::kRelieved : Outcome::kTransient;
+  if (!has_queue && !has_loss) {
+    is_confirmed_ = is_probable();
+    return had_loss || is_confirmed_ ? Outcome::kRelieved : Outcome::kTransient;
+  }
 
   const bool is_saturated = is_confirmed_ && saturation_rate_ && *saturation_rate_ < audio_rate;
   const bool is_full_queue = has_queue && is_probable() && !has_delay_fallen;

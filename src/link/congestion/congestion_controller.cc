@@ -47,6 +47,8 @@ constexpr Duration kFormerRateMemory = 60s;
 // probe goal plus what drains its backlog in kSmoothingDrainTime.
 constexpr Duration kPolicerMemory = 60s;
 constexpr Duration kSmoothingDrainTime = 200ms;
+// Of the usual rate. A backlog this small may leave at once.
+constexpr Duration kResumedBacklog = 20ms;
 
 // One key frame, but between 30 and 120 ms of the capacity.
 double get_tolerated_backlog(DataRate capacity) {
@@ -81,7 +83,10 @@ class CongestionController::Implementation {
       span = outages_.filter_span(now, *span, feedback.burst_duration, !is_trunk_ && is_policed_ && capacity_);
     }
     stall_.record_feedback(now, feedback);
-    delay_.add_sample(feedback, *span, tolerance_.delay);
+    // The pause drains a full queue before its delay could add up to the usual area.
+    const DelayTolerance tolerance{tolerance_.delay.threshold,
+                                   is_resuming_ && span->lost_count > 0 ? 0 : tolerance_.delay.area_ms2};
+    delay_.add_sample(feedback, *span, tolerance, std::max(usual_rate_, capacity_.value_or(DataRate())));
     if (is_trunk_ && has_size_bias) queue_length_.record_overflow(now, delay_);
     if (backoff_)
       return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, audio_.get_protected_rate()));
@@ -114,9 +119,11 @@ class CongestionController::Implementation {
     min_queued_bytes_ = std::min(min_queued_bytes_, queued_bytes);
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
-    stall_duration_ = stall_.get_stall_duration(now, delay_.get_noise_margin());
+    stall_duration_ = stall_.get_stall_duration(now, delay_.get_jitter_margin());
     // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
     is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kLongStall : 0us);
+    is_resuming_ = is_stalled_ ? is_resuming_ || stall_.is_lagging()
+                               : is_resuming_ && queued_bytes > usual_rate_.get_bytes_in(kResumedBacklog);
   }
 
   std::optional<DataRate> get_pacing_rate() const {
@@ -124,6 +131,7 @@ class CongestionController::Implementation {
     if (backoff_) return backoff_->get_pacing_rate();
     if (capacity_) return std::max(*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate());
     if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+    if (is_resuming_) return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
     return std::nullopt;
   }
 
@@ -258,6 +266,7 @@ class CongestionController::Implementation {
       if (delay_.is_elevated()) delay_.raise_base_delay();
     }
     backoff_.reset();
+    is_resuming_ = outcome != Backoff::Outcome::kIndependent;
     delay_.restart_period();
     backoff_end_time_ = now;
     failed_probe_count_ = 0;
@@ -359,6 +368,8 @@ class CongestionController::Implementation {
 
   const bool is_trunk_;
   bool is_stalled_ = false;
+  // Video waited for lagging acknowledgements, and its backlog has not drained yet.
+  bool is_resuming_ = false;
   bool is_policed_ = false;
   Random random_;
   SpanBuilder spans_;

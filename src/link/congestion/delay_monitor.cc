@@ -20,10 +20,17 @@ constexpr Duration kMinGrowth = 25ms;
 // A queue whose input is 0.3% off its rate changes by more than this within a window.
 constexpr Duration kMinimumWindow = 400ms;
 constexpr Duration kMaxConstantChange = 1ms;
+// A stall ends with a fall of the delay by at least this much, during which this multiple of the usual rate arrives.
+constexpr Duration kMinStallDelay = 15ms;
+constexpr double kMinReleaseRatio = 2;
+// Stalls raise the thresholds by at most this delay, which decays with this time constant.
+constexpr Duration kMaxStallDelay = 100ms;
+constexpr Duration kStallMemory = 4s;
 
 }  // namespace
 
-void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance) {
+void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance,
+                              DataRate usual_rate) {
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
   if (!has_sample_) delay_ = smoothed_delay_ = base_delay_ = delay;
   if (!has_sample_) window_min_delays_.fill(delay);
@@ -34,6 +41,7 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
     window_duration_ = 0us;
   }
   window_min_delays_[0] = std::min(window_min_delays_[0], delay);
+  update_stall_delay(delay, span, usual_rate);
   // The limit keeps a step or a growing queue from being learned as jitter.
   const Duration change = std::min(std::chrono::abs(delay - delay_), 2 * jitter_ + 2ms);
   jitter_ += (change - jitter_) / kJitterSmoothing;
@@ -57,6 +65,14 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
   const bool is_high = lower_delay - base_delay_ > std::max(kHighDelay, tolerance.threshold) + get_noise_margin();
   has_signal_ = (is_high || area_ms2_ >= tolerance.area_ms2) && elevated_span_.arrival_duration >= kMinSignalDuration &&
                 elevated_span_.feedback_count >= kMinSignalSampleCount;
+}
+
+void DelayMonitor::update_stall_delay(Duration delay, const DeliverySpan& span, DataRate usual_rate) {
+  stall_delay_ -= stall_delay_ * std::min(span.send_duration, kStallMemory).count() / kStallMemory.count();
+  is_stall_end_ = delay_ - delay >= std::max(kMinStallDelay, span.arrival_duration) &&
+                  span.delivered_bytes > kMinReleaseRatio * usual_rate.get_bytes_in(span.arrival_duration);
+  const Duration height = std::min(get_queue_delay(), kMaxStallDelay);
+  if (is_stall_end_ && height > stall_delay_) stall_delay_ += (height - stall_delay_) / 2;
 }
 
 void DelayMonitor::raise_base_delay() {

@@ -17,7 +17,9 @@ struct DelayTolerance {
 // Detects a queue from one-way delay. An elevated period is a run of samples above the threshold that do not fall.
 class DelayMonitor {
  public:
-  void add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance);
+  // usual_rate is what the link has been sending.
+  void add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance,
+                  DataRate usual_rate = {});
   // Accepts the present delay as the path's own.
   void raise_base_delay();
   // Does so if the delay has been constant, which a partly filled queue is not while this link sends below its
@@ -29,7 +31,11 @@ class DelayMonitor {
   // Averaged over 2 to 6 samples, the more the higher the jitter.
   Duration get_smoothed_queue_delay() const { return smoothed_delay_ - base_delay_; }
   // The change of delay that jitter alone rarely exceeds.
-  Duration get_noise_margin() const { return 3 * jitter_; }
+  Duration get_jitter_margin() const { return 3 * jitter_; }
+  // The same for jitter and the stalls of hosts.
+  Duration get_noise_margin() const { return std::max(get_jitter_margin(), stall_delay_); }
+  // The last sample ended a stall: its datagrams were held and then released at once, which no bottleneck does.
+  bool is_stall_end() const { return is_stall_end_; }
   // True once after the delay has fallen back from a raised base.
   bool take_base_reversal();
   bool is_elevated() const { return is_elevated_; }
@@ -41,14 +47,19 @@ class DelayMonitor {
   const DeliverySpan& get_elevated_span() const { return elevated_span_; }
 
  private:
+  void update_stall_delay(Duration delay, const DeliverySpan& span, DataRate usual_rate);
+
   bool has_sample_ = false;
   bool is_elevated_ = false;
   bool has_signal_ = false;
+  bool is_stall_end_ = false;
   Duration delay_{};
   Duration smoothed_delay_{};
   Duration base_delay_{};
   Duration reversal_delay_ = Duration::min();
   Duration jitter_{};
+  // The decaying average of the delays that stalls caused.
+  Duration stall_delay_{};
   Duration period_start_delay_{};
   Duration period_max_delay_{};
   // The least delay of each recent window, the current one first.

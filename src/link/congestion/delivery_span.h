@@ -25,6 +25,10 @@ struct DeliverySpan {
   double delivered_bytes = 0;
   double lost_bytes = 0;
   double squared_bytes = 0;
+  // Sums over the feedback of the products of its counts, from which get_loss_dispersion follows.
+  double lost_by_lost = 0;
+  double lost_by_delivered = 0;
+  double delivered_by_delivered = 0;
   Duration send_duration{};
   Duration arrival_duration{};
 
@@ -35,6 +39,9 @@ struct DeliverySpan {
     delivered_bytes += other.delivered_bytes;
     lost_bytes += other.lost_bytes;
     squared_bytes += other.squared_bytes;
+    lost_by_lost += other.lost_by_lost;
+    lost_by_delivered += other.lost_by_delivered;
+    delivered_by_delivered += other.delivered_by_delivered;
     send_duration += other.send_duration;
     arrival_duration += other.arrival_duration;
     return *this;
@@ -47,6 +54,9 @@ struct DeliverySpan {
     delivered_bytes *= factor;
     lost_bytes *= factor;
     squared_bytes *= factor;
+    lost_by_lost *= factor;
+    lost_by_delivered *= factor;
+    delivered_by_delivered *= factor;
     send_duration = from_seconds(to_seconds(send_duration) * factor);
     arrival_duration = from_seconds(to_seconds(arrival_duration) * factor);
   }
@@ -59,11 +69,23 @@ struct DeliverySpan {
     return DataRate::from_bytes(delivered_bytes + lost_bytes, std::max(send_duration, kMinDuration));
   }
 
+  DataRate get_arrival_rate() const {
+    return DataRate::from_bytes(delivered_bytes, std::max(arrival_duration, kMinDuration));
+  }
+
   // The rate that left the bottleneck. Random loss applies after it, so the datagrams lost that way count.
   DataRate get_throughput(double random_loss_fraction) const {
     const double byte_count =
         std::min(delivered_bytes / (1 - std::min(random_loss_fraction, kMaxRandomLoss)), delivered_bytes + lost_bytes);
     return DataRate::from_bytes(byte_count, std::max({send_duration, arrival_duration, kMinDuration}));
+  }
+
+  // The variance of the loss as a multiple of that of independent loss. Outages raise it; steady overload does not.
+  double get_loss_dispersion() const {
+    const double loss = get_loss_fraction();
+    const double deviation = (1 - loss) * (1 - loss) * lost_by_lost - 2 * loss * (1 - loss) * lost_by_delivered +
+                             loss * loss * delivered_by_delivered;
+    return std::max(deviation / std::max(lost_count * (1 - loss), 1.0), 1.0);
   }
 
   // By more than chance and a margin.

@@ -50,6 +50,7 @@ DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Du
   filtered.delivered_count = span.get_datagram_count() - filtered.lost_count;
   filtered.lost_bytes = slow_loss_ * byte_count;
   filtered.delivered_bytes = byte_count - filtered.lost_bytes;
+  filtered.lost_by_lost = filtered.lost_by_delivered = filtered.delivered_by_delivered = 0;
   return filtered;
 }
 

@@ -18,6 +18,9 @@ class SpanBuilder {
     pending_.squared_bytes += static_cast<double>(feedback.squared_bytes);
     if (feedback.delivered_datagrams == 0 || feedback.send_time < send_time_) return std::nullopt;
     pending_.feedback_count = 1;
+    pending_.lost_by_lost = pending_.lost_count * pending_.lost_count;
+    pending_.lost_by_delivered = pending_.lost_count * pending_.delivered_count;
+    pending_.delivered_by_delivered = pending_.delivered_count * pending_.delivered_count;
     if (send_time_ != kDistantPast) {
       pending_.send_duration = feedback.send_time - send_time_;
       pending_.arrival_duration = std::max(feedback.peer_arrival_time - arrival_time_, 0us);

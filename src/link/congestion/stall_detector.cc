@@ -1,5 +1,7 @@
 #include "link/congestion/stall_detector.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
@@ -24,9 +26,10 @@ void StallDetector::record_feedback(Instant now, const LinkFeedback& feedback) {
   const Duration lateness = has_feedback() && !is_idle_ ? get_lateness(now) : 0us;
   progress_time_ = std::max(progress_time_, feedback.send_time);
   is_idle_ = feedback.send_time >= send_time_;
-  is_lagging_ = has_feedback() && !is_idle_ && get_lateness(now) > get_timeout();
-  // Only the end of a delay shows that it was harmless.
-  if (!is_lagging_ && lateness > peak_lateness_) peak_lateness_ = std::min(lateness, max_timeout_);
+  const bool was_lagging = std::exchange(is_lagging_, has_feedback() && !is_idle_ && get_lateness(now) > get_timeout());
+  if (!is_lagging_) peak_lateness_ = std::clamp(lateness, peak_lateness_, max_timeout_);
+  // If the pause has drained a queue, that queue must be allowed to grow until it can be measured.
+  if (was_lagging && !is_lagging_) usual_lateness_ = peak_lateness_ = max_timeout_;
   if (now - window_start_time_ >= kWindow) {
     min_round_trip_times_ = {feedback.round_trip_time,
                              has_feedback() ? min_round_trip_times_[0] : feedback.round_trip_time};
