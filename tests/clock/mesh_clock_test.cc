@@ -290,7 +290,7 @@ TEST_F(MeshClockTest, RegionRebootsWithWrongWallClocks) {
     expect_bounds(11ms);
     for (size_t index : {1, 2}) nodes_[index].wall_error = error;
     for (size_t index : {1, 2}) reboot_node(index);
-    run_for(500ms, [&] { expect_true_time(); });
+    run_for(3s, [&] { expect_true_time(); });
     // The round trip with its jitter, and the neighbour's own width.
     run_for(150s, [&] { expect_bounds(std::min<Duration>(182ms, 4 * std::chrono::abs(error) + 30ms)); });
     for (Node& node : nodes_) node.wall_error = 0s;
@@ -312,6 +312,30 @@ TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
       westward_delay_ = 40ms;
       nodes_[1].wall_error = 0s;
     }
+  }
+}
+
+TEST_F(MeshClockTest, RouteChangeShortlyBeforeRebootCostsLittlePrecision) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(12s);
+  eastward_delay_ = 300ms;
+  run_for(5s);
+  reboot_node(1);
+  run_for(10s, [&] { expect_true_time(); });
+  // Four probes leave up to the 5 ms of jitter in the baseline, which counts four times.
+  expect_bounds(31ms);
+}
+
+TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(10s);
+  nodes_[1].wall_error = -35ms;
+  westward_delay_ = 5ms;
+  eastward_delay_ = 330ms;
+  reboot_node(1);
+  for (Duration delay : {330ms, 330ms, 155ms, 120ms, 120ms}) {
+    eastward_delay_ = delay;
+    run_for(1s, [&] { expect_true_time(); });
   }
 }
 

@@ -32,6 +32,9 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                          testing::Values("extra/churn_behind_bottleneck", "extra/region_without_relays"));
 
+INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
+                         testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock"));
+
 TEST(FaultSearch, FirstSeedsBreakNoPromise) {
   const TemporaryDirectory directory;
   std::ostringstream output;

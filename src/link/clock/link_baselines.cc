@@ -9,13 +9,18 @@ namespace {
 constexpr Duration kBaselineLifetime = 1h;
 // Five times the neighbours of a relay in the largest mesh.
 constexpr size_t kMaxEntryCount = 256;
-constexpr size_t kEntryStateSize = sizeof(RelayId) + 1 + 6 * sizeof(int64_t);
+constexpr size_t kEntryStateSize = sizeof(RelayId) + 1 + 8 * sizeof(int64_t);
 
 }  // namespace
 
-void LinkBaselines::record_window(Instant now, RelayId neighbour, const OffsetInterval& window,
-                                  std::optional<Duration> local_estimate) {
-  Entry& entry = entries_[neighbour] = {.baseline = {window}, .contact_time = now};
+void LinkBaselines::record_claim(Instant now, RelayId neighbour, const NeighbourClaim& claim,
+                                 std::optional<Duration> local_estimate) {
+  const OffsetInterval& window = claim.estimate_window;
+  const OffsetInterval& recent_window = claim.recent_estimate_window;
+  Entry& entry =
+      entries_[neighbour] = {.baseline = {window},
+                             .recent_changes = {recent_window.min - window.min, recent_window.max - window.max},
+                             .contact_time = now};
   if (local_estimate) entry.delays = window.shift_by(-*local_estimate);
   if (entries_.size() <= kMaxEntryCount) return;
   entries_.erase(std::min_element(entries_.begin(), entries_.end(), [](const auto& first, const auto& second) {
@@ -38,7 +43,7 @@ void LinkBaselines::add_drift(Duration distance) {
   }
 }
 
-std::optional<LinkBaseline> LinkBaselines::find_baseline(Instant now, RelayId neighbour) {
+std::optional<LinkBaseline> LinkBaselines::find_baseline(Instant now, RelayId neighbour, Duration round_trip_time) {
   const auto entry = entries_.find(neighbour);
   if (entry == entries_.end()) return std::nullopt;
   if (now - entry->second.contact_time > kBaselineLifetime) {
@@ -46,7 +51,13 @@ std::optional<LinkBaseline> LinkBaselines::find_baseline(Instant now, RelayId ne
     return std::nullopt;
   }
   entry->second.contact_time = now;
-  return entry->second.baseline;
+  LinkBaseline baseline = entry->second.baseline;
+  const OffsetInterval recent_window = baseline.window + entry->second.recent_changes;
+  if (std::chrono::abs(recent_window.get_width() - round_trip_time) <
+      std::chrono::abs(baseline.window.get_width() - round_trip_time)) {
+    baseline.window = recent_window;
+  }
+  return baseline;
 }
 
 size_t LinkBaselines::get_state_size() const { return sizeof(uint16_t) + entries_.size() * kEntryStateSize; }
@@ -57,6 +68,7 @@ void LinkBaselines::write_state(ByteWriter& writer) const {
     writer.write<RelayId>(neighbour);
     write_interval(writer, entry.baseline.window);
     write_duration(writer, entry.baseline.drift);
+    write_interval(writer, entry.recent_changes);
     write_duration(writer, entry.contact_time.time_since_epoch());
     writer.write<uint8_t>(entry.delays ? 1 : 0);
     write_interval(writer, entry.delays.value_or(OffsetInterval{}));
@@ -69,6 +81,7 @@ void LinkBaselines::read_state(ByteReader& reader) {
   for (size_t index = 0; index < entry_count; ++index) {
     Entry& entry = entries_[reader.read<RelayId>()];
     entry.baseline = {read_interval(reader), read_duration(reader)};
+    entry.recent_changes = read_interval(reader);
     entry.contact_time = Instant{read_duration(reader)};
     const bool has_delays = reader.read<uint8_t>() != 0;
     const OffsetInterval delays = read_interval(reader);

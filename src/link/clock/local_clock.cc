@@ -96,8 +96,8 @@ void LocalClock::check_wall_clock(const NeighbourClaim& claim, bool has_heard_ne
   if (trusts_wall_clock_) return;
   if (!interval_.contains(wall_offset_)) is_wall_clock_refuted_ = true;
   Duration margin;
+  if (claim.has_baseline) may_assume_wall_clock_ = false;
   if (claim.recovered_estimates) {
-    may_assume_wall_clock_ = false;
     const OffsetInterval& estimates = *claim.recovered_estimates;
     const Duration delay_change = std::max(estimates.max - wall_offset_, wall_offset_ - estimates.min);
     margin = kDelayChangeFactor * delay_change + claim.baseline_drift;

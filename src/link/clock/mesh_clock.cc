@@ -63,7 +63,9 @@ class MeshClock::Implementation {
                                      .scale_age = get_scale_age(now),
                                      .is_precise = local_.is_precise() && !local_.has_lost_synchronization(),
                                      .is_synchronized = local_.is_synchronized()});
-    if (!is_precise_on_local_scale(now, neighbour.get_claim(now))) probe.baseline = baselines_.find_baseline(now, id);
+    if (const std::optional<NeighbourClaim> claim = neighbour.get_claim(now); !is_precise_on_local_scale(now, claim)) {
+      probe.baseline = baselines_.find_baseline(now, id, claim ? claim->estimate_window.get_width() : 0us);
+    }
     write_clock_probe(writer, probe);
   }
 
@@ -74,8 +76,8 @@ class MeshClock::Implementation {
     compare_with_neighbours(now);
     const std::optional<NeighbourClaim> claim = neighbours_[id].get_claim(now);
     if (claim && is_precise_on_local_scale(now, claim)) {
-      baselines_.record_window(now, id, claim->estimate_window,
-                               local_.is_precise() ? std::optional(local_.get_estimate()) : std::nullopt);
+      baselines_.record_claim(now, id, *claim,
+                              local_.is_precise() ? std::optional(local_.get_estimate()) : std::nullopt);
     }
     return probe->requests_reply;
   }
@@ -158,7 +160,7 @@ class MeshClock::Implementation {
     // Any baseline takes precedence over the assumption that the wall clock is correct.
     for (const bool has_baseline : {true, false}) {
       for (const NeighbourClaim& claim : claims_) {
-        if (claim.recovered_estimates.has_value() == has_baseline) local_.check_wall_clock(claim, is_startup_complete_);
+        if (claim.has_baseline == has_baseline) local_.check_wall_clock(claim, is_startup_complete_);
       }
     }
     resolve_lasting_dispute(now);

@@ -13,9 +13,13 @@ struct NeighbourClaim : ClockClaim {
   Duration source_width{};
   // From the estimate minus the incoming delay to the estimate plus the outgoing delay.
   OffsetInterval estimate_window;
+  // The same from the last few exchanges alone. It is wider after the route has lengthened.
+  OffsetInterval recent_estimate_window;
   // The estimate changed by over a millisecond from the previous claim, or there was none.
   bool has_moved = true;
+  bool has_baseline = false;
   // By the neighbour's baseline: the local estimate if the outgoing delay is unchanged, and if the incoming one is.
+  // Absent until the delays have been measured twice.
   std::optional<OffsetInterval> recovered_estimates;
   Duration baseline_drift{};
 };
@@ -32,6 +36,8 @@ class NeighbourClock {
   double get_forward_delay_share(Duration local_estimate) const;
 
  private:
+  // From the fastest recent probe in each direction, since one that was queued says nothing of the path.
+  OffsetInterval get_recent_offset() const;
   bool has_recent_exchange(Instant now) const;
 
   Instant first_send_time_ = kNever;
@@ -40,6 +46,9 @@ class NeighbourClock {
   // The neighbour's monotonic clock minus the local one: filtered, and from each of the newest exchanges.
   OffsetFilter offset_filter_;
   std::array<OffsetInterval, 4> recent_offsets_{};
+  // The filter's interval at two exchanges, the newer first, that were at least kMinSnapshotInterval apart.
+  std::array<std::optional<OffsetInterval>, 2> offset_snapshots_;
+  Instant snapshot_time_ = kDistantPast;
   // The start of the newest exchange, which precedes claim_.
   Instant exchange_time_ = kDistantPast;
   std::optional<ClockClaim> claim_;
