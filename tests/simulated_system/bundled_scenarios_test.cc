@@ -4,6 +4,7 @@
 
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
+#include "lab/simulator/search/scenario_generator.h"
 #include "lab/simulator/simulation.h"
 #include "support/temporary_directory.h"
 
@@ -34,6 +35,14 @@ INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock"));
+
+TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::string text = generate_scenario(seed, true);
+    EXPECT_TRUE(text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
+    EXPECT_EQ(Simulation(parse_scenario(text, "seed.toml"), 1).finish_run().at("violations").at("late"), 0) << seed;
+  }
+}
 
 TEST(FaultSearch, FirstSeedsBreakNoPromise) {
   const TemporaryDirectory directory;
