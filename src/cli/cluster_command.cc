@@ -26,7 +26,10 @@ void register_run(Command command) {
                      "For several machines: IP[:PORT][/ROLE+ROLE] of each, separated by commas");
   command.add_option("--machine-index", options->machine_index,
                      "This machine's index in --machines; 0 writes the report");
-  command.add_flag("--bypass-emulator", options->bypasses_emulator, "For benchmarks: send datagrams directly over loopback, without link conditions");
+  command.add_flag("--multiplex-callers", options->multiplexes_callers,
+                   "For thousands of callers: share streams to the emulator instead of one socket each");
+  command.add_flag("--bypass-emulator", options->bypasses_emulator,
+                   "For benchmarks: send datagrams directly over loopback, without link conditions");
   command.set_action([options, machines] {
     options->machines = absl::StrSplit(*machines, ',', absl::SkipEmpty());
     return run_scenario(*options);

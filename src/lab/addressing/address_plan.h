@@ -21,6 +21,7 @@ inline constexpr uint16_t kLabEtcdClientPort = 15704;
 inline constexpr uint16_t kLabEtcdPeerPort = 15705;
 inline constexpr uint16_t kLabEmulatorPort = 15706;
 inline constexpr uint16_t kLabLauncherPort = 15707;
+inline constexpr uint16_t kLabCallerStreamPort = 15708;
 
 // Nodes are numbered relays first, in scenario order, then control nodes.
 class AddressPlan {
@@ -44,6 +45,9 @@ class AddressPlan {
   }
 
   std::optional<size_t> find_node_by_listen_ip(const IpAddress& ip) const { return find_index(ip, kListenOffset); }
+  std::optional<size_t> find_node_by_advertised_ip(const IpAddress& ip) const {
+    return find_index(ip, kAdvertisedOffset);
+  }
   std::optional<size_t> find_region_by_caller_ip(const IpAddress& ip) const { return find_index(ip, kRegionOffset); }
 
  private:

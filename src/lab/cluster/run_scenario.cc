@@ -53,8 +53,8 @@ void gather_records(Cluster& cluster, RunRecord& record) {
 }  // namespace
 
 int run_scenario(const ClusterOptions& options) {
-  if (options.bypasses_emulator && !options.machines.empty()) {
-    throw InputError("--bypass-emulator cannot be combined with --machines");
+  if (options.bypasses_emulator && (!options.machines.empty() || options.multiplexes_callers)) {
+    throw InputError("--bypass-emulator cannot be combined with --machines or --multiplex-callers");
   }
   InterruptibleWaiter waiter;
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
@@ -70,6 +70,9 @@ int run_scenario(const ClusterOptions& options) {
     const auto shares = session.get_cluster().get_machines().gather_values("results", share.dump());
     gather_records(session.get_cluster(), results.record);
     merge_machine_results(shares, wire, results);
+    if (options.multiplexes_callers) {
+      results.notes.emplace_back("Callers ran the SDK's protocol code without its sockets and C API.");
+    }
     if (options.bypasses_emulator) {
       results.wire = nullptr;
       results.notes.emplace_back(

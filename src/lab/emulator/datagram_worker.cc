@@ -67,12 +67,13 @@ bool is_valid_peer(const Peer& peer, const EmulatorContext& context) {
 }  // namespace
 
 DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
-                               Poller& poller)
+                               CallerStreamSet& caller_streams, Poller& poller)
     : index_(index),
       context_(context),
       local_machine_(context.config.machines.get_local_index()),
       ports_(ports),
       tunnels_(tunnels),
+      caller_streams_(caller_streams),
       poller_(poller),
       shard_(context.model),
       random_(combine_hashes(context.scenario.seed, uint64_t{local_machine_} << 32 | index)),
@@ -87,7 +88,8 @@ void DatagramWorker::stop_thread() {
 }
 
 uint64_t DatagramWorker::count_send_drops() const {
-  return send_batch_.get_counters().dropped_datagrams + (index_ == 0 ? tunnels_.get_overflow_count() : 0);
+  return send_batch_.get_counters().dropped_datagrams +
+         (index_ == 0 ? tunnels_.get_overflow_count() + caller_streams_.get_overflow_count() : 0);
 }
 
 ToolHealth DatagramWorker::get_health() const {
@@ -155,6 +157,17 @@ void DatagramWorker::handle_event(PollTarget& target) {
       if (tunnel.stream.has_failed()) poller_.remove_fd(tunnel.stream.get_fd());
       break;
     }
+    case PollTarget::Kind::kCallerStreamListener:
+      caller_streams_.accept_connection();
+      break;
+    case PollTarget::Kind::kCallerStream: {
+      CallerStream& callers = static_cast<CallerStream&>(target);
+      callers.stream.read_records<CallerStreamHeader>([&](const CallerStreamHeader& header, Bytes payload) {
+        receive_from_caller_stream(callers.index, header, payload);
+      });
+      if (callers.stream.has_failed()) poller_.remove_fd(callers.stream.get_fd());
+      break;
+    }
     case PollTarget::Kind::kStopEvent:
       is_stopping_ = true;
       break;
@@ -170,27 +183,39 @@ void DatagramWorker::receive_datagrams(PortSocket& socket) {
     for (const ReceivedDatagram& datagram : datagrams) {
       Instant send_time{datagram.kernel_time.time_since_epoch() - wall_clock_offset_};
       if (send_time > read_time || send_time < read_time - kMaxTimestampAge) send_time = read_time;
-      Transit transit(clock_.to_scenario_time(send_time),
-                      datagram.payload.size() + datagram.source.remote.ip.get_header_size());
-      const std::optional<Endpoint> endpoint = context_.identify_source(datagram.source.remote.ip);
-      if (!endpoint || endpoint->kind == Endpoint::Kind::kControl) {
-        if (!std::exchange(has_logged_unknown_source_, true)) {
-          log_warning("dropping datagrams from an address that is no relay's or caller's",
-                      {{"source", datagram.source.remote.to_string()}});
-        }
-        continue;
-      }
-      const Peer source{*endpoint, datagram.source.remote, static_cast<uint16_t>(local_machine_),
-                        rebinds_->get_generation(*endpoint, transit.send_time)};
-      if (channel == nullptr || channel->source->peer != source) channel = find_channel(source, socket.port.peer);
-      ++health_.packet_count;
-      if (channel == nullptr || datagram.payload.size() > kMaxDatagramSize) continue;
-      if (endpoint->is_caller()) {
-        shard_.cross_access_link(transit, channel->source->access_link, LinkDirection::kForward, random_);
-      }
-      cross_mesh(*channel, transit, datagram.payload);
+      channel = start_transit(send_time, datagram.source.remote, socket.port.peer, datagram.payload, channel);
     }
   } while (receive_batch_.was_full() && read_time < now_ + kMaxReceiveDuration);
+}
+
+void DatagramWorker::receive_from_caller_stream(uint16_t stream_index, const CallerStreamHeader& header,
+                                                Bytes payload) {
+  const std::optional<size_t> relay = context_.config.addresses.find_node_by_advertised_ip(header.relay.ip);
+  if (!relay || *relay >= context_.scenario.relays.size()) return;
+  start_transit(header.send_time, {get_planned_caller_ip(header.caller_index), stream_index},
+                make_relay_peer(context_, *relay, header.relay.port), payload, nullptr);
+}
+
+DatagramWorker::Channel* DatagramWorker::start_transit(Instant send_time, const SocketAddress& source_address,
+                                                       const Peer& destination, Bytes payload, Channel* channel) {
+  const std::optional<Endpoint> endpoint = context_.identify_source(source_address.ip);
+  if (!endpoint || endpoint->kind == Endpoint::Kind::kControl) {
+    if (!std::exchange(has_logged_unknown_source_, true)) {
+      log_warning("dropping datagrams from an address that is no relay's or caller's",
+                  {{"source", source_address.to_string()}});
+    }
+    return nullptr;
+  }
+  Transit transit(clock_.to_scenario_time(send_time), payload.size() + source_address.ip.get_header_size());
+  const Peer source{*endpoint, source_address, static_cast<uint16_t>(local_machine_),
+                    rebinds_->get_generation(*endpoint, transit.send_time)};
+  if (channel == nullptr || channel->source->peer != source) channel = find_channel(source, destination);
+  ++health_.packet_count;
+  if (channel == nullptr || payload.size() > kMaxDatagramSize) return channel;
+  if (endpoint->is_caller())
+    shard_.cross_access_link(transit, channel->source->access_link, LinkDirection::kForward, random_);
+  cross_mesh(*channel, transit, payload);
+  return channel;
 }
 
 void DatagramWorker::report_offered_rates() {
@@ -304,9 +329,10 @@ void DatagramWorker::send_to_machine(MachineIndex machine, TunnelRecordKind kind
       now_ + hold_time);
 }
 
-// Returns whether a tunnel has a backlog.
+// Returns whether a tunnel or a stream has a backlog.
 bool DatagramWorker::deliver_due_datagrams() {
-  const bool has_backlog = tunnels_.flush_tunnels(now_);
+  bool has_backlog = tunnels_.flush_tunnels(now_);
+  has_backlog |= caller_streams_.flush_streams();
   std::vector<DelayedDatagram*>& datagrams = queue_.pop_due_datagrams(read_monotonic_clock());
   if (datagrams.empty()) return has_backlog;
   // This makes the datagrams of a channel adjacent, for GSO, and keeps their order.
@@ -315,10 +341,15 @@ bool DatagramWorker::deliver_due_datagrams() {
            std::pair(second->socket->get_fd(), second->destination.ip.to_ipv4());
   });
   for (DelayedDatagram* datagram : datagrams) {
+    if (caller_streams_.send_datagram(datagram->socket->get_local_address(), datagram->destination,
+                                      datagram->get_payload())) {
+      continue;
+    }
     send_batch_.select_socket(*datagram->socket);
     send_batch_.send_datagram({.remote = datagram->destination}, datagram->get_payload());
   }
   send_batch_.flush_datagrams();
+  has_backlog |= caller_streams_.flush_streams();
 
   const Instant sent_time = read_monotonic_clock();
   for (const DelayedDatagram* datagram : datagrams) health_.record_lateness(sent_time - datagram->due_time);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "lab/checker/tool_health.h"
+#include "lab/emulator/caller_streams.h"
 #include "lab/emulator/datagram_tunnel.h"
 #include "lab/emulator/delay_queue.h"
 #include "net/receive_batch.h"
@@ -15,7 +16,8 @@ namespace wovenline {
 class DatagramWorker {
  public:
   // All arguments outlive the worker. Starts its thread.
-  DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels, Poller& poller);
+  DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
+                 CallerStreamSet& caller_streams, Poller& poller);
   ~DatagramWorker() { stop_thread(); }
 
   void stop_thread();
@@ -39,6 +41,10 @@ class DatagramWorker {
   uint64_t count_send_drops() const;
   void handle_event(PollTarget& target);
   void receive_datagrams(PortSocket& socket);
+  void receive_from_caller_stream(uint16_t stream_index, const CallerStreamHeader& header, Bytes payload);
+  // channel is that of the previous datagram to destination, or null. Returns the one of this datagram, or null.
+  Channel* start_transit(Instant send_time, const SocketAddress& source_address, const Peer& destination, Bytes payload,
+                         Channel* channel);
   void receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload);
   void report_offered_rates();
   Channel* find_channel(const Peer& source, const Peer& destination);
@@ -54,6 +60,7 @@ class DatagramWorker {
   const MachineIndex local_machine_;
   PortTable& ports_;
   TunnelSet& tunnels_;
+  CallerStreamSet& caller_streams_;
   Poller& poller_;
   NetworkShard shard_;
   Random random_;

@@ -23,6 +23,7 @@ Emulator::Emulator(const Scenario& scenario, EmulatorConfig config)
       pollers_(context_.config.worker_count),
       ports_(std::make_unique<PortTable>(context_, pollers_)),
       tunnels_(std::make_unique<TunnelSet>(context_.config.machines)),
+      caller_streams_(std::make_unique<CallerStreamSet>(context_.config.addresses, pollers_)),
       stream_proxy_(context_) {}
 
 Emulator::~Emulator() = default;
@@ -31,7 +32,8 @@ void Emulator::start_workers() {
   if (!workers_.empty()) return;
   tunnels_->connect_tunnels(pollers_);
   for (size_t index = 0; index < pollers_.size(); ++index) {
-    workers_.push_back(std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, pollers_[index]));
+    workers_.push_back(
+        std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, *caller_streams_, pollers_[index]));
   }
 }
 

@@ -7,6 +7,7 @@
 
 namespace wovenline {
 
+class CallerStreamSet;
 class DatagramWorker;
 class Poller;
 class PortTable;
@@ -37,6 +38,7 @@ class Emulator {
   std::vector<Poller> pollers_;
   std::unique_ptr<PortTable> ports_;
   std::unique_ptr<TunnelSet> tunnels_;
+  std::unique_ptr<CallerStreamSet> caller_streams_;
   StreamProxy stream_proxy_;
   std::vector<std::unique_ptr<DatagramWorker>> workers_;
 };

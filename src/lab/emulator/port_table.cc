@@ -16,6 +16,12 @@ uint64_t count_receive_drops(const PublicPort& port) {
 
 }  // namespace
 
+Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t port) {
+  return {.endpoint = Endpoint::for_relay(context.scenario, relay),
+          .address = {context.config.addresses.get_listen_ip(relay), port},
+          .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(context.scenario, relay))};
+}
+
 PortSocket::PortSocket(PublicPort& port, const UdpSocketOptions& options)
     : PollTarget{Kind::kPortSocket}, port(port), socket(options) {
   set_socket_option(socket.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
@@ -30,9 +36,7 @@ PortTable::PortTable(const EmulatorContext& context, std::vector<Poller>& poller
   size_t next_worker = 0;
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
     for (const uint16_t port : context.config.relay_udp_ports) {
-      const Peer peer{.endpoint = Endpoint::for_relay(scenario, relay),
-                      .address = {context.config.addresses.get_listen_ip(relay), port},
-                      .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(scenario, relay))};
+      const Peer peer = make_relay_peer(context, relay, port);
       open_sockets(*(ports_[peer] = std::make_shared<PublicPort>(peer)), next_worker, socket_count);
       next_worker += socket_count;
     }

@@ -28,9 +28,11 @@ struct Peer {
   }
 };
 
+Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t port);
+
 // What a token of a worker's Poller points to.
 struct PollTarget {
-  enum class Kind : uint8_t { kPortSocket, kTunnel, kStopEvent };
+  enum class Kind : uint8_t { kPortSocket, kTunnel, kCallerStreamListener, kCallerStream, kStopEvent };
   Kind kind;
 
   uint64_t to_token() { return reinterpret_cast<uint64_t>(this); }

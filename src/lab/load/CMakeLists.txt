@@ -1,1 +1,2 @@
-wovenline_add_library(load wovenline_addressing wovenline_checker wovenline_http wovenline_sdk)
+find_package(absl REQUIRED)
+wovenline_add_library(load wovenline_addressing wovenline_checker wovenline_http wovenline_sdk absl::flat_hash_map)

@@ -1,12 +1,14 @@
 // One thread of the load generator, which drives its share of the callers.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <future>
 #include <mutex>
 #include <queue>
-#include <unordered_map>
 
-#include "lab/load/sdk_caller.h"
+#include "lab/addressing/record_stream.h"
+#include "lab/load/load_caller.h"
 #include "net/poller.h"
 
 namespace wovenline {
@@ -25,7 +27,7 @@ class MediaWorker {
 
  private:
   struct ActiveCaller {
-    std::unique_ptr<SdkCaller> caller;
+    std::unique_ptr<LoadCaller> caller;
     // The time of its one current entry in timers_; other entries are stale.
     Duration timer_time = Duration::max();
   };
@@ -33,14 +35,18 @@ class MediaWorker {
 
   void run_loop();
   void start_new_calls();
+  void start_caller(CallerIndex caller_index, const std::string& ticket);
+  void read_stream();
   void run_due_timers();
   void process_caller(CallerIndex caller_index, bool is_readable);
 
   const LoadContext& context_;
   CallerThreadState thread_state_;
+  // Only for multiplexed callers.
+  std::optional<RecordStream> stream_;
   Poller poller_;
   WakeEvent wake_event_;
-  std::unordered_map<CallerIndex, ActiveCaller> callers_;
+  absl::flat_hash_map<CallerIndex, ActiveCaller> callers_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::mutex mutex_;
   std::vector<AdmittedCall> new_calls_;

@@ -17,11 +17,7 @@ void check_result(wovenline_result result, const char* function_name) {
 
 SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state, CallerIndex caller_index,
                      const std::string& ticket)
-    : context_(context),
-      thread_state_(thread_state),
-      clock_(context.plan.get_caller(caller_index).clock),
-      application_(context.plan, caller_index, context.read_time(),
-                   context.config.endless ? nullptr : &context.record.callers[caller_index]) {
+    : LoadCaller(context, thread_state, caller_index) {
   const std::string bind_ip = get_planned_caller_ip(caller_index).to_string();
   wovenline_options options{};
   options.struct_size = sizeof options;
@@ -43,8 +39,7 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
                                        {packet->data, packet->size});
   };
   options.read_clock_us = [](void* user_data) -> int64_t {
-    const SdkCaller& caller = to_caller(user_data);
-    return caller.clock_.to_local_time(caller.context_.read_time()).time_since_epoch().count();
+    return to_caller(user_data).read_local_time().time_since_epoch().count();
   };
   check_result(wovenline_open_call(&options, &call_), "wovenline_open_call");
 }
@@ -57,45 +52,31 @@ SdkCaller::~SdkCaller() {
 }
 
 Duration SdkCaller::process_events(bool is_readable) {
-  const Duration now = context_.read_time();
-  std::optional<Duration> frame_time = application_.get_next_frame_time();
-  for (; frame_time && *frame_time <= now; frame_time = application_.get_next_frame_time()) {
-    send_next_frame(*frame_time);
-  }
+  thread_local ByteVector bytes;
+  thread_local std::vector<wovenline_buffer> packets;
+  const auto add_packet = [&](Layer, Bytes payload) {
+    bytes.insert(bytes.end(), payload.begin(), payload.end());
+    packets.push_back({nullptr, payload.size()});
+  };
+  const Duration frame_time = send_due_frames(add_packet, [&](Layer layer) {
+    const uint8_t* data = bytes.data();
+    for (wovenline_buffer& packet : packets) packet.data = std::exchange(data, data + packet.size);
+    check_result(wovenline_send_frame(call_, static_cast<wovenline_layer>(layer), packets.data(), packets.size()),
+                 "wovenline_send_frame");
+    bytes.clear();
+    packets.clear();
+  });
   Duration timeout{is_readable ? 0 : wovenline_get_timeout_us(call_)};
   if (timeout == 0us) {
     check_result(wovenline_process_io(call_), "wovenline_process_io");
     timeout = Duration{wovenline_get_timeout_us(call_)};
   }
-  return std::min(frame_time.value_or(Duration::max()), context_.read_time() + timeout);
-}
-
-void SdkCaller::send_next_frame(Duration due_time) {
-  ByteVector& bytes = thread_state_.frame_bytes;
-  std::vector<wovenline_buffer>& packets = thread_state_.frame_packets;
-  bytes.clear();
-  packets.clear();
-  Layer frame_layer = Layer::kAudio;
-  const Duration now = context_.read_time();
-  application_.send_next_frame(now, [&](Layer layer, Bytes payload) {
-    frame_layer = layer;
-    bytes.insert(bytes.end(), payload.begin(), payload.end());
-    packets.push_back({nullptr, payload.size()});
-  });
-  const uint8_t* data = bytes.data();
-  for (wovenline_buffer& packet : packets) packet.data = std::exchange(data, data + packet.size);
-  check_result(wovenline_send_frame(call_, static_cast<wovenline_layer>(frame_layer), packets.data(), packets.size()),
-               "wovenline_send_frame");
-
-  thread_state_.offered_audio_count += frame_layer == Layer::kAudio;
-  thread_state_.health.packet_count += packets.size();
-  if (due_time >= 0s) thread_state_.health.record_lateness(now - due_time, packets.size());
+  return std::min(frame_time, context_.read_time() + timeout);
 }
 
 void SdkCaller::handle_packet(const wovenline_packet& packet) {
-  application_.record_delivery(context_.read_time(), static_cast<Layer>(packet.layer), {packet.data, packet.size},
-                               {packet.route, packet.route_length});
-  thread_state_.delivered_audio_count += packet.layer == WOVENLINE_LAYER_AUDIO;
+  record_delivery(context_.read_time(), static_cast<Layer>(packet.layer), {packet.data, packet.size},
+                  {packet.route, packet.route_length});
 }
 
 void SdkCaller::handle_state(const wovenline_state& state) {

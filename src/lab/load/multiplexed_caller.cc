@@ -1,0 +1,56 @@
+#include "lab/load/multiplexed_caller.h"
+
+#include "lab/addressing/caller_stream_header.h"
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+// As in the SDK's own driver.
+constexpr Duration kMaxTimeout = 1s;
+
+thread_local std::array<uint8_t, kMaxDatagramSize> send_buffer;
+
+}  // namespace
+
+MultiplexedCaller::MultiplexedCaller(const LoadContext& context, CallerThreadState& thread_state,
+                                     CallerIndex caller_index, const std::string& ticket, RecordStream& stream)
+    : LoadCaller(context, thread_state, caller_index),
+      caller_index_(caller_index),
+      stream_(stream),
+      client_(make_client_config(), decode_ticket(ticket), read_local_time(), entropy_) {}
+
+MultiplexedCaller::~MultiplexedCaller() { client_.close_call(read_local_time(), *this); }
+
+ClientConfig MultiplexedCaller::make_client_config() {
+  return {.has_ipv6 = false, .observe_discarded_packet = [this](Layer layer, Bytes payload) {
+            application_.record_discard(context_.read_time(), layer, payload);
+          }};
+}
+
+void MultiplexedCaller::receive_datagram(const SocketAddress& relay, MutableBytes datagram) {
+  client_.receive_datagram(read_local_time(), {.remote = relay}, datagram);
+}
+
+Duration MultiplexedCaller::process_events(bool) {
+  while (const std::optional<ReceivedPacket> packet = client_.pop_packet(read_local_time())) {
+    record_delivery(context_.read_time(), packet->layer, packet->payload, {packet->route.begin(), packet->route.end()});
+  }
+  const Duration frame_time = send_due_frames(
+      [this](Layer layer, Bytes payload) { client_.send_packet(read_local_time(), layer, payload); }, [](Layer) {});
+  const Instant now = read_local_time();
+  const Instant timeout = std::clamp(client_.poll(now, *this), now, now + kMaxTimeout);
+  while (const std::optional<ClientEvent> event = client_.pop_event()) {
+    application_.record_status(context_.read_time(), client_.get_status(), client_.get_status_reason());
+  }
+  return std::min(frame_time, clock_.to_true_time(timeout));
+}
+
+MutableBytes MultiplexedCaller::begin_datagram() { return send_buffer; }
+
+void MultiplexedCaller::commit_datagram(const NetworkPath& path, size_t size) {
+  const CallerStreamHeader header{read_monotonic_clock(), caller_index_, path.remote, static_cast<uint16_t>(size)};
+  stream_.append_record(header, {send_buffer.data(), size}, kDistantPast);
+}
+
+}  // namespace wovenline
