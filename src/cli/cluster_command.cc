@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "lab/cluster/commands.h"
+#include "lab/simulator/huge_pages.h"
 
 namespace wovenline {
 namespace {
@@ -32,7 +33,8 @@ void register_run(Command command) {
                    "For benchmarks: send datagrams directly over loopback, without link conditions");
   command.set_action([options, machines] {
     options->machines = absl::StrSplit(*machines, ',', absl::SkipEmpty());
-    return run_scenario(*options);
+    if (options->multiplexes_callers) restart_with_huge_pages();
+return run_scenario(*options);
   });
 }
 

@@ -53,10 +53,11 @@ void MediaWorker::run_loop() {
     poller_.add_fd(stream_.emplace(connect_stream(address->ip, *address)).get_fd(), kStreamToken);
   }
   for (bool has_backlog = false; !stop_requested_;) {
-    const Duration idle_timeout = has_backlog ? kPassInterval : kIdleTimeout;
-    const std::span<const uint64_t> tokens = poller_.wait_for_events(
-        timers_.empty() ? idle_timeout : std::min(idle_timeout, timers_.top().first - context_.read_time()));
-    const Duration pass_start_time = context_.read_time();
+    const bool is_batching = callers_.size() >= kMinBatchedCallerCount;
+Duration timeout = is_batching ? 0us : has_backlog ? kPassInterval : kIdleTimeout;
+if (!timers_.empty()) timeout = std::min(timeout, timers_.top().first - context_.read_time());
+const std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
+const Duration pass_start_time = context_.read_time();
     for (const uint64_t token : tokens) {
       if (token == kWakeToken) {
         start_new_calls();
@@ -70,8 +71,7 @@ void MediaWorker::run_loop() {
     has_backlog = stream_ && stream_->flush_records(kDistantPast);
     context_.progress.offered_audio += std::exchange(thread_state_.offered_audio_count, 0);
     context_.progress.delivered_audio += std::exchange(thread_state_.delivered_audio_count, 0);
-    if (callers_.size() >= kMinBatchedCallerCount)
-      std::this_thread::sleep_for(pass_start_time + kPassInterval - context_.read_time());
+    if (is_batching) std::this_thread::sleep_for(pass_start_time + kPassInterval - context_.read_time());
   }
 }
 
