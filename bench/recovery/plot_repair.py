@@ -21,7 +21,7 @@ CALL_COUNT = 12
 class Topology:
     """Two disjoint paths between the same regions. The second is slightly longer, so that flows prefer the first."""
 
-    # The one-way delay of each hop in ms. A hop of 0 ms has no loss.
+    # The one-way delay of each hop in ms.
     paths: tuple[list[int], list[int]]
     burst_ms: int = 0
 
@@ -40,8 +40,8 @@ class Tuning:
 TOPOLOGIES = {
     "Four hops of 30 ms": Topology(([30] * 4, [32] * 4)),
     "Four hops of 30 ms, outages of 40 ms": Topology(([30] * 4, [32] * 4), burst_ms=40),
-    "One hop of 140 ms": Topology(([140], [145, 0])),
-    "One hop of 140 ms, outages of 10 ms": Topology(([140], [145, 0]), burst_ms=10),
+    "Two hops of 80 ms, no time for a retry": Topology(([80] * 2, [83] * 2)),
+    "Two hops of 80 ms, outages of 5 ms": Topology(([80] * 2, [83] * 2), burst_ms=5),
 }
 MECHANISMS = {
     "retransmission only": Tuning(retransmission=True),
@@ -83,10 +83,9 @@ def format_scenario(case: Case) -> str:
         regions += transit_regions
         for first, second, delay in zip(["source", *transit_regions], [*transit_regions, "destination"], delays):
             between = f'between = ["{first}", "{second}"]'
-            lines += ["[[links]]", between, f"delay_ms = {delay}"]
-            if delay > 0:
-                lines += ["[[events]]", "at_s = 0", 'action = "set_link"', between,
-                          f"loss_percent = {case.loss_percent}", f"burst_ms = {topology.burst_ms}"]
+            lines += ["[[links]]", between, f"delay_ms = {delay}",
+                      "[[events]]", "at_s = 0", 'action = "set_link"', between,
+                      f"loss_percent = {case.loss_percent}", f"burst_ms = {topology.burst_ms}"]
     for region in regions:
         lines += ["[[regions]]", f'name = "{region}"', "relays = 1"]
     lines += ["[[calls]]", 'name = "main"', f"count = {CALL_COUNT}", 'from = "source"', 'to = "destination"',

@@ -43,11 +43,7 @@ constexpr RetryDelays kRetryDelays{{{1, 0, 0.7}, {1.1, 0, 0.22}, {1.3, 0, 0.08}}
 RetryDelays make_burst_retry_delays(double loss_fraction) {
   // Twice the loss, because that of the reverse direction is not measured.
   const double share = std::min(2 * loss_fraction, 1.0);
-  constexpr double kRounds = 1.03;  // Allows for jitter.
-  return {{{kRounds, 0, 1 - share},
-           {kRounds, 0.416, 0.711 * share},
-           {kRounds, 2.294, 0.279 * share},
-           {kRounds, 6.29, 0.01 * share}}};
+  return {{{1, 0, 1 - share}, {1, 0.416, 0.711 * share}, {1, 2.294, 0.279 * share}, {1, 6.29, 0.01 * share}}};
 }
 
 // What the table assumes of cheap parity: its block size, and the slack that collecting a block takes.

@@ -14,6 +14,12 @@ constexpr double kMinRetransmissionLoss = 0.05;
 constexpr Duration kNegligibleRoundDuration = 15ms;
 constexpr double kAmpleRoundCount = 5;
 
+// A message's latest departure allows for the delay of the links only. A plan also allows for each hop's batch, the
+// rounding of its header and the receiver's handoff, so that it relies on no retransmission that would be just too
+// late.
+constexpr Duration kSlackMargin = 3ms;
+constexpr Duration kSlackMarginPerHop = 1ms;
+
 // Puts a copy into a later batch, and lets an audio copy outlast a short outage that is not measured yet.
 constexpr Duration kMinVideoSpacing = 2ms;
 constexpr Duration kMinAudioSpacing = 5ms;
@@ -74,6 +80,7 @@ uint8_t RepairPolicy::count_similar_hops(uint8_t hops_ahead) const {
 RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack,
                                                  uint8_t hops_ahead, bool is_retransmission, bool allows_parity) {
   const Duration round = conditions_.round_duration;
+  slack = std::max(slack - kSlackMargin - hops_ahead * kSlackMarginPerHop, 0us);
   if (!uses_retransmission_) slack = std::min(slack, round * 9 / 10);
   const double slack_rounds = static_cast<double>(slack.count()) / static_cast<double>(round.count());
   const uint8_t similar_hops = count_similar_hops(hops_ahead);
