@@ -24,8 +24,10 @@ class FlowRank {
       audio_rank_ = kFirstNewcomerRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewcomerRank);
       return;
     }
-    const int seniority = static_cast<int>(kRanksPerDoubling * std::log2(served_ratio));
-    audio_rank_ = std::max(0, kFirstNewcomerRank - kTieBreakRanks - seniority) + (hash_ >> 16) % kTieBreakRanks;
+    // A flow that gained rank while it is shed would pass under the limit and overload the link again.
+    if (shed_since_ != kNever) return;
+    const int tier = 1 + static_cast<int>(std::log(served_ratio) / std::log(kAgeRatioPerTier));
+    audio_rank_ = std::max(0, kFirstNewcomerRank - tier * kRanksPerTier) + (hash_ >> 16) % kRanksPerTier;
   }
 
   void record_audio_outcome(Instant now, bool shed) {
@@ -43,10 +45,11 @@ class FlowRank {
  private:
   // Long enough for a link to settle after a burst of new calls.
   static constexpr Duration kNewcomerTime = 3s;
-  // Rank 0 is reached after about an hour.
-  static constexpr double kRanksPerDoubling = 12;
-  // Calls of one age are spread over this many ranks, so that a link can shed a part of them.
-  static constexpr int kTieBreakRanks = 8;
+  // Ranks change rarely, since a link chooses its limit from their recent rates. The last tier is reached after 2
+  // hours.
+  static constexpr double kAgeRatioPerTier = 3;
+  // Calls of one tier are spread over this many ranks, so that a link can shed a part of them.
+  static constexpr int kRanksPerTier = 16;
   // An old call keeps its rank through a short dip of the limit.
   static constexpr Duration kSeniorityGraceTime = 1s;
 

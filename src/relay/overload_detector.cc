@@ -34,16 +34,17 @@ bool OverloadDetector::update_state(Instant now, const Link& link) {
   // Failover sends the same packets a moment later. A link with a known capacity is suspected too late for that.
   const bool is_nearly_suspect = !has_capacity_ && !is_overloaded() && now - progress_time_ > kMaxProgressGap;
   const double loss_fraction = link.get_instant_loss_fraction();
-  if (link.get_priority_limit() < kFirstCopyRank ||
-      (is_busy && ((lag > kMaxAcknowledgementLag && !is_nearly_suspect) || loss_fraction > kOverloadLossFraction))) {
+  const bool is_collapsed =
+      is_busy && ((lag > kMaxAcknowledgementLag && !is_nearly_suspect) || loss_fraction > kOverloadLossFraction);
+  if (is_collapsed) collapse_time_ = now;
+  // A link that sheds audio stays overloaded after its loss has ended.
+  if (now - collapse_time_ > kHoldTime) peak_loss_fraction_ = 0;
+  if (link.get_priority_limit() < kFirstCopyRank || is_collapsed) {
     last_evidence_time_ = now;
     peak_loss_fraction_ = std::max(peak_loss_fraction_, loss_fraction);
     return std::exchange(overload_since_, std::min(overload_since_, now)) == kNever;
   }
-  if (now - last_evidence_time_ > kHoldTime) {
-    overload_since_ = kNever;
-    peak_loss_fraction_ = 0;
-  }
+  if (now - last_evidence_time_ > kHoldTime) overload_since_ = kNever;
   return false;
 }
 

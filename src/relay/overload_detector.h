@@ -28,6 +28,7 @@ class OverloadDetector {
   Instant last_media_time_ = kDistantPast;
   Instant busy_since_ = kDistantPast;
   Instant overload_since_ = kNever;
+  Instant collapse_time_ = kDistantPast;
   Instant last_evidence_time_ = kDistantPast;
   Instant acknowledged_send_time_ = kDistantPast;
   Instant progress_time_ = kDistantPast;

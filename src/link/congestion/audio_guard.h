@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/congestion/audio_overload_detector.h"
 #include "link/congestion/backoff.h"
 #include "link/congestion/load_shedder.h"
 
@@ -9,16 +10,19 @@ namespace wovenline {
 inline constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
 
 // Decides which audio is carried whatever the estimated capacity. A link's share of a common bottleneck can be less
-// than its audio while other links still carry video, so audio yields only once it has failed to arrive for a while.
+// than its audio while other links still carry video, so audio yields only if the sums show an overload.
 class AudioGuard {
  public:
   explicit AudioGuard(LinkKind kind) : is_trunk_(kind == LinkKind::kTrunk) {}
 
   // weight is the share of the average that the present rate replaces.
   void average_usual_rate(const LoadShedder& shedder, double weight);
-  // backoff is null outside a backoff. is_video_carried: a trunk between the same regions has a bottleneck and video
-  // left to shed.
-  void update_protection(Instant now, const LoadShedder& shedder, const Backoff* backoff, bool is_video_carried);
+  void add_sample(const DeliverySpan& span) { recent_span_ += span; }
+  // Called about every 100 ms. Adds this link's rates to summary.
+  void measure_rates(const LoadShedder& shedder, BottleneckSummary& summary);
+  // Called about every 100 ms. Returns the rate of audio to keep, if the link must shed some now.
+  std::optional<DataRate> check_overload(Instant now, const LoadShedder& shedder, const BottleneckSummary& shared);
+  void update_protection(Instant now, const LoadShedder& shedder, const BottleneckSummary& shared);
 
   // Priorities below this are neither shed nor paced below their rate.
   Priority get_protected_limit() const { return protected_limit_; }
@@ -28,10 +32,14 @@ class AudioGuard {
   DataRate get_stalled_trunk_rate(Duration stall_duration) const;
 
  private:
+  bool is_burst_overloading(const LoadShedder& shedder) const;
+
   bool is_trunk_;
   Priority protected_limit_ = kAllAudioLimit;
   DataRate protected_rate_;
   DataRate usual_cost_;
+  DeliverySpan recent_span_;
+  AudioOverloadDetector overload_;
 };
 
 }  // namespace wovenline

@@ -107,10 +107,6 @@ DataRate Backoff::get_capacity() const {
   return std::max(capacity_span_.get_throughput(context_.random_loss_fraction), min_capacity_);
 }
 
-bool Backoff::has_failed_to_carry(DataRate rate) const {
-  return is_congested_ && signal_span_.has_failed_to_carry(rate);
-}
-
 bool Backoff::has_long_queue() const { return is_confirmed_ && delay_.get_queue_delay() >= kLongQueueDelay; }
 
 void Backoff::start_round(Instant now, const DeliverySpan& signal_span) {

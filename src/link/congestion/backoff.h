@@ -47,8 +47,8 @@ class Backoff {
   bool is_confirmed() const { return is_confirmed_; }
   // Confirmed, or delay and loss rose together.
   bool is_probable() const { return is_confirmed_ || has_lossy_queue_; }
-  // The last round was still congested, and delivered less than rate.
-  bool has_failed_to_carry(DataRate rate) const;
+  // The last round still showed the bottleneck.
+  bool is_congested() const { return is_congested_; }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
   bool has_seen_queue() const { return has_seen_queue_; }

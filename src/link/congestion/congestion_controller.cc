@@ -78,6 +78,7 @@ class CongestionController::Implementation {
     std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
     if (!span) return;
     size_bias_.add_sample(*span);
+    if (is_trunk_) audio_.add_sample(*span);
     const bool has_size_bias = span->lost_count > 0 && size_bias_.get_score() > kMinOverflowScore;
     if (!delay_.is_elevated() && size_bias_.get_score() <= kMinOverflowScore) {
       span = outages_.filter_span(now, *span, feedback.burst_duration, !is_trunk_ && is_policed_ && capacity_);
@@ -88,6 +89,8 @@ class CongestionController::Implementation {
                                    is_resuming_ && span->lost_count > 0 ? 0 : tolerance_.delay.area_ms2};
     delay_.add_sample(feedback, *span, tolerance, std::max(usual_rate_, capacity_.value_or(DataRate())));
     if (is_trunk_ && has_size_bias) queue_length_.record_overflow(now, delay_);
+    // A burst of new audio is shed at its first loss.
+    if (backoff_ && is_trunk_ && span->lost_count > 0) update_limits(now);
     if (backoff_)
       return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, audio_.get_protected_rate()));
 
@@ -154,13 +157,12 @@ class CongestionController::Implementation {
   Priority get_priority_limit() const { return shedder_.get_limit(); }
 
   BottleneckSummary get_summary() const {
-    if (!has_media()) return {};
-    const bool carries_video = shedder_.get_marginal_priority() >= kAllAudioLimit;
-    return {.has_bottleneck = capacity_.has_value(),
-            .is_policed = capacity_ && is_policed_,
-            .is_audio_at_risk = backoff_ && !carries_video,
-            .carries_video = carries_video && (capacity_ || backoff_),
-            .random_loss_percent = static_cast<uint8_t>(100 * get_verified_loss())};
+    if (!has_media() || (!capacity_ && !backoff_)) return {};
+    BottleneckSummary summary = measured_rates_;
+    summary.has_bottleneck = capacity_.has_value();
+    summary.is_congested = backoff_ && backoff_->is_congested();
+    summary.carries_video = shedder_.get_marginal_priority() >= kAllAudioLimit;
+    return summary;
   }
 
   void set_shared_summary(Instant now, const BottleneckSummary& summary) {
@@ -250,6 +252,10 @@ class CongestionController::Implementation {
     const bool is_conclusive = is_backoff_conclusive(now, outcome);
     if (is_conclusive) {
       capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
+      // A trunk that repairs harder measures a larger share, so only a probe restores audio.
+      if (capacity_before_backoff_ && shedder_.get_limit() < kOriginalAudioLimit) {
+        capacity_ = std::min(capacity_, capacity_before_backoff_);
+      }
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     }
@@ -338,12 +344,30 @@ class CongestionController::Implementation {
     const bool has_backlog = capacity_ && !is_congested && min_queued_bytes_ > get_tolerated_backlog(*capacity_);
     min_queued_bytes_ = queued_bytes_;
     shedder_.update_rates(now, get_random_loss_fraction(), is_congested, has_backlog ? *capacity_ : DataRate());
+    if (is_trunk_) check_audio_overload(now);
     if (capacity_ && !backoff_) update_probing(now);
     update_limits(now);
   }
 
+  // The backoff ends, since it would measure this trunk's share of the collapse.
+  void check_audio_overload(Instant now) {
+    audio_.measure_rates(shedder_, measured_rates_);
+    const std::optional<DataRate> kept_rate = audio_.check_overload(now, shedder_, shared_);
+    if (!kept_rate || (!capacity_ && !backoff_)) return;
+    if (backoff_) policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
+    backoff_.reset();
+    cancel_probe();
+    discard_signal();
+    loss_.bound_random_loss(0);
+    probe_end_time_ = backoff_end_time_ = now;
+    const DataRate budget = shedder_.get_audio_budget(*kept_rate);
+    capacity_ = std::max(budget * (1 / kHoldPacingGain), kMinPacingRate);
+    shedder_.update_limit(now, budget, audio_.get_protected_limit());
+    schedule_probe(now);
+  }
+
   void update_limits(Instant now) {
-    audio_.update_protection(now, shedder_, get_backoff(), shared_.carries_video);
+    audio_.update_protection(now, shedder_, shared_);
     const bool is_audio_burst =
         backoff_ && audio_.get_protected_limit() == kEstablishedAudioLimit && shedder_.get_limit() < kAllAudioLimit;
     const double gain = is_audio_burst ? kAudioBurstGain : kHoldPacingGain;
@@ -381,6 +405,7 @@ class CongestionController::Implementation {
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
+  BottleneckSummary measured_rates_;
   BottleneckSummary shared_;
   Instant shared_time_ = kDistantPast;
   Tolerance tolerance_ = get_unlimited_tolerance(0);

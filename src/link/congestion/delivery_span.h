@@ -95,16 +95,10 @@ struct DeliverySpan {
            get_loss_fraction() > loss_fraction + kMinExcessLoss + kSignificantDeviations * std::sqrt(variance);
   }
 
-  // Clearly more than rate was sent, and less arrived.
-  bool has_failed_to_carry(DataRate rate) const {
-    return get_send_rate() > rate * kMinSendMargin && get_throughput(0) < rate;
-  }
-
  private:
   static constexpr double kMinLostCount = 3;
   static constexpr double kMinExcessLoss = 0.03;
   static constexpr double kSignificantDeviations = 2.5;
-  static constexpr double kMinSendMargin = 1.2;
   static constexpr Duration kMinDuration = 1ms;
 };
 

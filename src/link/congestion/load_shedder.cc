@@ -87,6 +87,8 @@ DataRate LoadShedder::get_cost(Priority limit) const {
   return rate * cost_factor_ + overhead_ * share;
 }
 
+DataRate LoadShedder::get_audio_budget(DataRate rate) const { return rate * (cost_factor_ / kAudioShedUtilization); }
+
 DataRate LoadShedder::get_required_budget() const {
   if (limit_ > kAllAudioLimit) return get_cost(limit_) * (1 / kVideoRestoreUtilization);
   return get_offered_rate(limit_) * (cost_factor_ / kAudioRestoreUtilization);

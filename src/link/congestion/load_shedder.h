@@ -27,6 +27,8 @@ class LoadShedder {
   DataRate get_cost(Priority limit) const;
   // Without repair.
   DataRate get_offered_rate(Priority limit) const { return offered_load_.get_rate_below(limit); }
+  // The budget under which audio is shed down to rate.
+  DataRate get_audio_budget(DataRate rate) const;
   // The smallest budget under which the present limit stays.
   DataRate get_required_budget() const;
 

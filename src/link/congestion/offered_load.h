@@ -29,6 +29,7 @@ class OfferedLoad {
     float bytes_per_second = 0;
   };
 
+  void demote_shed_audio(size_t carried_bin_count, double seconds);
   size_t count_bins_below(Priority limit) const;
 
   // log2 of the priorities in a bin: a layer on access links, two ranks on trunks.
