@@ -48,11 +48,12 @@ target = "b-1"
 
 
 class MachinesTest(ProcessTestCase):
-    def run_on_machines(self, scenario, machines, *arguments):
+    def run_on_machines(self, scenario, machines, *arguments, option=""):
         if self.run_command(*UNSHARE, "--time", "--fork", "true", expected_status=None).returncode != 0:
             self.skipTest("this system allows no user namespaces")
         (self.directory / "scenario.toml").write_text(scenario)
-        self.run_command(*UNSHARE, Path(__file__).resolve().with_name("run_on_namespaces.sh"), self.program,
+        self.run_command("env", f"RUN_OPTION={option}", *UNSHARE,
+                         Path(__file__).resolve().with_name("run_on_namespaces.sh"), self.program,
                          "scenario.toml", machines, *arguments)
         return json.loads((self.directory / "machine0/report.json").read_text())
 
@@ -79,6 +80,13 @@ class MachinesTest(ProcessTestCase):
         played = [machine["load_generator"]["lost_percent"] is not None for machine in report["machines"]["each"]]
         self.assertEqual(played, [False, True, True])
         self.assertGreater(report["audio"]["delivered"], 24 * 400)
+
+    def test_multiplexed_callers_meet_the_scenarios_conditions_and_faults(self):
+        report = self.run_on_machines(MESH + CAPPED_CALLS_AND_FAULTS, "10.0.0.1,10.0.0.2", option="--multiplex-callers")
+        self.assertIn("without its sockets", str(report["notes"]))
+        self.assertGreaterEqual(report["groups"]["main"]["audio"]["latency_p50_ms"], 10 + 30 + 10)
+        self.assertGreater(report["groups"]["main"]["video0"]["on_time_percent"], 50)
+        self.assertLess(report["groups"]["capped"]["video1"]["on_time_percent"], 50)
 
     def test_a_bad_machine_list_names_the_cause(self):
         (self.directory / "scenario.toml").write_text(MESH)

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: unshare --user --map-root-user --net run_on_namespaces.sh WOVENLINE SCENARIO MACHINES [LOST_INDEX]
 # Plays SCENARIO with one network namespace for each machine, at 10.0.0.1 and up, into machine0, machine1, and so on.
+# RUN_OPTION in the environment is passed to each `wovenline run`.
 # Their monotonic clocks differ by hours. The machine LOST_INDEX is killed when the measured time is under way.
 set -euo pipefail
 wovenline=$1 scenario=$2 machines=$3 lost_index=${4:-}
@@ -17,6 +18,7 @@ for index in "${!entries[@]}"; do
     ip address add "10.0.0.$(($0 + 1))/24" dev "machine$0"
     exec "$@"' "$index" \
     "$wovenline" run "$scenario" --out "machine$index" --machines "$machines" --machine-index "$index" \
+    ${RUN_OPTION:+"$RUN_OPTION"} \
     >"machine$index.log" 2>&1 &
   pids+=($!)
   while [[ $(readlink "/proc/$!/ns/net") == $(readlink /proc/self/ns/net) ]]; do sleep 0.01; done

@@ -111,7 +111,7 @@ void Cluster::start_emulator(const ClusterOptions& options) {
                                     .machine_index = options.machine_index},
                     directory_.get_log_file("emulator"), waiter_);
   machines_.wait_at_barrier("emulators");
-  emulator_->post_request("/workers");
+  emulator_->post_request("/workers", {{"expects_caller_streams", options.multiplexes_callers}});
 }
 
 void Cluster::start_nodes() {

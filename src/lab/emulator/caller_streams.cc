@@ -18,7 +18,7 @@ void CallerStreamSet::accept_connection() {
     if (index == kMaxStreamCount) return;
     streams_[index] = std::make_unique<CallerStream>(index, std::move(socket));
     ++stream_count_;
-    // From the last worker down, since the first also has the periodic work.
+    // From the last worker down, since the tunnels start at the first.
     pollers_[pollers_.size() - 1 - index % pollers_.size()].add_fd(streams_[index]->stream.get_fd(),
                                                                    streams_[index]->to_token());
   } catch (const std::system_error& error) {

@@ -8,7 +8,7 @@ TunnelSet::TunnelSet(const MachineLayout& machines) : machines_(machines), tunne
 }
 
 // Each machine dials those with a lower index. The kernel completes a connection before it is accepted.
-void TunnelSet::connect_tunnels(std::vector<Poller>& pollers) {
+void TunnelSet::connect_tunnels(std::span<Poller> pollers) {
   const MachineIndex local_machine = machines_.get_local_index();
   size_t tunnel_count = 0;
   const auto add_tunnel = [&](MachineIndex machine, FileDescriptor socket) {

@@ -40,7 +40,7 @@ class TunnelSet {
 
   // Blocks until every other machine has called it too, and assigns the tunnels to the pollers in turn.
   // Throws std::system_error.
-  void connect_tunnels(std::vector<Poller>& pollers);
+  void connect_tunnels(std::span<Poller> pollers);
 
   // The methods below are thread-safe. machine is not the local one.
   RecordStream& get_stream(MachineIndex machine) { return tunnels_[machine]->stream; }
