@@ -81,7 +81,7 @@ class CongestionController::Implementation {
     if (is_trunk_) audio_.add_sample(*span);
     const bool has_size_bias = span->lost_count > 0 && size_bias_.get_score() > kMinOverflowScore;
     if (!delay_.is_elevated() && size_bias_.get_score() <= kMinOverflowScore) {
-      span = outages_.filter_span(now, *span, feedback.burst_duration, !is_trunk_ && is_policed_ && capacity_);
+      span = outages_.filter_span(now, *span, feedback.burst_duration);
     }
     stall_.record_feedback(now, feedback);
     // The pause drains a full queue before its delay could add up to the usual area.
@@ -208,6 +208,10 @@ class CongestionController::Implementation {
     if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
     // Without media there is no rate to lower, so a test would take any queue for a longer path.
     if (!has_media()) return discard_signal();
+    // The mean loss of recurring outages could not respond to a test.
+    if (2 * span.filtered_count > span.feedback_count && !expects_bottleneck() && !delay_.is_elevated()) {
+      return loss_.accept_as_random(span, /*is_tested=*/true);
+    }
     const bool is_thin = span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(span.send_duration);
     const bool is_severe =
         span.get_loss_fraction() > kSevereLoss + kSevereLossMargin / std::sqrt(span.get_datagram_count());

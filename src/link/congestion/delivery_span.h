@@ -29,11 +29,14 @@ struct DeliverySpan {
   double lost_by_lost = 0;
   double lost_by_delivered = 0;
   double delivered_by_delivered = 0;
+  // The feedback whose loss OutageFilter has replaced.
+  uint32_t filtered_count = 0;
   Duration send_duration{};
   Duration arrival_duration{};
 
   DeliverySpan& operator+=(const DeliverySpan& other) {
     feedback_count += other.feedback_count;
+    filtered_count += other.filtered_count;
     delivered_count += other.delivered_count;
     lost_count += other.lost_count;
     delivered_bytes += other.delivered_bytes;

@@ -22,8 +22,7 @@ constexpr double kMaxFilteredLoss = 0.45;
 
 }  // namespace
 
-DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Duration burst_duration,
-                                       bool is_held_by_policer) {
+DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Duration burst_duration) {
   if (span.lost_count == 0 && lossy_intervals_ == 0) return span;
   if (lossy_intervals_ == 0) {
     *this = {};
@@ -42,8 +41,7 @@ DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Du
 
   const bool is_recurring = std::popcount(lossy_intervals_) >= kMinLossyCount ||
                             std::popcount<uint16_t>(lossy_intervals_ & kRecentIntervalMask) >= kMinRecentLossyCount;
-  const bool is_noisy = burst_duration >= kMinBurstDuration || is_held_by_policer;
-  if (!is_noisy || !is_recurring || fast_loss_ > kMaxFilteredLoss) return span;
+  if (burst_duration < kMinBurstDuration || !is_recurring || fast_loss_ > kMaxFilteredLoss) return span;
   DeliverySpan filtered = span;
   const double byte_count = span.delivered_bytes + span.lost_bytes;
   filtered.lost_count = slow_loss_ * span.get_datagram_count();
@@ -51,6 +49,7 @@ DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Du
   filtered.lost_bytes = slow_loss_ * byte_count;
   filtered.delivered_bytes = byte_count - filtered.lost_bytes;
   filtered.lost_by_lost = filtered.lost_by_delivered = filtered.delivered_by_delivered = 0;
+  filtered.filtered_count = 1;
   return filtered;
 }
 

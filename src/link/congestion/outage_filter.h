@@ -8,9 +8,8 @@ namespace wovenline {
 // would take a few outages in a row for a policer, and the pause after them for relief.
 class OutageFilter {
  public:
-  // Returns span unchanged, or with the mean loss of the last seconds in place of its own. Independent loss is
-  // filtered too if it recurs although an access link keeps below a supposed policer: few datagrams vary as much.
-  DeliverySpan filter_span(Instant now, const DeliverySpan& span, Duration burst_duration, bool is_held_by_policer);
+  // Returns span unchanged, or with the mean loss of the last seconds in place of its own.
+  DeliverySpan filter_span(Instant now, const DeliverySpan& span, Duration burst_duration);
 
  private:
   double fast_loss_ = 0;

@@ -18,6 +18,7 @@ class SizeBias {
  private:
   DeliverySpan recent_span_;
   DeliverySpan local_span_;
+  double lossy_sample_count_ = 0;
   double covariance_ = 0;
   // Of covariance_. Each sample counts as one observation, so that the datagrams of an outage are not taken for
   // independent ones.
