@@ -23,6 +23,13 @@ constexpr Duration kBackupProbeInterval = 1s;
 // A path that has failed for longer is probed as a backup.
 constexpr Duration kFailureProbeDuration = 1s;
 
+// A link that has video to shed drains its queue within this time.
+constexpr Duration kQueueDrainTime = 400ms;
+// From the first slow probe: kQueueDrainTime, a round trip, and then two probes of each backup.
+constexpr Duration kQueueComparisonTime = 1200ms;
+// More than the delay of a shared queue varies between the probes of two paths.
+constexpr Duration kMinBypassGain = 80ms;
+
 // A path that no search finds any more is dropped after this long. A silent one is kept longer, because only its entry
 // keeps the search away from it.
 constexpr Duration kPathRetention = 5s;
@@ -45,6 +52,13 @@ bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overload
                                     : share_region_pair(path, overloaded);
 }
 
+bool bypasses_queue(const CandidatePath& path, const CandidatePath& queued) {
+  const Instant start = queued.probes.get_queue_start();
+  const Duration queued_round_trip = queued.probes.get_round_trip_since(start);
+  return queued_round_trip != Duration::max() &&
+         path.probes.get_round_trip_since(start) < queued_round_trip - kMinBypassGain;
+}
+
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
   const Route& route = first.choice.route;
   const Route& other = second.choice.route;
@@ -59,6 +73,12 @@ size_t count_shared_parts(const CandidatePath& first, const CandidatePath& secon
 
 Duration CandidatePath::get_overdue_time(Instant now) const {
   return probes.get_overdue_time(now, from_milliseconds(metrics.round_trip_ms));
+}
+
+bool CandidatePath::is_queueing_audio() const {
+  const Instant start = probes.get_queue_start();
+  return start != kNever && (priority_limit <= kAllAudioLimit ||
+                             (metrics.headroom && probes.get_answered_send_time() - start >= kQueueDrainTime));
 }
 
 Duration CandidatePath::get_queue_delay(Instant now) const {
@@ -88,6 +108,7 @@ void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route
       if (path->slot_count > 0 && path->health != PathHealth::kDown) return;
     }
     *path = {.choice = {.route = route}, .metrics = finder.evaluate_route(route), .slot_count = path->slot_count};
+    path->probes = ProbeMonitor(from_milliseconds(path->metrics.round_trip_ms));
   }
   path->last_needed_time = now;
 }
@@ -117,7 +138,7 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
     if (path.is_free()) continue;
     const PathMetrics metrics = finder.evaluate_route(path.choice.route);
     // The probes that an advertised outage swallowed say nothing about the path once it is over.
-    if (metrics.usable && !path.metrics.usable) path.probes = {};
+    if (metrics.usable && !path.metrics.usable) path.probes = ProbeMonitor(from_milliseconds(metrics.round_trip_ms));
     if (metrics.usable) path.metrics = metrics;
     path.metrics.usable = metrics.usable;
   }
@@ -202,7 +223,14 @@ bool CandidatePaths::is_probe_due(Instant now, const CandidatePath& path, bool i
   if (path.is_healthy() && path.probes.get_last_send_time() < last_failure_time_) return true;
   const bool is_in_doubt = path.is_healthy() ? is_alert || path.get_overdue_time(now) > 20ms
                                              : now - path.failure_start < kFailureProbeDuration;
-  const Duration interval = path.slot_count > 0 || is_in_doubt ? kActiveProbeInterval : kBackupProbeInterval;
+  // Two probes tell whether a backup shares a new queue.
+  const bool awaits_comparison =
+      path.is_healthy() && std::any_of(paths_.begin(), paths_.end(), [&](const CandidatePath& used) {
+        return used.slot_count > 0 && used.is_queueing_audio() &&
+               path.probes.get_last_send_time() < used.probes.get_queue_start() + kQueueComparisonTime;
+      });
+  const Duration interval =
+      path.slot_count > 0 || is_in_doubt || awaits_comparison ? kActiveProbeInterval : kBackupProbeInterval;
   return now - path.probes.get_last_send_time() >= interval;
 }
 

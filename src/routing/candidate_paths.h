@@ -54,6 +54,8 @@ struct CandidatePath {
   bool is_free() const { return choice.route.empty(); }
   bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
   bool is_shedding_audio() const { return priority_limit < kFirstCopyRank; }
+  // The path has no video left to shed, and its audio still stands in a long queue.
+  bool is_queueing_audio() const;
   // What counts for moving flows onto the path.
   float get_target_cost() const { return metrics.cost + metrics.risk; }
   Duration get_overdue_time(Instant now) const;
@@ -97,6 +99,8 @@ class CandidatePaths {
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);
 // True if path may cross the region pair at which overloaded last shed.
 bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded);
+// True if probes show that path avoids the queue of queued, even where both cross the same region pair.
+bool bypasses_queue(const CandidatePath& path, const CandidatePath& queued);
 // The number of links, region pairs and transit relays that two paths have in common.
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
 

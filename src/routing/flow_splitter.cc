@@ -237,8 +237,23 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const auto move_count = static_cast<size_t>(fraction * static_cast<double>(slots.size()) + random_.draw_fraction());
   slots.resize(std::min(slots.size(), move_count));
   slots_.move_slots(now, slots, *weights);
+  start_hold_down(now, path, rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin));
+}
+
+// The trunks of a region pair are taken to share a bottleneck, but a queue may also belong to one pair of relays.
+void FlowSplitter::leave_queue(Instant now, CandidatePath& path) {
+  const SlotList slots = slots_.list_slots(path);
+  const auto weights = choose_targets(now, get_spread_tolerance(), sum_rates(slots), [&](const CandidatePath& target) {
+    return target.is_healthy() && !target.is_shedding_audio() && bypasses_queue(target, path);
+  });
+  if (!weights) return;
+  slots_.move_slots(now, slots, *weights);
+  start_hold_down(now, path, DataRate());
+}
+
+void FlowSplitter::start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate) {
   last_forced_move_time_ = now;
-  path.carried_rate = rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin);
+  path.carried_rate = carried_rate;
   path.next_relief_time = now + random_.draw_duration(kReliefInterval, kReliefInterval * 3 / 2);
   if (now >= path.hold_down_end) {
     path.overload_count = std::min<uint8_t>(path.overload_count, kMaxHoldDownDoublings) + 1;
@@ -248,6 +263,7 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
 
 void FlowSplitter::relieve_paths(Instant now) {
   for (CandidatePath& path : paths_) {
+    if (path.slot_count > 0 && path.is_queueing_audio()) leave_queue(now, path);
     if (path.slot_count == 0 || get_shed_fraction(path) == 0) {
       path.shedding_start = kNever;
       continue;
@@ -278,10 +294,13 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
   if (now - inferior_start < (gain >= kLargeGain ? 0ms : kGainDuration)) return;
 
   SlotList slots = slots_.list_slots(path);
+  // Where audio is being copied, the other path carries it already, and a slow move only prolongs the double load.
+  const bool is_copied = gain >= kLargeGain && !path.choice.audio_copy_route.empty();
+  const float fraction = is_copied ? 1 : std::min(kMaxMoveFraction, gain * kFractionPerGain);
   std::erase_if(slots, [&](const FlowSlot* slot) {
     const float stickiness = (kStickiness + kCostUncertainty * (path.metrics.cost - path.metrics.delay_ms)) *
                              get_decay(now - slot->move_time, kStickinessHalfLife);
-    return gain < min_gain + stickiness || !random_.draw_chance(std::min(kMaxMoveFraction, gain * kFractionPerGain));
+    return gain < min_gain + stickiness || !random_.draw_chance(fraction);
   });
   // A large gain means that this path has degraded. Every ingress sees that at once, so the move is spread.
   const float tolerance = gain >= kLargeGain ? get_spread_tolerance() : 0;

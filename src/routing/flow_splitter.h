@@ -42,6 +42,8 @@ class FlowSplitter {
   std::optional<PathWeights> choose_targets(Instant now, float tolerance, DataRate moved_rate,
                                             const PathFilter& is_eligible) const;
   void undo_false_alarms(Instant now);
+  void leave_queue(Instant now, CandidatePath& path);
+  void start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate);
   bool can_relieve(Instant now, const CandidatePath& path, const CandidatePath& target) const;
   void relieve_path(Instant now, CandidatePath& path);
   void improve_path(Instant now, CandidatePath& path);

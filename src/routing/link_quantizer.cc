@@ -106,7 +106,8 @@ Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
   }
 
   // These steps change a path's cost by more than the gain for which flows move.
-  const bool is_worse = state_.limit_code < previous.limit_code || state_.loss_percent >= previous.loss_percent + 5 ||
+  const bool is_worse = state_.limit_code < previous.limit_code ||
+                        state_.loss_percent >= previous.loss_percent * 3 / 2 + 5 ||
                         decode_delay_ms(state_.delay_code) >= decode_delay_ms(previous.delay_code) + 20;
   return is_worse && state_.carries_media ? Urgency::kUrgent : Urgency::kNone;
 }

@@ -13,6 +13,9 @@ constexpr std::array<Duration, 3> kBudgetDepths{300ms, 900ms, 1600ms};
 // When every route pays a penalty, proving the optimum takes the whole graph. A search that has found a route stops
 // after this many links; a typical one examines about 600.
 constexpr size_t kMaxExaminedLinkCount = 4000;
+// Most links within a region lead to a relay that is already reached, which one comparison shows. At full price, the
+// 5,900 links of a region of 77 relays ended every search before it left that region.
+constexpr size_t kDominatedLinksPerLink = 8;
 
 }  // namespace
 
@@ -76,7 +79,7 @@ void PathFinder::prepare_search(const Route& crossed, RelayId destination, const
   cost_bound_ = kInfiniteCost;
 }
 
-void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties) {
+size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties) {
   const Label label = labels_[label_index];
   const Directory& directory = topology_->get_directory();
   const RegionGraph& regions = topology_->get_region_graph();
@@ -90,13 +93,18 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
     if (directory.find_region(penalty.from) == region) region_penalties_.push_back(penalty);
   }
 
+  size_t dominated_count = 0;
   for (const VersionedLink& advert_link : advert.links) {
     const LinkAdvert& link = advert_link.state;
     const NodeIndex next = directory.find_node(link.neighbour);
     if (!link.usable || next == kNoNode || (route_length == kMaxRouteLength && next != destination)) continue;
     const RegionSlot next_region = directory.nodes[next].region;
-    const float remainder = next == destination ? 0 : std::max(kHopCost, distances[next_region]);
     NodeScratch& scratch = nodes_[next];
+    if (next_region == region && start_cost >= scratch.best_costs[route_length] - kHopCost) {
+      ++dominated_count;
+      continue;
+    }
+    const float remainder = next == destination ? 0 : std::max(kHopCost, distances[next_region]);
     const float min_cost = start_cost + decode_delay_ms(link.delay_code) + kHopCost;
     if (min_cost >= scratch.best_costs[route_length] || min_cost + remainder >= cost_bound_) continue;
     if (label_index == 0 && (link.neighbour == penalties.excluded_next_hop || !is_neighbour_usable(link.neighbour))) {
@@ -126,6 +134,7 @@ void PathFinder::expand_label(uint32_t label_index, NodeIndex destination, const
     std::push_heap(heap_.begin(), heap_.end(), std::greater());
     labels_.push_back({cost, delay_ms, next, route_length, label_index});
   }
+  return advert.links.size() - dominated_count + dominated_count / kDominatedLinksPerLink;
 }
 
 // A* over (relay, route length), guided by distances between regions. A label that returns to a relay of its own route
@@ -147,8 +156,7 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
     const Label& label = labels_[index];
     if (label.node == destination_node) break;
     if (index == 0 || label.cost <= nodes_[label.node].best_costs[label.route_length]) {
-      link_count += topology_->get_advert(label.node).links.size();
-      expand_label(index, destination_node, penalties);
+      link_count += expand_label(index, destination_node, penalties);
     }
   }
   budget_full_time_ += kChargePerLink * static_cast<int>(link_count + nodes_.size() / 4);

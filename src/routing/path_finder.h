@@ -74,7 +74,8 @@ class PathFinder {
   bool is_neighbour_usable(RelayId neighbour) const;
   const std::vector<float>& get_distances(RegionSlot destination);
   void prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
-  void expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties);
+  // Returns the work done, in links.
+  size_t expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties);
 
   std::shared_ptr<const Topology> topology_;
   std::vector<RelayId> unusable_neighbours_;

@@ -93,6 +93,24 @@ TEST(PathFinderTest, FlappingAndDrainingRaiseTheCostButKeepTheLastPath) {
   EXPECT_EQ(find_route(builder, 3), (Route{1, 2, 3}));
 }
 
+TEST(PathFinderTest, BackupIsFoundFromARegionOfManyRelays) {
+  constexpr RelayId kRegionSize = 80;
+  constexpr RelayId kEgress = kRegionSize + 1;
+  constexpr RelayId kTransit = kRegionSize + 2;
+  TopologyBuilder builder(make_contacts({kRegionSize, 1, 1}));
+  for (RelayId first = 1; first <= kRegionSize; ++first) {
+    for (RelayId second = 1; second < first; ++second) builder.add_link(first, second, 0ms);
+  }
+  builder.add_link(1, kEgress, 40ms);
+  builder.add_link(1, kTransit, 30ms);
+  builder.add_link(kTransit, kEgress, 30ms);
+  PathFinder finder;
+  finder.set_topology(builder.build_topology(1));
+  SearchPenalties penalties;
+  penalties.add_route({1, kEgress}, 20, 100, 40);
+  EXPECT_EQ(finder.find_route({1}, kEgress, penalties), (Route{1, kTransit, kEgress}));
+}
+
 TEST(PathFinderTest, BudgetStopsOptionalSearchesFirstAndRefillsWithTime) {
   TopologyBuilder builder(make_contacts({30}));
   for (RelayId relay = 2; relay <= 30; ++relay) builder.add_link(1, relay, 1ms);

@@ -44,7 +44,9 @@ class PathSelectorTest : public testing::Test {
 
   void send_packets() {
     for (size_t flow = 0; flow < kFlowCount; ++flow) {
-      selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, 0), 850);
+      const PathChoice* video_choice =
+          selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, flow), 850);
+      video_next_hops_[flow] = video_choice != nullptr ? video_choice->route[1] : kNoRelay;
       const PathChoice* choice =
           selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kAudio, 0), 150);
       last_choice_ = choice != nullptr ? std::optional(*choice) : std::nullopt;
@@ -63,12 +65,15 @@ class PathSelectorTest : public testing::Test {
     for (const PathProbe& probe : probes) {
       const auto is_black_hole = [&](RelayId relay) { return probe.route.contains(relay); };
       if (std::any_of(black_holes_.begin(), black_holes_.end(), is_black_hole)) continue;
-      answers_.emplace(now_ + 100ms, PathProbeResult{probe.probe_id, true});
+      answers_.emplace(now_ + probe_round_trip_, PathProbeResult{probe.probe_id, true});
     }
   }
 
   void cut_link(RelayId from, RelayId to) { builder_.get_link(from, to).usable = false; }
   double count_flows(RelayId next_hop) const { return std::count(next_hops_.begin(), next_hops_.end(), next_hop); }
+  double count_video_flows(RelayId next_hop) const {
+    return std::count(video_next_hops_.begin(), video_next_hops_.end(), next_hop);
+  }
   int get_max_move_count() const { return *std::max_element(move_counts_.begin(), move_counts_.end()); }
 
   TopologyBuilder builder_{make_contacts({1, 1, 1, 1, 1})};
@@ -79,6 +84,8 @@ class PathSelectorTest : public testing::Test {
   std::vector<RelayId> black_holes_;
   std::multimap<Instant, PathProbeResult> answers_;
   std::array<RelayId, kFlowCount> next_hops_{};
+  std::array<RelayId, kFlowCount> video_next_hops_{};
+  Duration probe_round_trip_ = 100ms;
   std::array<int, kFlowCount> move_counts_{};
   std::optional<PathChoice> last_choice_;
 };
@@ -108,6 +115,36 @@ TEST_F(PathSelectorTest, DeadPathIsEvacuatedAtOnceOverAllBackupsAndReturnIsSlow)
   run_for(60s);
   EXPECT_GT(count_flows(kEgress), kFlowCount * 0.6);
   EXPECT_EQ(get_max_move_count(), 2);
+}
+
+TEST_F(PathSelectorTest, VideoFollowsAudioGraduallyOntoUntriedPaths) {
+  probe_round_trip_ = 80ms;
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(kStep);
+  EXPECT_EQ(count_flows(kEgress), 0);
+  EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.95);
+  run_for(400ms);
+  EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.2);
+  EXPECT_LT(count_video_flows(kEgress), kFlowCount * 0.9);
+  run_for(600ms);
+  EXPECT_EQ(count_video_flows(kEgress), 0);
+}
+
+TEST_F(PathSelectorTest, VideoFollowsSlowlyWhileProbesMeetAQueue) {
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  probe_round_trip_ = 180ms;
+  run_for(1s);
+  EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.8);
+  run_for(6s);
+  EXPECT_EQ(count_video_flows(kEgress), 0);
+}
+
+TEST_F(PathSelectorTest, VideoTakesNoDetourOverUntriedRegionPairs) {
+  run_for(1s);
+  EXPECT_TRUE(selector_->find_detour(now_, {kIngress}, kEgress, kEgress));
+  EXPECT_FALSE(selector_->find_video_detour(now_, {kIngress, kEgress}, 0, kEgress, 0));
 }
 
 TEST_F(PathSelectorTest, FalseAlarmLeavesEveryFlowWhereItWas) {

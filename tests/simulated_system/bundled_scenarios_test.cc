@@ -33,6 +33,8 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                          testing::Values("extra/churn_behind_bottleneck", "extra/region_without_relays"));
 
+INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario, testing::Values("extra/narrow_detour"));
+
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock"));
 

@@ -22,6 +22,10 @@ TEST(FailoverRegression, DistantPrimaryIsNotReplacedByABlackHole) { expect_no_br
 
 TEST(FailoverRegression, AudioCopiesContinueUntilThePrimaryIsReplaced) { expect_no_breach(28304); }
 
+TEST(FailoverRegression, AudioLeavesAQueueThatOnlyOneRelayPairHas) { expect_no_breach(52099); }
+
+TEST(FailoverRegression, AudioLeavesAQueueThatItsFirstProbesAlreadyMet) { expect_no_breach(54368); }
+
 TEST(FailoverRegression, SearchDialsASecondHomeRelay) { expect_no_breach(24629); }
 
 TEST(FailoverRegression, CallThatStartsOnABlackHoleSearches) { expect_no_breach(25077); }
