@@ -10,6 +10,8 @@ namespace {
 constexpr double kHeadroom = 2.4;
 constexpr double kDrainingHeadroom = 1.3;
 constexpr double kStalledHeadroom = 2.5;
+// Lower, since a policer of 200 kbit/s drops every second datagram that is paced just above its rate.
+constexpr double kAccessHeadroom = 1.7;
 constexpr DataRate kControlRate = DataRate::from_kbit_s(30);  // Control messages and acknowledgements.
 constexpr Duration kStallHalfLife = 250ms;
 constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);  // Probes and routing messages.
@@ -68,8 +70,9 @@ bool AudioGuard::is_burst_overloading(const LoadShedder& shedder) const {
 }
 
 DataRate AudioGuard::get_min_pacing_rate(double random_loss_fraction, const Backoff* backoff) const {
-  const double headroom =
-      backoff != nullptr && backoff->has_long_queue() ? kDrainingHeadroom : kHeadroom / (1 - random_loss_fraction);
+  const double headroom = backoff != nullptr && backoff->has_long_queue()
+                              ? kDrainingHeadroom
+                              : (is_trunk_ ? kHeadroom : kAccessHeadroom) / (1 - random_loss_fraction);
   return std::max(protected_rate_ * headroom + kControlRate, kMinPacingRate);
 }
 

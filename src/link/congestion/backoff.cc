@@ -36,6 +36,8 @@ constexpr double kMaxQuicklyAcceptedLoss = 0.22;
 // A link that sends less than this share of its usual rate has paused its video.
 constexpr double kMaxPausedShare = 0.5;
 
+// Datagrams that are reordered at the onset of jitter count as lost.
+constexpr double kReorderedFraction = 0.02;
 constexpr double kMinLossFall = 0.03;
 constexpr double kMinExplainedShare = 0.5;  // Other links through the bottleneck may slow down more than this one.
 // In standard deviations: what shows that a bottleneck exists, and that a known one is still overloaded.
@@ -151,7 +153,9 @@ void Backoff::evaluate_signal() {
   capacity_span_ = reference_span_ = signal_span_;
   const bool has_loss = has_excess_loss(signal_span_);
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
-  has_lossy_queue_ = has_lossy_queue_ || (has_loss && delay_.is_elevated());
+  has_lossy_queue_ =
+      has_lossy_queue_ ||
+      (delay_.is_elevated() && signal_span_.has_more_loss_than(context_.random_loss_fraction + kReorderedFraction));
   is_confirmed_ = is_confirmed_ || delay_.has_grown_from(initial_delay_) || size_bias_.get_score() > kConfirmingScore;
   min_capacity_ = {};
   if (!has_loss && signal_span_.get_send_rate() < context_.usual_rate * kMaxPausedShare) {

@@ -23,6 +23,9 @@ constexpr double kHoldPacingGain = 0.96;
 // While a backoff sheds new audio, only this share of the capacity is filled. The first estimates of several trunks
 // add up to more than the link, and established audio is lost for as long as the queue overflows.
 constexpr double kAudioBurstGain = 0.6;
+// A trunk whose load jumps to this multiple behind a known bottleneck starts from this multiple of its audio.
+constexpr double kTakeoverRatio = 3;
+constexpr double kTakeoverHeadroom = 2;
 constexpr Duration kLongStall = 70ms;       // With the stall timeout, above two full queues of 50 ms.
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -348,9 +351,22 @@ class CongestionController::Implementation {
     const bool has_backlog = capacity_ && !is_congested && min_queued_bytes_ > get_tolerated_backlog(*capacity_);
     min_queued_bytes_ = queued_bytes_;
     shedder_.update_rates(now, get_random_loss_fraction(), is_congested, has_backlog ? *capacity_ : DataRate());
-    if (is_trunk_) check_audio_overload(now);
+    if (is_trunk_) {
+      check_audio_overload(now);
+      adopt_shared_bottleneck(now);
+    }
     if (capacity_ && !backoff_) update_probing(now);
     update_limits(now);
+  }
+
+  // A trunk that takes over flows from another must not find their bottleneck by overloading it.
+  void adopt_shared_bottleneck(Instant now) {
+    if (capacity_ || backoff_ || !shared_.has_bottleneck ||
+        get_carried_cost() < usual_rate_ * kTakeoverRatio + kMinTestedRate)
+      return;
+    capacity_ = std::max({shedder_.get_offered_rate(kAllAudioLimit) * kTakeoverHeadroom, usual_rate_, kMinPacingRate});
+    failed_probe_count_ = 0;
+    schedule_probe(now);
   }
 
   // The backoff ends, since it would measure this trunk's share of the collapse.

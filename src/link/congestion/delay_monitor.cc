@@ -54,8 +54,8 @@ void DelayMonitor::add_sample(const LinkFeedback& feedback, const DeliverySpan& 
   const Duration threshold_delay = base_delay_ + tolerance.threshold + get_noise_margin();
   if (!is_elevated_ || delay <= threshold_delay || delay < period_max_delay_ - kMinFall - get_noise_margin()) {
     restart_period();
-    // A queue that filled within one sample shows its rate in no other.
-    if (!is_elevated_ && delay > threshold_delay && span.lost_count > 0) {
+    // A queue that overflowed within one sample shows its rate in no other.
+    if (!is_elevated_ && delay > threshold_delay && span.get_loss_fraction() > kSevereLoss) {
       elevated_span_ = span;
       elevated_span_.feedback_count = 0;
     }

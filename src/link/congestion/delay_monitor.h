@@ -43,7 +43,7 @@ class DelayMonitor {
   // Unlike a longer path, a queue keeps growing after it has crossed the threshold.
   bool has_grown_from(Duration start_delay) const;
   Duration get_period_start_delay() const { return period_start_delay_; }
-  // Without the first sample, whose gap may be a change of path, unless that has loss.
+  // Without the first sample, whose gap may be a change of path, unless its loss is severe.
   const DeliverySpan& get_elevated_span() const { return elevated_span_; }
 
  private:
