@@ -17,7 +17,8 @@ constexpr Duration kBulkAckDelay = 5ms;
 constexpr uint64_t kMaxAckDepth = 32'767;
 // Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
 constexpr size_t kMinRangeCount = 4;
-// From this loss on, the report of a gap is repeated after these delays, since a lost report delays repair.
+// From this loss on, the report of a gap is repeated after these delays, since a lost report delays the repair of
+// media.
 constexpr double kRepeatLossFraction = 0.03;
 constexpr std::array<Duration, 2> kRepeatDelays{10ms, 3ms};
 // A silence is reported only this long after a gap, which keeps the reports off clean links, and only for as long as
@@ -65,7 +66,7 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
 
   if (number != expected_number || (flags & kAckImmediately) != 0) schedule_prompt_ack(now);
   ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : kMaxAckDelay));
-  if (number != expected_number) repeat_count_ = kRepeatDelays.size() + 1;
+  if (number != expected_number && carries_media()) repeat_count_ = kRepeatDelays.size() + 1;
 }
 
 void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
@@ -78,10 +79,12 @@ void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
 
 void AckTracker::schedule_prompt_ack(Instant now) { ack_time_ = std::min(ack_time_, now + prompt_delay_); }
 
+bool AckTracker::carries_media() const { return usual_silence_ < kMaxUsualSilence; }
+
 void AckTracker::record_silence(Instant now) {
   const Duration silence = std::min(now - largest_arrival_time_, kMaxReportedSilence);
   usual_silence_ += (silence - usual_silence_) * silence.count() / (2 * kMaxReportedSilence).count();
-  if (usual_silence_ < kMaxUsualSilence) silence_report_end_time_ = now + kMaxReportedSilence;
+  if (carries_media()) silence_report_end_time_ = now + kMaxReportedSilence;
 }
 
 void AckTracker::schedule_silence_report(Instant now) {

@@ -35,6 +35,7 @@ class AckTracker {
   static constexpr size_t kRedundantAckCount = 8;
 
   void schedule_prompt_ack(Instant now);
+  bool carries_media() const;
   void record_silence(Instant now);
   void schedule_silence_report(Instant now);
 

@@ -120,7 +120,8 @@ void LinkSender::update_repair_conditions() {
       detector_.get_reorder_window() + std::min(mean_send_gap_, kMaxAckDelay) + outage_wait + 2 * batch_delay_;
   RepairConditions conditions{
       .burst_duration = loss.get_burst_duration(),
-      .round_duration = round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us};
+      .round_duration = round_trip.get_smoothed() + round_trip.get_variation() + detection_delay + 1us,
+      .send_gap = mean_send_gap_};
   if (is_repairable()) {
     const double observed_loss = loss.get_recent_loss_fraction();
     // Behind a bottleneck, part of the loss may be this link's own doing. Copies of cheap audio only displace video.

@@ -81,7 +81,7 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   datagram.repair_size = packed.retransmitted_size + packed.copied_size;
   datagram.flags |= kAckEliciting;
   // This shortens the timeout by the peer's acknowledgement delay.
-  if (packed.audio_size > 0 && is_outage_likely()) datagram.flags |= kAckImmediately;
+  if (packed.audio_size > packed.copied_size && is_outage_likely()) datagram.flags |= kAckImmediately;
   commit_datagram(now, datagram, sink);
 }
 

@@ -91,7 +91,7 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   const bool is_interleaved = conditions_.needs_interleaving() && interleaves_parity_;
   if (is_interleaved) plan.parity_delay = kMaxInterleavedParityDelay;
   if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
-  plan.needs_tail_probe = slack >= round;
+  plan.needs_tail_probe = slack >= round && traffic_class != TrafficClass::kControl;
 
   LossProfile profile = traffic_class == TrafficClass::kAudio ? audio_profile_ : profile_;
   // Without the floor, the first round trip of a jump in loss would go unrepaired.
@@ -125,6 +125,8 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   plan.copy_spacing =
       std::max({from_seconds(choice.copy_spacing * to_seconds(conditions_.burst_duration)), min_spacing, 1us});
   plan.copy_grace = std::clamp(max_spacing - plan.copy_spacing, 0us, kMaxCopyGrace);
+  // On a busy link every copy would leave early, and gain nothing.
+  plan.copy_lead = std::min(plan.copy_spacing / 3, conditions_.send_gap);
   return plan;
 }
 

@@ -14,6 +14,8 @@ struct RepairConditions {
   Duration burst_duration{};
   // From a transmission to its retransmission. Positive.
   Duration round_duration{};
+  // The usual time between two batches.
+  Duration send_gap{};
   // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
   bool is_audio_cheap = false;
   // Audio fills much of a bottleneck, which has room for only the most valuable copies.
@@ -29,6 +31,8 @@ struct RepairPlan {
   Duration copy_spacing{};
   // How much longer a copy may wait for other traffic to share a datagram with.
   Duration copy_grace{};
+  // How much earlier a copy may leave for the same reason.
+  Duration copy_lead{};
   // If positive, parity should cover the transmission, and this is the cost of losing it.
   float parity_penalty = 0;
   // If its datagram gets parity, for whichever chunk, the parity is due within this time.

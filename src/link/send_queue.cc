@@ -133,7 +133,7 @@ void SendQueue::schedule_copies(Instant now, FragmentId id, const RepairPlan& pl
   fragments_[id].pending_count += plan.copy_count;
   for (int index = 0; index < plan.copy_count; ++index) {
     const Instant time = now + plan.copy_spacing + index * (plan.copy_spacing + plan.copy_grace);
-    copies_.push_back({time, plan.copy_grace, id});
+    copies_.push_back({time - plan.copy_lead, plan.copy_grace + plan.copy_lead, id});
     std::push_heap(copies_.begin(), copies_.end());
   }
 }

@@ -147,6 +147,18 @@ TEST(LinkRepair, NarrowLinkSpendsItsCopiesOnTheLastRound) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kAudio, 5s), 98.5);
 }
 
+TEST(LinkRepair, AudioCopiesOnAThinLinkShareDatagrams) {
+  LinkChain chain(make_long_hop("loss_percent = 15\nburst_ms = 20"));
+  chain.add_calls(1, {});
+  run_and_drain(chain, 30s);
+  const LinkStatistics statistics = chain.get_link().get_statistics();
+  const double message_count = 30 * 50;
+  const double copy_count = static_cast<double>(statistics.redundant_bytes) / (120 + LinkChain::kMediaHeaderSize);
+  EXPECT_GT(copy_count, 2 * message_count);
+  // The datagrams include acknowledgements and probes.
+  EXPECT_LT(static_cast<double>(statistics.sent_datagrams), message_count + copy_count);
+}
+
 TEST(LinkRepair, RedundancyEndsAfterTheLoss) {
   LinkChain chain(make_four_hops("loss_percent = 15"));
   chain.add_calls(2, kThreeLayers);
