@@ -11,33 +11,23 @@ constexpr Duration kBackgroundConnectionTimeout = 7500ms;
 constexpr Duration kLeaveDelay = 1s;
 // Detach is repeated for this long.
 constexpr Duration kDetachTime = 100ms;
-// Exceeds the time in which PeerTracker finds a better primary.
+// Exceeds the time in which PrimarySelector finds a better primary.
 constexpr Duration kSearchHoldTime = 2s;
-// A relay that delivered a packet this recently reaches the peer. It exceeds the report interval.
-constexpr Duration kDeliveryWindow = 400ms;
 constexpr Duration kReturnHomeDelay = 3s;
 // A caller that left a relay which answered but did not carry its call stays away for this long.
 constexpr Duration kReturnHomeHoldTime = 60s;
 constexpr Duration kStandbyProbeInterval = 20ms;
 // Less than suspicion takes after a crash, and more than a full datagram takes at 0.2 Mbit/s.
-constexpr Duration kAudibleTime = 70ms;
+constexpr Duration kRecentReceiveTime = 70ms;
 // An outage of the caller's own link silences every relay. So the primary is replaced only if it stays silent for this
 // long after a standby has answered.
 constexpr Duration kPromotionDelay = 45ms;
 // A primary that is still in its first handshake may have lost a few hellos.
 constexpr Duration kFirstPromotionDelay = 300ms;
-
-// A relay in another region replaces another such relay only if that saves this much of the deadline.
-constexpr Duration kMinPathCostGain = 50ms;
-// The time that repair takes, per unit of loss: 15% costs 150 ms.
-constexpr Duration kRepairTimePerLoss = 1s;
-
-// The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
-Duration get_path_cost(const RelayConnection& connection) {
-  const LinkStatistics link = connection.get_link()->get_statistics();
-  return link.min_round_trip_time + connection.get_state().route_delay +
-         from_seconds(link.loss_fraction * to_seconds(kRepairTimePerLoss));
-}
+// A standby replaces a black hole if it has forwarded a packet within this time.
+constexpr Duration kMaxEchoAge = 200ms;
+// The mesh's own probes have found a black hole after this long.
+constexpr Duration kAvoidanceTime = 1500ms;
 
 bool is_audio_priority(const MessageOptions& options) { return options.priority < kRanksPerLayer; }
 
@@ -64,14 +54,15 @@ void AttachmentSet::send_packet(Bytes header, Bytes body, const MessageOptions& 
   Link& link = *connections_.front()->get_link();
   link.send_message(context_.now, header, body, options);
   if (!link.is_suspect() || !is_audio_priority(options)) return;
-  if (is_primary_audible() && !has_collected_) return;
+  if (has_received_from_primary() && !has_collected_) return;
   for (RelayConnection* standby : list_standbys())
     standby->get_link()->send_message(context_.now, header, body, options);
 }
 
-bool AttachmentSet::is_primary_audible() const {
+bool AttachmentSet::has_received_from_primary() const {
   const Link* link = connections_.front()->get_link();
-  return link != nullptr && link->get_last_receive_time() + kAudibleTime > std::min(outage_start_time_, context_.now);
+  return link != nullptr &&
+         link->get_last_receive_time() + kRecentReceiveTime > std::min(outage_start_time_, context_.now);
 }
 
 void AttachmentSet::send_to_all(const UplinkMessage& message) {
@@ -81,12 +72,11 @@ void AttachmentSet::send_to_all(const UplinkMessage& message) {
 ConnectionList AttachmentSet::list_standbys() const {
   ConnectionList standbys;
   const auto get_rank = [this](const RelayConnection* connection) {
-    const bool is_proven = is_searching() && context_.now - connection->last_delivery_time <= kDeliveryWindow;
-    return std::tuple(!connection->get_state().service.has_route, !is_proven, !is_home(connection->get_contact()));
+    const bool is_proven = is_searching() && connection->is_delivering();
+    return std::tuple(!connection->get_state().service.has_route, !is_proven, !is_home(*connection));
   };
   for (size_t index = 1; index < connections_.size(); ++index) {
     if (!connections_[index]->is_healthy() || connections_[index]->close_time != kNever) continue;
-    if (must_stay_home() && !is_home(connections_[index]->get_contact())) continue;
     standbys.push_back(connections_[index].get());
     for (auto* entry = standbys.end() - 1; entry != standbys.begin() && get_rank(entry[0]) < get_rank(entry[-1]);
          --entry) {
@@ -98,9 +88,9 @@ ConnectionList AttachmentSet::list_standbys() const {
 
 ConnectionList AttachmentSet::list_linked_standbys() const {
   ConnectionList standbys = list_standbys();
-  for (size_t index = 1; index < connections_.size() && !must_stay_home(); ++index) {
+  for (size_t index = 1; index < connections_.size(); ++index) {
     const Link* link = connections_[index]->get_link();
-    if (link != nullptr && !link->is_suspect() && !connections_[index]->is_healthy())
+    if (link != nullptr && !link->is_suspect() && connections_[index]->get_state().sequence == 0)
       standbys.push_back(connections_[index].get());
   }
   return standbys;
@@ -109,9 +99,9 @@ ConnectionList AttachmentSet::list_linked_standbys() const {
 ConnectionList AttachmentSet::list_return_candidates() const {
   ConnectionList candidates;
   const RelayConnection* primary = get_primary();
-  if (primary == nullptr || is_home(primary->get_contact()) || context_.now < return_home_time_) return candidates;
+  if (primary == nullptr || is_home(*primary) || context_.now < return_home_time_) return candidates;
   for (RelayConnection* standby : list_standbys()) {
-    if (is_home(standby->get_contact()) && standby->get_state().service.has_route &&
+    if (is_home(*standby) && standby->get_state().service.has_route &&
         context_.now - standby->get_health_change_time() >= kReturnHomeDelay) {
       candidates.push_back(standby);
     }
@@ -119,37 +109,9 @@ ConnectionList AttachmentSet::list_return_candidates() const {
   return candidates;
 }
 
-const RelayConnection* AttachmentSet::find_delivering_standby() const {
-  const ConnectionList standbys = list_standbys();
-  const auto* latest = std::max_element(standbys.begin(), standbys.end(), [](const auto* first, const auto* second) {
-    return first->last_delivery_time < second->last_delivery_time;
-  });
-  return latest != standbys.end() && context_.now - (*latest)->last_delivery_time <= kDeliveryWindow ? *latest
-                                                                                                     : nullptr;
-}
-
-bool AttachmentSet::is_primary_too_distant() const {
-  const RelayConnection* primary = get_primary();
-  return primary != nullptr && !is_home(primary->get_contact()) &&
-         get_path_cost(*primary) + peer_access_round_trip_time_ + kMinPathCostGain > kDeliveryDeadline;
-}
-
-// One that reaches the peer when the primary does not or, during a search, one that is much closer than a primary
-// that is too distant. Only a standby that has carried a packet knows its route.
-RelayConnection* AttachmentSet::find_better_standby() const {
-  const RelayConnection* primary = get_primary();
-  if (primary == nullptr) return nullptr;
-  const bool compares_costs =
-      is_searching() && is_primary_too_distant() && context_.now - primary_change_time_ >= kLeaveDelay;
-  for (RelayConnection* standby : list_standbys()) {
-    const RelayNotice& state = standby->get_state();
-    if (!state.service.has_route || state.service.draining) continue;
-    if (!primary->get_state().service.has_route && context_.now - standby->last_delivery_time <= kDeliveryWindow)
-      return standby;
-    if (compares_costs && state.route_length > 0 && is_confirmed(*standby) &&
-        get_path_cost(*standby) + kMinPathCostGain < get_path_cost(*primary)) {
-      return standby;
-    }
+const RelayConnection* AttachmentSet::find_connection(RelayId relay) const {
+  for (const auto& connection : connections_) {
+    if (connection->get_contact().id == relay) return connection.get();
   }
   return nullptr;
 }
@@ -167,8 +129,9 @@ AttachmentList AttachmentSet::list_relays() const {
 }
 
 void AttachmentSet::run_maintenance() {
+  if (context_.now >= avoidance_end_time_) context_.heartbeat.avoided_relay.reset();
   remove_failed_connections();
-  leave_unneeded_connections();
+  leave_draining_relays();
   dialler_.add_connections();
   for (const auto& connection : connections_) connection->send_due_heartbeat();
 }
@@ -197,28 +160,25 @@ void AttachmentSet::remove_failed_connections() {
   if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
 }
 
-void AttachmentSet::leave_unneeded_connections() {
-  ConnectionList standbys = list_standbys();
-  for (RelayConnection* standby : standbys) {
+void AttachmentSet::leave_draining_relays() {
+  for (RelayConnection* standby : list_standbys()) {
     if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
   }
-  standbys = list_standbys();
-  if (standbys.empty()) return;
-  const RelayConnection& primary = *connections_.front();
-  if (RelayConnection* better = find_better_standby()) return replace_primary(better->get_contact().id);
-  if (primary.get_state().service.draining) return promote_standby(*standbys.front());
-  if (is_searching()) return;
-  for (RelayConnection* candidate : list_return_candidates()) {
-    if (is_confirmed(*candidate)) return promote_standby(*candidate);
-  }
+  if (connections_.empty() || !connections_.front()->get_state().service.draining) return;
+  if (const ConnectionList standbys = list_standbys(); !standbys.empty()) promote_standby(*standbys.front());
+}
+
+void AttachmentSet::leave_surplus_standby() {
+  if (is_searching() || connections_.size() <= kAttachmentCount) return;
+  const ConnectionList standbys = list_standbys();
   if (standbys.size() < kAttachmentCount) return;
+  const RelayConnection& primary = *connections_.front();
   // The last standby is kept if it is the only relay outside the home region.
-  const bool keeps_last = is_home(primary.get_contact()) && is_home(standbys[1]->get_contact());
+  const bool keeps_last = is_home(primary) && is_home(*standbys[1]);
   standbys[keeps_last ? 1 : 2]->close_time = context_.now + kLeaveDelay;
 }
 
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
-  if (must_stay_home()) return;
   if (!is_searching()) dialler_.expire_relay_list();
   search_end_time_ = context_.now + kSearchHoldTime;
   if (dialler_.add_search_connections(peer_relays)) return;
@@ -231,24 +191,23 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
     return connection->is_healthy() && !connection->uses_tls();
   });
   Instant timeout = kNever;
+  const uint32_t old_failover_count = failover_count_;
+  if (!connections_.empty()) check_primary_echo();
   for (const auto& connection : connections_) {
     connection->set_background(is_background(*connection));
     timeout = std::min(timeout, connection->poll(sink, allow_tls));
     // Suspicion of the primary starts in its poll, and the standbys' polls then send what failover gives them.
     if (connection == connections_.front()) check_primary();
   }
-  if (context_.now >= promotion_time_) {
-    promote_answering_standby();
-    return context_.now;
-  }
+  const bool is_promotion_due = context_.now >= promotion_time_;
+  if (is_promotion_due) promote_answering_standby();
+  if (is_promotion_due || failover_count_ != old_failover_count) return context_.now;
   return std::min({timeout, promotion_time_, next_standby_probe_time_});
 }
 
-bool AttachmentSet::must_stay_home() const {
-  if (connections_.empty()) return false;
-  const RelayConnection& primary = *connections_.front();
-  return primary.is_healthy() && is_home(primary.get_contact()) && primary.get_state().service.trunk_congested &&
-         !primary.get_state().service.draining;
+bool AttachmentSet::is_trunk_congested() const {
+  const RelayConnection* primary = get_primary();
+  return primary != nullptr && primary->get_state().service.trunk_congested;
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {
@@ -256,29 +215,57 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
   const RelayConnection& primary = *connections_.front();
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstPromotionDelay;
-  return !is_home(connection.get_contact()) && is_home(primary.get_contact()) && (primary.is_healthy() || is_dialling);
+  return !is_home(connection) && is_home(primary) && (primary.is_healthy() || is_dialling);
+}
+
+// Only the best standby is checked, because probes to another region share links with the calls.
+void AttachmentSet::check_primary_echo() {
+  const RelayConnection& primary = *connections_.front();
+  if (!primary.get_echo_monitor().is_echo_missing()) return;
+  const ConnectionList standbys = list_standbys();
+  if (standbys.empty()) return;
+  RelayConnection& standby = *standbys.front();
+  standby.check_forwarding(kMaxEchoAge);
+  if (!primary.get_echo_monitor().is_black_hole() ||
+      context_.now - standby.get_echo_monitor().get_forwarding_time() >= kMaxEchoAge)
+    return;
+  black_hole_ = primary.get_contact().id;
+  black_hole_time_ = context_.now;
+  avoid_relay(black_hole_);
+  promote_standby(standby);
+}
+
+void AttachmentSet::avoid_relay(RelayId relay) {
+  avoidance_end_time_ = context_.now + kAvoidanceTime;
+  if (std::exchange(context_.heartbeat.avoided_relay, relay) != relay && get_primary() != nullptr)
+    get_primary()->send_heartbeat();
+}
+
+RelayId AttachmentSet::get_black_hole() const {
+  return context_.now - black_hole_time_ < kAvoidanceTime ? black_hole_ : kNoRelay;
 }
 
 void AttachmentSet::check_primary() {
-  if (connections_.front()->is_healthy()) return end_outage();
+  const RelayConnection& primary = *connections_.front();
+  if (primary.is_answering()) return end_outage();
   if (outage_start_time_ == kNever) outage_start_time_ = next_standby_probe_time_ = context_.now;
   const ConnectionList standbys = list_standbys();
   Link* link = connections_.front()->get_link();
   const bool is_suspect = link != nullptr && link->is_suspect();
   // A relay that is still heard has not crashed. The caller's own link is probably congested, and copies would add to
   // that, so they wait until a standby proves otherwise.
-  const bool is_audible = is_primary_audible();
+  const bool has_received = has_received_from_primary();
   // A new primary would have to measure the same bottleneck again, by overloading it.
-  if (is_audible && link->get_priority_limit() < kNoPriorityLimit &&
+  if (has_received && link->get_priority_limit() < kNoPriorityLimit &&
       context_.now - outage_start_time_ < kFirstPromotionDelay)
     return;
-  if (is_suspect && !has_collected_ && (!is_audible || find_answering_standby() != nullptr))
+  if (is_suspect && !has_collected_ && (!has_received || find_answering_standby() != nullptr))
     collect_unacknowledged(true);
   if (context_.now >= next_standby_probe_time_) {
     for (RelayConnection* standby : standbys) {
       if (is_suspect) standby->get_link()->request_probe(context_.now);
     }
-    next_standby_probe_time_ = context_.now + (is_audible ? kAudibleTime : kStandbyProbeInterval);
+    next_standby_probe_time_ = context_.now + (has_received ? kRecentReceiveTime : kStandbyProbeInterval);
   }
   if (promotion_time_ == kNever && find_answering_standby() != nullptr) {
     promotion_time_ = context_.now + (is_suspect ? kPromotionDelay : kFirstPromotionDelay);
@@ -334,12 +321,9 @@ void AttachmentSet::promote_standby(RelayConnection& standby) {
   ++failover_count_;
 }
 
-void AttachmentSet::replace_primary(RelayId standby_id) {
-  for (RelayConnection* standby : list_standbys()) {
-    if (standby->get_contact().id != standby_id) continue;
-    return_home_time_ = context_.now + kReturnHomeHoldTime;
-    return promote_standby(*standby);
-  }
+void AttachmentSet::replace_primary(RelayConnection& standby) {
+  return_home_time_ = context_.now + kReturnHomeHoldTime;
+  promote_standby(standby);
 }
 
 }  // namespace wovenline

@@ -22,12 +22,19 @@ class AttachmentSet {
   void send_packet(Bytes header, Bytes body, const MessageOptions& options);
   void send_to_all(const UplinkMessage& message);
   void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_candidates(contacts); }
-  // Leaves a primary that answers but does not carry the call.
-  void replace_primary(RelayId standby);
+  void promote_standby(RelayConnection& standby);
+  // Leaves a primary that answers but does not carry the call, and does not return to the home region for a while.
+  void replace_primary(RelayConnection& standby);
+  // Asks the primary to route around relay for a while.
+  void avoid_relay(RelayId relay);
+  // The former primary, for a while after it was left because it did not echo; otherwise kNoRelay.
+  RelayId get_black_hole() const;
   // Called at each maintenance while none of the attached relays may have a path to the peer. It dials further relays.
   void search_relays(const AttachmentList& peer_relays);
   // True during a search, and after it until a relay that it found has had time to become the primary.
   bool is_searching() const { return context_.now < search_end_time_; }
+  // Outside a search, leaves one standby if there are more than two.
+  void leave_surplus_standby();
   // Lets missing standbys be dialled at once.
   void retry_failed_relays() { dialler_.retry_failed_relays(); }
   void remove_all() { connections_.clear(); }
@@ -42,13 +49,10 @@ class AttachmentSet {
   ConnectionList list_linked_standbys() const;
   // The home relays that would replace a primary in another region, once the peer receives a report through them.
   ConnectionList list_return_candidates() const;
-  // The ingress relays through which the peer currently receives this caller's packets on time.
-  void set_confirmed_relays(const AttachmentList& relays) { confirmed_relays_ = relays; }
-  // The standby through which the peer was heard last, if that is recent.
-  const RelayConnection* find_delivering_standby() const;
-  // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
-  bool is_primary_too_distant() const;
-  void set_peer_access_round_trip_time(Duration time) { peer_access_round_trip_time_ = time; }
+  const RelayConnection* find_connection(RelayId relay) const;
+  bool is_home(const RelayConnection& connection) const { return dialler_.is_home(connection.get_contact()); }
+  // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
+  bool is_trunk_congested() const;
   AttachmentList list_relays() const;
   bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
   Instant get_primary_change_time() const { return primary_change_time_; }
@@ -62,23 +66,17 @@ class AttachmentSet {
     MessageOptions options;
   };
 
-  // True while media sent to another region would bypass the shedding of a congested link.
-  bool must_stay_home() const;
-  bool is_primary_audible() const;
+  // Whether a datagram came from the primary just before its outage began.
+  bool has_received_from_primary() const;
   bool is_background(const RelayConnection& connection) const;
-  bool is_home(const RelayContact& contact) const { return dialler_.is_home(contact); }
-  bool is_confirmed(const RelayConnection& connection) const {
-    return confirmed_relays_.contains(connection.get_contact().id);
-  }
   void remove_failed_connections();
-  void leave_unneeded_connections();
-  RelayConnection* find_better_standby() const;
+  void leave_draining_relays();
   void check_primary();
   RelayConnection* find_answering_standby() const;
   void promote_answering_standby();
   void collect_unacknowledged(bool resends_audio);
   void end_outage();
-  void promote_standby(RelayConnection& standby);
+  void check_primary_echo();
 
   CallContext& context_;
   OwnedConnections connections_;
@@ -87,8 +85,9 @@ class AttachmentSet {
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant return_home_time_ = kDistantPast;
-  Duration peer_access_round_trip_time_{};
-  AttachmentList confirmed_relays_;
+  RelayId black_hole_ = kNoRelay;
+  Instant black_hole_time_ = kDistantPast;
+  Instant avoidance_end_time_ = kDistantPast;
   Instant search_end_time_ = kDistantPast;
 
   // Set while the primary is not healthy.

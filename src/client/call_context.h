@@ -8,6 +8,9 @@
 
 namespace wovenline {
 
+// A relay counts as carrying the call if it did so within this time, which exceeds the report interval.
+inline constexpr Duration kEvidenceWindow = 400ms;
+
 // What the parts of a Client share.
 struct CallContext {
   const ClientConfig config;

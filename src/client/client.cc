@@ -1,6 +1,8 @@
 #include "client/client.h"
 
 #include "client/flow_sender.h"
+#include "client/location_publisher.h"
+#include "client/primary_selector.h"
 
 namespace wovenline {
 namespace {
@@ -101,8 +103,11 @@ class Client::Implementation final : private RelayListener {
 
   CallContext context;
   AttachmentSet attachments{context, *this};
-  PeerTracker peer{context, attachments};
-  FlowSender sender{context, attachments, peer};
+  PeerTracker peer{context};
+  PathRecovery recovery{context, attachments, peer};
+  PrimarySelector selector{context, attachments, peer};
+  LocationPublisher location_publisher{context, attachments, peer};
+  FlowSender sender{context, attachments, peer, recovery};
   FlowReceiver receiver{context};
   StatusWithReason status{CallStatus::kConnecting, StatusReason::kNone};
   SendTarget target;
@@ -115,6 +120,7 @@ class Client::Implementation final : private RelayListener {
     const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
     if (!arrival) return;
     connection.last_delivery_time = context.now;
+    connection.last_ingress = packet.header.route.empty() ? connection.get_contact().id : packet.header.route.front();
     const PeerReport previous = peer.get_report();
     if (!peer.record_arrival(packet.header, *arrival)) return;
     const PeerReport& report = peer.get_report();
@@ -122,6 +128,10 @@ class Client::Implementation final : private RelayListener {
       if (report.key_frame_counters[index] != previous.key_frame_counters[index]) key_frame_event_mask_ |= 1U << index;
     }
     if (report.peer_silent && !previous.peer_silent) request_maintenance();
+    if (!report.audio_loss) return;
+    if (report.audio_loss->black_hole != kNoRelay) attachments.avoid_relay(report.audio_loss->black_hole);
+    // The peer may have moved, and its missing audio has little time left.
+    if (report.relays != previous.relays) request_maintenance();
   }
 
   void handle_relay_message(const DownlinkMessage& message) override {
@@ -138,8 +148,10 @@ class Client::Implementation final : private RelayListener {
 
   void run_maintenance() {
     maintenance_time_ = context.now + kMaintenanceInterval;
-    sender.update_delays();
-    peer.run_maintenance(status.first >= CallStatus::kDegraded);
+    recovery.run_maintenance();
+    selector.run_maintenance(status.first >= CallStatus::kDegraded, recovery.get_state() == RecoveryState::kSuspended);
+    location_publisher.run_maintenance();
+    sender.run_maintenance();
     update_status();
     update_target();
     update_heartbeat();
@@ -199,13 +211,16 @@ class Client::Implementation final : private RelayListener {
   }
 
   void update_heartbeat() {
-    context.heartbeat = {.degraded = status.first >= CallStatus::kDegraded,
-                         .audio_shed = get_service().route_layer_count == 0,
-                         .quality = receiver.get_monitor().get_counts()};
+    context.heartbeat.degraded = status.first >= CallStatus::kDegraded;
+    context.heartbeat.audio_shed = get_service().route_layer_count == 0;
+    context.heartbeat.quality = receiver.get_monitor().get_counts();
     context.heartbeat.quality.failover_count = attachments.get_failover_count();
   }
 
   PeerReport build_report() const {
+    std::optional<AudioLoss> audio_loss;
+    if (const std::optional<AudioWindow> window = peer.find_audio_loss())
+      audio_loss = {*window, attachments.get_black_hole(), recovery.is_locally_congested()};
     return {.relays = attachments.list_relays(),
             .heard_ingress_relays = peer.list_heard_ingress_relays(),
             .reception = reception_,
@@ -215,7 +230,8 @@ class Client::Implementation final : private RelayListener {
             .access_round_trip_time = sender.get_access_round_trip_time(),
             .last_sequences = sender.get_last_sequences(),
             .key_frame_counters = key_frame_counters,
-            .uptime = std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX)};
+            .uptime = std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX),
+            .audio_loss = audio_loss};
   }
 
   bool is_report_due() const {
@@ -223,7 +239,8 @@ class Client::Implementation final : private RelayListener {
     const bool has_muted =
         context.now - last_audio_time_ >= kMuteTime && last_report_time_ < last_audio_time_ + kMuteTime;
     if (elapsed < kMinReportInterval) return false;
-    if (elapsed >= kReportInterval - kMaintenanceInterval || has_muted) return true;
+    const Duration interval = recovery.get_probe_interval().value_or(kReportInterval);
+    if (elapsed >= interval - kMaintenanceInterval || has_muted) return true;
     const auto tie_urgent_fields = [](const PeerReport& report) {
       return std::tie(report.relays, report.reception, report.peer_silent, report.downlink_layer_count,
                       report.key_frame_counters);

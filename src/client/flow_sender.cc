@@ -11,13 +11,17 @@ constexpr Duration kMaxSendTimeRegression = 500ms;
 constexpr Duration kClockErrorAllowance = 10ms;
 // The delays ahead are estimates, so every packet gets at least this long for its first transmission.
 constexpr Duration kMinDepartureTime = 20ms;
+// The time in which a policer refills.
+constexpr Duration kExcessHoldTime = 1s;
 
 }  // namespace
 
-FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer)
+FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer,
+                       const PathRecovery& recovery)
     : context_(context),
       attachments_(attachments),
       peer_(peer),
+      recovery_(recovery),
       cipher_(context.ticket.end_to_end_key, context.ticket.call_id, context.ticket.participant),
       epoch_(context.entropy.draw_integer()) {
   for (uint16_t& sequence : last_sequences_) sequence = context.random();
@@ -41,9 +45,34 @@ void FlowSender::flush_pending() {
   if (pending_.empty()) pending_.shrink_to_fit();
 }
 
-void FlowSender::update_delays() {
-  if (const RelayConnection* primary = attachments_.get_primary()) {
-    access_round_trip_time_ = primary->get_link()->get_statistics().min_round_trip_time;
+void FlowSender::run_maintenance() {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr) return;
+  access_round_trip_time_ = primary->get_link()->get_statistics().min_round_trip_time;
+  const std::pair primaries{primary->get_contact().id, peer_.get_primary_relay()};
+  if (std::exchange(primaries_, primaries) != primaries) resend_audio_after_move();
+  resend_audio_to_new_standbys();
+}
+
+void FlowSender::resend_audio_after_move() {
+  const AudioLoss* loss = peer_.get_reported_loss();
+  if (loss == nullptr && attachments_.get_black_hole() == kNoRelay) return;
+  const CopyRoute route{attachments_.get_primary(), recovery_.list_targets()};
+  history_.visit_packets(context_.now, [&](const AudioHistory::Entry& entry) {
+    if (loss == nullptr || loss->window.is_missing(entry.header.sequence))
+      send_copy(route, entry.header, entry.body, entry.options);
+  });
+}
+
+// A standby that starts to get audio during an interruption also gets the audio since it began.
+void FlowSender::resend_audio_to_new_standbys() {
+  const RelayIdList previous_relays = std::exchange(audio_relays_, recovery_.get_audio_relays());
+  if (recovery_.get_state() == RecoveryState::kSettling || !recovery_.has_spare_capacity()) return;
+  for (const CopyRoute& route : recovery_.list_audio_copies()) {
+    if (previous_relays.contains(route.connection->get_contact().id)) continue;
+    history_.visit_packets(context_.now, [&](const AudioHistory::Entry& entry) {
+      send_copy(route, entry.header, entry.body, entry.options);
+    });
   }
 }
 
@@ -67,7 +96,7 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
                             .sequence = sequence,
                             .send_time_ms = static_cast<uint16_t>(to_whole_milliseconds(send_time)),
                             .delay_ahead = peer_access_delay + kClockErrorAllowance / 2,
-                            .alternates = peer_.get_relays()};
+                            .alternates = recovery_.list_targets()};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
   cipher_.seal_payload(header, send_time, payload, body);
@@ -80,46 +109,25 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1)};
   PacketHeaderBuffer header_buffer;
-  const Bytes encoded_header = encode_packet_header(header, header_buffer);
-  attachments_.send_packet(encoded_header, body, options);
-  const bool is_shed = relay_state.service.route_layer_count == 0;
-  if (const std::optional<size_t> attempt = peer_.get_alternate_attempt(stream, sequence); attempt && !is_shed) {
-    send_alternate_copy(header, body, options, *attempt);
-  } else if (stream == Stream::kReport && !is_shed) {
-    for (const RelayConnection* candidate : attachments_.list_return_candidates())
-      candidate->get_link()->send_message(context_.now, encoded_header, body, options);
+  attachments_.send_packet(encode_packet_header(header, header_buffer), body, options);
+  if (is_video(stream)) return true;
+  if (stream == Stream::kAudio) {
+    if (!policer_.admit_packet(context_.now, {header, body}, context_.ticket.rates_kbit_s)) excess_time_ = context_.now;
+    // The ingress drops audio above the admitted rate, and copies through other relays would evade that.
+    if (context_.now - excess_time_ < kExcessHoldTime) return true;
+    history_.add_packet(header, body, options);
+  }
+  for (const CopyRoute& route :
+       stream == Stream::kAudio ? recovery_.list_audio_copies() : recovery_.list_report_copies(sequence)) {
+    send_copy(route, header, body, options);
   }
   return true;
 }
 
-// The copy avoids both callers' primaries. Successive attempts try each pair of standbys; a search uses all of this
-// caller's at once. Once the callers hear each other again, it takes the relays through which they do.
-void FlowSender::send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt) {
-  const ConnectionList standbys =
-      attachments_.is_searching() ? attachments_.list_linked_standbys() : attachments_.list_standbys();
-  AttachmentList& targets = header.alternates;
-  if (standbys.empty() && targets.size() < 2) return;
-  const RelayConnection* proven = peer_.is_call_interrupted() ? nullptr : attachments_.find_delivering_standby();
-  if (targets.size() >= 2 && proven == nullptr) {
-    std::rotate(targets.begin(), targets.begin() + 1 + (attempt + attempt / 2) % (targets.size() - 1), targets.end());
-  }
-  const auto send_copy = [&](const RelayConnection& connection) {
-    PacketHeader copy = header;
-    // A relay that both callers are attached to needs no route.
-    auto* shared_relay = std::find(copy.alternates.begin(), copy.alternates.end(), connection.get_contact().id);
-    if (shared_relay != copy.alternates.end() && attachments_.is_searching()) {
-      std::iter_swap(copy.alternates.begin(), shared_relay);
-    }
-    PacketHeaderBuffer header_buffer;
-    connection.get_link()->send_message(context_.now, encode_packet_header(copy, header_buffer), body, options);
-  };
-  if (standbys.empty()) return send_copy(*attachments_.get_primary());
-  if (!attachments_.is_searching())
-    return send_copy(proven != nullptr ? *proven : *standbys[attempt % standbys.size()]);
-  // Reports also go through relays without a route, and so find out when they have one.
-  for (const RelayConnection* standby : standbys) {
-    if (header.stream == Stream::kReport || standby->get_state().service.has_route) send_copy(*standby);
-  }
+void FlowSender::send_copy(const CopyRoute& route, PacketHeader header, Bytes body, const MessageOptions& options) {
+  header.alternates = route.targets;
+  PacketHeaderBuffer header_buffer;
+  route.connection->get_link()->send_message(context_.now, encode_packet_header(header, header_buffer), body, options);
 }
 
 std::array<uint16_t, kLayerCount> FlowSender::get_last_sequences() const {

@@ -1,15 +1,16 @@
 // Numbers, seals and sends this caller's packets.
 #pragma once
 
-#include "client/attachment_set.h"
-#include "client/peer_tracker.h"
+#include "client/audio_history.h"
+#include "client/path_recovery.h"
 #include "wire/flow_cipher.h"
+#include "wire/policer.h"
 
 namespace wovenline {
 
 class FlowSender {
  public:
-  FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer);
+  FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer, const PathRecovery& recovery);
 
   // Returns false if the packet can be neither sent nor kept.
   bool send_payload(Stream stream, Bytes payload);
@@ -17,8 +18,8 @@ class FlowSender {
   void skip_packet(Layer layer) { ++last_sequences_[to_index(layer)]; }
   // Sends the packets that waited for a relay and for mesh time.
   void flush_pending();
-  // Called every few tens of milliseconds.
-  void update_delays();
+  // Called every few tens of milliseconds, after the recovery's maintenance.
+  void run_maintenance();
 
   bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.get_bounds(context_.now); }
   std::array<uint16_t, kLayerCount> get_last_sequences() const;
@@ -34,16 +35,26 @@ class FlowSender {
 
   // Returns false if there is no relay or no mesh time yet.
   bool seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload);
-  void send_alternate_copy(PacketHeader header, Bytes body, const MessageOptions& options, size_t attempt);
+  void resend_audio_after_move();
+  void resend_audio_to_new_standbys();
+  void send_copy(const CopyRoute& route, PacketHeader header, Bytes body, const MessageOptions& options);
 
   CallContext& context_;
   AttachmentSet& attachments_;
   const PeerTracker& peer_;
+  const PathRecovery& recovery_;
   FlowCipher cipher_;
   uint32_t epoch_;
   MeshTime newest_send_time_;
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
   std::vector<PendingPacket> pending_;
+  // It mirrors the ingress's policer for audio.
+  Policer policer_;
+  Instant excess_time_ = kDistantPast;
+  AudioHistory history_;
+  // As of the last maintenance.
+  std::pair<RelayId, RelayId> primaries_{};
+  RelayIdList audio_relays_;
   Duration access_round_trip_time_{};
 };
 

@@ -3,11 +3,11 @@
 namespace wovenline {
 namespace {
 
-// The nth hello is followed by n times this interval, up to the cap.
-constexpr Duration kHelloInterval = 80ms;
-constexpr Duration kMaxHelloInterval = 250ms;
-// A first dial tries TLS too after this many hellos over UDP, about 500 ms.
-constexpr int kUdpOnlyHelloCount = 3;
+// The first hellos follow each other quickly, because a failover may be waiting for them: at 15% loss each way, all six
+// fail once in 2,000 dials. After them, about 500 ms, a first dial tries TLS too.
+constexpr int kFastHelloCount = 6;
+constexpr Duration kFastHelloInterval = 80ms;
+constexpr Duration kSlowHelloInterval = 250ms;
 // After this long without an answer the relay has probably lost the session, or UDP is blocked.
 constexpr Duration kRedialDelay = 300ms;
 // How often a link over TLS checks whether UDP works again.
@@ -67,6 +67,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   rejection_.reset();
   state_ = {};
   clock_width_.reset();
+  echo_ = EchoMonitor();
   heartbeat_sequence_ = 0;
   update_health();
   send_due_heartbeat();
@@ -74,7 +75,10 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
 
 void RelayConnection::handle_message(Bytes message) {
   if (is_packet(message)) {
-    if (const std::optional<Packet> packet = parse_packet(message)) listener_.handle_packet(*this, *packet);
+    const std::optional<Packet> packet = parse_packet(message);
+    if (!packet) return;
+    echo_.record_forwarding(context_.now);
+    if (packet->header.stream != Stream::kRelay) listener_.handle_packet(*this, *packet);
   } else if (const std::optional<DownlinkMessage> decoded = decode_message<DownlinkMessage>(message)) {
     if (const auto* state = std::get_if<RelayNotice>(&*decoded)) return handle_state(*state);
     listener_.handle_relay_message(*decoded);
@@ -90,10 +94,16 @@ void RelayConnection::handle_state(const RelayNotice& state) {
                               {state.earliest_time, state.latest_time}, context_.now);
   }
   if (state.sequence > state_.sequence) state_ = state;
+  if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
 }
 
 void RelayConnection::send_due_heartbeat() {
-  if (!link_ || context_.now < next_heartbeat_time_) return;
+  if (context_.now >= next_heartbeat_time_) send_heartbeat();
+}
+
+void RelayConnection::send_heartbeat() {
+  if (!link_) return;
+  if (echo_.is_checking()) send_echo_probe();
   CallerHeartbeat heartbeat = context_.heartbeat;
   heartbeat.sequence = ++heartbeat_sequence_;
   heartbeat.primary = primary_;
@@ -114,10 +124,24 @@ void RelayConnection::send_message(const UplinkMessage& message) {
                       {.latest_departure = context_.now + kControlMessageLifetime});
 }
 
+void RelayConnection::check_forwarding(Duration max_age) {
+  if (echo_.is_checking() || context_.now - echo_.get_forwarding_time() < max_age) return;
+  if (!is_healthy() || !state_.echoes_probes.value_or(false)) return;
+  echo_.start_check(heartbeat_sequence_ + 1);
+  send_heartbeat();
+}
+
+void RelayConnection::send_echo_probe() {
+  PacketHeaderBuffer buffer;
+  const PacketHeader header{
+      .stream = Stream::kRelay, .sender = context_.ticket.participant, .call_id = context_.ticket.call_id};
+  link_->send_message(context_.now, encode_packet_header(header, buffer), {},
+                      {.latest_departure = context_.now + kControlMessageLifetime});
+}
+
 void RelayConnection::set_primary(bool primary) {
   primary_ = primary;
-  next_heartbeat_time_ = context_.now;
-  send_due_heartbeat();
+  send_heartbeat();
 }
 
 void RelayConnection::set_background(bool background) {
@@ -163,7 +187,7 @@ void RelayConnection::update_dial() {
 
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const ClientConfig& config = context_.config;
-  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && (link_ || hello_count_ >= kUdpOnlyHelloCount);
+  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && (link_ || hello_count_ >= kFastHelloCount);
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;
@@ -171,8 +195,8 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }
   hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
-  next_hello_time_ =
-      context_.now + (is_healthy() ? kUdpRetryInterval : std::min(hello_count_ * kHelloInterval, kMaxHelloInterval));
+  const Duration interval = hello_count_ <= kFastHelloCount ? kFastHelloInterval : kSlowHelloInterval;
+  next_hello_time_ = context_.now + (is_healthy() ? kUdpRetryInterval : interval);
   if (background_) next_hello_time_ = context_.now + kBackgroundInterval;
 }
 

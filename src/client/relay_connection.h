@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/call_context.h"
+#include "client/echo_monitor.h"
 #include "link/link.h"
 #include "wire/handshake.h"
 #include "wire/packet.h"
@@ -30,10 +31,13 @@ class RelayConnection final : private MessageHandler {
   bool receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram);
   // Sends a heartbeat if one is due. The caller times this so that it shares a datagram with media.
   void send_due_heartbeat();
+  void send_heartbeat();
   // Returns the next timeout. allow_tls is set while no relay answers over UDP.
   Instant poll(DatagramSink& sink, bool allow_tls);
 
   void send_message(const UplinkMessage& message);
+  // Checks that the relay forwards packets, unless it has done so within max_age.
+  void check_forwarding(Duration max_age);
   void set_primary(bool primary);
   // See CallerHeartbeat::background.
   void set_background(bool background);
@@ -43,15 +47,20 @@ class RelayConnection final : private MessageHandler {
   // Null until the first handshake completes.
   Link* get_link() const { return link_.get(); }
   // Whether the relay has answered a heartbeat on the current link, and the link is not suspect.
-  bool is_healthy() const { return state_.sequence != 0 && !link_->is_suspect(); }
+  bool is_answering() const { return state_.sequence != 0 && !link_->is_suspect(); }
+  bool is_healthy() const { return is_answering() && !echo_.is_black_hole(); }
+  // Whether a packet of the peer has recently arrived through this relay.
+  bool is_delivering() const { return context_.now - last_delivery_time <= kEvidenceWindow; }
+  const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
   bool uses_tls() const { return link_ && link_->get_path().transport == Transport::kTls; }
   const RelayNotice& get_state() const { return state_; }
   std::optional<RejectReason> get_rejection() const { return rejection_; }
 
-  // When a packet of the peer last arrived through this relay.
+  // When a packet of the peer last arrived through this relay, and the peer's relay at which it entered the mesh.
   Instant last_delivery_time = kDistantPast;
+  RelayId last_ingress = kNoRelay;
   // Set when the connection is being left; it carries what is under way until then.
   Instant close_time = kNever;
 
@@ -59,6 +68,7 @@ class RelayConnection final : private MessageHandler {
   void handle_message(Bytes message) override;
   void handle_state(const RelayNotice& state);
   void start_link(const Acceptance& acceptance, const NetworkPath& path);
+  void send_echo_probe();
   void update_health();
   void update_dial();
   void send_hellos(DatagramSink& sink, bool allow_tls);
@@ -78,6 +88,7 @@ class RelayConnection final : private MessageHandler {
   Instant health_change_time_;
   Instant link_start_time_;
   RelayNotice state_;
+  EchoMonitor echo_;
   uint32_t heartbeat_sequence_ = 0;
   Instant next_heartbeat_time_ = kNever;
   // The send times of the last heartbeats, by sequence number.

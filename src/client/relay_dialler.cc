@@ -92,7 +92,7 @@ bool RelayDialler::has_healthy_relay() const {
 void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
   if (context_.now < next_list_request_time_) return;
   for (const auto& connection : connections_) {
-    if (!connection->is_healthy()) continue;
+    if (!connection->is_answering()) continue;
     connection->send_message(RelayListRequest{home_region_, peer_relays});
     next_list_request_time_ = context_.now + kListRequestInterval;
     has_requested_list_ = true;

@@ -56,7 +56,8 @@ void CallerSession::handle_packet(Packet& packet) {
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   peer_relays_ = header.alternates;
-  const IngressResult result = worker_.forwarder.route_from_caller(packet, !is_primary());
+  const IngressResult result =
+      worker_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
   route_ = result.route;
@@ -76,7 +77,7 @@ void CallerSession::echo_probe(const Packet& packet) {
   if (!echo_bucket_.take_tokens(worker_.now, 1, kMaxEchoesPerSecond)) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
-  send_packet(packet, {.latest_departure = worker_.now + kDeliveryDeadline});
+  send_packet(packet, {.latest_departure = worker_.now + kControlMessageLifetime});
 }
 
 bool CallerSession::deliver_packet(Packet& packet) {

@@ -2,10 +2,10 @@
 
 #include "relay/connection.h"
 #include "relay/flow_rank.h"
-#include "relay/policer.h"
 #include "relay/recent_audio.h"
 #include "relay/relay_status.h"
 #include "wire/access_messages.h"
+#include "wire/policer.h"
 
 namespace wovenline {
 

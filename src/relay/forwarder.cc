@@ -28,7 +28,7 @@ bool is_nearly_full(const PathChoice& path) { return path.priority_limit < make_
 
 }  // namespace
 
-IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby) {
+IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay) {
   PacketHeader& header = packet.header;
   const RelayId self = worker_.shared.config.self.id;
   const AttachmentList targets = header.alternates;
@@ -44,6 +44,13 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby)
       if (choice == nullptr && egress == targets.front() && !is_video_packet) worker_.request_path(egress);
       if (choice == nullptr) continue;
       path = *choice;
+      // The path's own probes need 350 ms longer to notice that relay.
+      if (avoided_relay != egress && path.route.contains(avoided_relay)) {
+        if (const auto detour = worker_.paths.find_detour(worker_.now, {self}, egress, avoided_relay, header.call_id)) {
+          path.route = detour->route;
+          path.delay = detour->delay;
+        }
+      }
     }
     const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit()),
                                path.is_egress_suspect};

@@ -23,8 +23,9 @@ class Forwarder {
  public:
   explicit Forwarder(Worker& worker) : worker_(worker) {}
 
-  // The packet has no route yet; its alternates are the receiver's relays.
-  IngressResult route_from_caller(Packet& packet, bool is_from_standby);
+  // The packet has no route yet; its alternates are the receiver's relays. It crosses avoided_relay, which may be
+  // kNoRelay, only as its egress or for lack of another route.
+  IngressResult route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay);
   void route_from_trunk(Packet& packet);
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.

@@ -27,7 +27,10 @@ void RelayMessageHandler::poll() {
 void RelayMessageHandler::publish_location(CallId call_id, ParticipantIndex participant,
                                            const CallerLocation& location) {
   const Route start{worker_.shared.config.self.id};
-  for (RelayId relay : worker_.topology->list_rendezvous_relays(call_id, kRendezvousRelayCount)) {
+  std::vector<RelayId> relays = worker_.topology->list_rendezvous_relays(call_id, kRendezvousRelayCount);
+  // Just after a region has failed, the hashed relays may all be dead, and both callers often move to the same relay.
+  if (std::find(relays.begin(), relays.end(), start.front()) == relays.end()) relays.push_back(start.front());
+  for (RelayId relay : relays) {
     const std::optional<Detour> path =
         relay == start.front() ? Detour{start} : worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
     if (path) send_message(path->route, call_id, participant, LocationRequest{location});

@@ -22,8 +22,10 @@ struct CallerHeartbeat {
   bool degraded = false;
   bool audio_shed = false;
   ReceptionCounts quality;
+  // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
+  std::optional<RelayId> avoided_relay;
 
-  auto tie_fields() { return std::tie(sequence, primary, background, degraded, audio_shed, quality); }
+  auto tie_fields() { return std::tie(sequence, primary, background, degraded, audio_shed, quality, avoided_relay); }
 };
 
 // What the relay can do for the caller.

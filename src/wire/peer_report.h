@@ -10,6 +10,48 @@ enum class Reception : uint8_t { kGood, kDegraded, kUnreachable };
 
 inline constexpr Duration kUptimeUnit = 10ms;
 
+// Which of the newest 32 audio packets have not arrived on time.
+struct AudioWindow {
+  static constexpr int kSize = 32;
+
+  // The newest packet that is known to have been sent.
+  uint16_t newest_sequence = 0;
+  // Bit n stands for newest_sequence - n.
+  uint32_t missing_mask = 0;
+
+  // Counts the packets up to sequence as missing. Returns false if sequence is not newer than newest_sequence.
+  bool advance_to(uint16_t sequence) {
+    const int advance = -get_age(sequence);
+    if (advance <= 0) return false;
+    missing_mask = advance >= kSize ? UINT32_MAX : ~(~missing_mask << advance);
+    newest_sequence = sequence;
+    return true;
+  }
+
+  void mark_received(uint16_t sequence) {
+    if (const int age = get_age(sequence); age >= 0 && age < kSize) missing_mask &= ~(1U << age);
+  }
+
+  // True for every packet after newest_sequence too.
+  bool is_missing(uint16_t sequence) const {
+    const int age = get_age(sequence);
+    return age < 0 || (age < kSize && (missing_mask >> age & 1) != 0);
+  }
+
+  int get_age(uint16_t sequence) const { return static_cast<int16_t>(newest_sequence - sequence); }
+  auto tie_fields() { return std::tie(newest_sequence, missing_mask); }
+};
+
+struct AudioLoss {
+  AudioWindow window;
+  // A relay of the reporting caller that has just stopped echoing its probes, or kNoRelay.
+  RelayId black_hole = kNoRelay;
+  // The reporting caller's relay or access link sheds, which may be the cause.
+  bool congested = false;
+
+  auto tie_fields() { return std::tie(window, black_hole, congested); }
+};
+
 // What one caller tells the other, sealed end to end, four times a second and after each change.
 struct PeerReport {
   AttachmentList relays;
@@ -28,12 +70,12 @@ struct PeerReport {
   // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX. Empty
   // from a caller of the first release.
   std::optional<uint8_t> uptime;
-  // Set while the peer's audio has stopped arriving: the sequence number of the newest packet that did arrive.
-  std::optional<uint16_t> last_received_audio_sequence;
+  // Set while the peer's audio has stopped arriving, or much of it is missing.
+  std::optional<AudioLoss> audio_loss;
 
   auto tie_fields() {
     return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, downlink_layer_count,
-                    access_round_trip_time, last_sequences, key_frame_counters, uptime, last_received_audio_sequence);
+                    access_round_trip_time, last_sequences, key_frame_counters, uptime, audio_loss);
   }
 };
 

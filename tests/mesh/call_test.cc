@@ -106,6 +106,46 @@ TEST_F(BusyTrunkTest, CutOntoAPathThatHasCarriedTheRateLosesNeitherAudioNorVideo
   EXPECT_THAT(measure_delivery(), ElementsAre(1, 1, 1, 1));
 }
 
+// The first caller is attached to relays 1, 3 and 4, and the second to relay 2 and whichever it learns of.
+std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> add_call_with_standbys(MemoryMesh& mesh) {
+  return {mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2})),
+          mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3, 4}))};
+}
+
+TEST(CallTest, PrimaryThatBecomesABlackHoleLosesNoAudioInEitherDirection) {
+  for (const bool is_outgoing : {true, false}) {
+    MemoryMesh mesh({{}, {}, {}, {}});
+    auto [first, second] = add_call_with_standbys(mesh);
+    mesh.run_for(3s);
+    mesh.get_relay(1).set_black_hole(true);
+    EXPECT_EQ(is_outgoing ? mesh.measure_delivery(first, second, 1s)[0] : mesh.measure_delivery(second, first, 1s)[0],
+              1);
+    EXPECT_EQ(first.client->get_statistics().failover_count, 1U);
+  }
+}
+
+TEST(CallTest, StandbyThatIsABlackHoleTooIsSkipped) {
+  MemoryMesh mesh({{}, {}, {}, {}});
+  auto [first, second] = add_call_with_standbys(mesh);
+  mesh.run_for(3s);
+  for (const RelayId relay : {1, 3}) mesh.get_relay(relay).set_black_hole(true);
+  EXPECT_EQ(mesh.measure_delivery(first, second, 1s)[0], 1);
+  EXPECT_EQ(first.client->get_statistics().primary_relay, 4);
+  EXPECT_EQ(first.client->get_statistics().failover_count, 1U);
+}
+
+TEST(CallTest, LossyAccessLinkOfACallerWhosePeerIsAbsentIsNotTakenForABlackHole) {
+  MemoryMesh mesh({{}, {}, {}, {}});
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}));
+  mesh.run_for(3s);
+  Random random(1);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return (datagram.source != caller.address && datagram.destination != caller.address) || !random.draw_chance(0.15);
+  };
+  mesh.run_for(30s);
+  EXPECT_EQ(caller.client->get_statistics().failover_count, 0U);
+}
+
 TEST(CallTest, SenderLearnsOfAOneWayTrunkCutWithinASecond) {
   MemoryMesh mesh({{}, {}});
   auto [first, second] = mesh.add_call(5);

@@ -36,5 +36,15 @@ TEST(FailoverRegression, CallerThatThePeerDoesNotHearSearches) { expect_no_breac
 
 TEST(FailoverRegression, SearchUsesANewRelayAfterOneRoundTrip) { expect_no_breach(25615); }
 
+TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayWhenItIsABlackHoleAndOnceShed) { expect_no_breach(59334); }
+
+TEST(FailoverRegression, CallerLeavesABlackHoleBehindACongestedLink) { expect_no_breach(51855); }
+
+TEST(FailoverRegression, CallerOnABlackHoleFindsAPathThatAppearsLater) { expect_no_breach(55104); }
+
+TEST(FailoverRegression, CallerLeavesACongestedPrimaryThatHasNoRoute) { expect_no_breach(57415); }
+
+TEST(FailoverRegression, TrickleOfPacketsCountsAsAnInterruption) { expect_no_breach(52528); }
+
 }  // namespace
 }  // namespace wovenline

@@ -66,6 +66,15 @@ TEST(MessageCodecTest, LongestRelayListFitsAndEveryTruncationIsRefused) {
   }
 }
 
+TEST(MessageCodecTest, AppendedOptionalFieldMayBeAbsentButNotTruncated) {
+  MessageBuffer buffer;
+  const size_t first_release_size = encode_message(CallerHeartbeat{}, buffer).size();
+  const Bytes encoded = encode_message(CallerHeartbeat{.avoided_relay = 0x1234}, buffer);
+  EXPECT_EQ(decode_message<CallerHeartbeat>(encoded).value().avoided_relay, 0x1234);
+  EXPECT_EQ(decode_message<CallerHeartbeat>(encoded.first(first_release_size)).value().avoided_relay, std::nullopt);
+  EXPECT_FALSE(decode_message<CallerHeartbeat>(encoded.first(first_release_size + 1)));
+}
+
 TEST(MessageCodecTest, UnknownTypeAndOverlongListAreRefused) {
   EXPECT_FALSE(decode_message<UplinkMessage>(ByteVector{100}));
   ByteVector location(8);

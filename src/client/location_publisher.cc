@@ -1,0 +1,40 @@
+#include "client/location_publisher.h"
+
+namespace wovenline {
+namespace {
+
+// The interval doubles between these, from the start of the silence or this caller's last move. A relay keeps a
+// location for over three of the longest intervals.
+constexpr Duration kMinRequestInterval = 200ms;
+constexpr Duration kMaxRequestInterval = 4s;
+
+}  // namespace
+
+void LocationPublisher::run_maintenance() {
+  const Instant now = context_.now;
+  if (!peer_.is_peer_silent()) {
+    next_request_time_ = kDistantPast;
+    request_count_ = 0;
+    return;
+  }
+  const AttachmentList relays = attachments_.list_relays();
+  const std::optional<TimeBounds> time = context_.clock.get_bounds(now);
+  if (!time || !attachments_.has_healthy_relay()) return;
+  if (now < next_request_time_ && relays == published_relays_) return;
+  const CallerLocation location{time->earliest, relays};
+  RelayConnection* primary = attachments_.get_primary();
+  if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
+  // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.
+  const ConnectionList standbys = attachments_.list_standbys();
+  for (size_t index = 0; index < standbys.size(); ++index) {
+    const bool has_turn = index == request_count_ % standbys.size() &&
+                          (attachments_.is_home(*standbys[index]) || !attachments_.is_trunk_congested());
+    if (has_turn || attachments_.is_searching()) standbys[index]->send_message(location);
+  }
+  ++request_count_;
+  if (std::exchange(published_relays_, relays) != relays) change_time_ = now;
+  next_request_time_ =
+      now + std::min({peer_.get_silence_duration(), now - change_time_ + kMinRequestInterval, kMaxRequestInterval});
+}
+
+}  // namespace wovenline

@@ -1,0 +1,27 @@
+// While the peer is silent, publishes this caller's relays at the rendezvous relays, which answer with the peer's.
+#pragma once
+
+#include "client/attachment_set.h"
+#include "client/peer_tracker.h"
+
+namespace wovenline {
+
+class LocationPublisher {
+ public:
+  LocationPublisher(const CallContext& context, AttachmentSet& attachments, const PeerTracker& peer)
+      : context_(context), attachments_(attachments), peer_(peer) {}
+
+  // Called every few tens of milliseconds.
+  void run_maintenance();
+
+ private:
+  const CallContext& context_;
+  AttachmentSet& attachments_;
+  const PeerTracker& peer_;
+  Instant next_request_time_ = kDistantPast;
+  size_t request_count_ = 0;
+  AttachmentList published_relays_;
+  Instant change_time_ = kDistantPast;
+};
+
+}  // namespace wovenline
