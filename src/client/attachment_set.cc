@@ -257,8 +257,10 @@ void AttachmentSet::check_primary() {
   const bool has_received = has_received_from_primary();
   // A new primary would have to measure the same bottleneck again, by overloading it.
   if (has_received && link->get_priority_limit() < kNoPriorityLimit &&
-      context_.now - outage_start_time_ < kFirstPromotionDelay)
+      context_.now - outage_start_time_ < kFirstPromotionDelay) {
+    next_standby_probe_time_ = context_.now + kStandbyProbeInterval;
     return;
+  }
   if (is_suspect && !has_collected_ && (!has_received || find_answering_standby() != nullptr))
     collect_unacknowledged(true);
   if (context_.now >= next_standby_probe_time_) {
