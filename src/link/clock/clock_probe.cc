@@ -55,7 +55,7 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   if (!probe.baseline) return;
   write_distance(writer, probe.baseline->window.min - claim.estimate);
   write_distance(writer, probe.baseline->window.max - claim.estimate);
-  write_distance(writer, probe.baseline->drift);
+  write_distance(writer, probe.baseline->error);
 }
 
 std::optional<ClockProbe> read_clock_probe(Bytes bytes) {

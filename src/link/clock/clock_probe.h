@@ -36,8 +36,8 @@ struct ClockClaim {
 struct LinkBaseline {
   // From the estimate minus the incoming delay to the estimate plus the outgoing delay.
   OffsetInterval window;
-  // How far the monotonic clock may have drifted from mesh time since.
-  Duration drift{};
+  // From the link's jitter, and from the drift of the monotonic clock since the measurement.
+  Duration error{};
 };
 
 struct ClockProbe {

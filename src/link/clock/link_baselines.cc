@@ -9,7 +9,12 @@ namespace {
 constexpr Duration kBaselineLifetime = 1h;
 // Five times the neighbours of a relay in the largest mesh.
 constexpr size_t kMaxEntryCount = 256;
-constexpr size_t kEntryStateSize = sizeof(RelayId) + 1 + 8 * sizeof(int64_t);
+// Jitter moves the least delays of the two directions independently, so it can mimic a clock error of its own size. A
+// wall clock may be about this wrong anyway.
+constexpr Duration kHarmlessJitter = 5ms;
+// The measured jitter is about half the range of the delays.
+constexpr int kJitterFactor = 2;
+constexpr size_t kEntryStateSize = sizeof(RelayId) + 1 + 9 * sizeof(int64_t);
 
 }  // namespace
 
@@ -20,6 +25,7 @@ void LinkBaselines::record_claim(Instant now, RelayId neighbour, const Neighbour
   Entry& entry =
       entries_[neighbour] = {.baseline = {window},
                              .recent_changes = {recent_window.min - window.min, recent_window.max - window.max},
+                             .jitter = claim.jitter,
                              .contact_time = now};
   if (local_estimate) entry.delays = window.shift_by(-*local_estimate);
   if (entries_.size() <= kMaxEntryCount) return;
@@ -39,7 +45,7 @@ void LinkBaselines::follow_local_clock(Duration elapsed, std::optional<Duration>
 void LinkBaselines::add_drift(Duration distance) {
   // The limit prevents an overflow; a baseline confirms nothing long before it.
   for (auto& [neighbour, entry] : entries_) {
-    entry.baseline.drift = std::min<Duration>(entry.baseline.drift + distance, 1h);
+    entry.baseline.error = std::min<Duration>(entry.baseline.error + distance, 1h);
   }
 }
 
@@ -57,6 +63,7 @@ std::optional<LinkBaseline> LinkBaselines::find_baseline(Instant now, RelayId ne
       std::chrono::abs(baseline.window.get_width() - round_trip_time)) {
     baseline.window = recent_window;
   }
+  baseline.error += kJitterFactor * std::max(entry->second.jitter - kHarmlessJitter, 0us);
   return baseline;
 }
 
@@ -67,8 +74,9 @@ void LinkBaselines::write_state(ByteWriter& writer) const {
   for (const auto& [neighbour, entry] : entries_) {
     writer.write<RelayId>(neighbour);
     write_interval(writer, entry.baseline.window);
-    write_duration(writer, entry.baseline.drift);
+    write_duration(writer, entry.baseline.error);
     write_interval(writer, entry.recent_changes);
+    write_duration(writer, entry.jitter);
     write_duration(writer, entry.contact_time.time_since_epoch());
     writer.write<uint8_t>(entry.delays ? 1 : 0);
     write_interval(writer, entry.delays.value_or(OffsetInterval{}));
@@ -82,6 +90,7 @@ void LinkBaselines::read_state(ByteReader& reader) {
     Entry& entry = entries_[reader.read<RelayId>()];
     entry.baseline = {read_interval(reader), read_duration(reader)};
     entry.recent_changes = read_interval(reader);
+    entry.jitter = read_duration(reader);
     entry.contact_time = Instant{read_duration(reader)};
     const bool has_delays = reader.read<uint8_t>() != 0;
     const OffsetInterval delays = read_interval(reader);

@@ -34,6 +34,7 @@ class LinkBaselines {
     std::optional<OffsetInterval> delays;
     // The edges of the recent window minus those of the window.
     OffsetInterval recent_changes;
+    Duration jitter{};
     Instant contact_time;
   };
 

@@ -100,10 +100,10 @@ void LocalClock::check_wall_clock(const NeighbourClaim& claim, bool has_heard_ne
   if (claim.recovered_estimates) {
     const OffsetInterval& estimates = *claim.recovered_estimates;
     const Duration delay_change = std::max(estimates.max - wall_offset_, wall_offset_ - estimates.min);
-    margin = kDelayChangeFactor * delay_change + claim.baseline_drift;
+    margin = kDelayChangeFactor * delay_change + claim.baseline_error;
     if (ntp_error_bound_) {
       // A changed round trip explains a discrepancy of its own size. Only the remainder contradicts NTP.
-      const Duration unexplained_change = delay_change - 2 * estimates.get_width() - claim.baseline_drift;
+      const Duration unexplained_change = delay_change - 2 * estimates.get_width() - claim.baseline_error;
       margin = std::min(
           margin, std::max({*ntp_error_bound_ - max_wall_clock_error_, kDelayChangeFactor * unexplained_change, 0us}));
     }

@@ -56,8 +56,12 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
 std::optional<NeighbourClaim> NeighbourClock::get_claim(Instant now) const {
   const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
   if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
-  NeighbourClaim claim{*claim_, claim_->interval.get_width(), offset->shift_by(claim_->estimate),
-                       get_recent_offset().shift_by(claim_->estimate), has_moved_};
+  NeighbourClaim claim{*claim_,
+                       claim_->interval.get_width(),
+                       offset->shift_by(claim_->estimate),
+                       get_recent_offset().shift_by(claim_->estimate),
+                       get_jitter(),
+                       has_moved_};
   claim.scale_age = std::min(claim.scale_age + (now - claim_time_), kMaxScaleAge);
   claim.estimate += offset->get_midpoint();
   claim.interval = (claim.interval + *offset).widen_by(get_max_drift(now - exchange_time_));
@@ -67,7 +71,7 @@ std::optional<NeighbourClaim> NeighbourClock::get_claim(Instant now) const {
     const auto [min, max] = std::minmax({window.min + offset->max, window.max + offset->min,
                                          window.min + earlier_offset->max, window.max + earlier_offset->min});
     claim.recovered_estimates = {min, max};
-    claim.baseline_drift = baseline_->drift;
+    claim.baseline_error = baseline_->error;
   }
   return claim;
 }
@@ -86,6 +90,13 @@ OffsetInterval NeighbourClock::get_recent_offset() const {
   OffsetInterval offset = recent_offsets_.front();
   for (const OffsetInterval& other : recent_offsets_) offset = offset.intersect_with(other);
   return offset;
+}
+
+Duration NeighbourClock::get_jitter() const {
+  auto offsets = recent_offsets_;
+  std::sort(offsets.begin(), offsets.end(),
+            [](const auto& first, const auto& second) { return first.get_width() < second.get_width(); });
+  return offsets[1].get_width() - get_recent_offset().get_width();
 }
 
 bool NeighbourClock::has_recent_exchange(Instant now) const { return now - exchange_time_ < kClaimLifetime; }

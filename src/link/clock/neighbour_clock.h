@@ -15,13 +15,15 @@ struct NeighbourClaim : ClockClaim {
   OffsetInterval estimate_window;
   // The same from the last few exchanges alone. It is wider after the route has lengthened.
   OffsetInterval recent_estimate_window;
+  // The second shortest of those round trips minus the width of that window: the noise in the measured delays.
+  Duration jitter{};
   // The estimate changed by over a millisecond from the previous claim, or there was none.
   bool has_moved = true;
   bool has_baseline = false;
   // By the neighbour's baseline: the local estimate if the outgoing delay is unchanged, and if the incoming one is.
   // Absent until the delays have been measured twice.
   std::optional<OffsetInterval> recovered_estimates;
-  Duration baseline_drift{};
+  Duration baseline_error{};
 };
 
 // The probe exchange with one neighbour. It translates the neighbour's claim to the local monotonic clock.
@@ -38,6 +40,7 @@ class NeighbourClock {
  private:
   // From the fastest recent probe in each direction, since one that was queued says nothing of the path.
   OffsetInterval get_recent_offset() const;
+  Duration get_jitter() const;
   bool has_recent_exchange(Instant now) const;
 
   Instant first_send_time_ = kNever;
