@@ -69,6 +69,18 @@ TEST_F(FlowReceiverTest, ReplayIsRefusedHoweverOftenTheSenderRestarts) {
   }
 }
 
+TEST_F(FlowReceiverTest, PacketsRefusedAfterMeshTimeStepsBackCountAsMissing) {
+  const auto receive_at = [&](Duration elapsed, Duration mesh_step, uint16_t sequence) {
+    context.now = Instant{elapsed};
+    const MeshTime mesh_time = kStartTime + elapsed + mesh_step;
+    context.clock.add_sample(context.now, {mesh_time, mesh_time}, context.now);
+    return is_delivered(elapsed + mesh_step - 10ms, sequence);
+  };
+  ASSERT_TRUE(receive_at(5s, 1h, 0));
+  for (uint16_t sequence = 1; sequence <= 50; ++sequence) ASSERT_FALSE(receive_at(5s + sequence * 20ms, 0s, sequence));
+  EXPECT_TRUE(receiver.get_monitor().is_audio_degraded(context.now));
+}
+
 TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   Random random(1);
   DuplicateFilter filter;
