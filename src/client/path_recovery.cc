@@ -144,7 +144,7 @@ bool PathRecovery::is_path_congested() const { return context_.now - congestion_
 // A burst of new calls overloads a link before any relay reports it.
 bool PathRecovery::has_spare_capacity() const { return peer_.is_call_settled() && !is_path_congested(); }
 
-bool PathRecovery::may_guess() const { return !is_path_congested() && interruption_duration_ < kMaxGuessTime; }
+bool PathRecovery::may_guess() const { return has_spare_capacity() && interruption_duration_ < kMaxGuessTime; }
 
 void PathRecovery::check_forwarding() {
   if (RelayConnection* primary = attachments_.get_primary()) {
@@ -196,7 +196,7 @@ bool PathRecovery::can_copy_through_primary() const {
 std::optional<Duration> PathRecovery::get_probe_interval() const {
   if (state_ != RecoveryState::kProbing && state_ != RecoveryState::kSearching) return std::nullopt;
   if (has_started_ && peer_.is_call_settled()) return 0ms;
-  return has_spare_capacity() && may_guess() ? std::optional(kProbeInterval) : std::nullopt;
+  return may_guess() ? std::optional(kProbeInterval) : std::nullopt;
 }
 
 AttachmentList PathRecovery::list_targets() const {
