@@ -8,6 +8,8 @@ namespace {
 
 // Longer steps save nothing more, and a load report waits for the end of its step.
 constexpr Duration kMaxLookahead = 5ms;
+// The control nodes run as far ahead as the callers, so they may see a load report this much later.
+constexpr Duration kMaxCallerLookahead = 20ms;
 // A region's relays share a partition, so that steps can be longer than kIntraRegionDelay. A region with more callers
 // than this would take minutes on its one thread; then every relay gets its own partition.
 constexpr size_t kMaxCallersPerRegionPartition = 1500;
@@ -28,6 +30,17 @@ Duration find_least_delay(const Scenario& scenario) {
     delay = std::min({delay, event.settings.delay.value_or(delay), event.settings.reverse_delay.value_or(delay)});
   }
   return delay;
+}
+
+Duration find_least_downlink_delay(const Scenario& scenario) {
+  LinkConditions least{.delay = kMaxCallerLookahead};
+  for (const CallGroup& group : scenario.groups) least.delay = std::min(least.delay, group.downlink.delay);
+  for (const Event& event : scenario.events) {
+    LinkConditions changed = least;
+    if (event.action == EventAction::kSetAccess) event.settings.apply_to(changed, LinkDirection::kReverse);
+    least.delay = std::min(least.delay, changed.delay);
+  }
+  return least.delay;
 }
 
 // Counts the first call of each slot, since the later ones replace it.
@@ -58,6 +71,10 @@ EngineLayout plan_layout(const Scenario& scenario, const CallPlan& plan) {
   for (CallerIndex caller = 0; caller < plan.get_caller_count(); ++caller) {
     const uint32_t partition = relay_partition_count + get_call_index(caller) % caller_partition_count;
     layout.nodes.push_back({get_caller_endpoint(plan, caller), partition});
+  }
+  if (splits_regions) {
+    layout.first_leading_partition = relay_partition_count;
+    layout.caller_lookahead = find_least_downlink_delay(scenario);
   }
   layout.partition_count = relay_partition_count + caller_partition_count;
   return layout;

@@ -133,8 +133,9 @@ void Simulation::run_until(Duration end_time) {
 void Simulation::run_step(Duration max_end_time) {
   const Duration next_time = std::min(engine_.get_next_event_time(), scheduler_.get_next_time());
   const Duration step_end_time = std::min(next_time + engine_.get_lookahead(), max_end_time);
-  scheduler_.run_until(step_end_time);
-  engine_.run_step(step_end_time);
+  const Duration leading_end_time = std::min(engine_.find_leading_end_time(next_time, step_end_time), max_end_time);
+  scheduler_.run_until(leading_end_time);
+  engine_.run_step(step_end_time, leading_end_time);
   deliver_load_reports();
 }
 

@@ -19,6 +19,24 @@ struct PostedDatagram {
   SimulatedDatagram* datagram;
 };
 
+bool is_sent_earlier(const PostedDatagram& first, const PostedDatagram& second) {
+  return first.send_time != second.send_time ? first.send_time < second.send_time : first.order < second.order;
+}
+
+void prefetch_datagram(const SimulatedDatagram* datagram) {
+  for (size_t offset = 0; datagram != nullptr && offset < sizeof *datagram + kDatagramSizeClasses[0];
+       offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const uint8_t*>(datagram) + offset);
+  }
+}
+
+// A datagram's arrival, or with a null datagram a timer.
+struct DueEvent {
+  EngineNodeId node;
+  Duration time;
+  SimulatedDatagram* datagram;
+};
+
 std::vector<int> index_capped_links(const Scenario& scenario) {
   const size_t region_count = scenario.regions.size();
   std::vector<int> indexes(region_count * region_count, -1);
@@ -54,6 +72,7 @@ struct alignas(kCacheLineSize) Engine::ThreadState {
   // Indexed by mailbox.
   std::vector<std::vector<PostedDatagram>> outboxes;
   std::vector<PostedDatagram> collected;
+  std::vector<DueEvent> due_events;
   std::array<uint8_t, kMaxDatagramSize> send_buffer{};
   std::array<uint8_t, kMaxDatagramSize> receive_buffer{};
   size_t event_count = 0;
@@ -78,6 +97,8 @@ struct alignas(kCacheLineSize) SimulatedNode::Partition {
 
 struct alignas(kCacheLineSize) Engine::CappedLink {
   Random random;
+  // What leading partitions sent after the end of the step, in order.
+  std::vector<PostedDatagram> held;
 };
 
 // The datagrams themselves are in the outboxes of the threads.
@@ -110,6 +131,7 @@ Engine::Engine(NetworkModel& model, EngineLayout layout, Duration start_time, si
       capped_link_indexes_(index_capped_links(scenario_)),
       mailboxes_(get_link_mailbox(count_capped_links(capped_link_indexes_))),
       time_(start_time),
+      leading_time_(start_time),
       task_pool_(thread_count, layout_.partition_count + count_capped_links(capped_link_indexes_),
                  [this](size_t task_index, size_t thread_index) { run_task(task_index, thread_index); }) {
   Random seeds(combine_hashes(scenario_.seed, kSimulatedNetwork));
@@ -135,25 +157,39 @@ void Engine::attach_node(EngineNodeId index, SimulatedNode& node) {
 
 void Engine::schedule_action(EngineNodeId index, Duration time, std::function<void()> action) {
   Partition& partition = *nodes_[index]->partition_;
-  partition.actions.push_item(std::max(time, time_), std::move(action));
+  partition.actions.push_item(std::max(time, is_leading(layout_.nodes[index].partition_index) ? leading_time_ : time_),
+                              std::move(action));
   partition.next_event_time = partition.find_next_event_time();
 }
 
 Duration Engine::get_next_event_time() const {
   Duration time = kEndOfTime;
   for (uint32_t index = 0; index < partitions_.size(); ++index) {
-    if (mailboxes_[get_partition_mailbox(index, step_ - 1)].thread_mask != 0) return time_;
+    if (mailboxes_[is_leading(index) ? get_filled_mailbox(index) : get_read_mailbox(index)].thread_mask != 0)
+      return time_;
     time = std::min(time, partitions_[index].next_event_time);
   }
-  return time;
+  const auto holds_datagrams = [](const CappedLink& link) { return !link.held.empty(); };
+  return time_ < leading_time_ && std::any_of(capped_links_.begin(), capped_links_.end(), holds_datagrams) ? time_
+                                                                                                           : time;
 }
 
-void Engine::run_step(Duration end_time) {
+Duration Engine::find_leading_end_time(Duration start_time, Duration end_time) const {
+  return end_time <= leading_time_ ? leading_time_ : std::max(start_time + layout_.caller_lookahead, end_time);
+}
+
+void Engine::run_step(Duration end_time, Duration leading_end_time) {
   step_end_time_ = end_time;
-  for (uint32_t index = 0; index < partitions_.size(); ++index) {
-    const bool has_mail = mailboxes_[get_partition_mailbox(index, step_ - 1)].thread_mask != 0;
-    if (has_mail || partitions_[index].next_event_time < end_time) task_indexes_.push_back(index);
+  const bool runs_leading_partitions = end_time > leading_time_;
+  leading_end_time_ = runs_leading_partitions ? std::max(leading_end_time, end_time) : leading_time_;
+  leading_step_ += runs_leading_partitions;
+  for (uint32_t index = 0; index < partitions_.size() && (runs_leading_partitions || !is_leading(index)); ++index) {
+    const bool has_mail = mailboxes_[get_read_mailbox(index)].thread_mask != 0;
+    if (has_mail || partitions_[index].next_event_time < (is_leading(index) ? leading_end_time_ : end_time))
+      task_indexes_.push_back(index);
   }
+  // The last step's count says nothing about the work of the leading partitions.
+  if (!task_indexes_.empty() && is_leading(task_indexes_.back())) last_step_event_count_ = kMinParallelEventCount;
   run_tasks(last_step_event_count_);
 
   last_step_event_count_ = 0;
@@ -162,11 +198,14 @@ void Engine::run_step(Duration end_time) {
     last_step_event_count_ += std::exchange(thread.event_count, 0);
     capped_datagram_count += std::exchange(thread.capped_datagram_count, 0);
   }
-  for (uint32_t index = 0; capped_datagram_count > 0 && index < capped_links_.size(); ++index) {
-    if (mailboxes_[get_link_mailbox(index)].thread_mask != 0) task_indexes_.push_back(layout_.partition_count + index);
+  const bool has_link_work = capped_datagram_count > 0 || time_ < leading_time_;
+  for (uint32_t index = 0; has_link_work && index < capped_links_.size(); ++index) {
+    if (mailboxes_[get_link_mailbox(index)].thread_mask != 0 || !capped_links_[index].held.empty())
+      task_indexes_.push_back(layout_.partition_count + index);
   }
   run_tasks(capped_datagram_count / kLinkCrossingsPerEvent);
   time_ = end_time;
+  leading_time_ = leading_end_time_;
   ++step_;
 }
 
@@ -190,22 +229,79 @@ void Engine::run_task(size_t task_index, size_t thread_index) {
 void Engine::run_partition(uint32_t partition_index, ThreadState& thread) {
   Partition& partition = partitions_[partition_index];
   partition.thread = &thread;
-  partition.now = time_;
-  collect_datagrams(get_partition_mailbox(partition_index, step_ - 1), thread);
+  partition.now = is_leading(partition_index) ? leading_time_ : time_;
+  collect_datagrams(get_read_mailbox(partition_index), thread);
   for (const PostedDatagram& posted : thread.collected) {
     const SimulatedNode* node = nodes_[posted.datagram->destination.node];
     __builtin_prefetch(&node->link_);
     __builtin_prefetch(&node->orders_);
   }
   for (const PostedDatagram& posted : thread.collected) accept_datagram(posted.datagram, partition);
+  is_leading(partition_index) ? run_in_node_order(partition) : run_in_time_order(partition);
+}
 
+void Engine::run_in_node_order(Partition& partition) {
+  for (;;) {
+    const Duration action_time = partition.actions.get_next_time();
+    run_due_nodes(partition, std::min(action_time, leading_end_time_));
+    if (action_time >= leading_end_time_) break;
+    partition.now = action_time;
+    partition.actions.pop_item()();
+  }
+  partition.next_event_time = partition.find_next_event_time();
+}
+
+// Callers do not send to each other, so each runs all its events before end_time at once.
+void Engine::run_due_nodes(Partition& partition, Duration end_time) {
+  std::vector<DueEvent>& events = partition.thread->due_events;
+  events.clear();
+  for (Duration time; (time = partition.datagrams.get_next_time()) < end_time;) {
+    SimulatedDatagram* datagram = partition.datagrams.pop_item();
+    events.push_back({datagram->destination.node, time, datagram});
+  }
+  for (Duration time; (time = partition.timers.get_next_time()) < end_time;) {
+    SimulatedNode& node = *partition.timers.pop_item();
+    if (node.queued_timer_time_ != time) continue;
+    node.queued_timer_time_ = kEndOfTime;
+    events.push_back({node.address_.node, time, nullptr});
+  }
+  std::stable_sort(events.begin(), events.end(),
+                   [](const DueEvent& first, const DueEvent& second) { return first.node < second.node; });
+  partition.thread->event_count += events.size();
+  for (auto event = events.begin(); event != events.end();) {
+    SimulatedNode& node = *nodes_[event->node];
+    const auto run_timers = [&](Duration limit) {
+      while (node.timer_time_ < limit) {
+        partition.now = std::exchange(node.timer_time_, kEndOfTime);
+        node.handle_timer();
+      }
+    };
+    // This keeps set_timer from queueing the timers that expire right here.
+    const Duration queued_time = std::exchange(node.queued_timer_time_, Duration::min());
+    for (; event != events.end() && event->node == node.address_.node; ++event) {
+      if (event->datagram == nullptr) continue;
+      run_timers(event->time);
+      partition.now = event->time;
+      if (event + 1 != events.end()) prefetch_datagram(event[1].datagram);
+      deliver_datagram(event->datagram, partition);
+    }
+    run_timers(end_time);
+    node.queued_timer_time_ = queued_time;
+    node.set_timer(node.timer_time_);
+  }
+}
+
+void Engine::run_in_time_order(Partition& partition) {
+  ThreadState& thread = *partition.thread;
   while ((partition.next_event_time = partition.find_next_event_time()) < step_end_time_) {
     partition.now = partition.next_event_time;
     ++thread.event_count;
     if (partition.actions.get_next_time() == partition.now) {
       partition.actions.pop_item()();
     } else if (partition.datagrams.get_next_time() == partition.now) {
-      deliver_datagram(partition.datagrams.pop_item(), partition);
+      SimulatedDatagram* datagram = partition.datagrams.pop_item();
+      if (SimulatedDatagram* const* next = partition.datagrams.peek_item()) prefetch_datagram(*next);
+      deliver_datagram(datagram, partition);
     } else if (SimulatedNode& node = *partition.timers.pop_item(); node.queued_timer_time_ == partition.now) {
       node.queued_timer_time_ = kEndOfTime;
       const Duration timer_time = std::exchange(node.timer_time_, kEndOfTime);
@@ -216,13 +312,19 @@ void Engine::run_partition(uint32_t partition_index, ThreadState& thread) {
 
 void Engine::run_capped_link(uint32_t link_index, ThreadState& thread) {
   collect_datagrams(get_link_mailbox(link_index), thread);
-  for (const PostedDatagram& posted : thread.collected) {
+  std::vector<PostedDatagram>& held = capped_links_[link_index].held;
+  const auto first_new = held.insert(held.end(), thread.collected.begin(), thread.collected.end());
+  std::inplace_merge(held.begin(), first_new, held.end(), is_sent_earlier);
+  const auto first_later = std::partition_point(
+      held.begin(), held.end(), [&](const PostedDatagram& posted) { return posted.send_time < step_end_time_; });
+  for (const PostedDatagram& posted : std::span(held.begin(), first_later)) {
     SimulatedDatagram* datagram = posted.datagram;
     const NodePlacement& destination = layout_.nodes[datagram->destination.node];
     thread.network.cross_mesh_link(datagram->transit, layout_.nodes[datagram->source.node].endpoint,
                                    destination.endpoint, capped_links_[link_index].random);
-    post_datagram(datagram, get_partition_mailbox(destination.partition_index, step_), thread);
+    post_datagram(datagram, get_filled_mailbox(destination.partition_index), thread);
   }
+  held.erase(held.begin(), first_later);
 }
 
 void Engine::send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size) {
@@ -249,7 +351,7 @@ void Engine::send_datagram(SimulatedNode& source, const SocketAddress& destinati
   }
   thread.network.cross_mesh_link(datagram->transit, sender, receiver.endpoint, partition.random);
   if (&partitions_[receiver.partition_index] == &partition) return accept_datagram(datagram, partition);
-  post_datagram(datagram, get_partition_mailbox(receiver.partition_index, step_), thread);
+  post_datagram(datagram, get_filled_mailbox(receiver.partition_index), thread);
 }
 
 void Engine::post_datagram(SimulatedDatagram* datagram, uint32_t mailbox_index, ThreadState& thread) {
@@ -268,9 +370,8 @@ void Engine::collect_datagrams(uint32_t mailbox_index, ThreadState& thread) {
     thread.collected.insert(thread.collected.end(), outbox.begin(), outbox.end());
     outbox.clear();
   }
-  std::sort(thread.collected.begin(), thread.collected.end(), [](const auto& first, const auto& second) {
-    return first.send_time != second.send_time ? first.send_time < second.send_time : first.order < second.order;
-  });
+  std::sort(thread.collected.begin(), thread.collected.end(),
+            [](const auto& first, const auto& second) { return is_sent_earlier(first, second); });
 }
 
 // The receiver's partition owns its downlink and the order of what reaches it.
@@ -287,11 +388,6 @@ void Engine::accept_datagram(SimulatedDatagram* datagram, Partition& partition) 
 }
 
 void Engine::deliver_datagram(SimulatedDatagram* datagram, Partition& partition) {
-  if (SimulatedDatagram* const* next = partition.datagrams.peek_item()) {
-    for (size_t offset = 0; offset < sizeof(SimulatedDatagram) + kDatagramSizeClasses[0]; offset += kCacheLineSize) {
-      __builtin_prefetch(reinterpret_cast<const uint8_t*>(*next) + offset);
-    }
-  }
   SimulatedNode& node = *nodes_[datagram->destination.node];
   if (datagram->destination.generation == node.address_.generation) {
     const NetworkPath source{to_socket_address(datagram->source)};

@@ -63,6 +63,10 @@ struct EngineLayout {
   uint32_t partition_count = 0;
   // A datagram between partitions takes at least this long, even if its link is shorter.
   Duration lookahead{};
+  // Optional. The partitions from this index on hold only callers, and no datagram reaches a caller in less than
+  // caller_lookahead. They run that far ahead in one step, caller by caller, so that each one's state is loaded once.
+  uint32_t first_leading_partition = UINT32_MAX;
+  Duration caller_lookahead{};
 };
 
 class Engine {
@@ -83,8 +87,11 @@ class Engine {
   // The earliest time at which a partition may have work.
   Duration get_next_event_time() const;
   Duration get_lookahead() const { return layout_.lookahead; }
-  // end_time is at most get_lookahead() after get_next_event_time().
-  void run_step(Duration end_time);
+  // How far the leading partitions will have run after the step from start_time to end_time; without them, end_time.
+  Duration find_leading_end_time(Duration start_time, Duration end_time) const;
+  // end_time is at most get_lookahead() after get_next_event_time(). leading_end_time is at most what
+  // find_leading_end_time returns; if it is earlier than end_time, that applies.
+  void run_step(Duration end_time, Duration leading_end_time = Duration::min());
 
   WireCounters collect_wire_counters() const;
   uint64_t count_sent_datagrams() const;
@@ -98,16 +105,21 @@ class Engine {
 
   void send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size);
   void run_partition(uint32_t partition_index, ThreadState& thread);
+  void run_in_time_order(Partition& partition);
+  void run_in_node_order(Partition& partition);
+  void run_due_nodes(Partition& partition, Duration end_time);
   void run_capped_link(uint32_t link_index, ThreadState& thread);
   void post_datagram(SimulatedDatagram* datagram, uint32_t mailbox_index, ThreadState& thread);
   void collect_datagrams(uint32_t mailbox_index, ThreadState& thread);
   void accept_datagram(SimulatedDatagram* datagram, Partition& partition);
   void deliver_datagram(SimulatedDatagram* datagram, Partition& partition);
   void run_tasks(size_t work_estimate);
+  bool is_leading(uint32_t partition_index) const { return partition_index >= layout_.first_leading_partition; }
   // A partition has two mailboxes: one is filled during a step while the other is read.
-  uint32_t get_partition_mailbox(uint32_t partition_index, uint64_t step) const {
-    return 2 * partition_index + step % 2;
+  uint32_t get_filled_mailbox(uint32_t partition_index) const {
+    return 2 * partition_index + (is_leading(partition_index) ? leading_step_ : step_) % 2;
   }
+  uint32_t get_read_mailbox(uint32_t partition_index) const { return get_filled_mailbox(partition_index) ^ 1; }
   uint32_t get_link_mailbox(uint32_t link_index) const { return 2 * layout_.partition_count + link_index; }
   void run_task(size_t task_index, size_t thread_index);
 
@@ -125,6 +137,10 @@ class Engine {
   Duration time_;
   Duration step_end_time_{};
   uint64_t step_ = 1;
+  // The leading partitions have run until leading_time_, in leading_step_ steps.
+  Duration leading_time_;
+  Duration leading_end_time_{};
+  uint64_t leading_step_ = 0;
   size_t last_step_event_count_ = 0;
   std::vector<uint32_t> task_indexes_;
   TaskPool task_pool_;
