@@ -17,8 +17,6 @@ using Clock = HttpConnection::Clock;
 
 // Half the server's default, so that a request does not race with the server's closing of an idle connection.
 constexpr Duration kIdleTimeout = 30s;
-// Beast would read 512 bytes at first; this takes a typical response in one system call.
-constexpr size_t kReadBufferSize = 4096;
 
 struct PendingRequest {
   HttpRequest request;
@@ -54,7 +52,6 @@ class ClientConnection final : public HttpConnection {
   explicit ClientConnection(ConnectionPool& pool)
       : HttpConnection(TcpSocket(pool.context), pool.tls_context), pool_(pool) {
     ++pool_.connection_count;
-    read_buffer.reserve(kReadBufferSize);
   }
 
   void start_request(std::shared_ptr<PendingRequest> pending) {
@@ -156,6 +153,7 @@ class ClientConnection final : public HttpConnection {
 
   void read_body() {
     if (parser_->is_done()) return deliver_response();
+    prepare_body_buffer(parser_->content_length());
     use_stream([this](auto& stream) {
       http::async_read(stream, read_buffer, *parser_, continue_with(&ClientConnection::deliver_response));
     });

@@ -65,6 +65,7 @@ asio::ip::address to_asio_address(const IpAddress& ip) {
 HttpConnection::HttpConnection(TcpSocket socket, asio::ssl::context* tls_context)
     : socket(std::move(socket)), timer_(this->socket.get_executor()) {
   if (tls_context != nullptr) tls_stream.emplace(this->socket, *tls_context);
+  read_buffer.reserve(kReadBufferSize);
 }
 
 void HttpConnection::set_deadline(Clock::time_point deadline) {
@@ -77,6 +78,13 @@ void HttpConnection::set_deadline(Clock::time_point deadline) {
     is_timer_pending_ = false;
     Clock::now() < deadline_ ? set_deadline(deadline_) : handle_timeout();
   });
+}
+
+// Beast reads no more than the buffer's capacity, and each read waits behind every other handler of the thread.
+void HttpConnection::prepare_body_buffer(boost::optional<uint64_t> content_length) {
+  // Beast's limit for one read.
+  constexpr uint64_t kMaxReadSize = 64 << 10;
+  read_buffer.reserve(std::min(content_length.value_or(kMaxReadSize), kMaxReadSize));
 }
 
 void HttpConnection::close_connection() {

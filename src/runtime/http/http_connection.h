@@ -49,6 +49,9 @@ class IoThread {
   std::thread thread_;
 };
 
+// Beast would read 512 bytes at first; this takes a typical message in one system call.
+inline constexpr size_t kReadBufferSize = 4096;
+
 enum class TlsRole { kServer, kClient };
 
 // Throws InputError, naming the file, if one cannot be loaded.
@@ -72,6 +75,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // It either closes the connection or sets a new deadline.
   virtual void handle_timeout() = 0;
   void close_connection();
+  // Sizes read_buffer for a body of content_length bytes, which is unknown for a chunked one.
+  void prepare_body_buffer(boost::optional<uint64_t> content_length);
 
   template <typename Operation>
   void use_stream(Operation operation) {

@@ -12,8 +12,6 @@ namespace {
 
 // The usual limit of reverse proxies.
 constexpr uint32_t kMaxHeaderSize = 16 << 10;
-// Beast would read 512 bytes at first; this takes a typical request in one system call.
-constexpr size_t kReadBufferSize = 4096;
 // After the last response, input is discarded for this long. Closing over unread input would reset the connection,
 // and the client might never see the response.
 constexpr Duration kLingerTimeout = 2s;
@@ -37,7 +35,6 @@ class ServerConnection final : public HttpConnection {
 
   void start_connection() {
     set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
-    read_buffer.reserve(kReadBufferSize);
     if (!tls_stream) return read_header();
     set_timeout(server_.config.io_timeout);
     tls_stream->async_handshake(asio::ssl::stream_base::server, continue_with(&ServerConnection::read_header));
@@ -77,6 +74,7 @@ class ServerConnection final : public HttpConnection {
 
   void read_body() {
     if (parser_->is_done()) return dispatch_request();
+    prepare_body_buffer(parser_->content_length());
     use_stream([this](auto& stream) {
       http::async_read(stream, read_buffer, *parser_, continue_with(&ServerConnection::dispatch_request));
     });
