@@ -10,10 +10,12 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 // The reply of a node that is not the leader and has executed nothing.
 constexpr int kMisdirectedStatus = 421;
-// With a leader 200 ms away, a request waits at most 25 ms for a free group.
-constexpr size_t kMaxSentGroups = 16;
-// Well below the server's limit on a body.
-constexpr size_t kMaxGroupBytes = 256 << 10;
+// A request is sent at once after a pause; otherwise those of this interval travel together.
+constexpr Duration kGroupInterval = 1ms;
+// Each takes a connection. At kGroupInterval, these cover a round trip of 250 ms to the leader.
+constexpr size_t kMaxSentGroups = 256;
+// About 64 admissions. One thread of the leader parses a group, and its answer waits for the last of them.
+constexpr size_t kMaxGroupBytes = 16 << 10;
 constexpr size_t kMaxWaitingRequests = 65'536;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kIdleInterval = 100ms;
@@ -23,6 +25,12 @@ constexpr Duration kIdleInterval = 100ms;
 Duration get_leader_wait_timeout(const ControlConfig& config) { return 200ms + 2 * config.etcd.election_timeout; }
 // Two appends at their timeout.
 Duration get_forward_timeout(const ControlConfig& config) { return 2s + 4 * config.etcd.election_timeout; }
+
+HttpClientConfig make_client_config(const ControlConfig& config) {
+  HttpClientConfig client_config = make_peer_client_config(config);
+  client_config.max_connections_per_origin = kMaxSentGroups;
+  return client_config;
+}
 
 HttpResponse make_unavailable_response(std::string_view message) {
   return make_error_response(503, "no_leader", message);
@@ -68,7 +76,7 @@ RequestForwarder::RequestForwarder(const LiveConfig& config, const LedgerReplica
     : config_(config),
       replicator_(replicator),
       execute_request_(std::move(execute_request)),
-      client_(std::make_unique<HttpClient>(make_peer_client_config(*config.get_config()))),
+      client_(std::make_unique<HttpClient>(make_client_config(*config.get_config()))),
       thread_([this] { return dispatch_requests(); }) {}
 
 RequestForwarder::~RequestForwarder() {
@@ -85,6 +93,7 @@ void RequestForwarder::route_request(HttpRequest request, HttpResponder respond)
     if (waiting_.size() >= kMaxWaitingRequests)
       return respond(make_error_response(503, "overloaded", "too many requests are waiting for the leader"));
     waiting_.push_back({std::move(request), std::move(respond), read_monotonic_clock()});
+    if (waiting_.size() > 1) return;
   }
   thread_.wake_thread();
 }
@@ -133,15 +142,16 @@ Duration RequestForwarder::dispatch_requests() {
     execute_request_(std::move(waiting_.front().request), std::move(waiting_.front().respond));
   }
   const ControlNodeAddress* leader = leader_name == config->name ? nullptr : config->find_node(leader_name);
-  while (client_ && leader != nullptr && now >= retry_time_ && !waiting_.empty() &&
-         sent_groups_.size() < kMaxSentGroups) {
-    send_group(leader->url);
+  if (client_ && leader != nullptr && now >= next_send_time_ && !waiting_.empty()) {
+    while (!waiting_.empty() && sent_groups_.size() < kMaxSentGroups) send_group(leader->url);
+    next_send_time_ = now + kGroupInterval;
   }
   for (; !waiting_.empty() &&
          now - std::min(waiting_.front().arrival_time, leader_time_) > get_leader_wait_timeout(*config);
        waiting_.pop_front()) {
     waiting_.front().respond(make_unavailable_response("this node cannot reach a leader"));
   }
+  if (!waiting_.empty() && now < next_send_time_) return next_send_time_ - now;
   return waiting_.empty() && sent_groups_.empty() ? kIdleInterval : kRetryInterval;
 }
 
@@ -166,10 +176,9 @@ void RequestForwarder::finish_group(uint64_t group_id, const HttpResult& result)
   RequestGroup& group = entry.mapped();
   if (!result.may_have_been_sent || result.has_status(kMisdirectedStatus)) {
     waiting_.insert(waiting_.begin(), std::make_move_iterator(group.begin()), std::make_move_iterator(group.end()));
-    retry_time_ = read_monotonic_clock() + kRetryInterval;
+    next_send_time_ = read_monotonic_clock() + kRetryInterval;
     return;
   }
-  if (!waiting_.empty()) thread_.wake_thread();
   lock.unlock();
   std::vector<HttpResponse> responses = decode_responses(result.has_status(200) ? result.response->body : "");
   if (responses.size() != group.size()) {

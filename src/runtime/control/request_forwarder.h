@@ -47,7 +47,7 @@ class RequestForwarder {
   std::string leader_name_;
   // When a leader was last known.
   Instant leader_time_ = kDistantPast;
-  Instant retry_time_ = kDistantPast;
+  Instant next_send_time_ = kDistantPast;
 
   // The client's callbacks wake the thread and the thread uses the client, so the destructor orders their ends.
   std::unique_ptr<HttpClient> client_;
