@@ -34,12 +34,21 @@ LedgerReplicator::LedgerReplicator(const LiveConfig& config, const MemberSupervi
       service_(config.get_config()->admission, read_monotonic_clock(), entropy_),
       thread_([this] { return run_step(); }) {}
 
-void LedgerReplicator::modify_service(const std::function<void(AdmissionService&, Instant)>& action) {
+void LedgerReplicator::modify_service(const ServiceAction& action) {
   {
     const std::scoped_lock lock(mutex_);
     action(service_, read_monotonic_clock());
   }
   if (is_leader_) thread_.wake_thread();
+}
+
+void LedgerReplicator::post_action(ServiceAction action) {
+  {
+    const std::scoped_lock lock(posted_actions_mutex_);
+    posted_actions_.push_back(std::move(action));
+    if (posted_actions_.size() > 1) return;
+  }
+  thread_.wake_thread();
 }
 
 std::string LedgerReplicator::get_leader_name() const {
@@ -60,6 +69,7 @@ Duration LedgerReplicator::run_step() try {
     service_.clear_ledger();
   }
   poll_service(member);
+  run_posted_actions();
   if (!member.has_raft_leader) {
     step_down("etcd has no leader");
     return kFollowInterval;
@@ -73,6 +83,16 @@ Duration LedgerReplicator::run_step() try {
     log_warning("ledger store failed", {{"error", error.what()}});
   step_down("the store failed");
   return kFollowInterval;
+}
+
+void LedgerReplicator::run_posted_actions() {
+  std::vector<ServiceAction> actions;
+  {
+    const std::scoped_lock lock(posted_actions_mutex_);
+    actions.swap(posted_actions_);
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const ServiceAction& action : actions) action(service_, read_monotonic_clock());
 }
 
 Duration LedgerReplicator::append_next_batch() {

@@ -34,7 +34,10 @@ class LedgerReplicator {
     return action(service_, read_monotonic_clock());
   }
   // The same for an action that may leave something to append.
-  void modify_service(const std::function<void(AdmissionService&, Instant now)>& action);
+  using ServiceAction = std::function<void(AdmissionService&, Instant now)>;
+  void modify_service(const ServiceAction& action);
+  // The same without waiting for the lock: the replicator's thread calls action before it takes the next batch.
+  void post_action(ServiceAction action);
 
   bool is_leader() const { return is_leader_; }
   // Empty if unknown. It may name this node before is_leader is true.
@@ -45,6 +48,7 @@ class LedgerReplicator {
 
  private:
   Duration run_step();
+  void run_posted_actions();
   Duration append_next_batch();
   Duration follow_log(const MemberStatus& member);
   void apply_page(const LogPage& page);
@@ -61,6 +65,9 @@ class LedgerReplicator {
 
   mutable std::mutex mutex_;
   AdmissionService service_;
+  // Bounded by the requests that the HTTP server holds.
+  std::mutex posted_actions_mutex_;
+  std::vector<ServiceAction> posted_actions_;
   mutable std::mutex leader_name_mutex_;
   std::string leader_name_;
   std::atomic<bool> is_leader_ = false;
