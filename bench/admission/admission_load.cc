@@ -18,6 +18,13 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kDrainTimeout = 60s;
 constexpr std::string_view kCallNamePrefix = "00000000-0000-4000-8000-";
 
+// Parsing the whole body would take CPU time from the nodes. A ticket needs no escapes.
+std::string_view find_first_ticket(std::string_view body) {
+  constexpr std::string_view kPrefix = R"("ticket":")";
+  body.remove_prefix(body.find(kPrefix) + kPrefix.size());
+  return body.substr(0, body.find('"'));
+}
+
 }  // namespace
 
 std::string get_region_name(size_t index) { return fmt::format("region-{:02}", index); }
@@ -83,11 +90,8 @@ void AdmissionLoad::send_request(const PendingRequest& request) {
 void AdmissionLoad::finish_request(PendingRequest request, const HttpResult& result) {
   const Instant now = read_monotonic_clock();
   const bool is_success = result.response && result.response->status < 300;
-  if (is_success && request.is_admission) {
-    const nlohmann::json call = nlohmann::json::parse(result.response->body);
-    population_.record_admission(
-        request.number, decode_ticket(call.at("participants").at(0).at("ticket").get_ref<const std::string&>()));
-  }
+  if (is_success && request.is_admission)
+    population_.record_admission(request.number, decode_ticket(find_first_ticket(result.response->body)));
   const std::scoped_lock lock(mutex_);
   if (!result.response || result.has_status(503)) {
     ++result_.retry_count;

@@ -6,6 +6,8 @@
 #pragma once
 
 #include "control/ledger.h"
+#include "runtime/control/etcd_transaction.h"
+#include "runtime/control/grpc_client.h"
 #include "runtime/control/supervisor/etcd_client.h"
 
 namespace wovenline {
@@ -32,10 +34,11 @@ struct LogPage {
   std::vector<std::string> batches;
 };
 
-// Every method throws ClusterError.
+// One thread at a time may use an instance. Every method throws ClusterError.
 class LedgerStore {
  public:
-  explicit LedgerStore(const EtcdConfig& config) : etcd_(config) {}
+  explicit LedgerStore(const EtcdConfig& config)
+      : client_(config.client_listen), write_timeout_(config.get_write_timeout()) {}
 
   // Reads one consistent state of the local member, which may be behind, with up to batch_count batches.
   LogPage read_page(uint64_t first_sequence, size_t batch_count);
@@ -46,7 +49,11 @@ class LedgerStore {
   bool append_batch(const LeaderClaim& claim, LogHead& head, const LedgerBatch& batch);
 
  private:
-  EtcdClient etcd_;
+  EtcdTransactionResult execute_transaction(const EtcdTransaction& transaction, Duration timeout);
+
+  // Not the JSON gateway, which takes 100 ns per byte of a batch. See journal/admission-throughput.md.
+  GrpcClient client_;
+  Duration write_timeout_;
 };
 
 }  // namespace wovenline

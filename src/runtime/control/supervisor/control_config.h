@@ -23,6 +23,9 @@ struct EtcdConfig {
   SocketAddress peer_listen;
   Duration election_timeout{};
   uint64_t quota_bytes = 0;
+
+  // etcd drops a proposal silently when its leader changes, and would let the request wait for 7 s.
+  Duration get_write_timeout() const { return 1s + 2 * election_timeout; }
 };
 
 struct ControlConfig {

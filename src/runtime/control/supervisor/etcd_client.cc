@@ -21,11 +21,8 @@ std::vector<EtcdMember> parse_etcd_members(const json& members) {
   return result;
 }
 
-// etcd drops a proposal silently when its leader changes, and would let the request wait for 7 s.
 EtcdClient::EtcdClient(const EtcdConfig& config)
-    : url_("http://" + config.client_listen.to_string()),
-      write_timeout_(1s + 2 * config.election_timeout),
-      client_({.max_body_size = 256 << 20}) {}
+    : url_("http://" + config.client_listen.to_string()), write_timeout_(config.get_write_timeout()) {}
 
 json EtcdClient::call_method(std::string_view path, std::string body, std::optional<Duration> timeout) {
   const HttpResult result =
