@@ -7,11 +7,11 @@
 namespace wovenline {
 namespace {
 
-// Each is one thread, and manages about 15,000 requests a second.
-constexpr size_t kClientCount = 7;
-// With three nodes, 4,200 connections in all.
-constexpr size_t kConnectionsPerNode = 200;
-// Further requests wait, with their latency counting, so that an outage does not pile up timeouts in the client.
+// Each is one thread, and manages about 10,000 requests a second.
+constexpr size_t kClientCount = 12;
+// With three nodes, 4,320 connections in all.
+constexpr size_t kConnectionsPerNode = 120;
+// Further requests wait, with their latency counting, so that an outage does not accumulate timeouts in the client.
 constexpr size_t kMaxUndecidedRequests = 4000;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
@@ -35,6 +35,7 @@ uint64_t parse_call_number(const std::string& call_name) {
 
 AdmissionLoad::AdmissionLoad(ControlCluster& cluster, CallPopulation& population)
     : cluster_(cluster), population_(population) {
+  while (urls_.size() < cluster.get_node_count()) urls_.push_back(cluster.get_url(urls_.size()));
   while (clients_.size() < kClientCount)
     clients_.push_back(
         std::make_unique<HttpClient>(HttpClientConfig{.max_connections_per_origin = kConnectionsPerNode}));
@@ -83,7 +84,7 @@ void AdmissionLoad::send_request(const PendingRequest& request) {
   }
   const size_t node = ((hash >> 32) + request.attempt_count) % cluster_.get_node_count();
   clients_[(hash >> 48) % kClientCount]->send_request(
-      cluster_.get_url(node), std::move(message), kRequestTimeout,
+      urls_[node], std::move(message), kRequestTimeout,
       [this, request](const HttpResult& result) { finish_request(request, result); });
 }
 

@@ -57,6 +57,7 @@ class AdmissionLoad {
 
   ControlCluster& cluster_;
   CallPopulation& population_;
+  std::vector<std::string> urls_;
   uint64_t next_number_ = 0;
   std::atomic<size_t> undecided_count_ = 0;
 

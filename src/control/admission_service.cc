@@ -209,11 +209,11 @@ class AdmissionService::Implementation {
   }
 
   void release_abandoned_calls(Instant now) {
-    const size_t shard_count =
-        std::min<size_t>(kShardCount * kSweepsPerIdleTimeout * (now - sweep_time).count() / config.idle_timeout.count(),
-                         kMaxShardsPerPoll);
+    const Duration shard_interval =
+        std::max(config.idle_timeout / int64_t{kShardCount * kSweepsPerIdleTimeout}, Duration{1});
+    const size_t shard_count = std::min<size_t>((now - sweep_time) / shard_interval, kMaxShardsPerPoll);
     if (shard_count == 0) return;
-    sweep_time = now;
+    sweep_time = now - (now - sweep_time) % shard_interval;
     if (now - *leader_since < config.idle_timeout) return;
     const IdleEvidence evidence(now, *leader_since, config.idle_timeout, *ledger.get_directory(), registry);
     for (size_t count = 0; count < shard_count && !is_overloaded(); ++count) {

@@ -60,7 +60,7 @@ class AdmissionService {
 
   // Returns the reply for the relay; nullopt on a follower.
   std::optional<ControlUpdate> receive_load_report(Instant now, const LoadReport& report);
-  // Called about every 100 ms. Releases abandoned calls, so take_batch follows.
+  // Called at least every 100 ms. Releases abandoned calls, so take_batch follows.
   void poll(Instant now);
 
   size_t get_call_count() const;

@@ -7,7 +7,8 @@ namespace {
 
 // How far a follower is behind, and how soon it notices a new leader.
 constexpr Duration kFollowInterval = 25ms;
-constexpr Duration kServicePollInterval = 100ms;
+// Each poll examines its share of the calls under the lock: 6,000 of 1.5 million at an idle timeout of 20 s.
+constexpr Duration kServicePollInterval = 20ms;
 // An idle leader appends an empty batch this often.
 constexpr Duration kHeartbeatInterval = 500ms;
 // Followers take over from a leader that has appended nothing for this long, plus an election timeout. It only matters
@@ -46,8 +47,9 @@ void LedgerReplicator::post_action(ServiceAction action) {
   {
     const std::scoped_lock lock(posted_actions_mutex_);
     posted_actions_.push_back(std::move(action));
-    if (posted_actions_.size() > 1) return;
   }
+  // Deciding here overlaps with the append that the thread may be waiting for.
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) run_posted_actions();
   thread_.wake_thread();
 }
 
@@ -69,7 +71,6 @@ Duration LedgerReplicator::run_step() try {
     service_.clear_ledger();
   }
   poll_service(member);
-  run_posted_actions();
   if (!member.has_raft_leader) {
     step_down("etcd has no leader");
     return kFollowInterval;
@@ -91,7 +92,6 @@ void LedgerReplicator::run_posted_actions() {
     const std::scoped_lock lock(posted_actions_mutex_);
     actions.swap(posted_actions_);
   }
-  const std::scoped_lock lock(mutex_);
   for (const ServiceAction& action : actions) action(service_, read_monotonic_clock());
 }
 
@@ -196,6 +196,7 @@ void LedgerReplicator::poll_service(const MemberStatus& member) {
   const std::scoped_lock lock(mutex_);
   const Instant now = read_monotonic_clock();
   service_.set_admission_error(find_admission_error(member, *config_.get_config()));
+  run_posted_actions();
   if (now - poll_time_ < kServicePollInterval) return;
   poll_time_ = now;
   service_.poll(now);

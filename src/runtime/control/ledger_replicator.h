@@ -36,7 +36,8 @@ class LedgerReplicator {
   // The same for an action that may leave something to append.
   using ServiceAction = std::function<void(AdmissionService&, Instant now)>;
   void modify_service(const ServiceAction& action);
-  // The same without waiting for the lock: the replicator's thread calls action before it takes the next batch.
+  // The same without waiting for the lock. If another thread holds it, the next holder that posts or appends calls
+  // action.
   void post_action(ServiceAction action);
 
   bool is_leader() const { return is_leader_; }
@@ -48,6 +49,7 @@ class LedgerReplicator {
 
  private:
   Duration run_step();
+  // Needs mutex_.
   void run_posted_actions();
   Duration append_next_batch();
   Duration follow_log(const MemberStatus& member);
