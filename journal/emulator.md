@@ -68,3 +68,23 @@ lost and 3.1 ms at p99.
 
 The scenario was expected to be 1.3 million datagrams/s. It is about 0.75 million, because trunks pack small packets.
 A run of 1,100 calls, to reach that rate anyway, was invalid on the saturated machine (106 ms), so it is not shown.
+
+## Multiplexed callers
+
+On real machines 1,000 audio callers cost the load generator 2.0 to 2.6 cores and the emulator 1.6 to 1.8, against 1.0 for
+their relay. Two changes: a busy load thread wakes every 0.5 ms instead of for each event, and `--multiplex-callers`
+replaces each caller's socket by records in one stream per thread.
+
+| Cores per 1,000 audio callers, one run each | Load generator | Emulator | Valid |
+|---|---|---|---|
+| 8-core VMs, before (an overloaded run, which sends more) | 2.0 to 2.6 | 1.6 to 1.8 | No, 490 ms |
+| 8-core VMs, both changes and huge pages | 1.0 to 1.2 | 1.2 to 1.4 | Yes |
+| Loaded 32-core VM, timed wake-ups only | 2.0 | 2.0 | No, 26 ms |
+| Loaded 32-core VM, both changes | 1.7 | 1.5 | Yes |
+
+The gain of the timed wake-ups alone was not measured. We expected multiplexing to leave little, but the load generator's
+time is mostly cache misses in each caller's protocol state, as in the simulator. Multiplexing is off by default because a
+run should exercise the SDK's sockets and C API.
+
+One socket for many callers in the emulator was considered again and not built. To keep the buffer that a caller has now,
+a socket could serve about 64, which is one datagram per poll and so no batch.

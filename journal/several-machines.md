@@ -101,3 +101,26 @@ herding_audio scaled down, at the density of the full run on 512 cores. Both wer
 | 4 of 8 cores with `attached-callers`, and 3 for transit | 4,000 | 84.3% | 490 ms | Load generator 2.0 to 2.6, emulator 1.6 to 1.8, relay 1.0, the VMs' network 0.5 |
 
 The lab costs nearly four times as much as the relays that it measures.
+With multiplexed callers ([emulator.md](emulator.md)) the second rehearsal was valid and passed: audio 99.98%, machines 37 to
+48% busy. The relays had also gained protocol fixes in between.
+
+### Full size
+
+| Scenario | Machines | Audio | Lateness p99: emulator, load generator | Busy | Steal of 5% or more |
+|---|---|---|---|---|---|
+| extra/herding_audio | 64 of 8 cores, 8 of 5, 16 of 3, and 3 for control | 44.3%; 95% bad windows | 519 and 21.8 ms, invalid | 61 to 84% | 30 machines, up to 17% |
+| world_320 | 41 of 8 cores, and 3 for control | 97.8%; 14.6% bad windows; gap 4.6 s; video0 77% | 9.4 and 14.2 ms, invalid | 48 to 77% | 7 machines, up to 20% |
+
+The earlier failures did not recur: all 32,000 calls were admitted and checked, and no emulator lost a datagram by itself.
+
+**The rehearsal did not predict the full run.** It had the same callers per machine, but 7 peers instead of 90. At full size
+about 1.5 cores of each edge machine went to neither relay, emulator nor load generator, against 0.3 to 0.5, which we
+attribute to the packets of 90 tunnels; we did not count them. Audio was already at 42% before the event. Callers' links then
+carried 4.6 bytes per payload byte against 2.1, so repair of lateness adds load and sustains it.
+
+world_320 is worse than on 110 machines (99.72%), with 39% of the cores and a later protocol; we cannot separate the two. Its
+latency p99 was 230 to 320 ms throughout, and the flows with the most loss end in the busiest region, whose machines ran up
+to 43 ms late.
+
+**Not tried:** both relays of a plane on one machine, a longer hold for the datagrams of standbys, rate reports only to the
+machines that use a link, and twice the cores. A valid run seems to need machines that are under half busy.

@@ -33,5 +33,8 @@ callers, the engine's own functions about 15%, and AES-GCM 5%. Time is cache mis
 a task stalls the step. At a load average of 50 to 70, split `world_320` on 6 threads used 1.3 cores and made 0.06 million
 datagrams a second; unsplit on 4 threads it had made about 0.2 million. The split is for idle machines.
 
-**Not tried.** A caller's input is known 10 ms ahead, so all of one caller's events of that span could run together, with
-its state in the cache once. The estimate is 25 to 30% of the total.
+**Callers run ahead.** A caller's input is known one downlink delay ahead, so in a split run all of one caller's events of
+that span run together, with its state in the cache once. What it sends over a capped link is held until the relays reach
+that time. We estimated 25 to 30%. With 6,400 callers of `herding` on a loaded machine, CPU time fell from 77.5 to 56.1 s
+on one thread (both at once) and from 145 to 109 s on 20 (one after the other), one pair each, with the same audio and video
+figures. Smaller scenarios do not use it.

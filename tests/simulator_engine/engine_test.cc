@@ -27,6 +27,7 @@ class TestNode final : public SimulatedNode {
 
   uint64_t digest = 0;
   Duration send_interval{};
+  bool sends_to_callers = true;
   std::vector<Duration> arrival_times;
   std::vector<Duration> timer_times;
 
@@ -42,7 +43,7 @@ class TestNode final : public SimulatedNode {
     if (send_interval == 0us) return;
     digest = combine_hashes(digest, 1);
     send_to({static_cast<EngineNodeId>(digest % kRelayCount)});
-    send_to({static_cast<EngineNodeId>(digest % kNodeCount)});
+    if (sends_to_callers) send_to({static_cast<EngineNodeId>(digest % kNodeCount)});
     set_timer(get_time() + send_interval);
   }
 };
@@ -50,7 +51,7 @@ class TestNode final : public SimulatedNode {
 // Three regions of two relays, each region a partition, and callers in four more partitions.
 class TestMesh {
  public:
-  TestMesh(const std::string& conditions, size_t thread_count)
+  TestMesh(const std::string& conditions, size_t thread_count, bool has_leading_callers = false)
       : scenario_(parse_scenario(R"(duration_s = 1
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
 links = [{ between = ["a", "b"], delay_ms = 30 }, { between = ["a", "c"], delay_ms = 2 }]
@@ -63,19 +64,25 @@ to = "b"
 )" + conditions + "\n[link_defaults]\n" +
                                      conditions,
                                  "test.toml")),
-        engine(model_, make_layout(), 0us, thread_count) {
+        engine(model_, make_layout(has_leading_callers), 0us, thread_count) {
     for (EngineNodeId index = 0; index < kNodeCount; ++index) engine.attach_node(index, nodes[index]);
   }
 
   void run_until(Duration end_time) {
     while (engine.get_time() < end_time) {
-      engine.run_step(std::min(engine.get_next_event_time() + engine.get_lookahead(), end_time));
+      const Duration start_time = engine.get_next_event_time();
+      const Duration step_end_time = std::min(start_time + engine.get_lookahead(), end_time);
+      engine.run_step(step_end_time, std::min(engine.find_leading_end_time(start_time, step_end_time), end_time));
     }
   }
 
  private:
-  EngineLayout make_layout() const {
+  EngineLayout make_layout(bool has_leading_callers) const {
     EngineLayout layout{.partition_count = 7, .lookahead = 2ms};
+    if (has_leading_callers) {
+      layout.first_leading_partition = 3;
+      layout.caller_lookahead = kDefaultAccessDelay;
+    }
     for (EngineNodeId index = 0; index < kNodeCount; ++index) {
       layout.nodes.push_back(index < kRelayCount
                                  ? NodePlacement{Endpoint::for_relay(scenario_, index), index / 2}
@@ -154,6 +161,28 @@ TEST(TaskPool, RunsEachTaskOncePerRoundAndRethrows) {
   for (int round = 0; round < 2000; ++round) pool.run_round(std::vector<uint32_t>{0, 1, 2, 5, 7});
   EXPECT_THAT(run_counts, ElementsAre(2000, 2000, 2000, 0, 0, 2000, 0, 2000, 0));
   EXPECT_THROW(pool.run_round(std::vector<uint32_t>{0, 8}), std::runtime_error);
+}
+
+// The caps are full, so any change in the order at a link would change which datagrams pass.
+TEST(Engine, CallersThatRunAheadSeeTheSameDatagramsAtTheSameTimes) {
+  const auto compute_digests = [](size_t thread_count, bool has_leading_callers) {
+    TestMesh mesh("capacity_mbit_s = 20", thread_count, has_leading_callers);
+    for (EngineNodeId index = 0; index < kNodeCount; ++index) {
+      mesh.nodes[index].digest = index;
+      mesh.nodes[index].send_interval = 700us + index * 13us;
+      mesh.nodes[index].sends_to_callers = index < kRelayCount;
+      mesh.engine.schedule_action(index, index * 1100us, [&mesh, index] { mesh.nodes[index].set_timer(0us); });
+    }
+    mesh.run_until(300ms);
+    EXPECT_GT(mesh.nodes[kNodeCount - 1].arrival_times.size(), 5);
+    std::vector<uint64_t> digests;
+    digests.reserve(kNodeCount);
+    for (const TestNode& node : mesh.nodes) digests.push_back(node.digest);
+    return digests;
+  };
+  const std::vector<uint64_t> expected_digests = compute_digests(1, false);
+  EXPECT_EQ(compute_digests(1, true), expected_digests);
+  EXPECT_EQ(compute_digests(4, true), expected_digests);
 }
 
 }  // namespace

@@ -19,8 +19,9 @@ struct ClusterOptions {
   uint32_t machine_index = 0;
   // For `up`: the scenario's events are left out, and its calls go on.
   bool is_endless = false;
-  // Callers share streams to the emulator instead of having sockets, which about halves the lab's CPU time. It is off
-  // because it leaves out the SDK's sockets and C API. Turn it on for thousands of callers; see journal/emulator.md.
+  // Callers share streams to the emulator instead of having sockets, which saves a fifth or more of the lab's CPU time.
+  // It is off because it leaves out the SDK's sockets and C API. Turn it on for thousands of callers; see
+  // journal/emulator.md.
   bool multiplexes_callers = false;
   // For `run` on one machine: datagrams go directly over loopback, so link conditions do not apply to them.
   bool bypasses_emulator = false;
