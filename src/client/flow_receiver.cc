@@ -39,17 +39,15 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
 
   Epoch& epoch = find_or_add_epoch(header.epoch);
   epoch.last_receive_time = context_.now;
-  const bool is_current_epoch = &epoch == &epochs_.back();
-  // Whatever is missing before this packet was sent no later, so its deadline is no later either. This precedes the
-  // filter, which also refuses new packets after mesh time has stepped back.
-  if (header.stream != Stream::kReport && is_current_epoch) {
-    monitor_.record_sent(context_.now, arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
-  }
   if (!epoch.filters[static_cast<size_t>(header.stream)].accept_packet(header.sequence, arrival.send_time)) {
     ++duplicate_packets_;
     return arrival;
   }
+  const bool is_current_epoch = &epoch == &epochs_.back();
+  // Whatever is missing before this packet was sent no later, so its deadline is no later either.
   if (header.stream != Stream::kReport) {
+    if (is_current_epoch)
+      monitor_.record_sent(context_.now, arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
     queue_opened_packet(header, arrival.send_time);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     if (const uint8_t uptime = arrival.report->uptime.value_or(UINT8_MAX); uptime < UINT8_MAX) {

@@ -1,6 +1,7 @@
 #include "client/reception_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/ticket.h"
 
@@ -22,6 +23,11 @@ constexpr Duration kSetUpTime = 1s;
 
 void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
   std::optional<uint16_t>& highest = highest_sequences_[to_index(layer)];
+  // A restarted peer draws its first sequence number at random, so it rarely appears to continue.
+  if (std::exchange(is_epoch_new_[to_index(layer)], false) && highest &&
+      static_cast<uint16_t>(sequence - *highest) > kMaxMissingCount) {
+    highest.reset();
+  }
   const int advance = static_cast<int16_t>(sequence - highest.value_or(sequence));
   if (advance < 0) return;
   highest = sequence;

@@ -13,8 +13,8 @@ class ReceptionMonitor {
  public:
   explicit ReceptionMonitor(Instant start_time) : start_time_(start_time) {}
 
-  // The peer has restarted, so its sequence numbers start anew.
-  void start_epoch() { highest_sequences_ = {}; }
+  // The peer has restarted, so its sequence numbers start anew, or its mesh time has stepped back, and they continue.
+  void start_epoch() { is_epoch_new_.fill(true); }
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
   // The peer started at about start_time, or later. Its losses during its own set-up are not counted either.
@@ -33,6 +33,7 @@ class ReceptionMonitor {
   Instant start_time_;
   Instant peer_start_time_ = kDistantPast;
   std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
+  std::array<bool, kLayerCount> is_epoch_new_{};
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;
   ReceptionCounts counts_;

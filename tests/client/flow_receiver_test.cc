@@ -69,18 +69,6 @@ TEST_F(FlowReceiverTest, ReplayIsRefusedHoweverOftenTheSenderRestarts) {
   }
 }
 
-TEST_F(FlowReceiverTest, PacketsRefusedAfterMeshTimeStepsBackCountAsMissing) {
-  const auto receive_at = [&](Duration elapsed, Duration mesh_step, uint16_t sequence) {
-    context.now = Instant{elapsed};
-    const MeshTime mesh_time = kStartTime + elapsed + mesh_step;
-    context.clock.add_sample(context.now, {mesh_time, mesh_time}, context.now);
-    return is_delivered(elapsed + mesh_step - 10ms, sequence);
-  };
-  ASSERT_TRUE(receive_at(5s, 1h, 0));
-  for (uint16_t sequence = 1; sequence <= 50; ++sequence) ASSERT_FALSE(receive_at(5s + sequence * 20ms, 0s, sequence));
-  EXPECT_TRUE(receiver.get_monitor().is_audio_degraded(context.now));
-}
-
 TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   Random random(1);
   DuplicateFilter filter;
@@ -108,6 +96,16 @@ TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
     }
     EXPECT_EQ(was_degraded, loss_count == 5);
     EXPECT_FALSE(monitor.is_audio_degraded(Instant{20s}));
+  }
+}
+
+TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) {
+  for (const uint16_t next_sequence : {125, 9000, 50}) {
+    ReceptionMonitor monitor(Instant{-10s});
+    monitor.record_sent(Instant{}, Instant{}, Layer::kAudio, 100);
+    monitor.start_epoch();
+    monitor.record_sent(Instant{500ms}, Instant{500ms}, Layer::kAudio, next_sequence);
+    EXPECT_EQ(monitor.is_audio_degraded(Instant{1s}), next_sequence == 125) << next_sequence;
   }
 }
 
