@@ -90,12 +90,42 @@ INSTANTIATE_TEST_SUITE_P(
         LinkCase{"AccessLongQueue", LinkKind::kAccess, 1, "capacity_mbit_s = 0.7\nqueue_ms = 400", Layer::kVideo0},
         LinkCase{"AccessTenth", LinkKind::kAccess, 1, "capacity_mbit_s = 0.19\nqueue_ms = 200", Layer::kAudio},
         LinkCase{"AccessPolicerAboveMeanRate", LinkKind::kAccess, 1, "capacity_mbit_s = 4\nqueue_ms = 0"},
+        LinkCase{"AccessSmallPolicer", LinkKind::kAccess, 1, "capacity_mbit_s = 0.4\nqueue_ms = 0", Layer::kAudio},
         LinkCase{"TrunkLongQueue", LinkKind::kTrunk, 20, "capacity_mbit_s = 26\nqueue_ms = 300", Layer::kVideo1},
         LinkCase{"TrunkShortQueue", LinkKind::kTrunk, 20, "capacity_mbit_s = 14\nqueue_ms = 10", Layer::kVideo0},
         LinkCase{"TrunkLossyQueue", LinkKind::kTrunk, 20, "capacity_mbit_s = 14\nloss_percent = 10", Layer::kVideo0},
         LinkCase{"TrunkTenth", LinkKind::kTrunk, 20, "capacity_mbit_s = 3.7", Layer::kAudio},
         LinkCase{"TrunkTenthPolicer", LinkKind::kTrunk, 20, "capacity_mbit_s = 3.7\nqueue_ms = 0", Layer::kAudio}),
     testing::PrintToStringParamName());
+
+// A late host holds datagrams for varying times, and then releases them at once.
+TEST(CapacityTest, IsNotLoweredByRecurringStalls) {
+  LinkChain chain({});
+  chain.add_calls(5, {300, 500, 800});
+  chain.run_for(2s);
+  for (int stall = 0; stall < 20; ++stall) {
+    for (const int delay_ms : {55, 80, 110}) {
+      chain.set_conditions("delay_ms = " + std::to_string(delay_ms));
+      chain.run_for(30ms);
+    }
+    chain.set_conditions("delay_ms = 30");
+    chain.run_for(300ms);
+  }
+  chain.run_for(1s);
+  EXPECT_EQ(chain.count_deliveries(Layer::kAudio, 0s, 10s).get_on_time_percent(), 100);
+  // The first stall is taken for a queue, and video returns while the others go on.
+  EXPECT_GE(chain.count_deliveries(Layer::kVideo2, 6s, 10s).get_on_time_percent(), 99);
+}
+
+TEST(CapacityTest, IsFoundOnAPathThatGrewByLessThanTheDelayThreshold) {
+  LinkChain chain({.hops = {{.kind = LinkKind::kAccess}}});
+  chain.add_calls(1, {300, 500, 800});
+  chain.run_for(1s);
+  chain.set_conditions("delay_ms = 48");
+  chain.set_conditions("until_s = 2\ncapacity_mbit_s = 0.2");
+  chain.run_for(9s);
+  EXPECT_EQ(chain.get_link().get_priority_limit(), kNoPriorityLimit);
+}
 
 TEST(CapacityTest, IsMeasuredWithoutAmplificationAndForgottenAfterRecovery) {
   LinkChain chain({});

@@ -65,15 +65,19 @@ void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, cons
 
 // A burst can be many times the link, so it cannot wait for the sums. Delay without loss may be a stalled host.
 bool AudioGuard::is_burst_overloading(const LoadShedder& shedder) const {
-  return shedder.get_offered_rate(kOriginalAudioLimit) > usual_cost_ * kMaxProtectedGrowth + kProtectedMargin &&
+  return shedder.get_offered_rate(kOriginalAudioLimit) > get_max_usual_rate() &&
          (protected_limit_ < kOriginalAudioLimit || recent_span_.has_more_loss_than(kMaxHarmlessLoss));
 }
+
+DataRate AudioGuard::get_max_usual_rate() const { return usual_cost_ * kMaxProtectedGrowth + kProtectedMargin; }
 
 DataRate AudioGuard::get_min_pacing_rate(double random_loss_fraction, const Backoff* backoff) const {
   const double headroom = backoff != nullptr && backoff->has_long_queue()
                               ? kDrainingHeadroom
                               : (is_trunk_ ? kHeadroom : kAccessHeadroom) / (1 - random_loss_fraction);
-  return std::max(protected_rate_ * headroom + kControlRate, kMinPacingRate);
+  // A burst of new audio gets no room for repair.
+  const DataRate rate = is_trunk_ ? std::min(protected_rate_, get_max_usual_rate()) : protected_rate_;
+  return std::max(rate * headroom + kControlRate, kMinPacingRate);
 }
 
 DataRate AudioGuard::get_stalled_trunk_rate(Duration stall_duration) const {

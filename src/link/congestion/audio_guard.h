@@ -32,6 +32,7 @@ class AudioGuard {
   DataRate get_stalled_trunk_rate(Duration stall_duration) const;
 
  private:
+  DataRate get_max_usual_rate() const;
   bool is_burst_overloading(const LoadShedder& shedder) const;
 
   bool is_trunk_;

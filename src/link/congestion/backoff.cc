@@ -70,7 +70,6 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
     : delay_(delay),
       size_bias_(size_bias),
       context_(context),
-      start_time_(now),
       initial_delay_(delay.get_period_start_delay()),
       response_time_(now) {
   start_round(now, signal_span);

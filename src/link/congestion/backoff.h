@@ -52,8 +52,6 @@ class Backoff {
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
   bool has_seen_queue() const { return has_seen_queue_; }
-  int get_round_count() const { return round_count_; }
-  Instant get_start_time() const { return start_time_; }
   // The datagrams since the signal last responded to the rate.
   const DeliverySpan& get_residual_span() const { return residual_span_; }
 
@@ -70,7 +68,6 @@ class Backoff {
   const DelayMonitor& delay_;
   SizeBias& size_bias_;
   Context context_;
-  Instant start_time_;
   Duration initial_delay_;
   int round_count_ = 0;
   bool is_confirmed_ = false;

@@ -1,17 +1,12 @@
 // docs/congestion.md describes the states and thresholds.
 #include "link/congestion/congestion_controller.h"
 
-#include <cmath>
-
 #include "common/prefetch.h"
 #include "common/random.h"
 #include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
-#include "link/congestion/outage_filter.h"
-#include "link/congestion/queue_length_estimator.h"
-#include "link/congestion/span_builder.h"
+#include "link/congestion/signal_monitor.h"
 #include "link/congestion/stall_detector.h"
-#include "link/congestion/tolerance.h"
 
 namespace wovenline {
 namespace {
@@ -31,16 +26,7 @@ constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measu
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
 constexpr Duration kSuspicionPeriod = 1s;
 constexpr DataRate kMinTestedRate = DataRate::from_kbit_s(30);  // Half an audio flow.
-// Below this many datagrams a second, a test for moderate loss would take long enough to cost video. Such a link
-// first observes the loss for some round trips instead.
-constexpr double kMinTestedDatagramRate = 2000;
-constexpr int kObservedRoundTripCount = 2;
-constexpr Duration kMinObservationTime = 250ms;
-constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
-// In standard deviations: the size bias that marks loss as a bottleneck's, and that is a signal without any other.
-constexpr double kMinOverflowScore = 3;
-constexpr double kMinSignalScore = 4.3;
-constexpr Duration kMaxProbeDeferral = 1s;  // A probe waits this long for a queue to drain.
+constexpr Duration kMaxProbeDeferral = 1s;                      // A probe waits this long for a queue to drain.
 // The bottleneck is forgotten once probing has reached this multiple of the demand.
 constexpr double kProbeGoalHeadroom = 1.4;
 // Traffic that routing moved away returns only when the capacity is seen to be back, so probing aims for the rate
@@ -65,6 +51,7 @@ class CongestionController::Implementation {
   Implementation(const LinkConfig& config, Instant now, uint64_t seed)
       : is_trunk_(config.kind == LinkKind::kTrunk),
         random_(seed),
+        signals_(config.kind),
         stall_(config.kind),
         shedder_(config.kind, now),
         audio_(config.kind),
@@ -78,37 +65,25 @@ class CongestionController::Implementation {
   }
 
   void record_feedback(Instant now, const LinkFeedback& feedback) {
-    std::optional<DeliverySpan> span = spans_.add_feedback(feedback);
+    std::optional<DeliverySpan> span = signals_.build_span(feedback);
     if (!span) return;
-    size_bias_.add_sample(*span);
     if (is_trunk_) audio_.add_sample(*span);
-    const bool has_size_bias = span->lost_count > 0 && size_bias_.get_score() > kMinOverflowScore;
-    if (!delay_.is_elevated() && size_bias_.get_score() <= kMinOverflowScore) {
-      span = outages_.filter_span(now, *span, feedback.burst_duration);
-    }
     stall_.record_feedback(now, feedback);
-    // The pause drains a full queue before its delay could add up to the usual area.
-    const DelayTolerance tolerance{tolerance_.delay.threshold,
-                                   is_resuming_ && span->lost_count > 0 ? 0 : tolerance_.delay.area_ms2};
-    delay_.add_sample(feedback, *span, tolerance, std::max(usual_rate_, capacity_.value_or(DataRate())));
-    if (is_trunk_ && has_size_bias) queue_length_.record_overflow(now, delay_);
+    span =
+        signals_.add_sample(now, feedback, *span, std::max(usual_rate_, capacity_.value_or(DataRate())), is_resuming_);
     // A burst of new audio is shed at its first loss.
     if (backoff_ && is_trunk_ && span->lost_count > 0) update_limits(now);
     if (backoff_)
       return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, audio_.get_protected_rate()));
 
-    loss_.add_sample(*span, tolerance_.loss);
-    if (delay_.is_elevated()) loss_.forget_outages();
-    // Loss that was accepted together with a longer path has ended with it, or was a full queue's.
-    if (delay_.take_base_reversal()) loss_.bound_random_loss(0);
-    const DeliverySpan* signal_span = get_signal_span();
+    signals_.add_loss_sample(*span);
+    const DeliverySpan* signal_span = signals_.get_signal_span(probe_.has_value());
     if (feedback.send_time <= probe_end_time_) {
       // These datagrams were sent at the probe's rate, which is already known to be too high.
       if (signal_span && is_capacity_fall(*signal_span)) return start_backoff(now, *signal_span);
-      if (loss_.has_signal()) loss_.restart_run();
-      size_bias_ = {};
+      signals_.discard_loss_signal();
     } else if (feedback.send_time - span->send_duration <= probe_end_time_) {
-      discard_signal();
+      signals_.discard_signal();
     } else if (signal_span) {
       handle_signal(now, *signal_span);
     } else if (probe_) {
@@ -188,20 +163,6 @@ class CongestionController::Implementation {
     return applies ? capacity_->get_time_for(kMaxPayloadSize) : 0us;
   }
 
-  // The datagrams that show congestion, or null.
-  const DeliverySpan* get_signal_span() const {
-    if (delay_.has_signal()) return &delay_.get_elevated_span();
-    if (loss_.has_signal()) return &loss_.get_suspect_span();
-    return size_bias_.get_score() > (probe_ ? kMinOverflowScore : kMinSignalScore) ? &size_bias_.get_recent_span()
-                                                                                   : nullptr;
-  }
-
-  void discard_signal() {
-    loss_.restart_run();
-    delay_.restart_period();
-    size_bias_ = {};
-  }
-
   // Tells congestion that the media alone would cause from a probe's own.
   bool is_capacity_fall(const DeliverySpan& signal_span) const {
     return signal_span.get_throughput(get_verified_loss()) < get_carried_cost() * kCapacityFallRatio;
@@ -210,21 +171,8 @@ class CongestionController::Implementation {
   void handle_signal(Instant now, const DeliverySpan& span) {
     if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
     // Without media there is no rate to lower, so a test would take any queue for a longer path.
-    if (!has_media()) return discard_signal();
-    // The mean loss of recurring outages could not respond to a test.
-    if (2 * span.filtered_count > span.feedback_count && !expects_bottleneck() && !delay_.is_elevated()) {
-      return loss_.accept_as_random(span, /*is_tested=*/true);
-    }
-    const bool is_thin = span.get_datagram_count() < kMinTestedDatagramRate * to_seconds(span.send_duration);
-    const bool is_severe =
-        span.get_loss_fraction() > kSevereLoss + kSevereLossMargin / std::sqrt(span.get_datagram_count());
-    if (expects_bottleneck() || delay_.is_elevated() || !is_thin || is_severe ||
-        size_bias_.get_score() > kMinOverflowScore)
-      return start_backoff(now, span);
-    // Repair raises the rate, which turns a policer's loss severe and leaves random loss as it is.
-    if (span.send_duration < kObservedRoundTripCount * stall_.get_round_trip_time() + kMinObservationTime) return;
-    if (span.get_loss_fraction() > kMaxUntestedLoss) return start_backoff(now, span);
-    loss_.accept_as_random(span, /*is_tested=*/false);
+    if (!has_media()) return signals_.discard_signal();
+    if (expects_bottleneck() || signals_.screen_signal(span, stall_.get_round_trip_time())) start_backoff(now, span);
   }
 
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
@@ -232,7 +180,7 @@ class CongestionController::Implementation {
         .usual_rate = usual_rate_, .expects_bottleneck = expects_bottleneck(), .has_outages = loss_.has_outages()};
     // Untested loss may be the mild beginning of the policer that now shows itself.
     if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
-    backoff_.emplace(now, signal_span, delay_, size_bias_, context);
+    backoff_.emplace(now, signal_span, delay_, signals_.get_size_bias(), context);
     capacity_before_backoff_ = capacity_;
     cancel_probe();
     loss_.restart_run();
@@ -314,7 +262,7 @@ class CongestionController::Implementation {
         std::min(*capacity_, std::max({signal_span.get_throughput(get_verified_loss()), probe_->get_validated_rate(),
                                        shedder_.get_required_budget() * (1 / kHoldPacingGain)}));
     if (is_policed_) policer_time_ = delay_.has_signal() ? kDistantPast : now;
-    discard_signal();
+    signals_.discard_signal();
     end_probe(now);
   }
 
@@ -377,7 +325,7 @@ class CongestionController::Implementation {
     if (backoff_) policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     backoff_.reset();
     cancel_probe();
-    discard_signal();
+    signals_.discard_signal();
     loss_.bound_random_loss(0);
     probe_end_time_ = backoff_end_time_ = now;
     const DataRate budget = shedder_.get_audio_budget(*kept_rate);
@@ -397,17 +345,15 @@ class CongestionController::Implementation {
     if (is_policed_)
       smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
 
-    if (probe_) {
-      tolerance_ = get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
-    } else if (capacity_) {
-      tolerance_ = get_hold_tolerance(
-          std::max(shedder_.get_marginal_priority(), std::min(shedder_.get_limit(), kOriginalAudioLimit)), is_trunk_,
-          is_policed_);
-    } else {
-      tolerance_ = get_unlimited_tolerance(shedder_.get_marginal_priority());
-    }
-    tolerance_.delay.threshold =
-        queue_length_.scale_threshold(now, tolerance_.delay.threshold) + get_transmission_allowance();
+    signals_.set_tolerance(now, get_tolerance(), get_transmission_allowance());
+  }
+
+  Tolerance get_tolerance() const {
+    if (probe_) return get_probe_tolerance(shedder_.get_limit(), is_trunk_, is_policed_);
+    if (!capacity_) return get_unlimited_tolerance(shedder_.get_marginal_priority());
+    // A link that carries all its audio has copies to give up.
+    const Priority copy_priority = std::min(shedder_.get_limit(), kOriginalAudioLimit);
+    return get_hold_tolerance(std::max(shedder_.get_marginal_priority(), copy_priority), is_trunk_, is_policed_);
   }
 
   const bool is_trunk_;
@@ -416,19 +362,15 @@ class CongestionController::Implementation {
   bool is_resuming_ = false;
   bool is_policed_ = false;
   Random random_;
-  SpanBuilder spans_;
-  DelayMonitor delay_;
-  LossMonitor loss_;
-  OutageFilter outages_;
-  SizeBias size_bias_;
-  QueueLengthEstimator queue_length_;
+  SignalMonitor signals_;
+  DelayMonitor& delay_ = signals_.get_delay();
+  LossMonitor& loss_ = signals_.get_loss();
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
   BottleneckSummary measured_rates_;
   BottleneckSummary shared_;
   Instant shared_time_ = kDistantPast;
-  Tolerance tolerance_ = get_unlimited_tolerance(0);
 
   // At most one of backoff_ and probe_ is set, and probe_ only with capacity_.
   std::optional<DataRate> capacity_;

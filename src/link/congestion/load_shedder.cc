@@ -19,7 +19,7 @@ constexpr double kMaxOverheadPerByte = 0.3;
 constexpr double kVideoShedUtilization = 0.96;
 constexpr double kVideoRestoreUtilization = 0.88;
 constexpr double kAudioShedUtilization = 0.92;
-constexpr double kAudioRestoreUtilization = 0.86;
+constexpr double kAudioRestoreUtilization = 0.8;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kPushbackDelay = 400ms;
 // While a backlog stands, the overhead rises by this share of the pacing rate each second. Waiting leaves less time
