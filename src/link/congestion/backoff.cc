@@ -43,6 +43,8 @@ constexpr double kMinExplainedShare = 0.5;  // Other links through the bottlenec
 // In standard deviations: what shows that a bottleneck exists, and that a known one is still overloaded.
 constexpr double kConfirmingScore = 3.3;
 constexpr double kSupportingScore = 2.2;
+// For size bias alone. Every onset of random loss is tested, and a wrong result sheds video for seconds.
+constexpr double kUnsupportedScore = 3.9;
 
 // How long a signal must ignore the rate before it is accepted: for two rounds; until other links have shed their
 // video; and until they have shed audio too.
@@ -89,10 +91,11 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   }
   // From here on, size_bias_ describes the lower rate.
   if (test_span_.feedback_count == 0 && residual_span_.feedback_count == 0) {
-    is_confirmed_ = is_confirmed_ || size_bias_.get_score() > kConfirmingScore;
+    is_confirmed_ = is_confirmed_ || has_confirming_bias();
     size_bias_ = {};
   }
   test_span_ += span;
+  check_lossy_queue(test_span_);
   return is_test_complete() ? evaluate_test(now, audio_rate) : Outcome::kPending;
 }
 
@@ -152,10 +155,8 @@ void Backoff::evaluate_signal() {
   capacity_span_ = reference_span_ = signal_span_;
   const bool has_loss = has_excess_loss(signal_span_);
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
-  has_lossy_queue_ =
-      has_lossy_queue_ ||
-      (delay_.is_elevated() && signal_span_.has_more_loss_than(context_.random_loss_fraction + kReorderedFraction));
-  is_confirmed_ = is_confirmed_ || delay_.has_grown_from(initial_delay_) || size_bias_.get_score() > kConfirmingScore;
+  check_lossy_queue(signal_span_);
+  is_confirmed_ = is_confirmed_ || delay_.has_grown_from(initial_delay_) || has_confirming_bias();
   min_capacity_ = {};
   if (!has_loss && signal_span_.get_send_rate() < context_.usual_rate * kMaxPausedShare) {
     // Video was waiting, so the span measures the bottleneck only if it arrived from a draining queue.
@@ -167,6 +168,16 @@ void Backoff::evaluate_signal() {
     min_capacity_ = context_.usual_rate;
   }
   throughput_ = get_capacity();
+}
+
+void Backoff::check_lossy_queue(const DeliverySpan& span) {
+  has_lossy_queue_ = has_lossy_queue_ || (delay_.is_elevated() &&
+                                          span.has_more_loss_than(context_.random_loss_fraction + kReorderedFraction));
+}
+
+bool Backoff::has_confirming_bias() const {
+  return size_bias_.get_score() >
+         (has_seen_queue_ || context_.expects_bottleneck ? kConfirmingScore : kUnsupportedScore);
 }
 
 bool Backoff::has_excess_loss(const DeliverySpan& span) const {

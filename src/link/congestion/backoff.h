@@ -40,6 +40,9 @@ class Backoff {
   // audio_rate is the audio that the link sends whatever the pacing rate.
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate);
 
+  // Evidence from outside the experiment shows a bottleneck.
+  void confirm_bottleneck() { is_confirmed_ = true; }
+
   DataRate get_pacing_rate() const;
   // The throughput of the last round that was congested, or else of the signal.
   DataRate get_capacity() const;
@@ -63,6 +66,8 @@ class Backoff {
   Outcome evaluate_test(Instant now, DataRate audio_rate);
   void record_response(Instant now);
   bool is_independent(Instant now) const;
+  void check_lossy_queue(const DeliverySpan& span);
+  bool has_confirming_bias() const;
   bool has_excess_loss(const DeliverySpan& span) const;
 
   const DelayMonitor& delay_;

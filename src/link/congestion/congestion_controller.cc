@@ -155,6 +155,7 @@ class CongestionController::Implementation {
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
   DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
 
+  bool is_audio_unprotected() const { return audio_.get_protected_limit() < kOriginalAudioLimit; }
   bool expects_bottleneck() const { return capacity_ || shared_.has_bottleneck; }
 
   // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
@@ -197,13 +198,16 @@ class CongestionController::Implementation {
       return shared_.has_bottleneck && !capacity_before_backoff_ &&
              backoff_->get_residual_span().get_loss_fraction() > kMaxUntestedLoss;
     }
-    // While the evidence is uncertain, pacing alone protects audio from video, but not from other audio.
-    return backoff_->is_probable() && audio_.get_protected_limit() < kOriginalAudioLimit &&
-           backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit);
+    return false;
   }
 
   void continue_backoff(Instant now, Backoff::Outcome outcome) {
     const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
+    // A longer and lossier path is unlikely to begin together with a burst of new audio.
+    if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && is_audio_unprotected() &&
+        backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit)) {
+      backoff_->confirm_bottleneck();
+    }
     const bool is_conclusive = is_backoff_conclusive(now, outcome);
     if (is_conclusive) {
       capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
@@ -309,7 +313,7 @@ class CongestionController::Implementation {
 
   // A trunk that takes over flows from another must not find their bottleneck by overloading it.
   void adopt_shared_bottleneck(Instant now) {
-    if (capacity_ || backoff_ || !shared_.has_bottleneck ||
+    if (capacity_ || backoff_ || !shared_.has_bottleneck || is_audio_unprotected() ||
         get_carried_cost() < usual_rate_ * kTakeoverRatio + kMinTestedRate)
       return;
     capacity_ = std::max({shedder_.get_offered_rate(kAllAudioLimit) * kTakeoverHeadroom, usual_rate_, kMinPacingRate});
