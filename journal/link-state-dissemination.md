@@ -29,8 +29,12 @@ model repair, and the real link layer multiplied each message on a lossy trunk b
 | Moves between lossy paths damped | 1,248 |
 | No tail probes for control messages | 1,270: no gain, reverted |
 | Trunks with media report their recent loss, so the flow leaves earlier (other layers changed too) | 1,100 |
+| Flows whose audio is being copied move at once, not a quarter per interval; a rise of loss is urgent only beyond 1.5 times plus 5 points (1,034 before) | 895 to 971, seeds 1 to 3 |
 
-**Remaining limit.** The peak is on the relay that carries a call out of the lossy region, in the 3 s before the flow
-moves. Its 39 idle lossy trunks take 400 to 550 kbit/s. The rest is that one call's audio: up to five copies on the
-long lossy trunk and a copy on a second path. Relays without calls stay under 800 kbit/s. Meeting the target would mean
+The same step, with the [search fix](path-search.md) for large regions, took `probe_storm_uneven` from 1,906 to between
+1,044 and 1,364.
+
+**Remaining limit.** The peak is on a relay that carries a call out of the lossy region. Link repair sends that one flow
+at 500 to 630 kbit/s. Its 39 idle lossy trunks take 220 to 350 kbit/s, in about 10 datagrams a second each, of which
+about one is a routing message. Relays without calls stay under 600 kbit/s. More margin would mean
 protecting that audio less.

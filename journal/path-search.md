@@ -29,3 +29,14 @@ The pooling has a cost. When one relay pair alone went to 40% loss, its clean si
 and was never measured; the fault search found flows that stayed for 4 to 6 s. Audio is now copied to any other trunk
 from 19% loss, and trunks with media report their recent loss. The flows still take about 4 to 6 s to move, but their
 audio is covered meanwhile. Route changes in `probe_storm` rose to 8.1 per flow; `world` stayed at 0.43.
+
+**The work limit hid every backup in a large region.** A relay in the region of 77 in `probe_storm_uneven` had one
+candidate path. Its 76 siblings all look promising to A*, their 5,900 links to each other used up the limit of 4,000, and
+the search returned the penalised direct route each time. The flow stayed on a long lossy trunk, at 1,300 kbit/s with its
+copies. Links within a region that one comparison discards now count an eighth.
+
+**A queue of one relay pair.** Two fault seeds (52099, 54368) capped a single relay pair at 0.1 Mbit/s. Audio stood in its
+queue for seconds, because the clean sibling was assumed to share the bottleneck. Dropping that assumption would bring back
+the moves within a full region pair, so probes now test it: a sibling whose last two round trips are 80 ms shorter does
+not share the queue. The first version measured the queue against the path's least round trip, and missed 54368, whose
+path was first used when the queue was already full.

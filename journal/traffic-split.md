@@ -42,5 +42,6 @@ audio on a trunk that needed 4, and overloaded the detour.
 In `scenarios/extra/herding_uneven.toml` the even spread puts twice its capacity on the shortest detour. That counts as
 a collapse, so the bystanders leave it too, and 92% of their frames are complete. I tried letting even collapsed paths
 wait 10 ms per ms of extra delay, and trusting advertised headroom during hold-down. Bystanders stayed at 92.3%, and
-`herding_small` got worse (1.68 moves per flow, 7.7% queue drops), so both were reverted. A fix would have to move audio
-first and add video as each detour proves its capacity.
+`herding_small` got worse (1.68 moves per flow, 7.7% queue drops), so both were reverted. Moving audio first and
+[ramping the video](failover-load.md) keeps the bystanders on their path, and raised the settled frames from 94.8% to 98.4%.
+Their own frames stay at 92.5%, because the ramp still overshoots the detour and the link sheds all flows alike.

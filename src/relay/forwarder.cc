@@ -13,8 +13,8 @@ constexpr Duration kMinQueueTime = 5ms;
 constexpr Duration kDefaultRepairTime = 100ms;
 // Audio also stays on a suspect hop for this long, so that a false alarm costs nothing.
 constexpr Duration kSuspectCopyTime = 400ms;
-// A link's suspicion delay, plus the extra delay of a typical detour.
-constexpr Duration kFailureDetectionTime = 100ms;
+// A second route leaves this much time for jitter and the error of its estimate.
+constexpr Duration kProtectionMargin = 40ms;
 // Three audio packets, half of what takes a 5 s window under 98%.
 constexpr Duration kToleratedOutage = 60ms;
 
@@ -97,7 +97,8 @@ void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, 
   if (!path.audio_copy_route.empty()) {
     second_path = {path.audio_copy_route, path.audio_copy_delay};
   } else if (standby != kNoRelay && !is_from_standby && needs_protection(header, path)) {
-    second_path = worker_.paths.find_protection_route(worker_.now, path.route, standby);
+    second_path = worker_.paths.find_protection_route(worker_.now, path.route, standby,
+                                                      get_time_left(header) - kProtectionMargin);
   }
   if (!second_path) return;
   copy.header.route = second_path->route;
@@ -105,11 +106,9 @@ void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, 
   forward_packet(copy);
 }
 
-// When a hop fails, the packets in flight on it are sent again after its round trip and the suspicion delay.
 bool Forwarder::needs_protection(const PacketHeader& header, const PathChoice& path) const {
   if (header.stream != Stream::kAudio || path.priority_limit < kNoPriorityLimit) return false;
-  const Duration failover_time = 2 * path.longest_hop_delay + kFailureDetectionTime;
-  return failover_time > get_time_left(header) - path.delay + kToleratedOutage;
+  return path.failover_time > get_time_left(header) - path.delay + kToleratedOutage;
 }
 
 void Forwarder::route_from_trunk(Packet& packet) {

@@ -35,6 +35,10 @@ constexpr Duration kMinBypassGain = 80ms;
 constexpr Duration kPathRetention = 5s;
 constexpr Duration kSilentPathRetention = 60s;
 
+// That of a link without loss, and the extra delay of a typical detour.
+constexpr Duration kSuspicionDelay = 80ms;
+constexpr float kMinDetourDelayMs = 20;
+
 // Audio is copied when retransmission alone would leave this share late.
 constexpr float kCopyMissProbability = 0.005;
 // Above the 15% that repair is designed for; acknowledgements are then lost too often for the model to hold.
@@ -43,8 +47,7 @@ constexpr float kSevereLossFraction = 0.19;
 }  // namespace
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
-  const auto& pairs = first.metrics.region_pairs;
-  return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return second.metrics.region_pairs.contains(pair); });
+  return share_region_pair(first.metrics.region_pairs, second.metrics.region_pairs);
 }
 
 bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded) {
@@ -192,6 +195,17 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   return best;
 }
 
+// When a hop fails, the packets in flight on it are sent again after its round trip and the suspicion delay.
+Duration CandidatePaths::estimate_failover_time(const CandidatePath& path) const {
+  float extra_delay_ms = kInfiniteCost;
+  for (const CandidatePath& other : paths_) {
+    if (&other == &path || !other.is_healthy() || share_region_pair(path, other)) continue;
+    extra_delay_ms = std::min(extra_delay_ms, other.metrics.delay_ms - path.metrics.delay_ms);
+  }
+  extra_delay_ms = extra_delay_ms == kInfiniteCost ? kMinDetourDelayMs : std::max(extra_delay_ms, kMinDetourDelayMs);
+  return from_milliseconds(2 * path.metrics.longest_hop_ms + extra_delay_ms) + kSuspicionDelay;
+}
+
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
   float round_trip_ms = 0;
   for (const CandidatePath& path : paths_) {
@@ -209,7 +223,7 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     const CandidatePath* copy = uses_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
-    choice.longest_hop_delay = from_milliseconds(path.metrics.longest_hop_ms);
+    choice.failover_time = estimate_failover_time(path);
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);

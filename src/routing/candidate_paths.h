@@ -84,6 +84,7 @@ class CandidatePaths {
 
  private:
   void add_path(Instant now, const PathFinder& finder, const Route& route);
+  Duration estimate_failover_time(const CandidatePath& path) const;
   const CandidatePath* choose_copy_path(const CandidatePath& path) const;
 
   RelayId self_;

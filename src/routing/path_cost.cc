@@ -36,6 +36,10 @@ RegionPairList list_region_pairs(const Directory& directory, const Route& route)
   return pairs;
 }
 
+bool share_region_pair(const RegionPairList& first, const RegionPairList& second) {
+  return std::find_first_of(first.begin(), first.end(), second.begin(), second.end()) != first.end();
+}
+
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
                            const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),

@@ -27,6 +27,7 @@ using RegionPairList = InlineVector<RegionPair, kMaxRouteLength>;
 
 // The region pairs of the links of route that join two regions.
 RegionPairList list_region_pairs(const Directory& directory, const Route& route);
+bool share_region_pair(const RegionPairList& first, const RegionPairList& second);
 
 struct LinkEstimate {
   float delay_ms = 0;

@@ -108,6 +108,8 @@ class PathSelector::Implementation {
     PathIndex path = egress->slots.record_packet(flow_hash, priority, size);
     if (now >= egress->unreachable_time) [[unlikely]]
       return nullptr;
+    if (path == kWithheld) [[unlikely]]
+      return &withheld_choice_;
     if (path == kNoPath) [[unlikely]] {
       path = egress->splitter.place_flow(now, flow_hash);
       if (path == kNoPath) return nullptr;
@@ -135,9 +137,9 @@ class PathSelector::Implementation {
     return std::nullopt;
   }
 
-  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby) {
+  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby, Duration max_delay) {
     if (!config_.protect_long_paths) return std::nullopt;
-    return protection_routes_.find_route(now, finder_, route, standby);
+    return protection_routes_.find_route(now, finder_, route, standby, max_delay);
   }
 
   EgressCheck get_egress_check(Instant now, RelayId egress_id) {
@@ -282,6 +284,7 @@ class PathSelector::Implementation {
   RelayId self_;
   Random random_;
   PathFinder finder_;
+  const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
   ProtectionRoutes protection_routes_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;
@@ -319,8 +322,9 @@ std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& 
                                                       RelayId destination, uint64_t flow_hash) {
   return implementation_->find_video_detour(now, route, hop_index, destination, flow_hash);
 }
-std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby) {
-  return implementation_->find_protection_route(now, route, standby);
+std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby,
+                                                          Duration max_delay) {
+  return implementation_->find_protection_route(now, route, standby, max_delay);
 }
 
 EgressCheck PathSelector::get_egress_check(Instant now, RelayId egress) {

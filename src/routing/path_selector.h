@@ -45,8 +45,8 @@ struct PathChoice {
   bool is_egress_suspect = false;
   // When a path to the egress last failed under flows.
   Instant failure_time = kDistantPast;
-  // A failure of this hop is noticed only after twice its delay.
-  Duration longest_hop_delay{};
+  // How much later the packets in flight arrive if a link of route is cut.
+  Duration failover_time{};
 };
 
 // Whether an egress has survived the failure of a path to it.
@@ -105,8 +105,9 @@ class PathSelector {
                                           uint64_t flow_hash);
 
   // A route to the egress of `route` that shares no other relay with it where possible. Its last transit relay is
-  // standby, which is near the egress, so it notices the egress's failure quickly and can deliver in its place.
-  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby);
+  // standby, which is near the egress, so it notices the egress's failure quickly and can deliver in its place. It
+  // shares no region pair either, if that takes at most max_delay.
+  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby, Duration max_delay);
 
   // Only the egresses of flows that enter here are probed; for any other both times are kDistantPast.
   EgressCheck get_egress_check(Instant now, RelayId egress);

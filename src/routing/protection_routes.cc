@@ -6,13 +6,14 @@ namespace {
 // A stale route is detoured like any other, so entries outlive changes of the topology.
 constexpr Duration kEntryLifetime = 500ms;
 constexpr size_t kMaxEntryCount = 4096;
-// A long path has little time to spare, so a route that shares a region pair wins over one that is much slower.
-constexpr float kProtectedRegionPairCost = 30;
+// A route that shares a region pair does not survive a cut, but a long path may have no time for any other.
+constexpr float kFastRegionPairCost = 30;
+constexpr float kDisjointRegionPairCost = 250;
 constexpr float kProtectedRelayCost = 300;
 
-std::optional<Detour> search_route(PathFinder& finder, const Route& route, RelayId standby) {
+std::optional<Detour> search_route(PathFinder& finder, const Route& route, RelayId standby, float region_pair_cost) {
   SearchPenalties penalties;
-  penalties.add_route(route, 0, kProtectedRegionPairCost, kProtectedRelayCost);
+  penalties.add_route(route, 0, region_pair_cost, kProtectedRelayCost);
   const RelayId egress = route.back();
   // A route that crosses the standby already survives the egress, and needs a second route that avoids the standby.
   const bool ends_at_standby = !route.contains(standby);
@@ -26,17 +27,23 @@ std::optional<Detour> search_route(PathFinder& finder, const Route& route, Relay
 
 }  // namespace
 
-std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& finder, const Route& route,
-                                                   RelayId standby) {
+std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby,
+                                                   Duration max_delay) {
   Key key{};
   std::copy(route.begin(), route.end(), key.begin());
   key.back() = standby;
   if (entries_.size() >= kMaxEntryCount) entries_.clear();
   Entry& entry = entries_[key];
   if (entry.expiry_time <= now && finder.has_budget(now, SearchNeed::kOptional)) {
-    entry = {search_route(finder, route, standby), now + kEntryLifetime};
+    entry = {.fast_route = search_route(finder, route, standby, kFastRegionPairCost),
+             .expiry_time = now + kEntryLifetime};
+    const Directory& directory = finder.get_topology()->get_directory();
+    if (entry.fast_route &&
+        share_region_pair(list_region_pairs(directory, route), list_region_pairs(directory, entry.fast_route->route))) {
+      entry.disjoint_route = search_route(finder, route, standby, kDisjointRegionPairCost);
+    }
   }
-  return entry.detour;
+  return entry.disjoint_route && entry.disjoint_route->delay <= max_delay ? entry.disjoint_route : entry.fast_route;
 }
 
 }  // namespace wovenline

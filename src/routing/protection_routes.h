@@ -11,13 +11,16 @@ namespace wovenline {
 class ProtectionRoutes {
  public:
   // See PathSelector::find_protection_route.
-  std::optional<Detour> find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby);
+  std::optional<Detour> find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby,
+                                   Duration max_delay);
 
  private:
   // The protected route, padded with kNoRelay, then the standby.
   using Key = std::array<RelayId, kMaxRouteLength + 1>;
   struct Entry {
-    std::optional<Detour> detour;
+    // The first may share a region pair with the protected route; the second is then a slower one that avoids it.
+    std::optional<Detour> fast_route;
+    std::optional<Detour> disjoint_route;
     Instant expiry_time = kDistantPast;
   };
 

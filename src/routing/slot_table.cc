@@ -112,6 +112,7 @@ void SlotTable::set_moved_share(FlowSlot& slot, float share) const {
   if (slot.moved_share == 1) {
     slot.moved_limit = kNoPriorityLimit;
     slot.previous_path = kNoPath;
+    slot.withholds_video = false;
     return;
   }
   float remainder = std::max(0.0F, slot.moved_share * total - layer_demands_[0]);
@@ -125,9 +126,11 @@ void SlotTable::set_moved_share(FlowSlot& slot, float share) const {
 void SlotTable::start_ramp(FlowSlot& slot, PathIndex path, float confirmed_share) {
   const PathIndex previous_path = slot.previous_path != kNoPath ? slot.previous_path : slot.path;
   const float carried_share = slot.moved_share;
+  const bool withheld_video = slot.withholds_video;
   assign_slot(slot, path);
   if (previous_path == kNoPath || previous_path == path) return;
   slot.previous_path = previous_path;
+  slot.withholds_video = withheld_video || paths_[previous_path].priority_limit < kNoPriorityLimit;
   set_moved_share(slot, confirmed_share * carried_share);
 }
 
@@ -169,9 +172,13 @@ void SlotTable::advance_ramps(Instant now) {
   for (FlowSlot& slot : slots_) {
     if (slot.previous_path == kNoPath) continue;
     ramp_time_ = now;
-    paths_[slot.previous_path].last_needed_time = now;
+    CandidatePath& previous = paths_[slot.previous_path];
+    previous.last_needed_time = now;
     const CandidatePath& path = paths_[slot.path];
-    const bool is_clear = !is_congested(now, path) && path.probes.get_answered_send_time() >= slot.move_time;
+    const bool has_answered = path.probes.get_answered_send_time() >= slot.move_time;
+    // Until the egress answers, the relay in front of the failure may have to divert the video to a standby.
+    slot.withholds_video |= previous.priority_limit < kNoPriorityLimit || (has_answered && !previous.is_healthy());
+    const bool is_clear = has_answered && !is_congested(now, path);
     const Duration doubling_time =
         is_clear ? from_milliseconds(path.metrics.round_trip_ms) + kRampFeedbackDelay : kCongestedDoublingTime;
     set_moved_share(slot, slot.moved_share / get_decay(elapsed, doubling_time));

@@ -13,6 +13,9 @@ namespace wovenline {
 // per flow.
 inline constexpr size_t kSlotCount = 128;
 
+// In place of a path: the packet is dropped.
+inline constexpr PathIndex kWithheld = kNoPath - 1;
+
 // By PathIndex; they sum to 1.
 using PathWeights = std::array<float, kMaxPathCount>;
 
@@ -21,6 +24,8 @@ struct FlowSlot {
   // During a video ramp, packets with a priority of moved_limit or more still take previous_path.
   PathIndex previous_path = kNoPath;
   Priority moved_limit = kNoPriorityLimit;
+  // Those packets are dropped instead, because previous_path is full or has failed.
+  bool withholds_video = false;
   // The path that the slot was evacuated from, while a false alarm can still be undone.
   PathIndex evacuated_path = kNoPath;
   uint8_t idle_interval_count = 0;
@@ -37,12 +42,13 @@ class SlotTable {
  public:
   SlotTable(std::vector<CandidatePath>& paths, CarriedLoad& load, Instant now, uint64_t seed);
 
-  // Counts a packet and returns its path, or kNoPath if its flow is new.
+  // Counts a packet and returns its path, kNoPath if its flow is new, or kWithheld.
   PathIndex record_packet(uint64_t flow_hash, Priority priority, size_t size) {
     FlowSlot& slot = get_slot(flow_hash);
     slot.byte_count += size;
     layer_byte_counts_[to_index(get_priority_layer(priority))] += size;
-    return priority < slot.moved_limit ? slot.path : slot.previous_path;
+    if (priority < slot.moved_limit) return slot.path;
+    return slot.withholds_video ? kWithheld : slot.previous_path;
   }
   FlowSlot& get_slot(uint64_t flow_hash) { return slots_[flow_hash % kSlotCount]; }
   std::array<FlowSlot, kSlotCount>& get_slots() { return slots_; }

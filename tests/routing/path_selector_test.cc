@@ -46,7 +46,8 @@ class PathSelectorTest : public testing::Test {
     for (size_t flow = 0; flow < kFlowCount; ++flow) {
       const PathChoice* video_choice =
           selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, flow), 850);
-      video_next_hops_[flow] = video_choice != nullptr ? video_choice->route[1] : kNoRelay;
+      video_next_hops_[flow] =
+          video_choice != nullptr && video_choice->route.size() > 1 ? video_choice->route[1] : kNoRelay;
       const PathChoice* choice =
           selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kAudio, 0), 150);
       last_choice_ = choice != nullptr ? std::optional(*choice) : std::nullopt;
@@ -73,6 +74,9 @@ class PathSelectorTest : public testing::Test {
   double count_flows(RelayId next_hop) const { return std::count(next_hops_.begin(), next_hops_.end(), next_hop); }
   double count_video_flows(RelayId next_hop) const {
     return std::count(video_next_hops_.begin(), video_next_hops_.end(), next_hop);
+  }
+  double count_moved_video_flows() const {
+    return kFlowCount - count_video_flows(kEgress) - count_video_flows(kNoRelay);
   }
   int get_max_move_count() const { return *std::max_element(move_counts_.begin(), move_counts_.end()); }
 
@@ -125,10 +129,11 @@ TEST_F(PathSelectorTest, VideoFollowsAudioGraduallyOntoUntriedPaths) {
   EXPECT_EQ(count_flows(kEgress), 0);
   EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.95);
   run_for(400ms);
-  EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.2);
-  EXPECT_LT(count_video_flows(kEgress), kFlowCount * 0.9);
-  run_for(600ms);
+  EXPECT_GT(count_moved_video_flows(), kFlowCount * 0.1);
+  EXPECT_LT(count_moved_video_flows(), kFlowCount * 0.8);
   EXPECT_EQ(count_video_flows(kEgress), 0);
+  run_for(600ms);
+  EXPECT_EQ(count_moved_video_flows(), kFlowCount);
 }
 
 TEST_F(PathSelectorTest, VideoFollowsSlowlyWhileProbesMeetAQueue) {
@@ -136,9 +141,9 @@ TEST_F(PathSelectorTest, VideoFollowsSlowlyWhileProbesMeetAQueue) {
   selector_->set_neighbour_usable(now_, kEgress, false);
   probe_round_trip_ = 180ms;
   run_for(1s);
-  EXPECT_GT(count_video_flows(kEgress), kFlowCount * 0.8);
+  EXPECT_LT(count_moved_video_flows(), kFlowCount * 0.2);
   run_for(6s);
-  EXPECT_EQ(count_video_flows(kEgress), 0);
+  EXPECT_EQ(count_moved_video_flows(), kFlowCount);
 }
 
 TEST_F(PathSelectorTest, VideoTakesNoDetourOverUntriedRegionPairs) {
