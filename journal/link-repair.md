@@ -24,33 +24,75 @@ slack and the hops ahead (`redundancy_table.cc`). The same price sizes parity.
 
 ## Each mechanism alone and together
 
-`bench/recovery/plot_repair.py`, 12 calls; the plot is in `docs/link.md`. Cells are missed audio % / missed video2 % /
-wire bytes. With `copies` off, parity covers audio too.
+`bench/recovery/plot_repair.py`, 12 calls, one seed; the plot is in `docs/link.md`. Each topology has two disjoint paths.
+Cells are missed audio % / missed video2 % / wire bytes. With `copies` off, parity covers audio too. The cells with 40 ms
+outages are noisy, because a few long outages decide them.
 
 | Four hops of 30 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.06 / 0.08 / 1.20 | 0.37 / 0.53 / 1.27 | 1.77 / 2.11 / 1.36 | 4.56 / 5.10 / 1.47 | 15.35 / 17.60 / 1.81 |
-| copies only | 0.00 / 0.00 / 1.13 | 0.02 / 8.28 / 1.87 | 0.05 / 10.02 / 2.15 | 0.04 / 31.28 / 2.40 | 0.12 / 45.47 / 2.62 | 0.12 / 57.37 / 2.88 | 0.82 / 74.26 / 3.46 |
-| block parity only | 0.00 / 0.00 / 1.13 | 0.01 / 0.00 / 1.30 | 0.03 / 0.03 / 1.42 | 0.00 / 0.00 / 1.59 | 0.09 / 0.09 / 1.76 | 0.05 / 0.13 / 1.93 | 3.42 / 3.58 / 2.14 |
-| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.31 | 0.00 / 0.00 / 1.42 | 0.00 / 0.00 / 1.60 | 0.00 / 0.00 / 1.77 | 0.00 / 0.00 / 1.95 | 0.06 / 0.09 / 2.12 |
-| retransmission + copies | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.00 / 0.02 / 1.21 | 0.00 / 0.12 / 1.35 | 0.00 / 0.38 / 1.50 | 0.00 / 0.68 / 1.73 | 0.00 / 9.95 / 2.18 |
-| all, block parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.01 / 0.02 / 1.21 | 0.00 / 0.11 / 1.35 | 0.00 / 0.35 / 1.49 | 0.00 / 0.82 / 1.66 | 0.00 / 4.59 / 2.13 |
-| all, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.02 / 1.21 | 0.00 / 0.08 / 1.36 | 0.00 / 0.31 / 1.50 | 0.00 / 0.76 / 1.69 | 0.00 / 5.57 / 2.18 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.05 / 0.06 / 1.20 | 0.33 / 0.61 / 1.27 | 1.71 / 2.06 / 1.36 | 5.01 / 5.86 / 1.48 | 18.51 / 19.45 / 1.85 |
+| copies on one path only | 0.00 / 0.00 / 1.13 | 0.01 / 8.35 / 1.84 | 0.04 / 9.89 / 2.15 | 0.05 / 31.11 / 2.40 | 0.09 / 45.31 / 2.63 | 0.11 / 56.55 / 2.88 | 0.36 / 74.34 / 3.56 |
+| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.63 / 13.29 / 1.30 | 3.53 / 18.60 / 1.36 | 11.93 / 34.40 / 1.56 | 23.00 / 47.97 / 1.82 | 35.88 / 59.00 / 2.15 | 58.05 / 76.08 / 3.13 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.02 / 0.05 / 1.31 | 0.00 / 0.00 / 1.42 | 0.00 / 0.00 / 1.59 | 0.04 / 0.04 / 1.76 | 0.04 / 0.04 / 1.93 | 6.64 / 4.72 / 2.17 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.31 | 0.00 / 0.00 / 1.42 | 0.00 / 0.00 / 1.60 | 0.18 / 0.00 / 1.85 | 0.16 / 0.23 / 1.96 | 1.83 / 1.33 / 2.14 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.00 / 0.00 / 1.21 | 0.00 / 0.15 / 1.37 | 0.00 / 0.10 / 1.56 | 0.00 / 0.27 / 1.77 | 0.04 / 10.94 / 2.20 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.01 / 1.22 | 0.00 / 0.07 / 1.26 | 0.00 / 0.50 / 1.33 | 0.07 / 2.01 / 1.42 | 0.50 / 5.31 / 1.54 | 4.53 / 17.72 / 1.89 |
+| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.05 / 1.35 | 0.00 / 0.02 / 1.47 | 0.00 / 0.12 / 1.63 | 0.00 / 0.16 / 2.01 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.02 / 1.22 | 0.00 / 0.04 / 1.35 | 0.00 / 0.03 / 1.49 | 0.00 / 0.02 / 1.62 | 0.00 / 0.14 / 2.06 |
+| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.00 / 1.23 | 0.00 / 0.00 / 1.28 | 0.00 / 0.05 / 1.45 | 0.00 / 0.09 / 1.57 | 0.00 / 0.05 / 1.72 | 0.00 / 0.32 / 2.19 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.05 / 1.35 | 0.00 / 0.05 / 1.47 | 0.00 / 0.09 / 1.72 | 0.00 / 0.08 / 2.17 |
 
-| One hop of 140 ms, no time for a retry | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
+| Four hops of 30 ms, outages of 40 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.12 | 2.30 / 3.36 / 1.16 | 5.00 / 4.97 / 1.19 | 10.05 / 10.02 / 1.26 | 15.27 / 15.20 / 1.33 | 20.19 / 20.05 / 1.42 | 30.36 / 30.08 / 1.62 |
-| copies only | 0.00 / 0.00 / 1.16 | 0.01 / 2.11 / 1.79 | 0.00 / 2.43 / 2.08 | 0.00 / 8.61 / 2.20 | 0.02 / 12.76 / 2.29 | 0.03 / 17.30 / 2.38 | 0.27 / 26.52 / 2.56 |
-| block parity only | 0.00 / 0.00 / 1.12 | 0.00 / 0.00 / 1.28 | 0.00 / 0.00 / 1.39 | 0.00 / 0.00 / 1.56 | 0.00 / 0.00 / 1.73 | 0.00 / 0.00 / 1.91 | 0.64 / 0.80 / 2.10 |
-| sliding-window parity only | 0.00 / 0.00 / 1.12 | 0.00 / 0.00 / 1.28 | 0.00 / 0.00 / 1.39 | 0.00 / 0.00 / 1.56 | 0.00 / 0.00 / 1.73 | 0.01 / 0.01 / 1.91 | 0.02 / 0.01 / 2.10 |
-| retransmission + copies | 0.00 / 0.00 / 1.16 | 0.00 / 1.99 / 1.79 | 0.00 / 2.65 / 2.08 | 0.00 / 8.45 / 2.20 | 0.04 / 12.90 / 2.29 | 0.03 / 17.19 / 2.38 | 0.23 / 26.11 / 2.56 |
-| all, block parity | 0.00 / 0.00 / 1.16 | 0.00 / 0.00 / 1.31 | 0.01 / 0.00 / 1.41 | 0.00 / 0.04 / 1.59 | 0.00 / 0.00 / 1.76 | 0.00 / 0.08 / 1.92 | 0.04 / 0.16 / 2.26 |
-| all, sliding-window parity | 0.00 / 0.00 / 1.16 | 0.00 / 0.00 / 1.31 | 0.00 / 0.00 / 1.41 | 0.00 / 0.00 / 1.59 | 0.00 / 0.01 / 1.76 | 0.00 / 0.00 / 1.92 | 0.02 / 0.00 / 2.26 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 0.31 / 0.80 / 1.18 | 0.30 / 1.80 / 1.24 | 1.41 / 7.62 / 1.43 | 3.00 / 17.81 / 1.62 | 5.49 / 22.88 / 1.78 | 16.06 / 45.71 / 2.45 |
+| copies on one path only | 0.00 / 0.00 / 1.13 | 1.53 / 6.56 / 1.51 | 4.08 / 12.89 / 2.10 | 6.77 / 28.79 / 2.75 | 9.41 / 45.98 / 3.20 | 11.56 / 57.91 / 3.66 | 19.76 / 79.61 / 5.38 |
+| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.51 / 7.51 / 1.26 | 5.33 / 19.75 / 1.42 | 13.88 / 37.17 / 1.69 | 23.46 / 48.00 / 1.94 | 38.28 / 59.84 / 2.31 | 57.07 / 78.39 / 3.80 |
+| block parity only | 0.00 / 0.00 / 1.13 | 5.23 / 6.25 / 2.17 | 12.48 / 16.52 / 2.41 | 21.81 / 34.31 / 2.86 | 29.89 / 47.88 / 3.28 | 39.59 / 57.03 / 3.77 | 57.58 / 80.09 / 5.94 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 6.11 / 7.75 / 1.40 | 14.19 / 19.56 / 1.73 | 23.24 / 38.30 / 2.48 | 29.45 / 50.80 / 3.15 | 38.59 / 63.46 / 3.91 | 55.36 / 81.55 / 5.72 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.30 / 1.02 / 1.22 | 0.26 / 1.72 / 1.35 | 0.67 / 7.80 / 1.78 | 1.41 / 19.77 / 2.24 | 1.98 / 22.52 / 2.60 | 5.32 / 45.32 / 3.48 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.03 / 1.24 | 0.01 / 1.31 / 1.32 | 0.30 / 8.43 / 1.52 | 1.16 / 16.00 / 1.70 | 2.83 / 22.76 / 1.91 | 13.35 / 44.30 / 2.58 |
+| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.35 / 1.02 / 1.22 | 0.24 / 1.72 / 1.36 | 0.67 / 8.22 / 1.78 | 1.26 / 13.50 / 2.18 | 2.43 / 26.20 / 2.60 | 5.32 / 53.02 / 3.77 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.35 / 1.02 / 1.22 | 0.24 / 1.72 / 1.36 | 0.67 / 8.22 / 1.78 | 1.26 / 13.50 / 2.18 | 2.43 / 26.20 / 2.60 | 5.32 / 53.02 / 3.77 |
+| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.01 / 1.29 | 0.04 / 1.61 / 1.48 | 0.03 / 7.35 / 1.99 | 0.32 / 12.98 / 2.36 | 0.79 / 19.34 / 2.80 | 3.93 / 52.54 / 4.12 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.35 / 1.01 / 1.22 | 0.27 / 1.65 / 1.36 | 0.43 / 7.54 / 1.86 | 0.54 / 12.44 / 2.40 | 0.65 / 20.55 / 2.75 | 4.60 / 46.27 / 4.02 |
 
-Alone, sliding-window parity misses less than block parity at the same bytes and CPU time (2.6 and 2.8 µs per message,
-real), so it was the default for a while. Next to retransmission it gains little and costs more: `four_hop_loss` gives
-99.89% of video2 at 1.459 bytes with it, and 99.85% at 1.443 with blocks. Blocks are the default, and `parity` is the
-switch. Copies on two disjoint paths belong to the relay and are not in this comparison.
+| Two hops of 80 ms, no time for a retry | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
+|---|---|---|---|---|---|---|---|
+| retransmission only | 0.00 / 0.00 / 1.13 | 4.06 / 6.91 / 1.19 | 9.93 / 9.94 / 1.23 | 19.36 / 19.17 / 1.35 | 28.20 / 27.91 / 1.47 | 35.82 / 36.09 / 1.62 | 51.45 / 51.16 / 1.99 |
+| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 4.44 / 1.80 | 0.01 / 4.92 / 2.11 | 0.01 / 16.45 / 2.27 | 0.05 / 24.71 / 2.40 | 0.04 / 32.47 / 2.55 | 0.13 / 48.11 / 2.94 |
+| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.18 / 7.06 / 1.25 | 0.96 / 9.80 / 1.29 | 3.76 / 19.30 / 1.40 | 8.09 / 27.86 / 1.52 | 14.33 / 35.86 / 1.66 | 27.47 / 51.14 / 2.06 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.43 | 0.00 / 0.00 / 1.62 | 0.00 / 0.00 / 1.76 | 0.13 / 0.04 / 1.96 | 4.13 / 2.70 / 2.16 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.44 | 0.00 / 0.00 / 1.61 | 0.00 / 0.01 / 1.77 | 0.00 / 0.00 / 1.95 | 1.30 / 7.56 / 2.18 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.01 / 4.00 / 1.84 | 0.02 / 5.07 / 2.12 | 0.02 / 16.40 / 2.28 | 0.04 / 24.70 / 2.41 | 0.04 / 31.95 / 2.55 | 0.28 / 46.18 / 2.91 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 6.81 / 1.25 | 0.98 / 9.66 / 1.29 | 3.68 / 19.34 / 1.40 | 8.44 / 27.86 / 1.52 | 14.10 / 35.92 / 1.67 | 28.79 / 51.19 / 2.05 |
+| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.00 / 0.10 / 1.33 | 0.01 / 0.03 / 1.44 | 0.00 / 0.05 / 1.64 | 0.01 / 0.08 / 1.81 | 0.00 / 0.12 / 1.99 | 0.03 / 0.67 / 2.34 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.01 / 0.00 / 1.33 | 0.02 / 0.00 / 1.43 | 0.00 / 0.00 / 1.61 | 0.01 / 0.00 / 1.78 | 0.01 / 0.00 / 1.95 | 0.03 / 0.00 / 2.34 |
+| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 0.02 / 1.46 | 0.00 / 0.01 / 1.57 | 0.00 / 0.02 / 1.80 | 0.00 / 0.09 / 2.01 | 0.00 / 0.31 / 2.21 | 0.00 / 1.12 / 2.63 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 0.01 / 1.46 | 0.00 / 0.04 / 1.58 | 0.00 / 0.15 / 1.81 | 0.00 / 0.06 / 2.01 | 0.00 / 0.22 / 2.21 | 0.00 / 1.30 / 2.64 |
+
+| Two hops of 80 ms, outages of 5 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
+|---|---|---|---|---|---|---|---|
+| retransmission only | 0.00 / 0.00 / 1.13 | 4.33 / 4.40 / 1.18 | 9.85 / 9.96 / 1.24 | 17.30 / 19.31 / 1.35 | 23.71 / 28.16 / 1.49 | 27.86 / 36.82 / 1.66 | 34.84 / 50.95 / 2.14 |
+| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 2.84 / 1.76 | 0.00 / 5.35 / 2.20 | 0.00 / 15.65 / 2.38 | 0.00 / 23.68 / 2.61 | 0.00 / 31.85 / 2.84 | 0.07 / 45.26 / 3.41 |
+| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.98 / 10.07 / 1.30 | 3.71 / 19.28 / 1.41 | 8.08 / 27.71 / 1.55 | 12.44 / 36.81 / 1.73 | 28.63 / 51.60 / 2.22 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.24 / 0.32 / 1.85 | 0.29 / 0.37 / 2.07 | 1.08 / 1.42 / 2.11 | 3.04 / 2.47 / 2.13 | 6.38 / 8.71 / 2.25 | 19.41 / 28.68 / 2.80 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 3.37 / 3.88 / 1.37 | 4.50 / 6.64 / 1.55 | 7.25 / 10.40 / 1.80 | 11.39 / 15.07 / 2.06 | 11.73 / 16.76 / 2.31 | 19.29 / 29.70 / 2.84 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.04 / 2.89 / 1.76 | 0.00 / 5.47 / 2.21 | 0.01 / 15.93 / 2.37 | 0.00 / 24.83 / 2.59 | 0.00 / 33.08 / 2.86 | 0.07 / 45.22 / 3.49 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.97 / 10.17 / 1.30 | 3.71 / 19.26 / 1.41 | 8.09 / 27.86 / 1.55 | 12.25 / 37.54 / 1.76 | 27.82 / 51.45 / 2.23 |
+| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.03 / 1.23 / 1.65 | 0.00 / 1.06 / 1.93 | 0.00 / 1.24 / 2.27 | 0.00 / 1.74 / 2.43 | 0.00 / 6.34 / 2.62 | 0.05 / 22.46 / 3.35 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.03 / 3.96 / 1.43 | 0.00 / 7.21 / 1.60 | 0.00 / 12.31 / 1.89 | 0.00 / 16.96 / 2.23 | 0.02 / 19.38 / 2.65 | 0.05 / 27.83 / 3.46 |
+| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 1.25 / 1.84 | 0.00 / 0.92 / 2.14 | 0.00 / 0.83 / 2.52 | 0.00 / 1.38 / 2.83 | 0.00 / 6.78 / 3.23 | 0.07 / 20.85 / 3.81 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 1.26 / 1.82 | 0.00 / 0.78 / 2.14 | 0.00 / 1.10 / 2.53 | 0.00 / 2.01 / 2.86 | 0.00 / 6.13 / 3.30 | 0.04 / 23.39 / 4.39 |
+
+Sliding-window parity misses less than block parity under independent loss at about the same bytes and CPU time (2.6 and
+2.8 µs per message, real), so it was the default for a while. Blocks are the default because they can be interleaved:
+1.7% against 17% of video2 with 5 ms outages at 15%.
+
+One copy on a second path is the weakest repair under independent loss, because it must survive every hop: 23% missed on
+four hops at 15%, against 0.09% for copies per hop. It is the best against long outages, which last as long as any
+spacing that the slack allows. So the default copies to a second path only while the first is suspect or too lossy, and
+that gets most of the gain from 15% loss on. Below it, `two_path_copies = "always"` is better for audio and costs 5% more
+bytes on a clean mesh.
 
 ## Smaller choices
 
@@ -77,14 +119,92 @@ switch. Copies on two disjoint paths belong to the relay and are not in this com
   in-order data. With polling it delivers 99.8%. One connection for 100 calls delivered nothing (on a busy machine), so
   each connection now carries ten.
 
+## Where video2 died on the four-hop scenarios
+
+Real processes missed their targets (99.49% under independent loss, 96.96% under bursts) where the simulator met them
+(99.85%, 98.2%). Ten calls on real processes reproduced it: 96.3% to 96.4% in three runs. Temporary counters recorded the
+slack and the copies of each message's last transmission. About two thirds of the misses had lost their last round, with
+its one copy, and the rest expired in the queue. Real processes have 10 to 20 ms less slack after two rounds. The
+simulator gives the same result with 0.5 ms more delay and 1.5 ms of jitter on each trunk, and 1 ms of each on access
+links; "noisy" below is that variant, with 10 calls, as the mean of 4 to 6 seeds.
+
+| Noisy, bursts of 10 ms | Missed video2, % | Wire bytes | What it showed |
+|---|---|---|---|
+| Before | 3.27 | 1.698 | |
+| No pacing at all | 2.76 | 1.696 | False backoffs are a small part. |
+| Splitting messages under bursts | 3.41 | 1.700 | Nothing. |
+| video2's price doubled, the lower layers' times 0.8 | 1.93 | 1.775 | Prices alone cannot meet both targets. |
+| **Retransmission during the outage** | 1.97 | 1.619 | Better on both axes. |
+| The same, and the table knows of the shorter delay | 1.82 | 1.564 | |
+| The same, and prices of 160, 120 and 100 for the layers | 1.23 | 1.638 | Kept. |
+
+A loss used to be reported once a later datagram arrived, so each round took the rest of the outage longer: 10 ms on
+average, with an exponential tail. An acknowledgement's hold time already said for how long nothing had arrived, so the
+receiver only had to keep sending it. Without reverse media it needs its own datagrams: a one-way chain delivered 99.14%
+of video2 at 1.604 without them, and 99.55% at 1.573 with them. Under independent loss the same detection gained nothing
+for one call (0.14% either way), so it is off there.
+
+The first version raised missed audio on two hops of 50 ms from 0.03% to 0.25%. The shorter round made the table rely on
+a retransmission, and an old fault then mattered: the retransmission waited for the outcome of a repeat that a timeout
+had sent a round later. Repeats no longer count as pending, which gave 0.003%. They are still worth having: without
+them, 40 ms outages on four hops miss 2.5% of audio instead of 1.4%. Repeating after any earlier outage, and not only
+while the loss estimate is high, lowered the mean over outages of 40 to 100 ms from 1.54% to 1.37%.
+
+Under independent loss the cause was another. The slack of `four_hop_loss` is just three rounds, and the table relied on
+a last retransmission that batching and the receiver's handoff made late. A variant with *less* slack missed a fifth as
+much, which gave it away. With 50 calls and access delays from 18 to 21 ms:
+
+| Margin taken off the slack | Missed video2, mean and worst, % | Wire bytes |
+|---|---|---|
+| None | 0.14, 0.29 | 1.463 |
+| 1 ms, and 1 ms per hop ahead | 0.04, 0.10 | 1.458 |
+| **3 ms, and 1 ms per hop ahead** | 0.02, 0.04 | 1.452 |
+
+A margin of 5 ms changed nothing more. Video's prices times 0.4 saved 0.01 bytes and doubled the misses; rejected.
+
+## Interleaved parity
+
+One hop of 140 ms at 15% loss, 8 calls, two seeds. Cells are missed video0 % / missed video2 % / wire bytes.
+
+| Burst | Copies | Interleaved parity |
+|---|---|---|
+| 3 ms | 6.40 / 6.00 / 1.90 (plain blocks) | 0.24 / 0.49 / 2.17 |
+| 5 ms | 2.42 / 11.18 / 2.25 | 0.22 / 0.35 / 2.24 |
+| 10 ms | 0.48 / 15.07 / 2.35 | 1.49 / 1.61 / 2.28 |
+| 20 ms | 0.69 / 14.67 / 2.35 | 3.74 / 4.80 / 2.33 |
+| 40 ms | 1.55 / 13.88 / 2.32 | 7.14 / 8.11 / 2.37 |
+
+Parity protects all layers alike, whereas the budget gives copies to video0 first. It is used when a block spans 8 bursts,
+so not in the last two rows. Copies for video0 beside parity for the rest were worse in the mean (1.75 / 4.00 against
+1.62 / 3.52). Sources take 60% of a block's time: 45%, 55% and 65% missed 1.67%, 1.46% and 1.22%.
+
+A wrong guess: interleaving was expected to help `four_hop_bursts`. Its last round has about 40 ms, or four bursts. Against
+a single outage, a copy at the end of that time is the best code of rate one half, so nothing changed there.
+
+## Audio at high loss and on narrow links
+
+| Choice | Without | With |
+|---|---|---|
+| Six copies instead of four, and a budget of 8 instead of 6; one call, one hop of 140 ms, at 30% and 45% loss | 0.22%, 1.38% missed | 0.01%, 0.35% |
+| video0's table for audio behind a bottleneck; mean of 18 cases at 1 Mbit/s with 15% to 30% loss | 0.92% missed, 17% bad windows, 4.08 bytes | 0.64%, 10%, 3.71 |
+| A copy may leave a third of its spacing early, and asks for no immediate acknowledgement; one audio call, 20 ms bursts, hops of 35 and 110 ms | 7.1 and 11.8 bytes | 6.3 and 9.8, the same misses |
+
+Eight copies gained little more. The cheaper table is a trade: at 30% loss behind a queue it took four calls from 2.7% to
+0.6%, and under 20 ms bursts it raised some cases from 0.5% to 1.0%. Applying it whenever a capacity is known was worse
+(0.85%), because audio beside video can displace the video.
+
 ## What remains
 
-- The full simulator misses about 0.15% of video2 on `four_hop_loss`, where a chain with a similar slack misses 0.03%,
-  and the price of a miss hardly changes that. The cause is not known. A guess: the trunks' estimate of the latest
-  departure is later than what the receiver's deadline proof accepts.
-- One real `four_hop_loss` run of an early version, on a busy machine, had 99.97% of audio but 95.7% of video2, with
-  video1 at 99.8%. That pattern suggests shedding after scheduling stalls; it was not confirmed.
-- Parity is not interleaved, so a long hop with bursts relies on copies.
+- Outages of 40 ms that cover 15% of four hops miss about 1.5% of audio. A sender that always had a copy in flight would
+  miss about 1% (computed), so the rest needs a second path.
+- The peers have 240 ms of slack and we have 190 ms, because we prove the deadline.
+
+## The peer comparison with 100 calls
+
+SRT per hop delivered under 1% of audio with 6 emulator workers, and 98.6% with 13 on the same busy machine: once the
+emulator is late, its aggressive retransmission keeps it late. Its wire bytes then excluded it as the reference, which
+would have flattered the ratio. So the emulator has a worker per 7 calls, and any invalid contender makes the result
+invalid.
 
 ## The peer comparison on an idle machine
 

@@ -88,7 +88,8 @@ def measure_peer(program: Path, scenario: Path, peer: str) -> Json:
     if result.returncode != 0:
         return {"valid": False, "error": f"exit status {result.returncode}: {result.stderr[-300:]}"}
     window = json.loads(result.stdout)
-    return extract_figures(window, window["valid"])
+    emulator_health = {key: value for key, value in window.items() if key.startswith("emulator_")}
+    return {**extract_figures(window, window["valid"]), **emulator_health}
 
 
 def measure_contenders(build_directory: Path, scenario: Path) -> dict[str, Json]:

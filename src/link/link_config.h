@@ -19,8 +19,9 @@ struct LinkTuning {
   // lower loss they repair 10 to 15 ms sooner but up to triple the datagrams; lower it if latency matters more than
   // CPU.
   double min_tail_probe_loss_fraction = 0.18;
-  // kSlidingWindow misses less where parity is the only repair and loss nears 30%. It is off because next to
-  // retransmission it costs 1% to 2% more bytes; turn it on for long, very lossy hops (journal/link-repair.md).
+  // kSlidingWindow misses less video where parity is the only repair. It is off because it is not interleaved, and so
+  // misses up to ten times as much under bursts; turn it on for long hops with independent loss
+  // (journal/link-repair.md).
   ParityMode parity_mode = ParityMode::kBlock;
   // Below this loss, messages are split so that all datagrams are full and a batch is one GSO message. A split message
   // is exposed to loss twice, so above it they are kept whole.

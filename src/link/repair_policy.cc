@@ -119,6 +119,12 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
 
   // The copies reveal a loss as well.
   plan.needs_tail_probe = false;
+  plan_copies(traffic_class, choice, allowance, plan);
+  return plan;
+}
+
+void RepairPolicy::plan_copies(TrafficClass traffic_class, const RedundancyChoice& choice, Duration allowance,
+                               RepairPlan& plan) const {
   plan.copy_count = choice.copy_count;
   const Duration max_spacing = allowance / (plan.copy_count + 1);
   const Duration min_spacing = std::min(is_video(traffic_class) ? kMinVideoSpacing : kMinAudioSpacing, max_spacing);
@@ -127,7 +133,6 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   plan.copy_grace = std::clamp(max_spacing - plan.copy_spacing, 0us, kMaxCopyGrace);
   // On a busy link every copy would leave early, and gain nothing.
   plan.copy_lead = std::min(plan.copy_spacing / 3, conditions_.send_gap);
-  return plan;
 }
 
 }  // namespace wovenline

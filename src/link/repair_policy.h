@@ -72,6 +72,9 @@ class RepairPolicy {
   uint8_t count_similar_hops(uint8_t hops_ahead) const;
   RepairPlan plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
                                      bool is_retransmission, bool allows_parity);
+  // Sets the count and timing of the copies, which should leave within allowance.
+  void plan_copies(TrafficClass traffic_class, const RedundancyChoice& choice, Duration allowance,
+                   RepairPlan& plan) const;
 
   RepairConditions conditions_;
   // Of the video that could use parity. It predicts how large a block would get.
