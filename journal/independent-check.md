@@ -72,10 +72,10 @@ A third round ran the same check on the code after that revert, seven clusters a
 
 | Scenario | Failure |
 |---|---|
-| `two_disputed_clocks` | 1,802 late packets (F6). F8 is gone. |
+| `two_disputed_clocks` | 1,802 late packets (F6). F8 is gone. Since [fixed](clock-restarts.md): none in two more runs. |
 | `shared_bottleneck`, `sudden_deep_queue` | 14 and 7 spans under 98% (F2, F3). |
 | `outages_and_deletion` | **New, not diagnosed:** one flow of the `cut_off` group had no audio for 5.57 s from 37.2 s. |
-| `silent_relays` | **New, not diagnosed:** two false alarms; one was `degraded` for 4.6 s on a call of the `restart` group. |
+| `silent_relays` | Two false alarms on one call of the `restart` group. A caller restarted during a black hole and lost its first 0.8 s of audio. A receiver exempted only the second after its own start, so both callers showed `degraded` until 5.8 s after that loss. Since fixed: the peer report carries the caller's uptime. |
 
 ## Errors in the check itself
 

@@ -53,8 +53,8 @@ confirmed (`tests/independent/reproductions/restart_after_clock_step.toml`; 783 
 
 | Option | Verdict |
 |---|---|
-| State it as a limit | The present state. It breaks promise 1 in this case, so it is still to be fixed. |
-| Keep the offset in a file, with the boot ID | Not built. It costs no budget, but does not cover a reboot or an empty disk. It is the next thing to try. |
+| State it as a limit | It breaks promise 1 in this case. |
+| Keep the offset in a file, with the boot ID | Built; see [restarts](clock-restarts.md). It costs no budget, but does not cover a reboot or an empty disk. |
 | Cover the neighbour's interval for ever | Not built. A remote region would lose up to 60 ms of deadline for good after one outage. |
 | Cover it for 10 minutes (commit 15e73b5) | Built and reverted; see below. |
 

@@ -196,6 +196,20 @@ TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchanged
   run_for(300s, [&] { expect_true_time(); });
 }
 
+TEST(MeshClockInputTest, JoinsAnOlderScaleOnlyThroughAUsableInterval) {
+  for (const Duration margin : {100ms, 800ms}) {
+    MeshClock clock({.expects_neighbours = false}, Instant{}, MeshTime{kEpoch});
+    std::array<uint8_t, kMaxClockProbeSize> buffer{};
+    ByteWriter request(buffer);
+    clock.write_probe(Instant{}, 1, request);
+    ByteWriter reply(buffer);
+    const ClockClaim claim{kEpoch + 1h, OffsetInterval::from_point(kEpoch + 1h).widen_by(margin), {}, 0, 0, 10min};
+    write_clock_probe(reply, {.send_time = Instant{1ms}, .echo = ClockProbe::Echo{}, .claim = claim});
+    clock.receive_probe(Instant{2ms}, 1, reply.get_written());
+    EXPECT_EQ(clock.get_reading(Instant{2ms}).value().offset == kEpoch, margin == 800ms);
+  }
+}
+
 TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
   const Instant save_time{1h};
   const ByteVector state = MeshClock({.expects_neighbours = false}, save_time, MeshTime{kEpoch}).save_state(save_time);

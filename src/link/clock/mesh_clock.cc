@@ -21,6 +21,8 @@ constexpr Duration kMaxObservationInterval = 400ms;
 constexpr Duration kReadingLifetime = 2s;  // Twice what MeshClockReading promises.
 // Ages that differ by less are of one time scale, since a probe may be this old.
 constexpr Duration kScaleAgeTolerance = 2s;
+// No caller depends on a scale with a wider interval, and joining it would stop the audio of a mesh that works.
+constexpr Duration kMaxJoinedWidth = 1s;
 // A relay that is outvoted corrects itself and reports so within two probe intervals.
 constexpr Duration kDisputeTimeout = 3s;
 // How long wall clocks must agree on another time before it is followed. Intervals widen by 12 ms meanwhile.
@@ -182,6 +184,7 @@ class MeshClock::Implementation {
       const std::optional<NeighbourClaim> claim = entry.second.get_claim(now);
       if (!claim || claim->scale_age + kScaleAgeTolerance < get_scale_age(now)) continue;
       if (claim->scale_age > get_scale_age(now) + kScaleAgeTolerance) {
+        if (claim->source_width > kMaxJoinedWidth) continue;
         join_older_scale(*claim);
       } else if (is_newer_generation(claim->generation, generation_)) {
         join_generation(now, *claim);
