@@ -52,12 +52,77 @@ failover starts meanwhile. A floor that falls as soon as audio fails to arrive i
 
 Protecting established audio for 2.5 s instead of 1.5 s: overload_burst still failed on the same two seeds.
 
+## Second design: audio outside the budget
+
+The sections above describe commit 809b38e. Thin trunks behind a cap with random loss, and shared policers, still lost 8 to 19%
+of their audio. Traces showed four causes:
+
+1. The rate floor for audio was one pacing rate for all traffic, so video and copies filled it. Trunks that had backed off
+   kept the link overloaded, and sent one full datagram in 100 ms, too few for any test.
+2. A copy that waited for the pacer counted as pending, and so suppressed the retransmission of its lost original.
+3. A backoff that ended without certainty released its backlog at once: 8 Mbit/s into 1.2, after 80% loss.
+4. Audio was shed by timers, without evidence that the loss was a bottleneck's.
+
+The figures are missed audio in percent on generated scenarios of 1 to 20 calls, 1 to 3 relays per region and one event of 8 s:
+a cap on *access* links, a *queue* of 10 to 300 ms, the same with *loss* of 3 to 15%, a *policer*, or *random* loss, jitter or
+delay without a cap. The audio always fits. There are 60 scenarios of each kind and 30 policers, which were also used for tuning.
+
+| Change, cumulative | Access | Queue | Loss | Policer | Random |
+|---|---|---|---|---|---|
+| 809b38e | 0.439 | 0.295 | 1.008 | 1.562 | 0.133 |
+| Two rates, the retransmission fix, and a backoff that uses size bias (built and measured together) | 0.130 | 0.071 | 0.147 | 0.596 | 0.001 |
+| No bursts behind a policer, and all datagrams charged to the pacer | 0.985 | | | 1.731 | |
+| Acknowledgements wait for the pacer; datagrams of at most 15 ms | 0.703 | | | 1.657 | |
+| MTU probes wait too | 0.071 | | | 0.521 | |
+| Size bias with local means and two variances | 0.075 | 0.037 | 0.246 | 0.536 | 0.002 |
+| Adaptive stall timeout; no repeats while acknowledgements lag | 0.054 | 0.017 | 0.195 | 0.693 | 0.001 |
+| All later changes, and those of other layers up to then | 0.036 | 0.039 | 0.073 | 0.214 | 0.001 |
+
+Single changes, on twice as many scenarios:
+
+| Change | Loss | Policer |
+|---|---|---|
+| None (ceiling 1.8, datagrams of 15 ms) | 0.216 | 0.938 |
+| Ceiling 1.5 behind a policer | 0.296 | 1.380 |
+| Ceiling 2.6 | 0.137 | 0.409 |
+| Full datagrams | 0.550 | 1.484 |
+| Datagrams of 5 ms, at least 280 bytes | 0.119 | 0.104 |
+| No allowance for outages in the test for falling loss (dropped: it took 40% bursty loss for a policer) | 0.214 | 0.770 |
+
+Small datagrams also raised complete video frames behind policers from 20% to 29%. Behind queues they lost more audio
+(0.120 against 0.090), so they apply to policers only. The adaptive stall timeout took `deep_queue.toml` from 95.5% to 100%
+for the worst flow: the queue grew by 2.6 ms for each millisecond of waiting.
+
+### Host stalls
+
+The simulator's `pause` shows nothing, since a resumed process acknowledges only its newest datagram. Delay steps of 10 to 100 ms
+that last 20 to 350 ms do. Complete video frames, without any cap:
+
+| Change | Frames |
+|---|---|
+| None | 65% |
+| A release at twice the usual rate raises the thresholds | 72% |
+| It also ends a backoff | 77 to 81% |
+| A span that was sent while video waited measures no capacity | 87% |
+| Any delay above the threshold is a signal after a pause (dropped; now only with loss) | 74% |
+
+### Wrong guesses
+
+- **That size bias is a plain correlation.** It gave false bottlenecks four times. When loss ends, copies end and datagrams
+  shrink, so deviations are now taken from local means. The observed variance is too low when no small datagram happened to be
+  lost, so the expected one is a floor. Video pauses after an outage, so the score is bounded by the number of lossy samples
+  (four_hop_bursts had fallen to 91% of video2). And each onset of loss is a test, so bias alone needs 3.9 standard deviations.
+- **That an early pause is free.** It drained a short queue before any signal, and the backlog then left at 900 Mbit/s and was
+  measured as capacity. It also hid the small queues by which trunks signal each other: on capacity_fall one trunk kept video1
+  while another lost a fifth of video0. Video now resumes paced, and trunks with a capacity keep the long timeout.
+- **That strict pacing suffices for a small policer.** It made audio eight times worse, because unpaced MTU probes were now
+  charged to the pacer.
+- **That slow recovery after extreme loss came from the loss estimate.** The path had grown by 15 ms, below the unlimited
+  threshold and above a probe's, so every probe failed until the base delay had crept up. A probe now accepts a constant delay.
+
 ## Remaining limits
 
-- `long_queue.toml` cannot reach 98% for its flows by much: the queue holds 500 ms before the first feedback (about 200 ms),
-  and must drain to 230 ms. A sender that then stopped entirely would lose about 25 packets of the 28 allowed; ours loses 42,
-  because it keeps sending audio.
-- In capacity_fall, drops at the policer in the worst second miss the 10% target on most seeds. They are the probes,
-  which must overshoot to see loss. Cautious growth took them from 19 to 28% down to 12.5% or less; after the outage
-  filter and other changes were merged, three of six seeds were at 18 to 21% again. The cause was not isolated.
-- The layers of two trunks converge in one to three probes, so a very uneven first split shows in video0 for 2 to 3 s.
+- `long_queue.toml` is near its limit. The queue holds 500 ms before any feedback can arrive, and the audio must drain it to
+  270 ms. 28 or 29 packets are late, and 28 are allowed.
+- Failover copies count as audio for the ceiling. With many trunks on a link under 1 Mbit/s they keep a long queue full. Shedding
+  them while such a queue drains is the next thing to try.

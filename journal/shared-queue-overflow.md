@@ -56,3 +56,8 @@ audio-only trunks from A changed nothing.
 Random loss during a probe was taken for a short queue. With that removed, capacity_fall fails on 2 of seeds 1 to 48 (3 and
 48), against 2 of 16 before; overload on 0 of 48; and shared_bottleneck on 1 of 12, against 0 of 16. It was kept, though
 samples this small do not establish the gain.
+
+## Later
+
+The ratio test of this file needed delay as well, and so missed queues shorter than 22 ms and policers. `SizeBias` replaced it,
+and `QueueLengthEstimator` keeps change A. See [congestion-control.md](congestion-control.md#second-design-audio-outside-the-budget).

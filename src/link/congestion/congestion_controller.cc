@@ -100,6 +100,7 @@ class CongestionController::Implementation {
     min_queued_bytes_ = std::min(min_queued_bytes_, queued_bytes);
     if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
     if (probe_) probe_->update_rate(now);
+    stall_.set_expects_queue(is_trunk_ && capacity_);
     stall_duration_ = stall_.get_stall_duration(now, delay_.get_jitter_margin());
     // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
     is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kLongStall : 0us);

@@ -45,6 +45,8 @@ Duration StallDetector::get_stall_duration(Instant now, Duration noise_margin) c
   return std::max(get_lateness(now) - get_timeout() - 2 * noise_margin, 0us);
 }
 
-Duration StallDetector::get_timeout() const { return std::min(usual_lateness_ + kTimeoutMargin, max_timeout_); }
+Duration StallDetector::get_timeout() const {
+  return expects_queue_ ? max_timeout_ : std::min(usual_lateness_ + kTimeoutMargin, max_timeout_);
+}
 
 }  // namespace wovenline

@@ -20,6 +20,8 @@ class StallDetector {
     send_time_ = now;
   }
   void record_feedback(Instant now, const LinkFeedback& feedback);
+  // Links that share a known bottleneck signal to each other with short queues, which must not count as stalls.
+  void set_expects_queue(bool expects_queue) { expects_queue_ = expects_queue; }
 
   // Zero while acknowledgements are not overdue.
   Duration get_stall_duration(Instant now, Duration noise_margin) const;
@@ -39,6 +41,7 @@ class StallDetector {
   Duration usual_lateness_;
   bool is_idle_ = true;
   bool is_lagging_ = false;
+  bool expects_queue_ = false;
   Instant send_time_ = kDistantPast;
   // No unacknowledged datagram is much older than this.
   Instant progress_time_ = kDistantPast;
