@@ -48,8 +48,8 @@ will move. A slow start in each trunk would also delay every new call's video, s
 **Wrong guess.** At first the video that had not moved yet stayed on the old path even when that had collapsed. In
 `herding_small` that link then dropped 21% and 51% of its bytes on two seeds (target 5). Such video is now dropped at the ingress.
 
-**What remains.** Where the gap exceeds 200 ms, the callers start copies of their own, and a cap of about twice the audio
-does not hold those. A transit relay has no probes, so it sends both standby copies without waiting.
+**What remains.** A cap of about twice the audio can still overflow: 9 of the 55 scenarios have a bad window. I suspected the
+callers' own copies, but the figure stayed at 2.6% once those ended earlier. A transit relay has no probes, so it sends both standby copies without waiting.
 
 ## Protection against a cut
 

@@ -32,7 +32,8 @@ model repair, and the real link layer multiplied each message on a lossy trunk b
 | Flows whose audio is being copied move at once, not a quarter per interval; a rise of loss is urgent only beyond 1.5 times plus 5 points (1,034 before) | 895 to 971, seeds 1 to 3 |
 
 The same step, with the [search fix](path-search.md) for large regions, took `probe_storm_uneven` from 1,906 to between
-1,044 and 1,364.
+1,044 and 1,364. With later changes to links, callers and protection routes, seeds 1 and 2 gave 986 and 941 for
+`probe_storm`, and 1,285 and 1,017 for the uneven one.
 
 **Remaining limit.** The peak is on a relay that carries a call out of the lossy region. Link repair sends that one flow
 at 500 to 630 kbit/s. Its 39 idle lossy trunks take 220 to 350 kbit/s, in about 10 datagrams a second each, of which
