@@ -30,66 +30,66 @@ outages are noisy, because a few long outages decide them.
 
 | Four hops of 30 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.05 / 0.06 / 1.20 | 0.33 / 0.61 / 1.27 | 1.71 / 2.06 / 1.36 | 5.01 / 5.86 / 1.48 | 18.51 / 19.45 / 1.85 |
-| copies on one path only | 0.00 / 0.00 / 1.13 | 0.01 / 8.35 / 1.84 | 0.04 / 9.89 / 2.15 | 0.05 / 31.11 / 2.40 | 0.09 / 45.31 / 2.63 | 0.11 / 56.55 / 2.88 | 0.36 / 74.34 / 3.56 |
-| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.63 / 13.29 / 1.30 | 3.53 / 18.60 / 1.36 | 11.93 / 34.40 / 1.56 | 23.00 / 47.97 / 1.82 | 35.88 / 59.00 / 2.15 | 58.05 / 76.08 / 3.13 |
-| block parity only | 0.00 / 0.00 / 1.13 | 0.02 / 0.05 / 1.31 | 0.00 / 0.00 / 1.42 | 0.00 / 0.00 / 1.59 | 0.04 / 0.04 / 1.76 | 0.04 / 0.04 / 1.93 | 6.64 / 4.72 / 2.17 |
-| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.31 | 0.00 / 0.00 / 1.42 | 0.00 / 0.00 / 1.60 | 0.18 / 0.00 / 1.85 | 0.16 / 0.23 / 1.96 | 1.83 / 1.33 / 2.14 |
-| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.00 / 0.00 / 1.21 | 0.00 / 0.15 / 1.37 | 0.00 / 0.10 / 1.56 | 0.00 / 0.27 / 1.77 | 0.04 / 10.94 / 2.20 |
-| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.01 / 1.22 | 0.00 / 0.07 / 1.26 | 0.00 / 0.50 / 1.33 | 0.07 / 2.01 / 1.42 | 0.50 / 5.31 / 1.54 | 4.53 / 17.72 / 1.89 |
-| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.05 / 1.35 | 0.00 / 0.02 / 1.47 | 0.00 / 0.12 / 1.63 | 0.00 / 0.16 / 2.01 |
-| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.02 / 1.22 | 0.00 / 0.04 / 1.35 | 0.00 / 0.03 / 1.49 | 0.00 / 0.02 / 1.62 | 0.00 / 0.14 / 2.06 |
-| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.00 / 1.23 | 0.00 / 0.00 / 1.28 | 0.00 / 0.05 / 1.45 | 0.00 / 0.09 / 1.57 | 0.00 / 0.05 / 1.72 | 0.00 / 0.32 / 2.19 |
-| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.05 / 1.35 | 0.00 / 0.05 / 1.47 | 0.00 / 0.09 / 1.72 | 0.00 / 0.08 / 2.17 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 0.01 / 0.00 / 1.16 | 0.03 / 0.05 / 1.20 | 0.69 / 0.69 / 1.28 | 2.48 / 2.61 / 1.37 | 4.61 / 5.27 / 1.47 | 23.58 / 22.49 / 1.89 |
+| copies on one path only | 0.00 / 0.00 / 1.13 | 0.01 / 8.35 / 1.84 | 0.05 / 9.78 / 2.15 | 0.05 / 31.11 / 2.40 | 0.10 / 44.94 / 2.62 | 0.08 / 56.49 / 2.88 | 0.33 / 74.24 / 3.57 |
+| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.59 / 13.37 / 1.30 | 3.36 / 18.36 / 1.36 | 11.95 / 34.64 / 1.56 | 23.09 / 47.74 / 1.83 | 35.29 / 58.82 / 2.15 | 58.39 / 75.79 / 3.16 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.01 / 1.30 | 0.02 / 0.04 / 1.42 | 0.00 / 0.04 / 1.59 | 0.07 / 0.10 / 1.76 | 1.87 / 0.13 / 1.99 | 11.70 / 4.81 / 2.18 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.31 | 0.00 / 0.00 / 1.43 | 0.00 / 0.00 / 1.60 | 0.14 / 0.00 / 1.85 | 0.00 / 0.00 / 1.95 | 3.43 / 3.42 / 2.17 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.16 | 0.00 / 0.01 / 1.22 | 0.00 / 0.15 / 1.37 | 0.00 / 0.12 / 1.56 | 0.01 / 0.26 / 1.78 | 0.00 / 11.12 / 2.21 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.01 / 1.22 | 0.00 / 0.05 / 1.26 | 0.00 / 0.50 / 1.33 | 0.09 / 2.17 / 1.42 | 0.46 / 5.18 / 1.54 | 5.46 / 20.53 / 1.93 |
+| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.06 / 1.35 | 0.00 / 0.07 / 1.48 | 0.00 / 0.10 / 1.63 | 0.00 / 0.24 / 2.02 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.22 | 0.00 / 0.04 / 1.35 | 0.00 / 0.05 / 1.49 | 0.00 / 0.03 / 1.64 | 0.00 / 0.15 / 2.04 |
+| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 0.00 / 1.23 | 0.00 / 0.01 / 1.28 | 0.00 / 0.03 / 1.45 | 0.00 / 0.06 / 1.57 | 0.00 / 0.06 / 1.72 | 0.00 / 0.14 / 2.16 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.17 | 0.00 / 0.01 / 1.21 | 0.00 / 0.05 / 1.35 | 0.00 / 0.08 / 1.48 | 0.00 / 0.07 / 1.73 | 0.00 / 0.22 / 2.18 |
 
 | Four hops of 30 ms, outages of 40 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.13 | 0.31 / 0.80 / 1.18 | 0.30 / 1.80 / 1.24 | 1.41 / 7.62 / 1.43 | 3.00 / 17.81 / 1.62 | 5.49 / 22.88 / 1.78 | 16.06 / 45.71 / 2.45 |
-| copies on one path only | 0.00 / 0.00 / 1.13 | 1.53 / 6.56 / 1.51 | 4.08 / 12.89 / 2.10 | 6.77 / 28.79 / 2.75 | 9.41 / 45.98 / 3.20 | 11.56 / 57.91 / 3.66 | 19.76 / 79.61 / 5.38 |
-| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.51 / 7.51 / 1.26 | 5.33 / 19.75 / 1.42 | 13.88 / 37.17 / 1.69 | 23.46 / 48.00 / 1.94 | 38.28 / 59.84 / 2.31 | 57.07 / 78.39 / 3.80 |
-| block parity only | 0.00 / 0.00 / 1.13 | 5.23 / 6.25 / 2.17 | 12.48 / 16.52 / 2.41 | 21.81 / 34.31 / 2.86 | 29.89 / 47.88 / 3.28 | 39.59 / 57.03 / 3.77 | 57.58 / 80.09 / 5.94 |
-| sliding-window parity only | 0.00 / 0.00 / 1.13 | 6.11 / 7.75 / 1.40 | 14.19 / 19.56 / 1.73 | 23.24 / 38.30 / 2.48 | 29.45 / 50.80 / 3.15 | 38.59 / 63.46 / 3.91 | 55.36 / 81.55 / 5.72 |
-| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.30 / 1.02 / 1.22 | 0.26 / 1.72 / 1.35 | 0.67 / 7.80 / 1.78 | 1.41 / 19.77 / 2.24 | 1.98 / 22.52 / 2.60 | 5.32 / 45.32 / 3.48 |
-| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.03 / 1.24 | 0.01 / 1.31 / 1.32 | 0.30 / 8.43 / 1.52 | 1.16 / 16.00 / 1.70 | 2.83 / 22.76 / 1.91 | 13.35 / 44.30 / 2.58 |
-| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.35 / 1.02 / 1.22 | 0.24 / 1.72 / 1.36 | 0.67 / 8.22 / 1.78 | 1.26 / 13.50 / 2.18 | 2.43 / 26.20 / 2.60 | 5.32 / 53.02 / 3.77 |
-| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.35 / 1.02 / 1.22 | 0.24 / 1.72 / 1.36 | 0.67 / 8.22 / 1.78 | 1.26 / 13.50 / 2.18 | 2.43 / 26.20 / 2.60 | 5.32 / 53.02 / 3.77 |
-| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.01 / 1.29 | 0.04 / 1.61 / 1.48 | 0.03 / 7.35 / 1.99 | 0.32 / 12.98 / 2.36 | 0.79 / 19.34 / 2.80 | 3.93 / 52.54 / 4.12 |
-| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.35 / 1.01 / 1.22 | 0.27 / 1.65 / 1.36 | 0.43 / 7.54 / 1.86 | 0.54 / 12.44 / 2.40 | 0.65 / 20.55 / 2.75 | 4.60 / 46.27 / 4.02 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 0.30 / 0.80 / 1.18 | 0.30 / 1.62 / 1.24 | 1.10 / 7.46 / 1.42 | 3.55 / 18.73 / 1.63 | 5.32 / 24.11 / 1.82 | 15.54 / 48.37 / 2.58 |
+| copies on one path only | 0.00 / 0.00 / 1.13 | 1.48 / 6.74 / 1.49 | 3.98 / 12.34 / 2.07 | 7.69 / 28.03 / 2.70 | 9.13 / 44.52 / 3.13 | 13.25 / 57.62 / 3.60 | 21.77 / 75.73 / 5.20 |
+| copies on two paths only | 0.00 / 0.00 / 1.19 | 0.51 / 7.51 / 1.26 | 5.32 / 19.76 / 1.42 | 15.00 / 37.14 / 1.70 | 25.66 / 50.02 / 1.96 | 39.31 / 60.09 / 2.32 | 62.81 / 76.88 / 3.34 |
+| block parity only | 0.00 / 0.00 / 1.13 | 5.29 / 6.53 / 2.17 | 13.10 / 16.66 / 2.39 | 24.99 / 38.35 / 2.91 | 34.52 / 46.65 / 3.21 | 43.92 / 57.80 / 3.77 | 62.24 / 80.70 / 5.80 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 6.32 / 7.83 / 1.40 | 14.94 / 18.98 / 1.70 | 24.00 / 37.85 / 2.54 | 30.67 / 49.38 / 3.10 | 42.45 / 60.25 / 3.80 | 61.43 / 78.93 / 6.05 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.13 | 0.28 / 1.02 / 1.22 | 0.22 / 1.52 / 1.35 | 1.09 / 7.83 / 1.77 | 1.52 / 15.59 / 2.19 | 1.97 / 20.01 / 2.50 | 4.79 / 49.01 / 3.73 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.03 / 1.24 | 0.01 / 1.31 / 1.32 | 0.30 / 8.43 / 1.52 | 1.00 / 16.25 / 1.70 | 3.04 / 22.96 / 1.91 | 13.32 / 47.20 / 2.55 |
+| all on one path, block parity | 0.00 / 0.00 / 1.13 | 0.28 / 1.02 / 1.22 | 0.27 / 1.54 / 1.35 | 0.59 / 7.67 / 1.74 | 1.38 / 12.89 / 2.15 | 2.25 / 21.27 / 2.55 | 5.95 / 53.93 / 3.74 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.13 | 0.28 / 1.02 / 1.22 | 0.27 / 1.54 / 1.35 | 0.59 / 7.67 / 1.74 | 1.38 / 12.89 / 2.15 | 2.25 / 21.27 / 2.55 | 5.95 / 53.93 / 3.74 |
+| all, always two paths | 0.00 / 0.00 / 1.19 | 0.00 / 1.00 / 1.29 | 0.04 / 1.57 / 1.48 | 0.05 / 7.18 / 1.98 | 0.28 / 16.95 / 2.42 | 0.79 / 22.62 / 2.87 | 4.53 / 51.09 / 4.09 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.13 | 0.29 / 1.01 / 1.22 | 0.30 / 1.54 / 1.36 | 0.29 / 8.41 / 1.83 | 0.46 / 13.14 / 2.32 | 0.74 / 22.42 / 2.82 | 5.39 / 46.18 / 3.58 |
 
 | Two hops of 80 ms, no time for a retry | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.13 | 4.06 / 6.91 / 1.19 | 9.93 / 9.94 / 1.23 | 19.36 / 19.17 / 1.35 | 28.20 / 27.91 / 1.47 | 35.82 / 36.09 / 1.62 | 51.45 / 51.16 / 1.99 |
-| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 4.44 / 1.80 | 0.01 / 4.92 / 2.11 | 0.01 / 16.45 / 2.27 | 0.05 / 24.71 / 2.40 | 0.04 / 32.47 / 2.55 | 0.13 / 48.11 / 2.94 |
-| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.18 / 7.06 / 1.25 | 0.96 / 9.80 / 1.29 | 3.76 / 19.30 / 1.40 | 8.09 / 27.86 / 1.52 | 14.33 / 35.86 / 1.66 | 27.47 / 51.14 / 2.06 |
-| block parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.43 | 0.00 / 0.00 / 1.62 | 0.00 / 0.00 / 1.76 | 0.13 / 0.04 / 1.96 | 4.13 / 2.70 / 2.16 |
-| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.44 | 0.00 / 0.00 / 1.61 | 0.00 / 0.01 / 1.77 | 0.00 / 0.00 / 1.95 | 1.30 / 7.56 / 2.18 |
-| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.01 / 4.00 / 1.84 | 0.02 / 5.07 / 2.12 | 0.02 / 16.40 / 2.28 | 0.04 / 24.70 / 2.41 | 0.04 / 31.95 / 2.55 | 0.28 / 46.18 / 2.91 |
-| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 6.81 / 1.25 | 0.98 / 9.66 / 1.29 | 3.68 / 19.34 / 1.40 | 8.44 / 27.86 / 1.52 | 14.10 / 35.92 / 1.67 | 28.79 / 51.19 / 2.05 |
-| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.00 / 0.10 / 1.33 | 0.01 / 0.03 / 1.44 | 0.00 / 0.05 / 1.64 | 0.01 / 0.08 / 1.81 | 0.00 / 0.12 / 1.99 | 0.03 / 0.67 / 2.34 |
-| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.01 / 0.00 / 1.33 | 0.02 / 0.00 / 1.43 | 0.00 / 0.00 / 1.61 | 0.01 / 0.00 / 1.78 | 0.01 / 0.00 / 1.95 | 0.03 / 0.00 / 2.34 |
-| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 0.02 / 1.46 | 0.00 / 0.01 / 1.57 | 0.00 / 0.02 / 1.80 | 0.00 / 0.09 / 2.01 | 0.00 / 0.31 / 2.21 | 0.00 / 1.12 / 2.63 |
-| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 0.01 / 1.46 | 0.00 / 0.04 / 1.58 | 0.00 / 0.15 / 1.81 | 0.00 / 0.06 / 2.01 | 0.00 / 0.22 / 2.21 | 0.00 / 1.30 / 2.64 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 4.06 / 6.91 / 1.19 | 9.78 / 9.79 / 1.23 | 19.55 / 19.10 / 1.35 | 28.00 / 27.90 / 1.48 | 35.23 / 36.39 / 1.63 | 51.03 / 51.08 / 2.00 |
+| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 4.44 / 1.80 | 0.01 / 5.12 / 2.11 | 0.02 / 16.38 / 2.27 | 0.08 / 24.72 / 2.40 | 0.07 / 32.64 / 2.55 | 0.09 / 47.80 / 2.93 |
+| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.18 / 7.06 / 1.25 | 1.01 / 9.61 / 1.29 | 3.69 / 19.08 / 1.40 | 8.09 / 27.86 / 1.52 | 13.93 / 35.96 / 1.67 | 28.04 / 51.25 / 2.05 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.43 | 0.02 / 0.03 / 1.61 | 0.04 / 0.03 / 1.77 | 0.20 / 0.08 / 1.95 | 3.99 / 4.45 / 2.16 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 0.00 / 0.00 / 1.29 | 0.00 / 0.00 / 1.44 | 0.00 / 0.00 / 1.61 | 0.00 / 0.01 / 1.78 | 0.01 / 0.00 / 1.95 | 0.85 / 0.21 / 2.13 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.01 / 4.33 / 1.77 | 0.04 / 5.07 / 2.12 | 0.03 / 16.17 / 2.28 | 0.06 / 24.47 / 2.40 | 0.07 / 32.10 / 2.54 | 0.87 / 46.52 / 2.91 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 6.81 / 1.25 | 0.91 / 9.89 / 1.29 | 4.18 / 19.18 / 1.40 | 8.67 / 27.87 / 1.52 | 14.01 / 35.97 / 1.68 | 28.01 / 50.72 / 2.06 |
+| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.00 / 0.02 / 1.33 | 0.01 / 0.05 / 1.44 | 0.00 / 0.09 / 1.63 | 0.02 / 0.22 / 1.81 | 0.00 / 0.20 / 1.99 | 0.00 / 0.77 / 2.34 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.01 / 0.00 / 1.33 | 0.02 / 0.00 / 1.43 | 0.01 / 0.00 / 1.61 | 0.02 / 0.00 / 1.78 | 0.02 / 0.00 / 1.95 | 0.02 / 0.00 / 2.33 |
+| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 0.04 / 1.46 | 0.00 / 0.10 / 1.58 | 0.00 / 0.10 / 1.81 | 0.00 / 0.08 / 2.02 | 0.00 / 0.13 / 2.21 | 0.00 / 0.90 / 2.63 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 0.03 / 1.46 | 0.00 / 0.06 / 1.58 | 0.00 / 0.13 / 1.81 | 0.00 / 0.06 / 2.01 | 0.00 / 0.24 / 2.20 | 0.00 / 0.64 / 2.62 |
 
 | Two hops of 80 ms, outages of 5 ms | 0% | 2% | 5% | 10% | 15% | 20% | 30% |
 |---|---|---|---|---|---|---|---|
-| retransmission only | 0.00 / 0.00 / 1.13 | 4.33 / 4.40 / 1.18 | 9.85 / 9.96 / 1.24 | 17.30 / 19.31 / 1.35 | 23.71 / 28.16 / 1.49 | 27.86 / 36.82 / 1.66 | 34.84 / 50.95 / 2.14 |
-| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 2.84 / 1.76 | 0.00 / 5.35 / 2.20 | 0.00 / 15.65 / 2.38 | 0.00 / 23.68 / 2.61 | 0.00 / 31.85 / 2.84 | 0.07 / 45.26 / 3.41 |
-| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.98 / 10.07 / 1.30 | 3.71 / 19.28 / 1.41 | 8.08 / 27.71 / 1.55 | 12.44 / 36.81 / 1.73 | 28.63 / 51.60 / 2.22 |
-| block parity only | 0.00 / 0.00 / 1.13 | 0.24 / 0.32 / 1.85 | 0.29 / 0.37 / 2.07 | 1.08 / 1.42 / 2.11 | 3.04 / 2.47 / 2.13 | 6.38 / 8.71 / 2.25 | 19.41 / 28.68 / 2.80 |
-| sliding-window parity only | 0.00 / 0.00 / 1.13 | 3.37 / 3.88 / 1.37 | 4.50 / 6.64 / 1.55 | 7.25 / 10.40 / 1.80 | 11.39 / 15.07 / 2.06 | 11.73 / 16.76 / 2.31 | 19.29 / 29.70 / 2.84 |
-| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.04 / 2.89 / 1.76 | 0.00 / 5.47 / 2.21 | 0.01 / 15.93 / 2.37 | 0.00 / 24.83 / 2.59 | 0.00 / 33.08 / 2.86 | 0.07 / 45.22 / 3.49 |
-| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.97 / 10.17 / 1.30 | 3.71 / 19.26 / 1.41 | 8.09 / 27.86 / 1.55 | 12.25 / 37.54 / 1.76 | 27.82 / 51.45 / 2.23 |
-| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.03 / 1.23 / 1.65 | 0.00 / 1.06 / 1.93 | 0.00 / 1.24 / 2.27 | 0.00 / 1.74 / 2.43 | 0.00 / 6.34 / 2.62 | 0.05 / 22.46 / 3.35 |
-| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.03 / 3.96 / 1.43 | 0.00 / 7.21 / 1.60 | 0.00 / 12.31 / 1.89 | 0.00 / 16.96 / 2.23 | 0.02 / 19.38 / 2.65 | 0.05 / 27.83 / 3.46 |
-| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 1.25 / 1.84 | 0.00 / 0.92 / 2.14 | 0.00 / 0.83 / 2.52 | 0.00 / 1.38 / 2.83 | 0.00 / 6.78 / 3.23 | 0.07 / 20.85 / 3.81 |
-| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 1.26 / 1.82 | 0.00 / 0.78 / 2.14 | 0.00 / 1.10 / 2.53 | 0.00 / 2.01 / 2.86 | 0.00 / 6.13 / 3.30 | 0.04 / 23.39 / 4.39 |
+| retransmission only | 0.00 / 0.00 / 1.13 | 4.33 / 4.40 / 1.18 | 9.76 / 10.07 / 1.24 | 17.29 / 19.37 / 1.35 | 24.32 / 27.76 / 1.48 | 27.87 / 37.08 / 1.68 | 33.36 / 51.55 / 2.15 |
+| copies on one path only | 0.00 / 0.00 / 1.17 | 0.03 / 2.88 / 1.74 | 0.00 / 5.31 / 2.20 | 0.01 / 15.90 / 2.38 | 0.00 / 23.92 / 2.58 | 0.00 / 33.58 / 2.84 | 0.01 / 45.02 / 3.41 |
+| copies on two paths only | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.87 / 10.11 / 1.30 | 3.71 / 19.30 / 1.41 | 8.07 / 27.73 / 1.55 | 12.38 / 36.80 / 1.73 | 26.62 / 52.28 / 2.27 |
+| block parity only | 0.00 / 0.00 / 1.13 | 0.21 / 0.25 / 1.87 | 0.31 / 0.28 / 2.07 | 1.13 / 1.61 / 2.11 | 2.49 / 2.57 / 2.14 | 6.59 / 8.32 / 2.25 | 17.31 / 29.54 / 2.82 |
+| sliding-window parity only | 0.00 / 0.00 / 1.13 | 3.36 / 3.87 / 1.37 | 4.69 / 6.43 / 1.55 | 6.30 / 9.86 / 1.80 | 10.98 / 15.12 / 2.06 | 12.00 / 17.77 / 2.33 | 19.09 / 30.90 / 2.92 |
+| retransmission + copies on one path | 0.00 / 0.00 / 1.17 | 0.04 / 2.80 / 1.77 | 0.01 / 5.38 / 2.19 | 0.00 / 15.81 / 2.36 | 0.00 / 23.65 / 2.61 | 0.01 / 31.94 / 2.84 | 0.05 / 45.40 / 3.47 |
+| retransmission + copies on two paths | 0.00 / 0.00 / 1.18 | 0.14 / 4.63 / 1.23 | 0.97 / 10.17 / 1.30 | 3.72 / 19.29 / 1.41 | 8.23 / 27.74 / 1.55 | 12.51 / 37.51 / 1.76 | 25.65 / 51.54 / 2.32 |
+| all on one path, block parity | 0.00 / 0.00 / 1.17 | 0.03 / 1.20 / 1.65 | 0.00 / 0.96 / 1.93 | 0.00 / 1.40 / 2.27 | 0.00 / 1.91 / 2.44 | 0.00 / 6.80 / 2.67 | 0.14 / 22.16 / 3.23 |
+| all on one path, sliding-window parity | 0.00 / 0.00 / 1.17 | 0.03 / 3.95 / 1.43 | 0.01 / 7.44 / 1.61 | 0.00 / 12.49 / 1.90 | 0.00 / 16.13 / 2.24 | 0.01 / 18.63 / 2.68 | 0.06 / 28.50 / 3.43 |
+| all, always two paths | 0.00 / 0.00 / 1.22 | 0.00 / 1.31 / 1.83 | 0.00 / 0.77 / 2.13 | 0.00 / 1.25 / 2.53 | 0.00 / 1.83 / 2.82 | 0.00 / 6.93 / 3.11 | 0.05 / 22.49 / 4.01 |
+| default: all, two paths as needed | 0.00 / 0.00 / 1.22 | 0.00 / 1.24 / 1.82 | 0.00 / 0.77 / 2.12 | 0.00 / 1.02 / 2.52 | 0.00 / 2.00 / 2.87 | 0.00 / 7.39 / 3.19 | 0.02 / 23.64 / 4.08 |
 
 Sliding-window parity misses less than block parity under independent loss at about the same bytes and CPU time (2.6 and
 2.8 µs per message, real), so it was the default for a while. Blocks are the default because they can be interleaved:
-1.7% against 17% of video2 with 5 ms outages at 15%.
+1.9% against 16% of video2 with 5 ms outages at 15%.
 
 One copy on a second path is the weakest repair under independent loss, because it must survive every hop: 23% missed on
-four hops at 15%, against 0.09% for copies per hop. It is the best against long outages, which last as long as any
+four hops at 15%, against 0.10% for copies per hop. It is the best against long outages, which last as long as any
 spacing that the slack allows. So the default copies to a second path only while the first is suspect or too lossy, and
 that gets most of the gain from 15% loss on. Below it, `two_path_copies = "always"` is better for audio and costs 5% more
 bytes on a clean mesh.
@@ -212,3 +212,8 @@ Commit ca5537a, real processes, `--max-calls 10 --duration-s 20`, the three scen
 runs of four_hop_bursts and four_hop_single_call were valid, and docs/link.md has their audio figures. The ratios were
 0.059 and 0; the busy machine had given 0.03 in bursts. four_hop_loss also gave 0, but its rows and their validity were
 not retained. Video is where we lose: we missed 3.2% and 3.0% of video2, and libsrt per hop 1.5% and 0.3%.
+
+After the changes above, the same comparison with 10 calls and 27 s on a busy machine gave a valid `four_hop_bursts` run
+in which we missed 1.2% of video2 and libsrt per hop 1.9%. Both runs of `four_hop_loss` were invalid; we missed 18.7%
+and 1.7% of video2 in them, and libsrt per hop 2.1% and 5.1%. A run of `four_hop_bursts` with 100 calls, with the
+emulator 67 ms late at p99, missed 2% of audio and 61% of video2.

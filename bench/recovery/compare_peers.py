@@ -132,6 +132,22 @@ def compare_contenders(contenders: dict[str, Json]) -> Json:
     }
 
 
+def format_figures(figures: Json) -> str:
+    if figures.get("wire_bytes_per_payload_byte") is None:
+        return "failed"
+    return (f"{figures['missed_audio_percent']:.2f} / {figures['missed_video2_percent']:.2f} / "
+            f"{figures['wire_bytes_per_payload_byte']:.2f}{'' if figures['valid'] else ' *'}")
+
+
+def print_table(scenarios: dict[str, Json]) -> None:
+    print("Missed audio % / missed video2 % / wire bytes per payload byte; * marks a run that was not valid")
+    print("| Contender |", " | ".join(f"`{name}`" for name in scenarios), "|")
+    print("|---" * (len(scenarios) + 1) + "|")
+    for name in next(iter(scenarios.values()))["contenders"]:
+        cells = [format_figures(scenario["contenders"][name]) for scenario in scenarios.values()]
+        print(f"| `{name}` |", " | ".join(cells), "|")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path)
@@ -151,6 +167,7 @@ def main() -> None:
             scenarios[name] = {"call_count": read_value(text, "count"), "duration_s": read_value(text, "duration_s"),
                                **compare_contenders(measure_contenders(arguments.build_directory, scenario))}
 
+    print_table(scenarios)
     ratios = [scenario["missed_audio_ratio"] for scenario in scenarios.values()]
     results = {
         "valid": all(scenario["valid"] for scenario in scenarios.values()),

@@ -120,7 +120,7 @@ def draw_plot(results: dict[Case, Result], output_file: Path) -> None:
             axis.set(title=topology, yscale="log", xlim=(1, 3), ylabel=f"Missed {layer}, % (none drawn at 0.001)",
                      xlabel="Wire bytes per delivered payload byte")
             axis.grid(alpha=0.3)
-    axes[0][0].legend(fontsize=8)
+    axes[1][1].legend(fontsize=8, loc="lower right")
     loss_list = ", ".join(map(str, LOSS_PERCENTS))
     figure.suptitle(f"Simulated, {CALL_COUNT} calls. Points along each line: {loss_list}% loss per hop")
     figure.savefig(output_file, metadata={"Date": None})
