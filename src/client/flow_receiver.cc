@@ -107,8 +107,8 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
 
 void FlowReceiver::fill_statistics(ClientStatistics& statistics) const {
   const ReceptionCounts counts = monitor_.get_counts();
-  std::copy(counts.expected_packets.begin(), counts.expected_packets.end(), statistics.expected_packets.begin());
-  std::copy(counts.on_time_packets.begin(), counts.on_time_packets.end(), statistics.delivered_packets.begin());
+  statistics.expected_packets = widen_counts(counts.expected_packets);
+  statistics.delivered_packets = widen_counts(counts.on_time_packets);
   statistics.longest_audio_gap = counts.longest_audio_gap_ms * 1ms;
   statistics.late_packets = late_packets_;
   statistics.duplicate_packets = duplicate_packets_;

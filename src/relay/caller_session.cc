@@ -37,7 +37,7 @@ void CallerSession::handle_open() { worker_.callers.add_session(*this); }
 
 void CallerSession::handle_close() {
   worker_.callers.remove_session(*this);
-  if (is_primary()) worker_.shared.board.add_quality_record(get_quality());
+  if (is_primary()) worker_.shared.board.add_quality_record({grant_.call_id, grant_.participant, heartbeat_.quality});
 }
 
 void CallerSession::handle_packet(Packet& packet) {
@@ -260,18 +260,7 @@ CallerDetails CallerSession::get_details() const {
           .policed_packets = policed_packets_,
           .access_round_trip_time = statistics.round_trip_time,
           .downlink_loss_fraction = statistics.loss_fraction,
-          .quality = get_quality()};
-}
-
-CallQuality CallerSession::get_quality() const {
-  const ReceptionCounts& counts = heartbeat_.quality;
-  CallQuality quality{.call_id = grant_.call_id,
-                      .participant = grant_.participant,
-                      .longest_audio_gap = counts.longest_audio_gap_ms * 1ms,
-                      .failover_count = counts.failover_count};
-  std::copy(counts.expected_packets.begin(), counts.expected_packets.end(), quality.expected_packets.begin());
-  std::copy(counts.on_time_packets.begin(), counts.on_time_packets.end(), quality.on_time_packets.begin());
-  return quality;
+          .quality = heartbeat_.quality};
 }
 
 }  // namespace wovenline

@@ -46,7 +46,6 @@ class CallerSession final : public Connection {
 
   void echo_probe(const Packet& packet);
   void mark_active();
-  CallQuality get_quality() const;
   bool may_defer_video(const MessageOptions& options) const;
   void record_quality(const ReceptionCounts& quality);
   void update_service(const ServiceState& service);

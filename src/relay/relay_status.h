@@ -80,7 +80,7 @@ struct CallerDetails {
   uint64_t policed_packets = 0;
   Duration access_round_trip_time{};
   double downlink_loss_fraction = 0;
-  CallQuality quality;
+  ReceptionCounts quality;
 };
 
 }  // namespace wovenline

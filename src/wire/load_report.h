@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/priority.h"
+#include "wire/reception_counts.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -46,10 +47,7 @@ struct RouteUsage {
 struct CallQuality {
   CallId call_id = 0;
   ParticipantIndex participant = 0;
-  std::array<uint64_t, kLayerCount> expected_packets{};
-  std::array<uint64_t, kLayerCount> on_time_packets{};
-  Duration longest_audio_gap{};
-  uint32_t failover_count = 0;
+  ReceptionCounts counts;
 
   bool operator==(const CallQuality&) const = default;
 };

@@ -103,19 +103,19 @@ ActiveCall read_active_call(ByteReader& reader) { return {reader.read<CallId>(),
 void write_quality(ByteWriter& writer, const CallQuality& quality) {
   writer.write<CallId>(quality.call_id);
   writer.write<ParticipantIndex>(quality.participant);
-  write_counts(writer, quality.expected_packets);
-  write_counts(writer, quality.on_time_packets);
-  write_duration(writer, quality.longest_audio_gap);
-  writer.write<uint32_t>(quality.failover_count);
+  write_counts(writer, widen_counts(quality.counts.expected_packets));
+  write_counts(writer, widen_counts(quality.counts.on_time_packets));
+  write_duration(writer, quality.counts.longest_audio_gap_ms * 1ms);
+  writer.write<uint32_t>(quality.counts.failover_count);
 }
 
+// A relay widens the counts of its caller, so narrowing them again loses nothing.
 CallQuality read_quality(ByteReader& reader) {
-  const CallQuality quality{.call_id = reader.read<CallId>(),
-                            .participant = reader.read<ParticipantIndex>(),
-                            .expected_packets = read_counts(reader),
-                            .on_time_packets = read_counts(reader),
-                            .longest_audio_gap = read_duration(reader),
-                            .failover_count = reader.read<uint32_t>()};
+  CallQuality quality{.call_id = reader.read<CallId>(), .participant = reader.read<ParticipantIndex>()};
+  for (uint32_t& count : quality.counts.expected_packets) count = reader.read<uint64_t>();
+  for (uint32_t& count : quality.counts.on_time_packets) count = reader.read<uint64_t>();
+  quality.counts.longest_audio_gap_ms = read_duration(reader) / 1ms;
+  quality.counts.failover_count = reader.read<uint32_t>();
   if (quality.participant > 1) reader.invalidate();
   return quality;
 }

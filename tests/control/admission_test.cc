@@ -123,11 +123,12 @@ TEST_F(AdmissionTest, QualityRecordsOutliveTheCallButNotTheLimit) {
   const std::vector<CallRecord> records = offer_calls(3);
   for (const CallRecord& record : records) {
     execute_request({CallMethod::kDelete, record.call_name});
-    mesh_.get_report(1).ended_calls.push_back({.call_id = record.call_id, .participant = 1, .failover_count = 3});
+    mesh_.get_report(1).ended_calls.push_back(
+        {.call_id = record.call_id, .participant = 1, .counts = {.failover_count = 3}});
   }
   run_for(kLoadReportInterval);
   EXPECT_EQ(service_->get_quality_store().find_entry("call-0"), nullptr);
-  EXPECT_EQ(service_->get_quality_store().find_entry("call-2")->records[1].value().failover_count, 3);
+  EXPECT_EQ(service_->get_quality_store().find_entry("call-2")->records[1].value().counts.failover_count, 3);
 }
 
 TEST_F(AdmissionTest, MembersAreSentOnlyToARelayWithAnotherVersion) {

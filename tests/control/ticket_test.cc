@@ -119,7 +119,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .slice_index = 15,
                     .active_calls = {{random_(), 3}},
                     .membership_version = 5,
-                    .ended_calls = {{random_(), 1, {9, 8}, {7, 6}, 120ms, 1}}};
+                    .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, 120, 1}}}};
   const ByteVector sealed = seal_load_report(report, keys_);
   const LoadReport opened = open_load_report(sealed, keys_).value();
   EXPECT_EQ(seal_load_report(opened, keys_), sealed);

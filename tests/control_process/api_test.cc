@@ -141,7 +141,7 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   cluster_.modify_mesh([&](SyntheticMesh& mesh) {
     LoadReport& report = mesh.get_report(get_ticket(call, 0).relays[0].id);
     report.routes = {{{report.contact.id, get_ticket(call, 1).relays[0].id}, 1}};
-    report.ended_calls = {{call_id, 1, {200}, {199}, 80ms, 2}};
+    report.ended_calls = {{call_id, 1, {{200}, {199}, 80, 2}}};
   });
   cluster_.wait_until("the report arrives",
                       [&] { return !expect_status(200, "GET", "/v1/calls/one/diagnostics")["routes"].empty(); });

@@ -227,7 +227,7 @@ TEST(CallTest, ClosingTellsThePeerAndLeavesAQualityRecord) {
   EXPECT_EQ(second.client->get_status_reason(), StatusReason::kCallEnded);
   const LoadReport report = mesh.get_relay(1).build_load_report();
   ASSERT_EQ(report.ended_calls.size(), 1);
-  EXPECT_EQ(report.ended_calls[0].on_time_packets[0], delivered_count);
+  EXPECT_EQ(report.ended_calls[0].counts.on_time_packets[0], delivered_count);
 }
 
 }  // namespace

@@ -148,9 +148,11 @@ json describe_quality(const CallQualityEntry& entry) {
   for (size_t index = 0; index < entry.records.size(); ++index) {
     json quality;
     if (const std::optional<CallQuality>& record = entry.records[index]) {
-      quality = {{"layers", describe_packet_counts(record->expected_packets, record->on_time_packets)},
-                 {"longest_audio_gap_ms", to_milliseconds(record->longest_audio_gap)},
-                 {"failover_count", record->failover_count}};
+      const ReceptionCounts& counts = record->counts;
+      quality = {{"layers",
+                  describe_packet_counts(widen_counts(counts.expected_packets), widen_counts(counts.on_time_packets))},
+                 {"longest_audio_gap_ms", to_milliseconds(counts.longest_audio_gap_ms * 1ms)},
+                 {"failover_count", counts.failover_count}};
     }
     participants.push_back({{"id", entry.participant_ids[index]}, {"quality", std::move(quality)}});
   }

@@ -21,7 +21,7 @@ Json describe_caller(const CallerDetails& caller) {
           {"downlink_loss_percent", 100 * caller.downlink_loss_fraction},
           {"expected_packets", caller.quality.expected_packets},
           {"on_time_packets", caller.quality.on_time_packets},
-          {"longest_audio_gap_ms", to_milliseconds(caller.quality.longest_audio_gap)},
+          {"longest_audio_gap_ms", to_milliseconds(caller.quality.longest_audio_gap_ms * 1ms)},
           {"failovers", caller.quality.failover_count}};
 }
 
