@@ -154,7 +154,7 @@ void AttachmentSet::remove_failed_connections() {
       connection->send_message(Detach{context_.heartbeat.quality});
     }
     if (!has_failed && !has_left) return false;
-    dialler_.record_failure(contact);
+    dialler_.record_failure(contact, is_searching());
     return true;
   });
   if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
@@ -179,7 +179,7 @@ void AttachmentSet::leave_surplus_standby() {
 }
 
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
-  if (!is_searching()) dialler_.expire_relay_list();
+  if (!is_searching()) dialler_.retry_failed_relays();
   search_end_time_ = context_.now + kSearchHoldTime;
   if (dialler_.add_search_connections(peer_relays)) return;
   const ConnectionList standbys = list_standbys();

@@ -119,8 +119,10 @@ class Client::Implementation final : private RelayListener {
   void handle_packet(RelayConnection& connection, const Packet& packet) override {
     const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
     if (!arrival) return;
-    connection.last_delivery_time = context.now;
-    connection.last_ingress = packet.header.route.empty() ? connection.get_contact().id : packet.header.route.front();
+    if (context.now - arrival->local_send_time <= kDeliveryDeadline) {
+      connection.last_delivery_time = context.now;
+      connection.last_ingress = packet.header.route.empty() ? connection.get_contact().id : packet.header.route.front();
+    }
     const PeerReport previous = peer.get_report();
     if (!peer.record_arrival(packet.header, *arrival)) return;
     const PeerReport& report = peer.get_report();

@@ -20,12 +20,14 @@ void LocationPublisher::run_maintenance() {
   const AttachmentList relays = attachments_.list_relays();
   const std::optional<TimeBounds> time = context_.clock.get_bounds(now);
   if (!time || !attachments_.has_healthy_relay()) return;
-  if (now < next_request_time_ && relays == published_relays_) return;
+  const ConnectionList standbys = attachments_.list_standbys();
+  const bool has_found_relay =
+      std::exchange(standby_count_, standbys.size()) < standbys.size() && attachments_.is_searching();
+  if (now < next_request_time_ && relays == published_relays_ && !has_found_relay) return;
   const CallerLocation location{time->earliest, relays};
   RelayConnection* primary = attachments_.get_primary();
   if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
   // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.
-  const ConnectionList standbys = attachments_.list_standbys();
   for (size_t index = 0; index < standbys.size(); ++index) {
     const bool has_turn = index == request_count_ % standbys.size() &&
                           (attachments_.is_home(*standbys[index]) || !attachments_.is_trunk_congested());

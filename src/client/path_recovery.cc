@@ -68,7 +68,8 @@ void PathRecovery::run_maintenance() {
   has_started_ = is_copying() && !was_copying && peer_.has_heard_peer();
   if (has_started_) attachments_.retry_failed_relays();
   if (is_copying() && is_search_due()) attachments_.search_relays(peer_.get_relays());
-  if (!is_copying() || state_ == RecoveryState::kWaiting) attachments_.leave_surplus_standby();
+  if (state_ == RecoveryState::kNormal || peer_.get_silence_duration() >= kLongSilenceTime)
+    attachments_.leave_surplus_standby();
   check_forwarding();
   audio_relays_ = choose_audio_relays();
 }
@@ -110,9 +111,8 @@ bool PathRecovery::is_search_due() const {
     return primary->get_state().route_length == 0 && context_.now - start_time > kFirstSearchDelay;
   }
   if (is_failure_lasting()) return interruption_duration_ % kWaitingSearchInterval < kAttemptTime;
-  if (!peer_.is_call_settled()) return false;
   // Congestion explains loss, but not a long silence.
-  if (is_path_congested()) return peer_.is_either_caller_silent() && interruption_duration_ >= kSlowSearchDelay;
+  if (!has_spare_capacity()) return peer_.is_either_caller_silent() && interruption_duration_ >= kSlowSearchDelay;
   if (!peer_.is_either_caller_silent()) return interruption_duration_ >= kSlowSearchDelay;
   return service.route_suspect || interruption_duration_ >= kUnexplainedSearchDelay;
 }

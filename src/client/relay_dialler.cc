@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kHomeAttachmentCount = 2;
 constexpr Duration kMaxHomeRetryDelay = 4s;
 constexpr Duration kMaxOutsideRetryDelay = 30s;
+// A caller without any relay dials another relay of a region when one has not answered for this long.
+constexpr Duration kDialTimeout = 300ms;
 // The first list of relays is requested after the call's set-up, so that a search can start without any relay.
 constexpr Duration kFirstListRequestDelay = 1s;
 constexpr Duration kListRequestInterval = 10s;
@@ -69,9 +71,11 @@ const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& pe
     return peer_relays.contains(contact.id) && !is_attached_to(contact);
   });
   if (peer_relay != nullptr) return peer_relay;
+  const bool is_attached = has_healthy_relay();
   return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
     const auto covers_region = [&](const auto& connection) {
-      const bool has_failed = connection->get_link() != nullptr && !connection->is_healthy();
+      const bool is_dial_overdue = !is_attached && context_.now - connection->get_health_change_time() > kDialTimeout;
+      const bool has_failed = connection->get_link() != nullptr ? !connection->is_healthy() : is_dial_overdue;
       return connection->get_contact().region == contact.region && !has_failed;
     };
     const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
@@ -100,13 +104,14 @@ void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
   }
 }
 
-void RelayDialler::record_failure(const RelayContact& contact) {
-  candidates_.record_failure(context_.now, contact.id, is_home(contact) ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
+void RelayDialler::record_failure(const RelayContact& contact, bool is_searching) {
+  candidates_.record_failure(context_.now, contact.id,
+                             is_home(contact) || is_searching ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
 }
 
 void RelayDialler::retry_failed_relays() {
   candidates_.clear_retry_delays(context_.now);
-  expire_relay_list();
+  next_list_request_time_ = std::min(next_list_request_time_, context_.now);
 }
 
 }  // namespace wovenline

@@ -26,11 +26,10 @@ class RelayDialler {
 
   void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
   void record_success(const RelayContact& contact) { candidates_.record_success(contact.id); }
-  void record_failure(const RelayContact& contact);
-  // Lets failed relays be dialled at once.
+  // A relay in another region is tried again as soon as a home relay if is_searching is set.
+  void record_failure(const RelayContact& contact, bool is_searching);
+  // Lets failed relays be dialled, and a new list of relays be requested, at once.
   void retry_failed_relays();
-  // Lets a new list of relays be requested at once.
-  void expire_relay_list() { next_list_request_time_ = std::min(next_list_request_time_, context_.now); }
 
   bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
   bool has_healthy_relay() const;
