@@ -84,3 +84,63 @@ shortened a step every 100 ms. It now takes the same steps.
 stay on it (13982, 23519, 24440): loss moves no caller to a standby. A black hole that starts between a call's first
 report and its first contact (30749). Late audio while reports still arrive, so that nothing is silent (30554). A search
 whose nine connections all go to unreachable relays first (30542, 1.06 s).
+
+## Evidence instead of guesses
+
+**Problem.** 14 of seeds 50,001 to 60,000 failed where the caller had to act, some with gaps of 3 to 5 s. A black hole
+behind a full link cost every such scenario bad windows. Traces showed four causes:
+
+- The flag for a congested trunk forbade every relay outside the home region. A black hole never updates its flags, so
+  one old flag could hold a caller on it for good.
+- Any packet ended a silence, so a trickle, or reports without audio, started nothing.
+- Audio that a relay had acknowledged was never sent again.
+- Seven timers in `PeerTracker` and `AttachmentSet` each decided a part of what was copied.
+
+The fault search meets these cases too rarely to compare designs, so two generated sets were used; neither is in the
+repository. *Caller faults* are 16 s scenarios whose 1 to 4 faults mostly hit a caller's region; the figure is the audio
+packets that a flow misses while a path exists. *Full link* caps the link between two regions at 1.4 to 3 times its audio
+and then kills, pauses, drains or black-holes a relay. Congestion control and routing changed during this work, so compare only
+within a row.
+
+| Change | Set | Without | With |
+|---|---|---|---|
+| Echo probes | Caller faults, 1,000 | 3.47 | 3.02 |
+| | Full link, black hole, 27 | 2.36% missed | 1.50% |
+| Resending audio after a move | Caller faults, 1,000 | 3.02 | 1.59 |
+| | Full link, black hole, 27 | 1.50% | 1.12% |
+| Both, and the state machine, which also resends to a new standby | Caller faults, 3,000 | 3.38 | 0.64 |
+| Routing around the black hole that a caller names | Full link, black hole, 27 | 0.64% | 0.34% |
+| All, on scenarios not used for tuning | Caller faults, 1,500 | 4.01; 14 break a promise | 0.74; 2 |
+| | Full link, black hole, 32 | 1.80%, 10 with a gap over 1 s | 0.09%, none |
+| | Full link, crash, 77 | 0.077% | 0.033% |
+| | Full link, pause, 38 | 0.092% | 0.036% |
+
+Those two failures were then fixed, which leaves 0.71 and none.
+
+A count of forwarded packets in the relay's notice was not built: a broken relay can count a packet and still drop it. The
+ingress's path probes were not used either, because they need 350 ms and a round trip of the whole path. An echo needs one
+access round trip and stays off the congested link.
+
+### What failed
+
+| Tried | Result | Instead |
+|---|---|---|
+| Judging a missing echo by link acknowledgements | False black holes on congested links, where acknowledgements pass and messages wait | A heartbeat queued behind each probe |
+| Probing every standby, and searching, on any heavy loss | On a full link each caller's probes caused the others' loss: 56% missed in one scenario, against 12% | Congested paths probe one standby, search only on silence, and both callers share the congestion flag |
+| Copying audio while it was lossy | After a cut onto a narrow detour, 0.32% missed against 0.15% (74 scenarios) | Loss waits 500 ms, and audio is copied only on silence or evidence: 0.15% |
+| The same delay when only reports arrive | A gap of 1.18 s (seed 73) | Ten missing packets in a row count as silence |
+| Guessing in new calls | Up to 8% bad windows for the established calls of `overload_burst` | Only settled calls guess: none on 6 seeds |
+| Leaving a primary that delivers under 75% of a standby's packets | Counting audio moved callers needlessly, because an egress drops later copies. Counting reports gained nothing: 0.63 against 0.61 without. | Only a report that is 150 ms overdue counts |
+| A lower threshold for loss, 3 of 16 expired packets | 0.67 against 0.61 to 0.63 | Not kept |
+| Copies whenever the peer reports loss | A caller at five times its rate got twice as much through (`TicketEnforcementTest`) | The SDK runs the ingress's policer and copies nothing above it |
+
+Wrong guess: that leaving a black hole would be enough. The new primary's cheapest route often led through the black hole,
+whose trunk had just become idle.
+
+### What remains
+
+| Seeds | Cause |
+|---|---|
+| 59273, 70415 | One pair of relays is capped below its audio. That looks like an overloaded link between regions, which callers must not bypass. |
+| 56493, 70382, 71437 | Gaps of 1.0 to 1.8 s under overlapping faults, where loss first delays the search and the move then waits for the peer's reports |
+| 59251 | 236 of 250 packets with 15% burst loss on both access links, after a black hole |
