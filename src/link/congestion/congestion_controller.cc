@@ -21,6 +21,7 @@ constexpr double kAudioBurstGain = 0.6;
 // A trunk whose load jumps to this multiple behind a known bottleneck starts from this multiple of its audio.
 constexpr double kTakeoverRatio = 3;
 constexpr double kTakeoverHeadroom = 2;
+constexpr double kYieldRatio = 0.95;        // Per rate update: a quarter within two rounds of a backoff.
 constexpr Duration kLongStall = 70ms;       // With the stall timeout, above two full queues of 50 ms.
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -212,10 +213,8 @@ class CongestionController::Implementation {
     const bool is_conclusive = is_backoff_conclusive(now, outcome);
     if (is_conclusive) {
       capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
-      // A trunk that repairs harder measures a larger share, so only a probe restores audio.
-      if (capacity_before_backoff_ && shedder_.get_limit() < kOriginalAudioLimit) {
-        capacity_ = std::min(capacity_, capacity_before_backoff_);
-      }
+      // A trunk that repairs harder, or reacts later, measures a larger share, so only a probe raises the capacity.
+      if (capacity_before_backoff_) capacity_ = std::min(capacity_, capacity_before_backoff_);
       former_rate_ = std::max(former_rate_, usual_rate_);
       policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
     }
@@ -307,6 +306,7 @@ class CongestionController::Implementation {
     if (is_trunk_) {
       check_audio_overload(now);
       adopt_shared_bottleneck(now);
+      yield_to_congested_trunk(now);
     }
     if (capacity_ && !backoff_) update_probing(now);
     update_limits(now);
@@ -319,6 +319,15 @@ class CongestionController::Implementation {
       return;
     capacity_ = std::max({shedder_.get_offered_rate(kAllAudioLimit) * kTakeoverHeadroom, usual_rate_, kMinPacingRate});
     failed_probe_count_ = 0;
+    schedule_probe(now);
+  }
+
+  // Another trunk's backoff has not ended the congestion, so this one may have accepted its loss as random.
+  void yield_to_congested_trunk(Instant now) {
+    if (!shared_.is_congested || !capacity_ || backoff_ || shedder_.get_limit() < kOriginalAudioLimit) return;
+    const DataRate min_capacity = std::min(*capacity_, std::max(audio_.get_protected_rate(), kMinPacingRate));
+    capacity_ = std::max(*capacity_ * kYieldRatio, min_capacity);
+    cancel_probe();
     schedule_probe(now);
   }
 
