@@ -14,6 +14,8 @@ constexpr Duration kMaxSuspicionDelay = 180ms;
 constexpr Duration kFalseAlarmInterval = 300s;
 // Allows for a late wake-up at either end.
 constexpr Duration kTimeoutMargin = 10ms;
+// Covers a usual queue too. Otherwise its onset would make all idle trunks of a region pair probe at once.
+constexpr Duration kIdleTimeoutMargin = 70ms;
 // Suspicion also needs this many datagrams overdue, so that the loss of one idle probe raises none. At 15% loss in
 // each direction, 6 probes in a row fail once in 2,000 times.
 constexpr double kMinOverdueCount = 3;
@@ -61,7 +63,8 @@ void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_ack
   if (has_enough_outstanding()) return;
   // A growing queue delays acknowledgements beyond the estimate, but they keep coming.
   const Instant due_time = std::max(send_time + round_trip_bound_, last_progress_time_);
-  const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + kTimeoutMargin;
+  const Duration margin = is_idle_trunk_ && !is_in_doubt_ ? kIdleTimeoutMargin : kTimeoutMargin;
+  const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + margin;
   if (++outstanding_count_ == 1) first_due_time_ = due_time;
   if (timeout_count_ == 0) timeout_time_ = std::min(timeout_time_, overdue_time);
   if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + suspicion_delay_, overdue_time);
@@ -76,7 +79,7 @@ void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound, co
   outstanding_count_ = 0;
   timeout_count_ = 0;
   timeout_time_ = suspicion_time_ = kNever;
-  is_suspect_ = false;
+  is_suspect_ = is_in_doubt_ = false;
 }
 
 bool LivenessMonitor::take_probe(Instant now) {
@@ -87,6 +90,10 @@ bool LivenessMonitor::take_probe(Instant now) {
     // An address that has never answered may be a third party's, named by a replayed handshake.
     if (last_progress_time_ == kDistantPast) interval = std::max(interval, kMaxRetryInterval / 2);
     if (is_idle_trunk_ && timeout_count_ >= kMinOverdueCount - 1) interval = std::max(interval, kIdleRetryInterval);
+    // On a lossy idle trunk the missing reply is probably lost, so the next probe waits for the answer to this one.
+    if (is_idle_trunk_ && required_count_ > kMinOverdueCount) {
+      interval = std::max({interval, kIdleRetryInterval, round_trip_bound_ + kTimeoutMargin});
+    }
     if (is_background_) interval = std::max(interval, kBackgroundRetryInterval);
     timeout_time_ = now + interval;
   } else if (is_idle(now)) {

@@ -22,7 +22,10 @@ class LivenessMonitor {
   // Returns true if the next datagram must ask for an immediate acknowledgement, and be sent now.
   bool take_probe(Instant now);
   void set_idle_trunk(bool is_idle_trunk) { is_idle_trunk_ = is_idle_trunk; }
-  void request_probe(Instant now) { requested_probe_time_ = std::min(requested_probe_time_, now); }
+  void request_probe(Instant now) {
+    requested_probe_time_ = std::min(requested_probe_time_, now);
+    is_in_doubt_ = true;
+  }
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
   void set_background(bool is_background) { is_background_ = is_background; }
@@ -58,6 +61,8 @@ class LivenessMonitor {
   uint8_t outstanding_count_ = 0;
   uint8_t required_count_;
   bool is_suspect_ = false;
+  // A probe has been requested since the last progress.
+  bool is_in_doubt_ = false;
   bool is_idle_trunk_ = false;
   bool is_background_ = false;
   bool is_congested_ = false;

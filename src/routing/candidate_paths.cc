@@ -19,7 +19,6 @@ constexpr Duration kSilentOverdueTime = 350ms;
 constexpr Duration kAnswerMargin = 80ms;
 // A little under the 100 ms between every second tick of the selector, so a late tick skips no probe.
 constexpr Duration kActiveProbeInterval = 90ms;
-constexpr Duration kBackupProbeInterval = 1s;
 // A path that has failed for longer is probed as a backup.
 constexpr Duration kFailureProbeDuration = 1s;
 

@@ -9,6 +9,8 @@
 
 namespace wovenline {
 
+inline constexpr Duration kBackupProbeInterval = 1s;
+
 // A position in CandidatePaths, stable while flows use the path.
 using PathIndex = uint8_t;
 inline constexpr PathIndex kNoPath = UINT8_MAX;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "common/token_bucket.h"
 #include "routing/detour_cache.h"
 #include "routing/flow_splitter.h"
 #include "routing/protection_routes.h"
@@ -28,6 +29,10 @@ constexpr Duration kMinSearchInterval = 40ms;
 constexpr size_t kMaxSearchesPerPoll = 16;
 // A route with no alternative is still used for this long after it fails, in case the failure is a loss burst.
 constexpr Duration kLastRouteGrace = 300ms;
+// Bounds the probes of one egress's backups beyond their routine ones. A failover needs a burst of them, but on a
+// narrow link a lasting alert would fill the link with probes and so sustain itself.
+constexpr double kExtraProbesPerSecond = 4;
+constexpr double kMaxExtraProbeCount = 24;
 constexpr Duration kProbeLifetime = 2s;
 
 struct Egress {
@@ -51,6 +56,7 @@ struct Egress {
   Instant last_active_time;
   Instant last_search_time = kDistantPast;
   Instant next_balance_time;
+  TokenBucket extra_probe_bucket;
   bool was_search_wide = false;
   // Since the last search.
   bool has_new_failure = false;
@@ -274,6 +280,9 @@ class PathSelector::Implementation {
     const bool is_alert = is_failing(egress);
     for (CandidatePath& path : egress.candidates.get_paths()) {
       if (!egress.candidates.is_probe_due(now, path, is_alert)) continue;
+      const bool is_extra = path.slot_count == 0 && now - path.probes.get_last_send_time() < kBackupProbeInterval;
+      if (is_extra && !egress.extra_probe_bucket.take_tokens(now, 1, kExtraProbesPerSecond, kMaxExtraProbeCount))
+        continue;
       path.probes.record_sent_probe(now);
       sent_probes_.push_back({path.choice.route, now});
       probes.push_back({next_probe_id_++, path.choice.route});

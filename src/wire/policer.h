@@ -3,26 +3,11 @@
 
 #include <algorithm>
 
+#include "common/token_bucket.h"
 #include "wire/flow_cipher.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
-
-// Refills at rate per second and holds one second's worth, or min_depth if that is more. It starts full.
-class TokenBucket {
- public:
-  bool take_tokens(Instant now, double amount, double rate, double min_depth = 0) {
-    tokens_ = std::min(std::max(rate, min_depth), tokens_ + rate * to_seconds(now - update_time_));
-    update_time_ = now;
-    if (tokens_ < amount) return false;
-    tokens_ -= amount;
-    return true;
-  }
-
- private:
-  double tokens_ = 0;
-  Instant update_time_ = kDistantPast;
-};
 
 class Policer {
  public:
