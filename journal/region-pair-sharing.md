@@ -73,3 +73,25 @@ A burst of new calls cannot wait for the sums. Seeds of `overload_burst.toml` th
 A congested link was suspected 200 ms late, because a full queue also stops acknowledgements. But a full queue lets some of
 the peer's datagrams through, and a crash none. With the delay applied only while the peer is heard, stress scenarios with a
 crash or a pause that have bad windows fell from 67 to 43 of 124, and overload and overload_burst were unchanged on 18 seeds.
+
+## The mesh's own traffic on a narrow link
+
+Between two regions of 8 relays, a link of 1.2 Mbit/s never recovered although three calls' audio needs a fifth of it. Loss
+made paths suspect, so every backup path was probed 11 times a second (990 probes a second in all), and each of the 64 trunks
+repeated its own probes (2,000 small datagrams a second). Audio on time on 4 seeds, behind a policer and behind a queue with
+15% loss:
+
+| Change | Policer | Queue and loss |
+|---|---|---|
+| None | 45% | 26% |
+| A: a lossy idle trunk waits a round trip between probes | 62% | 34% |
+| B: an egress's backups get 4 extra probes a second, in bursts of 24 | 57% | 29% |
+| A and B | 81% | 49% |
+| A, B, and a region's trunks are probed at most once a second after a failure (dropped) | 87% | 54% |
+| A, B, and idle trunks probe every 700 ms while the pair has a bottleneck (dropped) | 88% | 56% |
+| A, B, and an idle trunk's first timeout allows for a queue (chosen) | 97% | 79% |
+| All of them | 88% | 64% |
+
+The chosen set also lowers `probe_storm.toml` from 986 to 786 kbit/s, leaves the gap of `failover.toml` at 216 ms, and raises
+missed audio in the stress set from 0.059% to 0.067%. It is no cure: 64 trunks cost about 400 kbit/s when calm, and more
+with every link-state update. `tests/independent/reproductions/` keeps both scenarios.
