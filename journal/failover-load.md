@@ -51,6 +51,21 @@ will move. A slow start in each trunk would also delay every new call's video, s
 **What remains.** A cap of about twice the audio can still overflow: 9 of the 55 scenarios have a bad window. I suspected the
 callers' own copies, but the figure stayed at 2.6% once those ended earlier. A transit relay has no probes, so it sends both standby copies without waiting.
 
+## A lossy path beside a full one
+
+One real run of `narrow_detour.toml` failed at 97.8%: a flow was still on the link with 45% loss after 7 s. Flows never
+moved to a path that sheds, and the link advertised about 24% loss, because its estimate follows a jump slowly. From 30%
+loss a path now gives up its flows to any that carries all audio, and the trunk reports a quicker estimate.
+
+| Estimate | Failing seeds, from 101 | `probe_storm`, seed 1, kbit/s |
+|---|---|---|
+| No change | 2 of 32 | 986 |
+| Over 1 s, from 28% | 2 of 48 | 986 |
+| Over 0.8 s, from 23% | 2 of 48 | 1,138 |
+| **Over 0.4 s, from 25%** | 0 of 32, and 0 of 48 from seed 201 | 1,113 |
+
+The promise outranks the target. The quicker estimate without the new rule for moves gained nothing.
+
 ## Protection against a cut
 
 The second route of a long path preferred to share the region pair, so it covered a crash but not a cut, and whether a

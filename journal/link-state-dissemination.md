@@ -33,7 +33,8 @@ model repair, and the real link layer multiplied each message on a lossy trunk b
 
 The same step, with the [search fix](path-search.md) for large regions, took `probe_storm_uneven` from 1,906 to between
 1,044 and 1,364. With later changes to links, callers and protection routes, seeds 1 and 2 gave 986 and 941 for
-`probe_storm`, and 1,285 and 1,017 for the uneven one.
+`probe_storm`, and 1,285 and 1,017 for the uneven one. Seed 3 gave 1,246 and one real run 953, so the target is met only
+on some seeds. The [quicker report of severe loss](failover-load.md) then moved seed 1 to 1,113.
 
 **Remaining limit.** The peak is on a relay that carries a call out of the lossy region. Link repair sends that one flow
 at 500 to 630 kbit/s. Its 39 idle lossy trunks take 220 to 350 kbit/s, in about 10 datagrams a second each, of which

@@ -106,8 +106,9 @@ void TrunkConnection::report_measurement() {
   overload_.record_statistics(statistics);
   const double overload_loss = overload_.get_lasting_loss_fraction();
   if (link_.get_priority_limit() < kNoPriorityLimit) worker_.trunk_congestion_time = worker_.now;
-  const double loss_fraction =
-      statistics.audio_rate > DataRate() ? statistics.recent_loss_fraction : statistics.loss_fraction;
+  const double loss_fraction = statistics.audio_rate > DataRate()
+                                   ? std::max(statistics.recent_loss_fraction, overload_.get_severe_loss_fraction())
+                                   : statistics.loss_fraction;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
                                     .round_trip_time = statistics.min_round_trip_time,

@@ -204,6 +204,7 @@ bool FlowSplitter::can_relieve(Instant now, const CandidatePath& path, const Can
   // Another trunk into the same queue looks free only until it is used.
   if (crosses_bottleneck(target, path)) return false;
   if (path.is_shedding_audio()) return !target.is_shedding_audio();
+  if (target.is_unrepairable()) return false;
   if (get_shed_fraction(target) == 0) return now >= target.next_relief_time;
   return get_shed_fraction(target) + kMinShedDifference <= get_shed_fraction(path);
 }
@@ -277,9 +278,10 @@ void FlowSplitter::relieve_paths(Instant now) {
 
 void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
   const float min_gain = std::max(kMinGain, kMinRelativeGain * path.metrics.delay_ms);
+  const Priority min_limit = path.is_unrepairable() ? kOriginalAudioLimit : kNoPriorityLimit;
   const auto get_gain = [&](const CandidatePath& target) {
     const bool is_ready = target.is_healthy() && !shares_known_bottleneck(target, path) &&
-                          target.priority_limit == kNoPriorityLimit && now - target.failure_end >= kRecoveryDuration &&
+                          target.priority_limit >= min_limit && now - target.failure_end >= kRecoveryDuration &&
                           now - target.probes.get_answered_send_time() < kConfirmationAge;
     const float hold_down_cost = find_overloaded_path(now, target) != nullptr ? 2 * kLargeGain : 0;
     return is_ready ? path.metrics.cost - target.get_target_cost() - hold_down_cost : 0;
