@@ -93,6 +93,10 @@ Small datagrams also raised complete video frames behind policers from 20% to 29
 (0.120 against 0.090), so they apply to policers only. The adaptive stall timeout took `deep_queue.toml` from 95.5% to 100%
 for the worst flow: the queue grew by 2.6 ms for each millisecond of waiting.
 
+Two late changes were measured together. A backoff no longer raises a capacity: one had made it 23 Mbit/s on a link of 8, which
+cost `long_queue.toml` a second overflow (worst flow 97.1%, then 98.0%). And a trunk yields while a sibling stays congested, after
+which seed 1 of `short_lossy_queue.toml` passes; the mean over 16 seeds and the generated sets did not improve.
+
 ### Host stalls
 
 The simulator's `pause` shows nothing, since a resumed process acknowledges only its newest datagram. Delay steps of 10 to 100 ms
@@ -125,4 +129,4 @@ that last 20 to 350 ms do. Complete video frames, without any cap:
 - `long_queue.toml` is near its limit. The queue holds 500 ms before any feedback can arrive, and the audio must drain it to
   270 ms. 28 or 29 packets are late, and 28 are allowed.
 - Failover copies count as audio for the ceiling. With many trunks on a link under 1 Mbit/s they keep a long queue full. Shedding
-  them while such a queue drains is the next thing to try.
+  them while a queue of 200 ms drains changed nothing (fault seeds 57970 and 52669), since the probes of suspect trunks remain.
