@@ -137,6 +137,18 @@ access round trip and stays off the congested link.
 Wrong guess: that leaving a black hole would be enough. The new primary's cheapest route often led through the black hole,
 whose trunk had just become idle.
 
+### Two callers that move at once
+
+When a region and then its nearest neighbour became black holes, calls within the region had gaps of 1.08 to 1.10 s on 6
+seeds. Both callers soon reached the same working relay, but each still sent to the other's old relays.
+
+| Change | Longest gap |
+|---|---|
+| Publish the location when either direction has no audio, not only after this caller's own silence | 0.73 s |
+| Also, if the peer's relay is a black hole for this caller too, try the relay that the copy goes through first | 0.34 s (12 seeds) |
+
+With mobile access links the longest gap fell from 1.21 s to 0.95 s.
+
 ### What remains
 
 | Seeds | Cause |

@@ -178,6 +178,14 @@ void AttachmentSet::leave_surplus_standby() {
   standbys[keeps_last ? 1 : 2]->close_time = context_.now + kLeaveDelay;
 }
 
+void AttachmentSet::restore_standbys() {
+  dialler_.retry_failed_relays();
+  for (const auto& connection : connections_) {
+    if (connection->close_time > context_.now && !connection->get_state().service.draining)
+      connection->close_time = kNever;
+  }
+}
+
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
   if (!is_searching()) dialler_.retry_failed_relays();
   search_end_time_ = context_.now + kSearchHoldTime;

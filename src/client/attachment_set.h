@@ -35,8 +35,8 @@ class AttachmentSet {
   bool is_searching() const { return context_.now < search_end_time_; }
   // Outside a search, leaves one standby if there are more than two.
   void leave_surplus_standby();
-  // Lets missing standbys be dialled at once.
-  void retry_failed_relays() { dialler_.retry_failed_relays(); }
+  // Lets missing standbys be dialled at once, and keeps the surplus standbys that were about to be left.
+  void restore_standbys();
   void remove_all() { connections_.clear(); }
 
   // Null while the primary has no link.

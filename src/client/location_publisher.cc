@@ -12,7 +12,9 @@ constexpr Duration kMaxRequestInterval = 4s;
 
 void LocationPublisher::run_maintenance() {
   const Instant now = context_.now;
-  if (!peer_.is_peer_silent()) {
+  // Relay messages are never shed, so they wait for this caller's own silence if a trunk is full.
+  if (attachments_.is_trunk_congested() || !peer_.is_call_settled() ? !peer_.is_peer_silent()
+                                                                    : !peer_.is_either_caller_silent()) {
     next_request_time_ = kDistantPast;
     request_count_ = 0;
     return;
@@ -35,8 +37,8 @@ void LocationPublisher::run_maintenance() {
   }
   ++request_count_;
   if (std::exchange(published_relays_, relays) != relays) change_time_ = now;
-  next_request_time_ =
-      now + std::min({peer_.get_silence_duration(), now - change_time_ + kMinRequestInterval, kMaxRequestInterval});
+  const Duration interval = std::min(peer_.get_silence_duration(), now - change_time_ + kMinRequestInterval);
+  next_request_time_ = now + std::clamp(interval, kMinRequestInterval, kMaxRequestInterval);
 }
 
 }  // namespace wovenline

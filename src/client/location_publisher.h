@@ -1,4 +1,4 @@
-// While the peer is silent, publishes this caller's relays at the rendezvous relays, which answer with the peer's.
+// While either caller is silent, publishes this caller's relays at the rendezvous relays, which answer with the peer's.
 #pragma once
 
 #include "client/attachment_set.h"

@@ -66,7 +66,7 @@ void PathRecovery::run_maintenance() {
   const bool was_copying = is_copying();
   state_ = choose_state();
   has_started_ = is_copying() && !was_copying && peer_.has_heard_peer();
-  if (has_started_) attachments_.retry_failed_relays();
+  if (has_started_) attachments_.restore_standbys();
   if (is_copying() && is_search_due()) attachments_.search_relays(peer_.get_relays());
   if (state_ == RecoveryState::kNormal || peer_.get_silence_duration() >= kLongSilenceTime)
     attachments_.leave_surplus_standby();
@@ -212,8 +212,11 @@ AttachmentList PathRecovery::list_targets() const {
 CopyRoute PathRecovery::make_copy_route(const RelayConnection& connection, size_t attempt) const {
   CopyRoute route{&connection, list_targets()};
   AttachmentList& targets = route.targets;
-  if (attachments_.is_searching() && targets.contains(connection.get_contact().id)) {
-    // A relay that both callers are attached to needs no route.
+  const RelayConnection* first_target = targets.empty() ? nullptr : attachments_.find_connection(targets.front());
+  const bool has_peer_moved = first_target != nullptr && first_target->get_echo_monitor().is_black_hole();
+  if (has_peer_moved || (attachments_.is_searching() && targets.contains(connection.get_contact().id))) {
+    // A relay that both callers are attached to needs no route, and callers that leave one black hole often meet. If
+    // the peer is not there, the relay tries the next target.
     move_to_front(targets, connection.get_contact().id);
   } else if (connection.is_delivering() && &connection != attachments_.get_primary()) {
     move_to_front(targets, connection.last_ingress);

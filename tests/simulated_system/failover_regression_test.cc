@@ -4,6 +4,7 @@
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
 #include "lab/simulator/search/scenario_generator.h"
+#include "lab/simulator/simulation.h"
 
 namespace wovenline {
 namespace {
@@ -45,6 +46,18 @@ TEST(FailoverRegression, CallerOnABlackHoleFindsAPathThatAppearsLater) { expect_
 TEST(FailoverRegression, CallerLeavesACongestedPrimaryThatHasNoRoute) { expect_no_breach(57415); }
 
 TEST(FailoverRegression, TrickleOfPacketsCountsAsAnInterruption) { expect_no_breach(52528); }
+
+TEST(FailoverRegression, CallersThatLeaveTheSameBlackHolesMeetAtTheNextRelay) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 8
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }, { name = "c", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 28 }, { between = ["a", "c"], delay_ms = 32 },
+         { between = ["b", "c"], delay_ms = 38 }]
+calls = [{ name = "local", count = 10, from = "a", to = "a", video_kbit_s = [] }]
+events = [{ at_s = 4, action = "black_hole", target = "a" }, { at_s = 4.3, action = "black_hole", target = "b" }]
+)",
+                                           "test.toml");
+  EXPECT_LT(Simulation(scenario, 1).finish_run()["audio"]["max_gap_ms"].get<double>(), 1000);
+}
 
 }  // namespace
 }  // namespace wovenline
