@@ -34,7 +34,7 @@ void register_run(Command command) {
   command.set_action([options, machines] {
     options->machines = absl::StrSplit(*machines, ',', absl::SkipEmpty());
     if (options->multiplexes_callers) restart_with_huge_pages();
-return run_scenario(*options);
+    return run_scenario(*options);
   });
 }
 

@@ -37,7 +37,8 @@ std::string normalize_integer(const std::string& text) {
     const bool is_negative = std::is_unsigned_v<Integer> && text.starts_with('-');
     throw CLI::ValidationError(is_negative ? "must not be negative"
                                            : "must be a decimal integer of at most " +
-                                                 std::to_string(std::numeric_limits<Integer>::max()) + ", but is '" + text + "'");
+                                                 std::to_string(std::numeric_limits<Integer>::max()) + ", but is '" +
+                                                 text + "'");
   }
   return std::to_string(number);
 }

@@ -24,7 +24,8 @@ struct MessageStorage {
   iovec payload;
   KernelAddress address;
   // The largest set: packet information, a segment size and a timestamp.
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
+                                           CMSG_SPACE(sizeof(timeval))> control;
 };
 
 inline int get_family(const IpAddress& ip) { return ip.is_ipv4() ? AF_INET : AF_INET6; }

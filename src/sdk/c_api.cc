@@ -188,7 +188,9 @@ wovenline_result wovenline_get_statistics(wovenline_call* call, wovenline_statis
 
 int wovenline_get_fd(wovenline_call* call) { return call != nullptr ? call->driver->get_fd() : -1; }
 
-int64_t wovenline_get_timeout_us(wovenline_call* call) { return call != nullptr ? call->driver->get_timeout().count() : 0; }
+int64_t wovenline_get_timeout_us(wovenline_call* call) {
+  return call != nullptr ? call->driver->get_timeout().count() : 0;
+}
 
 wovenline_result wovenline_process_io(wovenline_call* call) {
   return use_call(call, [&](CallDriver& driver) {

@@ -13,8 +13,8 @@
 
 namespace wovenline {
 
-// Callbacks run without the lock held, so they may call back in. One may even close the call, so whoever runs process_io
-// shares the ownership.
+// Callbacks run without the lock held, so they may call back in. One may even close the call, so whoever runs
+// process_io shares the ownership.
 class CallDriver : public std::enable_shared_from_this<CallDriver> {
  public:
   CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip);

@@ -47,7 +47,8 @@ std::filesystem::path ClusterDirectory::get_node_directory(LabNodeIndex node) co
   return root_ / "nodes" / encode_percent_escapes(get_node_name(scenario_, node));
 }
 
-void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets, bool bypasses_emulator) const {
+void ClusterDirectory::write_configuration(const AddressPlan& addresses, const ClusterSecrets& secrets,
+                                           bool bypasses_emulator) const {
   save_key_file(root_ / "nodes" / "mesh.keys", {{secrets.mesh_key}});
   write_file_atomically(get_token_file(), secrets.api_token + "\n", {.is_private = true});
   std::vector<RelayContact> members;

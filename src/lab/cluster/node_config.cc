@@ -27,14 +27,16 @@ Duration choose_election_timeout(const Scenario& scenario) {
 
 }  // namespace
 
-RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator) {
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay,
+                          bool bypasses_emulator) {
   return {to_relay_id(relay),
           scenario.relays[relay].name,
           scenario.regions[scenario.relays[relay].region].name,
           {{bypasses_emulator ? addresses.get_listen_ip(relay) : addresses.get_advertised_ip(relay), kLabRelayPort}}};
 }
 
-toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator) {
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay,
+                              bool bypasses_emulator) {
   const IpAddress listen_ip = addresses.get_listen_ip(relay);
   toml::array control_urls;
   for (uint32_t control = 0; control < scenario.control_node_count; ++control) {

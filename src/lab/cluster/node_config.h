@@ -8,8 +8,10 @@
 namespace wovenline {
 
 // With bypasses_emulator, the relay is dialled at its listen address.
-RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator);
-toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay, bool bypasses_emulator);
+RelayContact make_contact(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay,
+                          bool bypasses_emulator);
+toml::table make_relay_config(const Scenario& scenario, const AddressPlan& addresses, RelayIndex relay,
+                              bool bypasses_emulator);
 toml::table make_control_config(const Scenario& scenario, const AddressPlan& addresses, LabNodeIndex node);
 
 }  // namespace wovenline

@@ -86,7 +86,8 @@ Duration get_duration(const json& body, const char* key) { return Duration{body.
 std::optional<json> apply_request(Emulator& emulator, std::string_view path, const json& body) {
   EmulatorContext& context = emulator.get_context();
   if (path == "/workers") {
-    emulator.start_workers(body.contains("expects_caller_streams") && body.at("expects_caller_streams").get<bool>()); } else if (path == "/clock") {
+    emulator.start_workers(body.contains("expects_caller_streams") && body.at("expects_caller_streams").get<bool>());
+  } else if (path == "/clock") {
     if (body.contains("cluster_offset_us")) context.clock.set_cluster_offset(get_duration(body, "cluster_offset_us"));
     if (body.contains("start_time_us")) context.clock.set_start_time(get_duration(body, "start_time_us"));
   } else if (path == "/events") {

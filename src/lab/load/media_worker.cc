@@ -54,10 +54,10 @@ void MediaWorker::run_loop() {
   }
   for (bool has_backlog = false; !stop_requested_;) {
     const bool is_batching = callers_.size() >= kMinBatchedCallerCount;
-Duration timeout = is_batching ? 0us : has_backlog ? kPassInterval : kIdleTimeout;
-if (!timers_.empty()) timeout = std::min(timeout, timers_.top().first - context_.read_time());
-const std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
-const Duration pass_start_time = context_.read_time();
+    Duration timeout = is_batching ? 0us : has_backlog ? kPassInterval : kIdleTimeout;
+    if (!timers_.empty()) timeout = std::min(timeout, timers_.top().first - context_.read_time());
+    const std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
+    const Duration pass_start_time = context_.read_time();
     for (const uint64_t token : tokens) {
       if (token == kWakeToken) {
         start_new_calls();

@@ -41,11 +41,11 @@ std::vector<std::optional<Duration>> compute_shortest_delays(const Scenario& sce
     endpoints[region] = list_endpoints(scenario, region, !state.has_relay_events());
   std::vector<std::optional<Duration>> delays(count * count);
   for (size_t source = 0; source < count; ++source) {
-for (size_t destination = 0; destination < count; ++destination) {
-delays[source * count + destination] = find_direct_delay(state, endpoints[source], endpoints[destination]);
-}
-}
-for (size_t via = 0; via < count; ++via) {
+    for (size_t destination = 0; destination < count; ++destination) {
+      delays[source * count + destination] = find_direct_delay(state, endpoints[source], endpoints[destination]);
+    }
+  }
+  for (size_t via = 0; via < count; ++via) {
     if (scenario.regions[via].relay_count == 0) continue;
     for (size_t source = 0; source < count; ++source) {
       for (size_t destination = 0; destination < count; ++destination) {

@@ -11,11 +11,11 @@ namespace wovenline {
 
 void restart_with_huge_pages() {
   constexpr const char* kTunables = "glibc.malloc.hugetlb=1";
-if (const char* tunables = std::getenv("GLIBC_TUNABLES")) {
-// Child processes, such as relays, keep their own allocation.
-if (std::string_view(tunables) == kTunables) unsetenv("GLIBC_TUNABLES");
-return;
-}
+  if (const char* tunables = std::getenv("GLIBC_TUNABLES")) {
+    // Child processes, such as relays, keep their own allocation.
+    if (std::string_view(tunables) == kTunables) unsetenv("GLIBC_TUNABLES");
+    return;
+  }
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);

@@ -139,7 +139,8 @@ class Gateway {
     const std::optional<SocketAddress>& target = config_.receive_addresses[packet.layer];
     if (!target) {
       if (!std::exchange(has_logged_missing_target_[packet.layer], true)) {
-        log_info("discarding a layer that has no --receive address", {{"layer", get_layer_name(kAllLayers[packet.layer])}});
+        log_info("discarding a layer that has no --receive address",
+                 {{"layer", get_layer_name(kAllLayers[packet.layer])}});
       }
       return;
     }

@@ -35,7 +35,8 @@ void TlsListener::send_datagram(const NetworkPath& path, Bytes datagram) {
 void TlsListener::run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram) {
   const std::stop_callback wake_on_stop(stop_token, [this] { wake_event_.set_event(); });
   while (!stop_token.stop_requested()) {
-    const std::span<const uint64_t> tokens = poller_.wait_for_events(transport_.is_idle() ? Duration{1h} : Duration{1s});
+    const std::span<const uint64_t> tokens =
+        poller_.wait_for_events(transport_.is_idle() ? Duration{1h} : Duration{1s});
     const Instant now = read_monotonic_clock();
     for (const uint64_t token : tokens) {
       if (token == static_cast<uint64_t>(wake_event_.get_fd())) wake_event_.clear_event();

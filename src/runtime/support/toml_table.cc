@@ -184,9 +184,9 @@ std::vector<std::string> TomlTable::get_strings(std::string_view key) const {
 
 std::vector<std::vector<std::string>> TomlTable::get_string_lists(std::string_view key) const {
   constexpr std::string_view kTypeName = "lists of strings";
-  return state_->convert_list<std::vector<std::string>>(key, state_->read_node(key), kTypeName, [&](const toml::node& list) {
-    return state_->convert_list<std::string>(key, &list, kTypeName, convert_string);
-  });
+  return state_->convert_list<std::vector<std::string>>(
+      key, state_->read_node(key), kTypeName,
+      [&](const toml::node& list) { return state_->convert_list<std::string>(key, &list, kTypeName, convert_string); });
 }
 
 std::vector<double> TomlTable::get_numbers(std::string_view key, double min, double max) const {
