@@ -38,3 +38,8 @@ that span run together, with its state in the cache once. What it sends over a c
 that time. We estimated 25 to 30%. With 6,400 callers of `herding` on a loaded machine, CPU time fell from 77.5 to 56.1 s
 on one thread (both at once) and from 145 to 109 s on 20 (one after the other), one pair each, with the same audio and video
 figures. Smaller scenarios do not use it.
+
+Whole runs on 8-core VMs, one each, before and after: `world_320` 642 and 445 s, `herding` 866 and 723 s. The protocol and
+the VMs differed too, and `probe_storm_1000`, which has 8 callers and cannot gain, went from 122 to 95 s. So only the pairs
+above measure this change. More than 8 idle cores were not available; there the relays' short steps no longer overlap with
+the callers' work, which may cost some of the gain.
