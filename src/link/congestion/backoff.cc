@@ -73,6 +73,7 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
       size_bias_(size_bias),
       context_(context),
       initial_delay_(delay.get_period_start_delay()),
+      peak_delay_(std::max(delay.get_queue_delay(), delay.get_smoothed_queue_delay())),
       response_time_(now) {
   start_round(now, signal_span);
   evaluate_signal();
@@ -84,6 +85,7 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
     return Outcome::kTransient;
   }
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
+  peak_delay_ = std::max(peak_delay_, delay_.get_smoothed_queue_delay());
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
     if (residual_span_.feedback_count == 0) response_queue_delay_ = delay_.get_smoothed_queue_delay();
     if (round_count_ == 1 && send_time <= round_start_time_) return add_signal_sample(span);
@@ -175,6 +177,10 @@ void Backoff::check_lossy_queue(const DeliverySpan& span) {
                                           span.has_more_loss_than(context_.random_loss_fraction + kReorderedFraction));
 }
 
+bool Backoff::has_drained() const {
+  return has_seen_queue_ && !delay_.is_elevated() && delay_.get_smoothed_queue_delay() < peak_delay_ / 4;
+}
+
 bool Backoff::has_confirming_bias() const {
   return size_bias_.get_score() >
          (has_seen_queue_ || context_.expects_bottleneck ? kConfirmingScore : kUnsupportedScore);
@@ -221,6 +227,8 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
   if (has_loss_fallen) saturation_rate_ = reference_span_.get_throughput(0);
   is_confirmed_ =
       is_confirmed_ || has_size_bias || has_delay_fallen || has_delay_risen || (has_loss_fallen && is_fall_conclusive);
+  // A pause can drain the queue before the first test, and leave random loss.
+  if (has_drained() && (has_lossy_queue_ || has_loss)) is_confirmed_ = true;
   if (!has_queue && !has_loss) {
     is_confirmed_ = is_probable();
     return had_loss || is_confirmed_ ? Outcome::kRelieved : Outcome::kTransient;
@@ -269,6 +277,8 @@ bool Backoff::is_independent(Instant now) const {
     return elapsed >= kShortTestTime || (!has_loss && delay_.get_queue_delay() >= kLongQueueDelay);
   }
   const double loss = residual_span_.get_loss_fraction();
+  // An empty queue drops nothing.
+  if (has_drained() && loss <= kMaxRandomLoss) return true;
   if (loss > (has_bottleneck ? kMaxQuicklyAcceptedLoss : kSevereLoss))
     return elapsed >= (has_bottleneck ? kSharedTestTime : kShortTestTime);
   return true;

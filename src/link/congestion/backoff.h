@@ -67,6 +67,7 @@ class Backoff {
   void record_response(Instant now);
   bool is_independent(Instant now) const;
   void check_lossy_queue(const DeliverySpan& span);
+  bool has_drained() const;
   bool has_confirming_bias() const;
   bool has_excess_loss(const DeliverySpan& span) const;
 
@@ -74,6 +75,7 @@ class Backoff {
   SizeBias& size_bias_;
   Context context_;
   Duration initial_delay_;
+  Duration peak_delay_;
   int round_count_ = 0;
   bool is_confirmed_ = false;
   bool has_lossy_queue_ = false;

@@ -22,6 +22,7 @@ constexpr double kAudioBurstGain = 0.6;
 constexpr double kTakeoverRatio = 3;
 constexpr double kTakeoverHeadroom = 2;
 constexpr double kYieldRatio = 0.95;        // Per rate update: a quarter within two rounds of a backoff.
+constexpr double kCopyAllowance = 3.5;      // Of the audio: three transmissions and their headers.
 constexpr Duration kLongStall = 70ms;       // With the stall timeout, above two full queues of 50 ms.
 constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
 // Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
@@ -111,8 +112,10 @@ class CongestionController::Implementation {
 
   std::optional<DataRate> get_pacing_rate() const {
     if (is_stalled_ && (backoff_ || stall_.is_lagging())) return DataRate();
-    if (backoff_) return backoff_->get_pacing_rate();
-    if (capacity_) return std::max(*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate());
+    if (backoff_)
+      return std::min(backoff_->get_pacing_rate(), capacity_before_backoff_.value_or(backoff_->get_pacing_rate()));
+    if (capacity_)
+      return std::max({*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate(), get_copy_allowance()});
     if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
     if (is_resuming_) return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
     return std::nullopt;
@@ -158,6 +161,12 @@ class CongestionController::Implementation {
   DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
 
   bool is_audio_unprotected() const { return audio_.get_protected_limit() < kOriginalAudioLimit; }
+  // Copies of audio precede the video of other trunks too, which yield to the queue that the copies cause.
+  DataRate get_copy_allowance() const {
+    const bool applies = shared_.carries_video && shedder_.get_limit() <= kAllAudioLimit;
+    return applies ? audio_.get_protected_rate() * kCopyAllowance : DataRate();
+  }
+
   bool expects_bottleneck() const { return capacity_ || shared_.has_bottleneck; }
 
   // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
@@ -179,8 +188,9 @@ class CongestionController::Implementation {
   }
 
   void start_backoff(Instant now, const DeliverySpan& signal_span) {
-    Backoff::Context context{
-        .usual_rate = usual_rate_, .expects_bottleneck = expects_bottleneck(), .has_outages = loss_.has_outages()};
+    Backoff::Context context{.usual_rate = std::min(usual_rate_, capacity_.value_or(usual_rate_)),
+                             .expects_bottleneck = expects_bottleneck(),
+                             .has_outages = loss_.has_outages()};
     // Untested loss may be the mild beginning of the policer that now shows itself.
     if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
     backoff_.emplace(now, signal_span, delay_, signals_.get_size_bias(), context);

@@ -19,6 +19,10 @@ constexpr int kBurstsPerFastMemory = 40;
 constexpr Duration kMinFastMemory = 300ms;
 constexpr Duration kMaxFastMemory = 1200ms;
 constexpr double kMaxFilteredLoss = 0.45;
+// An outage is one span with severe loss. A collapse of capacity makes about half of the last eight spans such ones,
+// long before the fast mean shows it.
+constexpr double kSevereSpanMemory = 8;
+constexpr double kMaxSevereShare = 0.45;
 
 }  // namespace
 
@@ -39,9 +43,13 @@ DeliverySpan OutageFilter::filter_span(Instant now, const DeliverySpan& span, Du
   update_mean(fast_loss_, std::clamp(kBurstsPerFastMemory * burst_duration, kMinFastMemory, kMaxFastMemory));
   update_mean(slow_loss_, kSlowMemory);
 
+  severe_share_ += ((span.get_loss_fraction() > kSevereLoss ? 1 : 0) - severe_share_) / kSevereSpanMemory;
+
   const bool is_recurring = std::popcount(lossy_intervals_) >= kMinLossyCount ||
                             std::popcount<uint16_t>(lossy_intervals_ & kRecentIntervalMask) >= kMinRecentLossyCount;
-  if (burst_duration < kMinBurstDuration || !is_recurring || fast_loss_ > kMaxFilteredLoss) return span;
+  if (burst_duration < kMinBurstDuration || !is_recurring || fast_loss_ > kMaxFilteredLoss ||
+      severe_share_ > kMaxSevereShare)
+    return span;
   DeliverySpan filtered = span;
   const double byte_count = span.delivered_bytes + span.lost_bytes;
   filtered.lost_count = slow_loss_ * span.get_datagram_count();

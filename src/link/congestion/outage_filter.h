@@ -14,6 +14,8 @@ class OutageFilter {
  private:
   double fast_loss_ = 0;
   double slow_loss_ = 0;
+  // The share of the last few spans that had severe loss.
+  double severe_share_ = 0;
   Instant interval_start_time_ = kDistantPast;
   // One bit per recent interval, the newest lowest: whether it had loss.
   uint16_t lossy_intervals_ = 0;
