@@ -97,6 +97,22 @@ Two late changes were measured together. A backoff no longer raises a capacity: 
 cost `long_queue.toml` a second overflow (worst flow 97.1%, then 98.0%). And a trunk yields while a sibling stays congested, after
 which seed 1 of `short_lossy_queue.toml` passes; the mean over 16 seeds and the generated sets did not improve.
 
+Bad windows of two scenarios from an audit. Figures with an asterisk are of 6 seeds, the others of 12.
+
+| Scenario | Change | Bad windows |
+|---|---|---|
+| far_lossy_bottleneck | None | 24.0%* |
+| | A drained queue confirms; no pacing above a known capacity | 14.8% |
+| | And room for copies beside a sibling's video | 12.0% |
+| | And loss is accepted at once when the queue is empty | 11.3% |
+| | Dropped: more copies while video is carried | 14.1% against 12.0% |
+| | Dropped: half the overshoot of probes | 24.1%* against 24.0%* |
+| policed_mobile_access | None | 16.4%* |
+| | The outage filter yields to a run of severe spans | 5.5%* |
+| | Dropped: no filter during a severe backoff | 7.6%* |
+
+With these, overload_burst misses its target for bad windows on 4 of seeds 1 to 12, against 2 at an earlier commit.
+
 ### Host stalls
 
 The simulator's `pause` shows nothing, since a resumed process acknowledges only its newest datagram. Delay steps of 10 to 100 ms
