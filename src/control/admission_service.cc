@@ -46,6 +46,15 @@ AttachedRelays list_attached_relays(const CallRecord& record, const CallActivity
   return relays;
 }
 
+// What waits for the confirmation of one batch.
+struct BatchWaiters {
+  std::vector<ConfirmationCallback> requests;
+  // These change the service, and are dropped if the batch is not confirmed.
+  std::vector<std::function<void()>> actions;
+
+  size_t get_count() const { return requests.size() + actions.size(); }
+};
+
 }  // namespace
 
 class AdmissionService::Implementation {
@@ -62,7 +71,7 @@ class AdmissionService::Implementation {
   }
 
   bool is_overloaded() const {
-    return ledger.get_open_size() >= kMaxOpenBatchSize || open_waiters.size() >= kMaxWaitingRequests;
+    return ledger.get_open_size() >= kMaxOpenBatchSize || open_waiters.get_count() >= kMaxWaitingRequests;
   }
 
   // Answers at once and returns false if this node cannot decide a request now.
@@ -77,18 +86,15 @@ class AdmissionService::Implementation {
 
   // Even an error depends on state that may be unconfirmed or stale, so it waits too.
   void reply_when_confirmed(CallReply reply, ReplyCallback callback) {
-    open_waiters.emplace_back([reply = std::move(reply), callback = std::move(callback)](bool confirmed) mutable {
-      callback(confirmed
-                   ? std::move(reply)
-                   : make_unavailable_reply("leader_changed", "the leader changed before the request was stored"));
-    });
+    open_waiters.requests.emplace_back(
+        [reply = std::move(reply), callback = std::move(callback)](bool confirmed) mutable {
+          callback(confirmed
+                       ? std::move(reply)
+                       : make_unavailable_reply("leader_changed", "the leader changed before the request was stored"));
+        });
   }
 
-  void run_when_confirmed(std::function<void()> action) {
-    open_waiters.emplace_back([action = std::move(action)](bool confirmed) {
-      if (confirmed) action();
-    });
-  }
+  void run_when_confirmed(std::function<void()> action) { open_waiters.actions.push_back(std::move(action)); }
 
   CallReply decide_request(Instant now, MeshTime wall_time, const CallRequest& request) {
     const CallEntry* entry = ledger.get_calls().find_by_name(request.call_name);
@@ -238,8 +244,8 @@ class AdmissionService::Implementation {
 
   std::optional<Instant> leader_since;
   // Those that wait for the next batch, and for the batch that is being stored.
-  std::vector<ConfirmationCallback> open_waiters;
-  std::optional<std::vector<ConfirmationCallback>> taken_waiters;
+  BatchWaiters open_waiters;
+  std::optional<BatchWaiters> taken_waiters;
   bool taken_batch_is_write = false;
   bool heartbeat_requested = false;
 
@@ -289,9 +295,9 @@ void AdmissionService::step_down() {
   self.ledger.revert_unconfirmed_changes();
   self.outbox.clear_updates();
   if (auto taken_waiters = std::exchange(self.taken_waiters, std::nullopt)) {
-    for (const ConfirmationCallback& waiter : *taken_waiters) waiter(false);
+    for (const ConfirmationCallback& waiter : taken_waiters->requests) waiter(false);
   }
-  for (const ConfirmationCallback& waiter : std::exchange(self.open_waiters, {})) waiter(false);
+  for (const ConfirmationCallback& waiter : std::exchange(self.open_waiters, {}).requests) waiter(false);
 }
 
 bool AdmissionService::is_leader() const { return implementation_->leader_since.has_value(); }
@@ -308,7 +314,7 @@ void AdmissionService::submit_request(Instant now, MeshTime wall_time, const Cal
 
 void AdmissionService::request_confirmation(ConfirmationCallback callback) {
   if (!is_leader() || implementation_->is_overloaded()) return callback(false);
-  implementation_->open_waiters.push_back(std::move(callback));
+  implementation_->open_waiters.requests.push_back(std::move(callback));
 }
 
 void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback callback) {
@@ -341,7 +347,7 @@ void AdmissionService::set_keys(const MeshKeys& keys) { implementation_->config.
 std::optional<LedgerBatch> AdmissionService::take_batch() {
   Implementation& self = *implementation_;
   const bool is_write = self.ledger.get_open_size() > 0 || self.heartbeat_requested;
-  if (self.taken_waiters || (!is_write && self.open_waiters.empty())) return std::nullopt;
+  if (self.taken_waiters || (!is_write && self.open_waiters.get_count() == 0)) return std::nullopt;
   self.taken_waiters = std::exchange(self.open_waiters, {});
   self.taken_batch_is_write = is_write;
   self.heartbeat_requested = false;
@@ -349,11 +355,16 @@ std::optional<LedgerBatch> AdmissionService::take_batch() {
 }
 
 void AdmissionService::confirm_batch() {
+  for (const ConfirmationCallback& waiter : confirm_batch_and_take_waiters()) waiter(true);
+}
+
+std::vector<ConfirmationCallback> AdmissionService::confirm_batch_and_take_waiters() {
   Implementation& self = *implementation_;
-  const auto waiters = std::exchange(self.taken_waiters, std::nullopt);
-  if (!waiters) return;
+  std::optional<BatchWaiters> waiters = std::exchange(self.taken_waiters, std::nullopt);
+  if (!waiters) return {};
   if (self.taken_batch_is_write) self.ledger.confirm_batch();
-  for (const ConfirmationCallback& waiter : *waiters) waiter(true);
+  for (const auto& action : waiters->actions) action();
+  return std::move(waiters->requests);
 }
 
 std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, const LoadReport& report) {

@@ -18,7 +18,7 @@
 
 namespace wovenline {
 
-// Called exactly once, from within a method of the service. It must not call the service.
+// Called exactly once, from within a method of the service or by its driver. It must not call the service.
 using ReplyCallback = std::function<void(CallReply)>;
 // The same, with whether the leader's state at the time of the request proved to be current and stored.
 using ConfirmationCallback = std::function<void(bool confirmed)>;
@@ -57,6 +57,8 @@ class AdmissionService {
   // Returns nullopt while a batch is unconfirmed or nothing waits.
   std::optional<LedgerBatch> take_batch();
   void confirm_batch();
+  // The same, but the driver calls each waiter with true, which needs no access to the service.
+  [[nodiscard]] std::vector<ConfirmationCallback> confirm_batch_and_take_waiters();
 
   // Returns the reply for the relay; nullopt on a follower.
   std::optional<ControlUpdate> receive_load_report(Instant now, const LoadReport& report);

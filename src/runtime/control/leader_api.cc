@@ -74,10 +74,11 @@ void LeaderApi::submit_call_request(CallMethod method, std::string call_name, co
                                     const HttpResponder& respond) {
   CallRequest request{.method = method, .call_name = std::move(call_name)};
   if (method == CallMethod::kPut || method == CallMethod::kPatch) parse_request_body(body, request);
-  replicator_.post_action([this, request = std::move(request), respond](AdmissionService& service, Instant now) {
-    service.submit_request(now, read_wall_clock(), request, make_reply_callback(respond));
+  replicator_.post_action([request = std::move(request), callback = make_reply_callback(respond)](
+                              AdmissionService& service, Instant now) mutable {
+    service.submit_request(now, read_wall_clock(), request, std::move(callback));
   });
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the analyzer loses a std::function that a lambda owns.
 
 void LeaderApi::list_calls(const HttpRequest& request, const HttpResponder& respond) {
   size_t limit = kDefaultPageSize;

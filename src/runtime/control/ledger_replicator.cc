@@ -49,7 +49,8 @@ void LedgerReplicator::post_action(ServiceAction action) {
     posted_actions_.push_back(std::move(action));
   }
   // Deciding here overlaps with the append that the thread may be waiting for.
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) run_posted_actions();
+  std::vector<ServiceAction> finished_actions;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) finished_actions = run_posted_actions();
   thread_.wake_thread();
 }
 
@@ -86,13 +87,14 @@ Duration LedgerReplicator::run_step() try {
   return kFollowInterval;
 }
 
-void LedgerReplicator::run_posted_actions() {
+std::vector<LedgerReplicator::ServiceAction> LedgerReplicator::run_posted_actions() {
   std::vector<ServiceAction> actions;
   {
     const std::scoped_lock lock(posted_actions_mutex_);
     actions.swap(posted_actions_);
   }
   for (const ServiceAction& action : actions) action(service_, read_monotonic_clock());
+  return actions;
 }
 
 Duration LedgerReplicator::append_next_batch() {
@@ -116,7 +118,9 @@ Duration LedgerReplicator::append_next_batch() {
     counters_.append_microseconds += (append_time_ - start_time).count();
   }
   lock.lock();
-  service_.confirm_batch();
+  const std::vector<ConfirmationCallback> waiters = service_.confirm_batch_and_take_waiters();
+  lock.unlock();
+  for (const ConfirmationCallback& waiter : waiters) waiter(true);
   return Duration::zero();
 }
 
@@ -193,10 +197,11 @@ bool LedgerReplicator::should_claim(const MemberStatus& member) const {
 }
 
 void LedgerReplicator::poll_service(const MemberStatus& member) {
+  std::vector<ServiceAction> finished_actions;
   const std::scoped_lock lock(mutex_);
   const Instant now = read_monotonic_clock();
   service_.set_admission_error(find_admission_error(member, *config_.get_config()));
-  run_posted_actions();
+  finished_actions = run_posted_actions();
   if (now - poll_time_ < kServicePollInterval) return;
   poll_time_ = now;
   service_.poll(now);

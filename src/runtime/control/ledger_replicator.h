@@ -8,6 +8,7 @@
 
 #include "control/admission_service.h"
 #include "net/clocks.h"
+#include "runtime/control/buffered_entropy.h"
 #include "runtime/control/ledger_store.h"
 #include "runtime/control/supervisor/member_supervisor.h"
 
@@ -49,8 +50,8 @@ class LedgerReplicator {
 
  private:
   Duration run_step();
-  // Needs mutex_.
-  void run_posted_actions();
+  // Needs mutex_. Returns the actions, so that they can be destroyed without it.
+  std::vector<ServiceAction> run_posted_actions();
   Duration append_next_batch();
   Duration follow_log(const MemberStatus& member);
   void apply_page(const LogPage& page);
@@ -62,7 +63,7 @@ class LedgerReplicator {
   const LiveConfig& config_;
   const MemberSupervisor& supervisor_;
   LedgerStore store_;
-  SystemEntropy entropy_;
+  BufferedEntropy entropy_;
   const uint64_t incarnation_ = entropy_.draw_integer();
 
   mutable std::mutex mutex_;
