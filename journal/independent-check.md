@@ -1,14 +1,113 @@
-# Independent check of the promises
+# Independent checks of the promises
 
-The lab's load generator and checker were written together with the product, so they can share its blind spots.
-`tests/independent/` is a model-written check that was written from the design, the manual and the public header, without
-reading the protocol code or the lab's checker. It is not part of `ctest`.
+The lab's load generator and checker were written together with the product, so they can share its blind spots. Two
+model-written checks were therefore made from the design, the manual and the public header, without reading the protocol
+code or the lab's checker. The first is `tests/independent/`. The second has its own client, checker and scenarios, and is
+not in the repository. The scenario files named here are in `tests/independent/reproductions/`, for `wovenline simulate`.
+
+## Verdict on `2035e8e`
+
+Real processes on a shared 32-core VM, one run per scenario unless stated. The second check passed 22 of its 25 scenarios.
+The first passed 12 of 19 on a saturated machine, and 18 of 19 once those seven were [repeated](#round-4) without that load.
+
+| Promise | Verdict | Measured |
+|---|---|---|
+| 1. No duplicate, corrupted, cross-call or late packet | Held | None in 3.1 million packets. The oldest was 389 ms. |
+| 2. At most 6 relays, no loop | Held | No longer route and no repeated relay, by the SDK's report. |
+| 3. Audio resumes within 1 s | **Broken** under overlapping faults | One flow had a gap of 1.30 s (A3); the next longest was 0.92 s. Simulated: up to 1.6 s (A3), 1.08 s (A5) and 3.5 s (A1). |
+| 4. Audio stays at 98% | **Broken** on narrow or lossy shared links | Worst flows of 53% (A1), 96.0% (A2) and 97.0% (F2). Elsewhere at least 99.0%. Simulated: down to 5.9% (A1). |
+| 4. Video is shed from the top | Held | 3 inversions in 16,820 flow-seconds. |
+| 5. An acknowledged call survives | Held | 25,325 calls created, none lost or resurrected. |
+| 5. No silent starvation | Held | No 5 s window under 98% without an alarm, and no false alarm. |
+| Manual: a deleted call stops, within 9 s if the leader is lost | Held | 0.41 s; 2.6 s with the leader paused. |
+| Manual: PATCH, TLS fallback, a shrinking MTU, restarts with the first ticket, media without a quorum | Held | Gaps of at most 0.92 s. |
+| Manual: 200 for a repeat, 409 for a conflict, each call listed once, the SDK's packet counts | Held | No contradiction in 36,666 requests, or in any closed call's counts. |
+
+Not covered: gateways, the contents of quality records, ticket expiry, the release of idle calls, more than 16 relays, and
+the clock errors that `docs/clocks.md` lists as undetectable. Address changes were only simulated.
+
+## The second check
+
+Each caller is a process on the C API in the library's own-thread mode, with a skewed and drifting clock, variable-size
+audio and up to three video layers. It records each packet's digest and time, each status, and its own lateness. A region
+without relays serves as a mobile access link. Three HTTP clients issue PUT, GET and DELETE on random control nodes.
+
+A gap counts unless the scenario declares that no path exists. Promise 4 is checked per flow over declared spans of 5 to
+15 s. The checker detected each of 17 doctored copies of a passing record, at least one for each rule about a promise.
+
+Each run lasts 30 s. Nine clusters ran at once; the callers' lateness was at most 1.7 ms at p99, and steal at most 1.1%.
+
+| Scenario | Faults | Longest gap, ms | Worst flow under a cap or loss, % | Bad windows |
+|---|---|---|---|---|
+| `uneven_churn` | Regions of 1 to 5 relays, call churn, a rolling drain, a brownout, two region crashes, a leader crash | 288 |  | 0 of 142 |
+| `mobile_cells` | Five cells with jitter and bursts that fall to 0.45 to 0.8 Mbit/s, or lose 15% | 143 | 99.6 | 0 of 60 |
+| `udp_block_and_mtu` | UDP blocked (TLS fallback), MTUs of 600 and 1,100, a crash | 579 |  | 8 of 144 |
+| `one_way_bursts` | 20% bursts and 40% loss in one direction, reordering, duplication, corruption, a crash | 188 | 100.0 | 0 of 132 |
+| `policer_steps` | A shared policer falls from 40 to 3.5 Mbit/s | 130 | 99.8 | 0 of 120 |
+| `cameras_on` | 12 calls add video by PATCH on an asymmetric cap, beside greedy callers | 70 | 100.0 | 0 of 216 |
+| `moving_black_hole` | Four overlapping black holes, loss, a crash, new calls | 401 |  | 1 of 152 |
+| `wrong_clock_reboots` | Four restarts with clocks wrong by 35 ms to 90 s, then delay at the deadline | 593 |  | 2 of 96 |
+| `control_overlap` | Five control nodes: old and empty disks, a pause, a partition, relay crashes | 198 |  | 0 of 106 |
+| `flapping_links` | Ten cuts in a row, some one-way | 196 |  | 0 of 120 |
+| `six_relay_detour` | A cut onto a lossy path of six relays, then a cut of that | 165 | 100.0 | 0 of 132 |
+| `roaming_callers` | Callers suspend or restart in another region, regions crash, no control quorum | 920 |  | 0 of 60 |
+| `delay_shift` | Delay jumps to 0.2 to 2 s | 378 |  | 20 of 80 |
+| `stuttering_relays` | A relay pauses ten times, another crashes six times | 195 |  | 0 of 144 |
+| `flash_crowd` | 74 calls arrive at a full link, then a crash | 187 | 100.0 | 0 of 208 |
+| `double_region_loss` | Both callers' regions crash, then the next ones; new calls | 337 |  | 0 of 134 |
+| `cut_onto_policer` | A cut onto a lossy policed path, then a black hole | 522 | 100.0 | 10 of 168 |
+| `long_haul` | 135 ms with 15% bursts, a capped alternative, a crash | 270 | 99.7 | 0 of 120 |
+| `thin_link_many_relays` | 8 by 8 relays, 3 calls, 1.2 Mbit/s, 15% loss | 845 | **53.0** | 12 of 36 |
+| `far_lossy_bottleneck` | 100 ms, 12 calls, 4.8 Mbit/s, 15% loss | 109 | **96.0** | 5 of 144 |
+| `black_holed_regions` | Both regions forward nothing, then one drains | **1,302** |  | 12 of 168 |
+| `region_crash_behind_policer` | A region crash and a cut onto policed links | 584 | 100.0 | 2 of 120 |
+| `restart_behind_bottleneck` | A crash, a restart and a drain behind a full link | 202 | 99.8 | 0 of 264 |
+| `leader_disk_rollback` | Three control nodes: old disks, a paused leader, deletions | 163 |  | 0 of 78 |
+| `asymmetric_deadline` | Access delays of 2 and 120 ms swap, delay crosses the deadline, receivers pause | 324 |  | 4 of 24 |
+
+Generated scenarios in which the promises should be achievable were also simulated, with the lab's checker:
+
+| Family | Rule | Broken |
+|---|---|---|
+| 2 to 6 overlapping faults beside a healthy hub region | No gap over 1 s | 2 of 150 |
+| Crashes, drains and cuts behind caps of at least 4 times the audio | The same | 0 of 80 |
+| Clock steps with restarts and pauses | The same | 0 of 150 |
+| The only link falls to at least 3 times the audio | Also every flow at 98% over the run | 17 of 200 |
+| Access links fall to 0.3 to 1 Mbit/s, and addresses change | The same | 2 of 40 |
+
+### Findings
+
+Simulated unless marked: 4 to 6 seeds when found, and seeds 1 to 8 on `2035e8e`.
+
+| | Fault | When found, `29e4570` | On `2035e8e` |
+|---|---|---|---|
+| A1 | Many trunks share a narrow link (`thin_link_many_relays.toml`) | Worst flow 1 to 5% for as long as the cap lasted. Real: 4.3%, and a gap of 3.4 s. | **Open.** Gaps of 1.7 to 2.1 s on 3 seeds, worst flow 31% in steady state. Real: 53% in the first 6 s, then over 98%. |
+| | The same without video or loss (`thin_link_audio_only.toml`) | 6 to 92%. Relays offered 22 bytes per payload byte, so the mesh's own traffic fills the link. | **Open.** 54 to 98% in steady state. |
+| | 24 trunks, a 5 ms queue, 15% loss (`short_queue_lossy_bottleneck.toml`) | 43% (one seed, `b572a07`) | **Open.** 59 to 89%. |
+| A2 | A 100 ms link gets a cap and 15% loss (`scenarios/extra/far_lossy_bottleneck.toml`) | 87 to 96% in the first 6 s. Real: 87%. | **Open.** 90 to 98% in the first 6 s, then 96.4 to 98.8%. Real: 96.0%. |
+| A3 | A caller's region and its nearest neighbour forward nothing | Gaps of 1.1 s on every seed | Fixed: 0.34 s. |
+| | With a drain (`drain_during_black_hole.toml`) | 1.2 to 1.3 s on every seed. Real: 1.28 s. | **Open.** 1.30 s on 1 seed, and on real processes. |
+| | With a slow neighbour (`black_hole_slow_neighbour.toml`) | 1.0 to 1.6 s on 3 of 4 seeds | **Open.** 1.02 and 1.05 s on 2 seeds. Another generated overlap has 1.6 s. |
+| A4 | Bursty 40 ms access links fall to 0.3 Mbit/s (`scenarios/extra/policed_mobile_access.toml`) | 11 to 20% bad windows | **Open.** 5 to 8%; every flow is over 98% over the whole run. |
+| A5 | A cut onto a policed detour (`cut_onto_policed_detour.toml`) | 1.0 to 1.2 s on 4 of 6 seeds | **Open.** 1.08 s on 1 seed. Real, with half the calls: 0.58 s. |
+
+### Errors and confounded runs
+
+- The first round (`b59f146`) ran on a machine with 1% idle time, and callers were 17 ms late at p99. Four scenarios lost
+  most of their windows, with gaps of up to 5.5 s, and one was slow to restore video. None did so in the simulator, or on
+  `29e4570` with each cluster in a scheduler group of its own. A lack of CPU does break promises 3 and 4.
+- In that round one packet was 407 ms old. The sender had been descheduled for 69 ms between its clock reading and the
+  return of the send function, so the record cannot attribute it to the product.
+- `roaming_callers` first left one of two crashed control nodes down, and expected a quorum. The manual says that the nodes
+  then wait for all, so both now restart.
+- `restart_behind_bottleneck` first expected video to return although its cap never ends. That span now checks audio only.
+- A5 was first attributed to the region's crash. The gap is at the later cut.
+
+## The first check
 
 ```sh
-make build && tests/independent/run.py --jobs 3   # about 7 minutes; or name scenarios
+make build && tests/independent/run.py --jobs 3   # about 7 minutes; or name scenarios. Not part of ctest.
 ```
-
-## Method
 
 Each of 19 scenarios runs on real processes from `wovenline up`, with faults from `wovenline inject` and the lab's calls
 as unrecorded background load. Each recorded caller is a process of `recording_caller.c` on the C API, with its own
@@ -30,7 +129,26 @@ The checker can fail: it detects two real faults (repair off under loss, an unde
 recording. Not covered: gateways, PATCH, TLS fallback, address changes, lossy access links, meshes over 10 relays, and a
 lack of CPU.
 
-## Results
+### Round 4
+
+On `2035e8e`, with `--jobs 7`. The first 14 scenarios overlapped the second check's nine clusters, which was a mistake:
+callers were 4 to 7 ms late at p99, and up to 203 ms. Seven failed, on promises 3 and 4 only. Those seven were repeated
+once by themselves, with callers 0.8 ms late at p99.
+
+| Scenario | Saturated machine | Repeated |
+|---|---|---|
+| `overlapping_failures` | Gap of 3.15 s | 0.33 s |
+| `rolling_failures_without_control` | Gap of 1.34 s | 0.28 s |
+| `hostile_chain` | Gap of 2.59 s, worst flow 68.8% | 0.21 s, 100% |
+| `long_paths` | Gap of 2.23 s, 88.5% | 0.46 s, 100% |
+| `sudden_deep_queue` (F3) | 93.6% | 99.0% |
+| `narrow_alternate` (F5) | 96.8% | 100% |
+| `shared_bottleneck` (F2) | 89.2% | **97.0%**, 3 of 24 flows under 98% |
+
+`two_disputed_clocks` (F6), `outages_and_deletion` and `silent_relays`, which failed in round 3, passed. Simulated on 8
+seeds, no reproduction of F2 to F8 has a violation, those of F3, F5 and F7 have no bad window, and F2's has 2 to 7%.
+
+### Rounds 1 to 3
 
 Real processes, one run per scenario and round, on a shared 32-core VM. Unhealthy spans are the point of these scenarios,
 so the bad windows are not comparable to the headline figure.
@@ -50,9 +168,9 @@ so the bad windows are not comparable to the headline figure.
 | Media after DELETE; with the leader paused | 0.13 s; 3.9 s | 0.45 s; 1.9 s |
 | Bad windows | 259 of 2,954 | 184 of 2,974 |
 
-## Failures
+### Failures
 
-The files are in `tests/independent/reproductions/`, for `wovenline simulate`. Simulated figures use the lab's checker.
+The states are those of round 2. The files are in `tests/independent/reproductions/`, for `wovenline simulate`. Simulated figures use the lab's checker.
 
 | | Fault | Round 1 | Round 2 |
 |---|---|---|---|
@@ -77,7 +195,7 @@ A third round ran the same check on the code after that revert, seven clusters a
 | `outages_and_deletion` | **New, not diagnosed:** one flow of the `cut_off` group had no audio for 5.57 s from 37.2 s. |
 | `silent_relays` | Two false alarms on one call of the `restart` group. A caller restarted during a black hole and lost its first 0.8 s of audio. A receiver exempted only the second after its own start, so both callers showed `degraded` until 5.8 s after that loss. Since fixed: the peer report carries the caller's uptime. |
 
-## Errors in the check itself
+### Errors in the check itself
 
 Each correction was applied to the stored recordings, without a new run.
 
