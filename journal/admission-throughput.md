@@ -6,7 +6,7 @@ On a busy machine the benchmark reached 7,978 admissions a second and a sustaine
 414 ms after the leader's crash. The guess was that CPU starvation explained the misses, and that otherwise more `threads`
 would help. Both guesses were wrong.
 
-## Measurements
+## First measurements
 
 Commit ca5537a, real processes on an idle 32-core AMD EPYC VM, 1.5 million calls, a sustained phase of 40 s, one run each.
 A timeout of 195 s, chosen for a fill at 55,000 a second, ended every run after its failover phase. So they have no
@@ -22,11 +22,46 @@ figure for memory, lost admissions or `leader_failover_ms`; the slowest request 
 
 The default of four threads stays.
 
+## The limit near 18,000 requests a second
+
+No thread used more than a fifth of a core, so the serial stage was a lock and not a thread. Every HTTP thread took the
+service's mutex for every request and slept when it was held, and all its other connections waited too. The first guess,
+the load generator, was wrong: the old server reaches the same rate with a cheaper generator of 12 threads.
+
+The busy development machine could not separate the changes, so they were measured on an idle 32-core VM: real processes,
+3 nodes, 100,000 calls, 5 s sustained, 3 s of burst, three alternating runs. Each row below the second removes one change
+from b572a07.
+
+| Variant | Burst, admissions a second | Sustained p99, ms | Append in the burst, ms |
+|---|---|---|---|
+| Before all four | 16,736, 18,470, 19,448 | 17, 18, 21 | 4.7 |
+| All four | 38,167, 41,731, 45,289 | 10, 11, 11 | 3.9 |
+| Without the queue of requests (4dc0a19, b3d779c) | 15,362, 16,238, 16,759 | 14, 15, 26 | 1.9 |
+| Without gRPC (3bbc9eb; its parent has the JSON store) | 35,625, 38,118, 40,482 | 13, 14, 21 | 28.4 |
+| Without the 1 ms groups of forwarded requests (b76d4e7) | 40,250, 40,519, 42,399 | 8, 10, 12 | 4.1 |
+| Without 64 KiB reads (58c4c39) | 33,805, 40,031, 41,623 | 10, 10, 53 | 3.8 |
+| All four, `threads = 8` | 36,123, 37,010, 37,112 | 13, 15, 16 | 4.6 |
+| All four, etcd with `GOGC=400` | 37,139, 39,932, 46,790 | 8, 10, 11 | 4.0 |
+
+- **The queue is the gain.** A thread appends its request and decides the queued ones only if the lock is free.
+- **gRPC** halves a sustained append, from 3.4 to 1.7 ms, and etcd's CPU time in the burst. Alone, the JSON gateway took
+  3.6 ms for 100 bytes and 24 ms for 200 kB, or 100 ns a byte, so at 50,000 admissions a second it would be busy three
+  quarters of the time (computed). The earlier conclusion that the gateway costs 2% had looked only at our side of it.
+- **Groups and larger reads** were the second guess, from followers answering in 270 ms while the leader took 60. Neither
+  changes the rate measurably. The groups save 0.2 of the leader's 1.65 cores in the sustained phase, and the reads stay
+  because they are three lines.
+
+A profile then put 27% of the leader's three cores under the lock, so it was still the limit. Drawing random bytes in
+blocks, and creating, dispatching and destroying replies outside the lock (2035e8e, measured together), raised the same
+short burst from 38,288, 39,014 and 46,262 to 49,309, 53,438 and 54,787. The sustained p99 of these runs was 9, 10 and 11
+before, and 8, 10 and 111 ms after; the host withheld the most CPU time in that last run.
+
 ## What remains
 
-The limit is near 18,000 requests a second in all three runs, while the whole machine averaged 6 to 9 busy cores. So it is
-a serial stage, and it has not been identified. The generator keeps 4,000 requests outstanding, which at this rate is
-220 ms each, against 4 ms for an append; the appends are also only 1.5 times as large as in the sustained phase. That
-suggests a queue before the ledger's batching and not in etcd: in the load generator, in forwarding to the leader or in
-the leader's request path. The sustained phase's 16,000 requests a second are close to the same limit, which may explain
-its p99. The next step is each thread's CPU time during the burst, the generator's included.
+[docs/control.md](../docs/control.md#benchmark) has the figures at 1.5 million calls, where the comparison of the listing
+now completes on 3 and on 5 nodes.
+
+- The burst straddles the goal. Deciding is still serial, and memory allocation is a quarter of the leader's CPU time.
+- The sustained p99 is about 10 ms for 5 s with 100,000 calls, but 34 to 67 ms for 30 s with 1.5 million, at nearly the same
+  p50. The cause is not identified. The longer phase includes etcd's compactions and snapshots, on one disk that all
+  members share, and the relays' lists of calls are 15 times as long. The next step is a time series of the appends.
