@@ -1,6 +1,6 @@
 # Sharing knowledge between the trunks of a region pair
 
-All figures are simulated. The *stress set* is several hundred generated scenarios of 2 to 4 regions and 4 to 110 calls, in
+All figures are simulated. The *stress set* (`bench/stress/stress.py`) is generated scenarios of 2 to 4 regions and 3 to 110 calls, in
 which a link falls to 1.4 to 5 times its audio and a second fault follows. The audio always fits, so no window needs to be bad.
 
 **Problem.** 141 of 300 stress scenarios had bad windows, although the fault search failed only 3 seeds in 1,000: its
