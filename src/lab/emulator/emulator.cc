@@ -15,6 +15,10 @@ constexpr double kMessagesPerCaller = 250;
 constexpr double kMessagesPerVideoKbit = 0.2;
 constexpr double kMessagesPerTrunk = 25;
 constexpr size_t kTypicalTrunkCount = 46;
+// The estimate ignores further hops and repair, which saturate two workers on four lossy hops. A large machine
+// therefore gives a busy scenario at least this many.
+constexpr unsigned kMinBusyWorkerCount = 4;
+constexpr unsigned kCoresPerExtraWorker = 8;
 
 }  // namespace
 
@@ -58,7 +62,10 @@ size_t choose_worker_count(const Scenario& scenario, size_t machine_count) {
     message_rate += 2 * group.count * caller_rate * group.rate_multiplier;
   }
   const size_t limit = std::max(std::thread::hardware_concurrency() / 2, 2U);
-  return std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1, limit);
+  const auto count = std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1, limit);
+  return count > 1 ? std::max<size_t>(count, std::min(std::thread::hardware_concurrency() / kCoresPerExtraWorker,
+                                                      kMinBusyWorkerCount))
+                   : count;
 }
 
 }  // namespace wovenline
