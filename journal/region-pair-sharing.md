@@ -95,3 +95,9 @@ repeated its own probes (2,000 small datagrams a second). Audio on time on 4 see
 The chosen set also lowers `probe_storm.toml` from 986 to 786 kbit/s, leaves the gap of `failover.toml` at 216 ms, and raises
 missed audio in the stress set from 0.059% to 0.067%. It is no cure: 64 trunks cost about 400 kbit/s when calm, and more
 with every link-state update. `tests/independent/reproductions/` keeps both scenarios.
+
+## The stress set after all changes
+
+With the changes of this file and of [congestion-control.md](congestion-control.md), [failover-load.md](failover-load.md) and
+[relay-search.md](relay-search.md), seeds 1 to 300 went from 0.816% to 0.086% missed audio, from 6.99% to 1.55% bad windows, and
+from 14 scenarios with a gap over 1 s to none. Seeds 601 to 900, which were not used for tuning, have 0.070% and 1.06%.
