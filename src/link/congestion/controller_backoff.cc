@@ -1,0 +1,85 @@
+// From a congestion signal to a capacity.
+#include "link/congestion/controller_implementation.h"
+
+namespace wovenline {
+namespace {
+
+constexpr double kCapacityFallRatio = 0.7;  // Beyond the error of a short measurement.
+// Moderate loss that fell once may have been a burst; a second time within this period confirms a policer.
+constexpr Duration kSuspicionPeriod = 1s;
+
+}  // namespace
+
+bool CongestionController::Implementation::is_capacity_fall(const DeliverySpan& signal_span) const {
+  return signal_span.get_throughput(get_verified_loss()) < get_carried_cost() * kCapacityFallRatio;
+}
+
+void CongestionController::Implementation::handle_signal(Instant now, const DeliverySpan& span) {
+  if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
+  // Without media there is no rate to lower, so a test would take any queue for a longer path.
+  if (!has_media()) return signals_.discard_signal();
+  if (expects_bottleneck() || signals_.screen_signal(span, stall_.get_round_trip_time())) start_backoff(now, span);
+}
+
+void CongestionController::Implementation::start_backoff(Instant now, const DeliverySpan& signal_span) {
+  Backoff::Context context{.usual_rate = std::min(usual_rate_, capacity_.value_or(usual_rate_)),
+                           .expects_bottleneck = expects_bottleneck(),
+                           .has_outages = loss_.has_outages()};
+  // Untested loss may be the mild beginning of the policer that now shows itself.
+  if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
+  backoff_.emplace(now, signal_span, delay_, signals_.get_size_bias(), context);
+  capacity_before_backoff_ = capacity_;
+  cancel_probe();
+  loss_.restart_run();
+  update_limits(now);
+  continue_backoff(now, Backoff::Outcome::kPending);
+}
+
+bool CongestionController::Implementation::is_backoff_conclusive(Instant now, Backoff::Outcome outcome) const {
+  if (backoff_->is_confirmed()) return true;
+  if (outcome == Backoff::Outcome::kRelieved) {
+    return now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_ || shared_.has_bottleneck;
+  }
+  if (outcome == Backoff::Outcome::kIndependent) {
+    return shared_.has_bottleneck && !capacity_before_backoff_ &&
+           backoff_->get_residual_span().get_loss_fraction() > kMaxUntestedLoss;
+  }
+  return false;
+}
+
+void CongestionController::Implementation::continue_backoff(Instant now, Backoff::Outcome outcome) {
+  const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
+  // A longer and lossier path is unlikely to begin together with a burst of new audio.
+  if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && is_audio_unprotected() &&
+      backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit)) {
+    backoff_->confirm_bottleneck();
+  }
+  const bool is_conclusive = is_backoff_conclusive(now, outcome);
+  if (is_conclusive) {
+    capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
+    // A trunk that repairs harder, or reacts later, measures a larger share, so only a probe raises the capacity.
+    if (capacity_before_backoff_) capacity_ = std::min(capacity_, capacity_before_backoff_);
+    former_rate_ = std::max(former_rate_, usual_rate_);
+    policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
+  }
+  if (outcome == Backoff::Outcome::kPending) {
+    if (capacity_ != previous_capacity) update_limits(now);
+    return;
+  }
+  if (outcome == Backoff::Outcome::kRelieved) {
+    suspicion_time_ = now;
+    if (is_conclusive && !backoff_->has_seen_queue())
+      loss_.bound_random_loss(backoff_->get_residual_span().get_loss_fraction());
+  } else if (outcome == Backoff::Outcome::kIndependent) {
+    loss_.accept_as_random(backoff_->get_residual_span(), /*is_tested=*/true);
+    if (delay_.is_elevated()) delay_.raise_base_delay();
+  }
+  backoff_.reset();
+  is_resuming_ = outcome != Backoff::Outcome::kIndependent;
+  delay_.restart_period();
+  backoff_end_time_ = now;
+  failed_probe_count_ = 0;
+  schedule_probe(now);
+}
+
+}  // namespace wovenline

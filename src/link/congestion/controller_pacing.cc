@@ -1,0 +1,37 @@
+// The rates at which the link may send.
+#include "link/congestion/controller_implementation.h"
+
+namespace wovenline {
+namespace {
+
+constexpr double kCopyAllowance = 3.5;  // Of the audio: three transmissions and their headers.
+constexpr Duration kSmoothingDrainTime = 200ms;
+
+}  // namespace
+
+std::optional<DataRate> CongestionController::Implementation::get_pacing_rate() const {
+  if (is_stalled_ && (backoff_ || stall_.is_lagging())) return DataRate();
+  if (backoff_)
+    return std::min(backoff_->get_pacing_rate(), capacity_before_backoff_.value_or(backoff_->get_pacing_rate()));
+  if (capacity_)
+    return std::max({*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate(), get_copy_allowance()});
+  if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+  if (is_resuming_) return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+  return std::nullopt;
+}
+
+std::optional<DataRate> CongestionController::Implementation::get_audio_pacing_rate() const {
+  std::optional<DataRate> rate = get_pacing_rate();
+  if (rate) rate = std::max(*rate, get_min_pacing_rate());
+  if (!is_stalled_) return rate;
+  if (!is_trunk_) return stall_duration_ > kLongStall ? get_min_pacing_rate() : rate;
+  const DataRate stalled_rate = audio_.get_stalled_trunk_rate(stall_duration_);
+  return std::min(rate.value_or(stalled_rate), stalled_rate);
+}
+
+DataRate CongestionController::Implementation::get_copy_allowance() const {
+  const bool applies = shared_.carries_video && shedder_.get_limit() <= kAllAudioLimit;
+  return applies ? audio_.get_protected_rate() * kCopyAllowance : DataRate();
+}
+
+}  // namespace wovenline
