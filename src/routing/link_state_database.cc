@@ -127,12 +127,43 @@ bool LinkStateDatabase::is_bridge(RelayId neighbour) const {
   return node != kNoNode && !find_reachable(NodeSet(members_[kSelf].successors).reset(node))[node];
 }
 
+// An origin with several trunks to another region uses one of them, or two for a redundant region, and their far ends
+// pass the update on. The trunks of a region pair share a link, which would otherwise carry each update once per trunk.
+void LinkStateDatabase::select_first_hops(NodeIndex root, const RegionSet& redundant_regions, NodeSet& hops) const {
+  hops = members_[root].successors;
+  const DirectoryEntry& origin = directory_.nodes[root];
+  const auto get_score = [&](size_t node) { return combine_hashes(origin.id, directory_.nodes[node].id); };
+  // The two relays with the highest scores in each region.
+  gateways_.assign(directory_.region_names.size(), {kNoNode, kNoNode});
+  visit_nodes(hops, [&](size_t node) {
+    auto candidate = static_cast<NodeIndex>(node);
+    for (NodeIndex& gateway : gateways_[directory_.nodes[node].region]) {
+      if (gateway == kNoNode) return void(gateway = candidate);
+      if (get_score(candidate) > get_score(gateway)) std::swap(gateway, candidate);
+    }
+  });
+  visit_nodes(members_[root].successors, [&](size_t node) {
+    const RegionSlot region = directory_.nodes[node].region;
+    if (region == origin.region || region == 0) return;
+    const auto is_parent = [&](NodeIndex gateway) {
+      return gateway != kNoNode && gateway != node && members_[gateway].successors[node];
+    };
+    const auto [first, second] = gateways_[region];
+    if (is_parent(first) && (!redundant_regions[region] || is_parent(second))) hops.reset(node);
+  });
+}
+
 bool LinkStateDatabase::list_children(RelayId origin, const RegionSet& redundant_regions,
                                       std::vector<RelayId>& children) const {
   children.clear();
   const NodeIndex root = directory_.find_node(origin);
   if (root == kNoNode) return false;
-  visited_ = level_.reset().set(root);
+  select_first_hops(root, redundant_regions, level_);
+  if (root == kSelf) {
+    visit_nodes(level_, [&](size_t child) { children.push_back(directory_.nodes[child].id); });
+    return true;
+  }
+  (visited_ = level_).set(root);
   while (!level_[kSelf]) {
     advance_level(level_, visited_, scratch_);
     if (level_.none()) return false;

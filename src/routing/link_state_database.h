@@ -59,6 +59,7 @@ class LinkStateDatabase {
   void replace_advert(NodeIndex node, std::shared_ptr<const Advert> advert);
   // Replaces level with the successors of its nodes that are not in visited, and adds them to visited.
   void advance_level(NodeSet& level, NodeSet& visited, NodeSet& scratch) const;
+  void select_first_hops(NodeIndex root, const RegionSet& redundant_regions, NodeSet& hops) const;
   NodeSet find_reachable(NodeSet first_hops) const;
   void remove_expired_members(Instant now);
   void rebuild_directory();
@@ -75,6 +76,7 @@ class LinkStateDatabase {
   mutable NodeSet level_;
   mutable NodeSet visited_;
   mutable NodeSet scratch_;
+  mutable std::vector<std::array<NodeIndex, 2>> gateways_;
 };
 
 }  // namespace wovenline

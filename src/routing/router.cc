@@ -125,8 +125,11 @@ class Router::Implementation {
     const std::optional<Publication> publication = advertiser_.publish_advert(now);
     if (!publication) return;
     database_.store_advert(now, publication->advert);
+    database_.list_children(self_, publication->kind == UpdateKind::kUrgent ? RegionSet().set() : RegionSet(),
+                            children_);
     for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
       const bool needs_full_advert = std::exchange(neighbours_[neighbour].is_session_new, false);
+      if (!needs_full_advert && std::find(children_.begin(), children_.end(), neighbour) == children_.end()) continue;
       flooding_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
                                   publication->kind);
     }
