@@ -79,7 +79,7 @@ void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
 
 void AckTracker::schedule_prompt_ack(Instant now) { ack_time_ = std::min(ack_time_, now + prompt_delay_); }
 
-bool AckTracker::carries_media() const { return usual_silence_ < kMaxUsualSilence; }
+bool AckTracker::carries_media() const { return receives_media_ && usual_silence_ < kMaxUsualSilence; }
 
 void AckTracker::record_silence(Instant now) {
   const Duration silence = std::min(now - largest_arrival_time_, kMaxReportedSilence);
@@ -106,7 +106,8 @@ uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& wri
   lowest_reported_[ack_index_] = received_.get_end();
   unreported_count_ = 0;
   repeat_count_ = loss_fraction >= kRepeatLossFraction && repeat_count_ > 0 ? repeat_count_ - 1 : 0;
-  ack_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
+  ack_time_ = kNever;
+  repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
   schedule_silence_report(now);
   return write_ack_frame(writer, frame);
 }

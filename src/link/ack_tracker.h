@@ -20,8 +20,12 @@ class AckTracker {
   void record_datagram(Instant now, uint64_t number, uint8_t flags);
   void record_recovered_datagram(Instant now, uint64_t number);
 
-  // When an acknowledgement must be sent even without other traffic.
-  Instant get_ack_time() const { return std::min(ack_time_, silence_report_time_); }
+  void set_receives_media(bool receives_media) { receives_media_ = receives_media; }
+
+  // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
+  Instant get_ack_time(bool includes_redundant) const {
+    return includes_redundant ? std::min({ack_time_, repeat_time_, silence_report_time_}) : ack_time_;
+  }
   // Whether a datagram that is sent anyway should carry an acknowledgement.
   bool has_unreported_state(Instant now) const {
     return unreported_count_ > 0 || repeat_count_ > 0 || now < silence_report_end_time_;
@@ -45,6 +49,7 @@ class AckTracker {
   Duration prompt_delay_;
   Instant largest_arrival_time_;
   Instant ack_time_ = kNever;
+  Instant repeat_time_ = kNever;
   Instant last_gap_time_ = kDistantPast;
   // The mean time between arrivals, weighted by its length.
   Duration usual_silence_{};
@@ -57,6 +62,7 @@ class AckTracker {
   uint32_t unreported_count_ = 0;
   uint8_t ack_index_ = 0;
   uint8_t repeat_count_ = 0;
+  bool receives_media_ = true;
 };
 
 }  // namespace wovenline

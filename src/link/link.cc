@@ -55,6 +55,7 @@ class Link::Implementation {
     if (!will_receive) sender_.prefetch_key();
   }
 
+  AckTracker& get_acks() { return acks_; }
   LinkSender& get_sender() { return sender_; }
 
  private:
@@ -149,6 +150,8 @@ void Link::set_background(bool is_background) {
   implementation_->get_sender().get_liveness().set_background(is_background);
 }
 
+void Link::set_receives_media(bool receives_media) { implementation_->get_acks().set_receives_media(receives_media); }
+
 void Link::visit_unacknowledged(Instant now, const MessageVisitor& visitor) const {
   implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor);
 }
@@ -166,7 +169,7 @@ BottleneckSummary Link::get_bottleneck_summary() const {
 }
 
 void Link::set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary) {
-  implementation_->get_sender().get_controller().set_shared_summary(now, summary);
+  implementation_->get_sender().set_shared_summary(now, summary);
 }
 
 const NetworkPath& Link::get_path() const { return implementation_->get_sender().get_path(); }

@@ -104,6 +104,8 @@ class Link {
   void request_probe(Instant now);
   // A background link repeats unanswered probes slowly, so that thousands of them cannot sustain a congestion.
   void set_background(bool is_background);
+  // While this is false, a gap is reported once, since no deadline depends on its repair. The default is true.
+  void set_receives_media(bool receives_media);
 
   // Visits each media message that is unacknowledged, still in time and not handed over, so that the caller can send
   // it on another link too. This link keeps repairing it.

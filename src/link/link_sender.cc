@@ -22,6 +22,8 @@ constexpr Duration kPacingQuantum = 1ms;
 constexpr double kMaxUnverifiedLoss = 0.17;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr uint32_t kMaxOutageRepeatCount = 12;
+// A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
+constexpr Duration kMaxAudioGap = 40ms;
 // Long enough to average several video frames.
 constexpr Duration kRateInterval = 250ms;
 // The headers of a datagram, as a share of the chunks in a full one.
@@ -66,13 +68,27 @@ bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const Messa
     ++statistics_.shed_messages;
     return false;
   }
-  if (options.deferrable) {
+  if (options.deferrable || (!options.priority && can_wait_for_audio(now))) {
     flush_time_ =
         std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
   } else {
     request_flush(now);
   }
   return true;
+}
+
+void LinkSender::set_shared_summary(Instant now, const BottleneckSummary& summary) {
+  shares_bottleneck_ = summary.has_bottleneck;
+  controller_.set_shared_summary(now, summary);
+}
+
+bool LinkSender::is_trunk_behind_bottleneck() const {
+  return is_trunk_ && (shares_bottleneck_ || controller_.get_capacity());
+}
+
+// A datagram of its own adds 60 bytes to a probe or an acknowledgement, which on a narrow link can exceed the audio.
+bool LinkSender::can_wait_for_audio(Instant time) const {
+  return time - last_media_time_ < kMaxAudioGap && is_trunk_behind_bottleneck();
 }
 
 // Batches leave at most once per batch_delay_, so the first message after a pause does not wait.
@@ -131,6 +147,7 @@ void LinkSender::update_repair_conditions() {
     conditions.is_audio_constrained = budget_pacer_.is_active() && !conditions.is_audio_cheap;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
   }
+  conditions.allows_control_copies = !is_trunk_behind_bottleneck();
   policy_.set_conditions(conditions);
 }
 
@@ -238,9 +255,11 @@ void LinkSender::run_probe_timers(Instant now) {
   }
 }
 
-// A policer would drop an acknowledgement that closely follows a datagram, or the datagram that follows it.
 Instant LinkSender::get_ack_time() const {
-  const Instant ack_time = acks_.get_ack_time();
+  Instant ack_time = acks_.get_ack_time(!is_trunk_behind_bottleneck());
+  if (ack_time == kNever) return kNever;
+  if (can_wait_for_audio(ack_time)) ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
+  // A policer would drop an acknowledgement that closely follows a datagram, or the datagram that follows it.
   if (!pacer_.is_active() || !controller_.is_policed()) return ack_time;
   return std::clamp(pacer_.get_ready_time(), ack_time, ack_time + kMaxAckDelay);
 }

@@ -22,6 +22,7 @@ class LinkSender {
   Instant get_next_timeout() const;
 
   void set_path(Instant now, const NetworkPath& path);
+  void set_shared_summary(Instant now, const BottleneckSummary& summary);
   const NetworkPath& get_path() const { return path_; }
   LinkStatistics get_statistics() const;
   SendQueue& get_queue() { return queue_; }
@@ -49,6 +50,8 @@ class LinkSender {
   size_t get_max_datagram_size() const;
   size_t get_paced_datagram_size() const;
   bool is_splitting_preferred() const;
+  bool is_trunk_behind_bottleneck() const;
+  bool can_wait_for_audio(Instant time) const;
   void request_flush(Instant now);
   void apply_feedback(Instant now);
   void update_repair_conditions();
@@ -78,6 +81,8 @@ class LinkSender {
   LinkTuning tuning_;
   Duration batch_delay_;
   bool is_trunk_;
+  // Some trunk between the same regions has a bottleneck.
+  bool shares_bottleneck_ = false;
   Instant last_media_time_ = kDistantPast;
   ConnectionId remote_id_;
   NetworkPath path_;

@@ -79,6 +79,7 @@ uint8_t RepairPolicy::count_similar_hops(uint8_t hops_ahead) const {
 
 RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack,
                                                  uint8_t hops_ahead, bool is_retransmission, bool allows_parity) {
+  if (traffic_class == TrafficClass::kControl && !conditions_.allows_control_copies) return {};
   const Duration round = conditions_.round_duration;
   slack = std::max(slack - kSlackMargin - hops_ahead * kSlackMarginPerHop, 0us);
   if (!uses_retransmission_) slack = std::min(slack, round * 9 / 10);

@@ -20,6 +20,8 @@ struct RepairConditions {
   bool is_audio_cheap = false;
   // Audio fills much of a bottleneck, which has room for only the most valuable copies.
   bool is_audio_constrained = false;
+  // False behind a trunk's bottleneck, where the copies of probes and updates would displace audio.
+  bool allows_control_copies = true;
 
   // Shorter bursts are within the noise of the estimate under independent loss.
   bool needs_interleaving() const { return burst_duration > 2ms; }

@@ -52,6 +52,7 @@ void TrunkConnection::handle_packet(Packet& packet) {
   if (header.route.empty() || header.route[header.hop_index] != worker_.shared.config.self.id) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
+  if (header.stream != Stream::kRelay && !std::exchange(has_received_media_, true)) link_.set_receives_media(true);
   worker_.forwarder.route_from_trunk(packet);
 }
 
@@ -88,6 +89,7 @@ Instant TrunkConnection::run_maintenance() {
   if (get_suspect_duration() >= kRedialDelay || has_retired_key) {
     worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.redial_lane(key); });
   }
+  link_.set_receives_media(std::exchange(has_received_media_, false));
   report_measurement();
   const bool is_busy = worker_.now - overload_.get_last_media_time() < kIdleReportInterval;
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));

@@ -57,6 +57,8 @@ class TrunkConnection final : public Connection {
   OverloadDetector overload_;
   BottleneckSummary reported_summary_;
   bool sheds_audio_ = false;
+  // Since the last maintenance.
+  bool has_received_media_ = false;
 };
 
 }  // namespace wovenline

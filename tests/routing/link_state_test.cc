@@ -92,6 +92,51 @@ TEST(LinkStateDatabaseTest, SecondHandDeltasReproduceTheOriginAcrossVersionWrap)
   EXPECT_LT(second.find_advert(1)->header.version, 1000);
 }
 
+// The number of times that an update of relay 1 reaches each relay, and crosses from region r0 to r1.
+struct FloodCounts {
+  std::map<RelayId, int> receptions;
+  int crossing_count = 0;
+};
+
+FloodCounts flood_update(const std::function<bool(RelayId, RelayId)>& is_linked, const RegionSet& redundant_regions) {
+  const std::vector<RelayContact> contacts = make_contacts({4, 4});
+  FloodCounts counts;
+  for (const RelayContact& owner : contacts) {
+    LinkStateDatabase database(owner);
+    for (const RelayContact& origin : contacts) {
+      auto advert = std::make_shared<Advert>(Advert{{origin.id, 0, 1}, std::make_shared<const RelayContact>(origin)});
+      for (const RelayContact& other : contacts) {
+        if (other.id != origin.id) advert->set_link({other.id, is_linked(origin.id, other.id)}, 1);
+      }
+      database.store_advert({}, advert);
+    }
+    database.build_topology({}, std::make_shared<Advert>(*database.find_advert(owner.id)));
+    std::vector<RelayId> children;
+    EXPECT_TRUE(database.list_children(1, redundant_regions, children));
+    for (const RelayId child : children) {
+      ++counts.receptions[child];
+      counts.crossing_count += owner.region != contacts[child - 1].region ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
+TEST(LinkStateDatabaseTest, UpdateCrossesARegionPairOnceAndTwiceIfRedundant) {
+  const auto is_linked = [](RelayId, RelayId) { return true; };
+  const FloodCounts routine = flood_update(is_linked, {});
+  EXPECT_EQ(routine.crossing_count, 1);
+  EXPECT_EQ(routine.receptions, (std::map<RelayId, int>{{2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 1}, {7, 1}, {8, 1}}));
+  const FloodCounts urgent = flood_update(is_linked, RegionSet().set());
+  EXPECT_EQ(urgent.crossing_count, 2);
+  EXPECT_EQ(urgent.receptions.size(), 7);
+}
+
+TEST(LinkStateDatabaseTest, UpdateReachesRelaysThatTheirRegionCannotReach) {
+  const FloodCounts counts = flood_update([](RelayId first, RelayId second) { return first == 1 || second == 1; }, {});
+  EXPECT_EQ(counts.crossing_count, 4);
+  EXPECT_EQ(counts.receptions.size(), 7);
+}
+
 TEST(LinkStateDatabaseTest, TableOfRelaysIsBounded) {
   LinkStateDatabase database(kContacts[0]);
   for (RelayId relay = 2; relay < 2 * kMaxNodeCount; ++relay) database.add_member({}, {relay, "name", "region"}, false);

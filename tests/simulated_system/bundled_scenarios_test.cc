@@ -37,7 +37,9 @@ INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                          testing::Values("extra/extreme_loss", "extra/shared_policer", "extra/short_lossy_queue",
                                          "../tests/independent/reproductions/deep_queue"));
 
-INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario, testing::Values("extra/narrow_detour"));
+INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
+                         testing::Values("extra/narrow_detour",
+                                         "../tests/independent/reproductions/thin_link_many_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock"));
