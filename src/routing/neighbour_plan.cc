@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kMaxRegionDegree = 96;
 // The expected number of other regions that a region has trunks to.
 constexpr size_t kMaxPeerRegionCount = 64;
+// The expected trunks between two regions of a small mesh, besides those of the planes. They share one link, where each
+// costs 2 kbit/s when calm and ten times that under loss.
+constexpr size_t kMaxRegionPairTrunkCount = 36;
 
 using Region = std::vector<const PlanMember*>;
 
@@ -24,10 +27,10 @@ uint64_t hash_name(std::string_view name) {
   return hash;
 }
 
-// Keeps about max_degree of the pairs of each of count nodes. A change of count affects only the marginal pairs.
-bool is_pair_sampled(uint64_t first, uint64_t second, size_t count, size_t max_degree) {
-  if (count <= max_degree + 1) return true;
-  return combine_hashes(std::min(first, second), std::max(first, second)) < UINT64_MAX / count * max_degree;
+// Keeps about kept_count of count pairs. A change of count affects only the marginal pairs.
+bool is_pair_sampled(uint64_t first, uint64_t second, size_t count, size_t kept_count) {
+  if (count <= kept_count + 1) return true;
+  return combine_hashes(std::min(first, second), std::max(first, second)) < UINT64_MAX / count * kept_count;
 }
 
 // Rendezvous hashing among the relays of larger whose plane is congruent to that of member. With regions of equal size
@@ -85,18 +88,24 @@ std::vector<RelayId> plan_neighbours(std::span<const PlanMember> members, RelayI
   for (const PlanMember& member : members) regions[member.region].push_back(&member);
 
   std::vector<RelayId> neighbours;
+  const Region& own_region = regions.at(self->region);
+  const auto append_sample = [&](const Region& region, size_t count, size_t kept_count) {
+    for (const PlanMember* member : region) {
+      if (member->id != relay && is_pair_sampled(relay, member->id, count, kept_count))
+        neighbours.push_back(member->id);
+    }
+  };
   for (const auto& [name, region] : regions) {
-    if (name == self->region || members.size() <= kMaxFullMeshSize) {
-      for (const PlanMember* member : region) {
-        if (member->id != relay && is_pair_sampled(relay, member->id, region.size(), kMaxRegionDegree)) {
-          neighbours.push_back(member->id);
-        }
-      }
+    if (name == self->region) {
+      append_sample(region, region.size(), kMaxRegionDegree);
     } else if (is_pair_sampled(hash_name(name), hash_name(self->region), regions.size(), kMaxPeerRegionCount)) {
-      append_peers(*self, regions.at(self->region), region, neighbours);
+      append_peers(*self, own_region, region, neighbours);
+      if (members.size() <= kMaxSmallMeshSize)
+        append_sample(region, own_region.size() * region.size(), kMaxRegionPairTrunkCount);
     }
   }
   std::sort(neighbours.begin(), neighbours.end());
+  neighbours.erase(std::unique(neighbours.begin(), neighbours.end()), neighbours.end());
   return neighbours;
 }
 

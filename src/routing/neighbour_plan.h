@@ -10,8 +10,8 @@
 
 namespace wovenline {
 
-// Up to this many relays form a full mesh, which needs fewer trunks per relay than 40 regions in planes.
-inline constexpr size_t kMaxFullMeshSize = 32;
+// Up to this many relays also have trunks across planes, and still fewer per relay than 40 regions in planes.
+inline constexpr size_t kMaxSmallMeshSize = 32;
 
 // A relay's index within its region. Relays of equal plane in regions of similar size are neighbours.
 using Plane = uint16_t;

@@ -163,7 +163,7 @@ class Router::Implementation {
   // branch can afford a second parent.
   RegionSet list_endangered_regions(const AdvertUpdate& update) const {
     RegionSet regions;
-    if (database_.get_member_count() <= kMaxFullMeshSize) return regions.set();
+    if (database_.get_member_count() <= kMaxSmallMeshSize) return regions.set();
     for (const LinkAdvert& link : update.links) {
       if (link.has_failed_under_media()) regions.set(get_region(link.neighbour));
     }

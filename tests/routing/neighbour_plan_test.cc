@@ -28,6 +28,13 @@ size_t get_max_degree(const PairSet& pairs) {
 
 TEST(NeighbourPlanTest, SmallMeshIsAFullMesh) { EXPECT_EQ(plan_pairs(make_contacts({4, 4, 4, 4, 4})).size(), 20 * 19); }
 
+TEST(NeighbourPlanTest, LargeRegionsOfASmallMeshKeepTheirPlanesAndFewOtherTrunks) {
+  const PairSet pairs = plan_pairs(make_contacts({16, 16}));
+  for (RelayId relay = 1; relay <= 16; ++relay) EXPECT_TRUE(pairs.contains({relay, relay + 16}));
+  const size_t local_trunk_count = 16 * 15;
+  EXPECT_LE(pairs.size() / 2 - local_trunk_count, 64);
+}
+
 TEST(NeighbourPlanTest, EvenRegionsFormPlanes) {
   const PairSet pairs = plan_pairs(make_contacts(std::vector<size_t>(40, 8)));
   EXPECT_EQ(pairs.size(), 2 * 7360);
