@@ -36,6 +36,9 @@ constexpr double kMaxQuicklyAcceptedLoss = 0.22;
 // A link that sends less than this share of its usual rate has paused its video.
 constexpr double kMaxPausedShare = 0.5;
 
+// Jitter can deliver this much of a draining queue at once, which looks like the end of a host's stall.
+constexpr double kMinReleasedBytes = 5000;
+
 // Datagrams that are reordered at the onset of jitter count as lost.
 constexpr double kReorderedFraction = 0.02;
 constexpr double kMinLossFall = 0.03;
@@ -80,7 +83,8 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 }
 
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate) {
-  if (delay_.is_stall_end() && !has_excess_loss(signal_span_)) {
+  const bool is_release = delay_.is_stall_end() && (!has_queue_grown_ || span.delivered_bytes >= kMinReleasedBytes);
+  if (is_release && !has_excess_loss(signal_span_)) {
     is_confirmed_ = has_lossy_queue_ = false;
     return Outcome::kTransient;
   }
@@ -99,6 +103,16 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   test_span_ += span;
   check_lossy_queue(test_span_);
   return is_test_complete() ? evaluate_test(now, audio_rate) : Outcome::kPending;
+}
+
+void Backoff::record_queue_growth(Instant now, const DeliverySpan& span) {
+  // While this link sends little, the growth is other links' doing, and its throughput is not its share.
+  if (span.get_send_rate() < throughput_ * kMaxPausedShare) return;
+  is_confirmed_ = has_seen_queue_ = has_queue_grown_ = true;
+  if (span.get_throughput(context_.random_loss_fraction) >= get_capacity() * kMaxPacingGain) return;
+  min_capacity_ = throughput_ = {};
+  capacity_span_ = reference_span_ = span;
+  start_round(now, span);
 }
 
 DataRate Backoff::get_pacing_rate() const {
@@ -138,7 +152,7 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span) {
   if (!delay_.is_elevated() &&
       (has_seen_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= context_.random_loss_fraction)) {
     // A queue that empties at more than its throughput was a stalled host.
-    if (is_probable() && recent.get_send_rate() <= throughput_) return Outcome::kPending;
+    if (has_queue_grown_ || (is_probable() && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
     is_confirmed_ = has_lossy_queue_ = false;
     return Outcome::kTransient;
   }
@@ -203,6 +217,10 @@ bool Backoff::is_test_complete() const {
 }
 
 Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
+  // Loss that ignored the earlier rounds may respond to this one.
+  if (has_excess_loss(residual_span_) && get_loss_fall_score(residual_span_, test_span_) > kSupportingScore) {
+    reference_span_ = std::exchange(residual_span_, {});
+  }
   residual_span_ += test_span_;
   const bool has_queue = delay_.is_elevated();
   const double score = is_confirmed_ || context_.expects_bottleneck ? kSupportingScore : kConfirmingScore;

@@ -30,6 +30,8 @@ class Backoff {
     bool expects_bottleneck = false;
     // Severe loss has recently ended by itself.
     bool has_outages = false;
+    // The signal is that of a CollapseDetector.
+    bool is_collapse = false;
   };
 
   // signal_span holds the datagrams that raised the signal. delay and size_bias must outlive the backoff, which
@@ -40,6 +42,8 @@ class Backoff {
   // audio_rate is the audio that the link sends whatever the pacing rate.
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate);
 
+  // span holds the datagrams that arrived while the queue grew.
+  void record_queue_growth(Instant now, const DeliverySpan& span);
   // Evidence from outside the experiment shows a bottleneck.
   void confirm_bottleneck() { is_confirmed_ = true; }
 
@@ -54,6 +58,7 @@ class Backoff {
   bool is_congested() const { return is_congested_; }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
+  bool is_collapse() const { return context_.is_collapse; }
   bool has_seen_queue() const { return has_seen_queue_; }
   // The datagrams since the signal last responded to the rate.
   const DeliverySpan& get_residual_span() const { return residual_span_; }
@@ -80,6 +85,7 @@ class Backoff {
   bool is_confirmed_ = false;
   bool has_lossy_queue_ = false;
   bool has_seen_queue_ = false;
+  bool has_queue_grown_ = false;
   // The delivered rate at which more traffic was only dropped.
   std::optional<DataRate> saturation_rate_;
   DeliverySpan capacity_span_;

@@ -20,9 +20,13 @@ class CapacityProbe {
 
   DataRate get_rate() const { return rate_; }
   DataRate get_validated_rate() const { return validated_rate_; }
+  // The latest datagrams if they had more than the random loss, or null.
+  const DeliverySpan* get_lossy_span() const { return has_excess_loss_ ? &lossy_span_ : nullptr; }
   bool has_timed_out(Instant now) const;
 
  private:
+  void track_loss(const DeliverySpan& span, double random_loss_fraction);
+
   Instant start_time_;
   Instant update_time_;
   Instant progress_time_;
@@ -32,7 +36,10 @@ class CapacityProbe {
   double min_growth_;
   double max_growth_;
   bool is_congestion_suspected_ = false;
+  bool has_excess_loss_ = false;
+  int lossy_feedback_count_ = 0;
   DeliverySpan span_;
+  DeliverySpan lossy_span_;
 };
 
 }  // namespace wovenline

@@ -33,7 +33,12 @@ void CongestionController::Implementation::record_feedback(Instant now, const Li
   if (!span) return;
   if (is_trunk_) audio_.add_sample(*span);
   stall_.record_feedback(now, feedback);
+  const DeliverySpan raw_span = *span;
   span = signals_.add_sample(now, feedback, *span, std::max(usual_rate_, capacity_.value_or(DataRate())), is_resuming_);
+  const bool had_backoff = backoff_.has_value();
+  check_overload(now, feedback.send_time, raw_span);
+  if (backoff_ && !had_backoff) return update_limits(now);
+  if (backoff_ && backoff_->is_collapse()) span = raw_span;
   // A burst of new audio is shed at its first loss.
   if (backoff_ && is_trunk_ && span->lost_count > 0) update_limits(now);
   if (backoff_)
@@ -55,6 +60,9 @@ void CongestionController::Implementation::record_feedback(Instant now, const Li
     const bool is_suspect = delay_.get_smoothed_queue_delay() > onset_delay || loss_.is_suspect();
     probe_->add_sample(now, feedback.send_time, *span, get_verified_loss(), is_suspect);
     capacity_ = std::max(*capacity_, probe_->get_validated_rate());
+    // A trunk endures loss for longer, so that trunks with less important traffic yield.
+    if (const DeliverySpan* lossy_span = probe_->get_lossy_span(); lossy_span != nullptr && !is_trunk_)
+      fail_probe(now, *lossy_span);
   }
 }
 

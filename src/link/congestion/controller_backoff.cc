@@ -21,13 +21,27 @@ void CongestionController::Implementation::handle_signal(Instant now, const Deli
   if (expects_bottleneck() || signals_.screen_signal(span, stall_.get_round_trip_time())) start_backoff(now, span);
 }
 
+void CongestionController::Implementation::check_overload(Instant now, Instant send_time, const DeliverySpan& span) {
+  growth_.add_sample(span, delay_);
+  if (const DeliverySpan* growth_span = growth_.get_span(); growth_span != nullptr && has_media()) {
+    if (!backoff_ && !probe_ && send_time > probe_end_time_) start_backoff(now, *growth_span);
+    if (backoff_) backoff_->record_queue_growth(now, *growth_span);
+  }
+  // The datagrams that were sent before the last backoff ended have had their effect.
+  if (backoff_ || send_time <= backoff_end_time_) return;
+  collapse_.add_sample(span, delay_.is_elevated() || is_resuming_);
+  if (collapse_.has_signal()) start_backoff(now, collapse_.get_span());
+}
+
 void CongestionController::Implementation::start_backoff(Instant now, const DeliverySpan& signal_span) {
   Backoff::Context context{.usual_rate = std::min(usual_rate_, capacity_.value_or(usual_rate_)),
                            .expects_bottleneck = expects_bottleneck(),
-                           .has_outages = loss_.has_outages()};
+                           .has_outages = loss_.has_outages(),
+                           .is_collapse = collapse_.has_signal()};
   // Untested loss may be the mild beginning of the policer that now shows itself.
   if (loss_.is_tested() || delay_.is_elevated() || capacity_) context.random_loss_fraction = get_verified_loss();
   backoff_.emplace(now, signal_span, delay_, signals_.get_size_bias(), context);
+  collapse_.restart_run();
   capacity_before_backoff_ = capacity_;
   cancel_probe();
   loss_.restart_run();
@@ -38,7 +52,8 @@ void CongestionController::Implementation::start_backoff(Instant now, const Deli
 bool CongestionController::Implementation::is_backoff_conclusive(Instant now, Backoff::Outcome outcome) const {
   if (backoff_->is_confirmed()) return true;
   if (outcome == Backoff::Outcome::kRelieved) {
-    return now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_ || shared_.has_bottleneck;
+    return backoff_->is_collapse() || now - suspicion_time_ < kSuspicionPeriod || capacity_before_backoff_ ||
+           shared_.has_bottleneck;
   }
   if (outcome == Backoff::Outcome::kIndependent) {
     return shared_.has_bottleneck && !capacity_before_backoff_ &&

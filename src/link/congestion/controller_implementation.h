@@ -5,7 +5,9 @@
 #include "common/random.h"
 #include "link/congestion/audio_guard.h"
 #include "link/congestion/capacity_probe.h"
+#include "link/congestion/collapse_detector.h"
 #include "link/congestion/congestion_controller.h"
+#include "link/congestion/queue_growth.h"
 #include "link/congestion/signal_monitor.h"
 #include "link/congestion/stall_detector.h"
 
@@ -72,6 +74,8 @@ class CongestionController::Implementation {
   // Tells congestion that the media alone would cause from a probe's own.
   bool is_capacity_fall(const DeliverySpan& signal_span) const;
   void handle_signal(Instant now, const DeliverySpan& span);
+  // Starts or corrects a backoff on evidence that cannot wait for a signal. span is not filtered for outages.
+  void check_overload(Instant now, Instant send_time, const DeliverySpan& span);
   void start_backoff(Instant now, const DeliverySpan& signal_span);
   bool is_backoff_conclusive(Instant now, Backoff::Outcome outcome) const;
   void continue_backoff(Instant now, Backoff::Outcome outcome);
@@ -100,6 +104,8 @@ class CongestionController::Implementation {
   SignalMonitor signals_;
   DelayMonitor& delay_ = signals_.get_delay();
   LossMonitor& loss_ = signals_.get_loss();
+  CollapseDetector collapse_;
+  QueueGrowth growth_;
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
