@@ -19,7 +19,7 @@ constexpr Duration kMuteTime = 70ms;
 constexpr Duration kUnreachableTime = 800ms;
 // That second counts from a send time, which on a long path is well before the silence. Maintenance takes up to 50 ms
 // of it.
-constexpr Duration kMaxStarvationAge = 950ms;
+constexpr Duration kMaxNewestPacketAge = 950ms;
 // A call that has not connected after this long has missed over 2% of the five seconds after its first.
 constexpr Duration kConnectTime = 1120ms;
 
@@ -187,7 +187,7 @@ class Client::Implementation final : private RelayListener {
 
   void update_status() {
     if (peer.get_silence_duration() >= (peer.has_heard_peer() ? kUnreachableTime : kConnectTime) ||
-        peer.get_starvation_age() >= kMaxStarvationAge) {
+        peer.get_newest_packet_age() >= kMaxNewestPacketAge) {
       reception_ = Reception::kUnreachable;
     } else {
       reception_ = receiver.get_monitor().is_audio_degraded(context.now) ? Reception::kDegraded : Reception::kGood;

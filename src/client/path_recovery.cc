@@ -97,7 +97,9 @@ bool PathRecovery::is_failure_lasting() const {
 // A peer that has not joined yet or is being shed is silent too, and a search would add to an overload
 // (journal/relay-search.md).
 bool PathRecovery::is_search_due() const {
-  if (!is_interrupted_ || interruption_duration_ < kSearchDelay) return false;
+  if (!is_interrupted_) return false;
+  if (peer_.has_heard_peer() && !attachments_.has_healthy_relay()) return true;
+  if (interruption_duration_ < kSearchDelay) return false;
   const Duration silence = peer_.get_silence_duration();
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return peer_.has_heard_peer() || silence > kFirstSearchDelay;

@@ -10,8 +10,6 @@ constexpr Duration kAudioSilenceTime = 200ms;
 constexpr Duration kReportSilenceTime = 450ms;
 // Less than any failover takes, so that the report of a new primary asks for the missing audio.
 constexpr Duration kAudioStallTime = 100ms;
-// Five more audio packets can be lost before a window of 5 s falls under 98%.
-constexpr Duration kStarvationDelay = 110ms;
 // A peer that mutes sends a report later than this after its last audio.
 constexpr Duration kMuteReportDelay = 45ms;
 // After the first contact, the peer's reports describe the earlier state for up to a round trip.
@@ -37,22 +35,23 @@ PeerTracker::PeerTracker(const CallContext& context)
     : context_(context), location_{.relays = context.ticket.peer_relays}, last_arrival_time_(context.now) {}
 
 bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival& arrival) {
+  // Video can take another route than audio and reports, so it says nothing about them.
+  if (is_video(header.stream)) return false;
   const Instant now = context_.now;
   if (!has_heard_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
   last_arrival_time_ = now;
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
-  starvation_time_ = std::max(starvation_time_ == kNever ? kDistantPast : starvation_time_,
-                              arrival.local_send_time + (is_late ? 0ms : kStarvationDelay));
-  if (is_video(header.stream)) return false;
+  newest_send_time_ = std::max(newest_send_time_, arrival.local_send_time);
   if (header.stream == Stream::kAudio) {
-    last_audio_time_ = now;
-    record_audio_sequence(header.epoch, header.sequence, !is_late);
+    record_audio_sequence(header.epoch, header.sequence, arrival.local_send_time);
+    audio_send_time_ = std::max(audio_send_time_, arrival.local_send_time);
+    if (!is_late) audio_window_.mark_received(header.sequence);
   }
   if (!header.route.empty() && !is_late)
     ingresses_.record_arrival(now, header.route.front(), arrival.local_send_time, header.stream == Stream::kReport);
   if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
   report_ = *arrival.report;
-  record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], false);
+  record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   unheard_since_ = report_.peer_silent ? std::min(unheard_since_, now) : kNever;
   report_epoch_ = header.epoch;
   report_send_time_ = arrival.send_time;
@@ -62,10 +61,11 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   return true;
 }
 
-void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, bool is_received) {
+void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time) {
   if (std::exchange(audio_epoch_, epoch) != epoch) audio_window_ = {.newest_sequence = sequence};
-  if (audio_window_.advance_to(sequence)) audio_advance_time_ = context_.now;
-  if (is_received) audio_window_.mark_received(sequence);
+  if (!audio_window_.advance_to(sequence)) return;
+  audio_advance_time_ = context_.now;
+  audio_send_time_ = std::max(audio_send_time_, send_time);
 }
 
 void PeerTracker::record_location(const CallerLocation& location) {
@@ -101,7 +101,10 @@ bool PeerTracker::is_either_flow_lossy() const {
 
 bool PeerTracker::is_call_settled() const { return last_arrival_time_ - first_arrival_time_ >= kSettlingTime; }
 
-bool PeerTracker::was_peer_sending_audio() const { return last_arrival_time_ - last_audio_time_ < kMuteReportDelay; }
+// Send times decide, because repair and detours reorder arrivals.
+bool PeerTracker::was_peer_sending_audio() const {
+  return audio_send_time_ != kDistantPast && report_local_send_time_ - audio_send_time_ < kMuteReportDelay;
+}
 
 bool PeerTracker::is_peer_silent() const {
   return get_silence_duration() > (was_peer_sending_audio() ? kAudioSilenceTime : kReportSilenceTime);

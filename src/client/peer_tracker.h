@@ -34,10 +34,10 @@ class PeerTracker {
   bool has_heard_peer() const { return first_arrival_time_ != kNever; }
   // Whether the peer has been heard for long enough that both callers have seen each other's reports.
   bool is_call_settled() const;
-  // Since the last packet, or since the client started.
+  // Since the last audio packet or report, or since the client started.
   Duration get_silence_duration() const { return context_.now - last_arrival_time_; }
-  // How long ago the peer may have sent the packet whose loss starved the call; negative before it is heard.
-  Duration get_starvation_age() const { return context_.now - starvation_time_; }
+  // How long ago the peer may have sent the newest audio packet or report that has arrived; zero before it is heard.
+  Duration get_newest_packet_age() const { return has_heard_peer() ? context_.now - newest_send_time_ : Duration{}; }
   // Whether the peer was sending audio when it was last heard.
   bool was_peer_sending_audio() const;
   bool is_peer_silent() const;
@@ -50,7 +50,7 @@ class PeerTracker {
   AttachmentList list_heard_ingress_relays() const;
 
  private:
-  void record_audio_sequence(uint32_t epoch, uint16_t sequence, bool is_received);
+  void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
   bool is_audio_lossy() const;
 
   const CallContext& context_;
@@ -64,8 +64,9 @@ class PeerTracker {
   Instant unheard_since_ = kNever;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
-  Instant starvation_time_ = kNever;
-  Instant last_audio_time_ = kDistantPast;
+  Instant newest_send_time_ = kDistantPast;
+  // When the peer sent its newest audio packet, or the first report that counted it.
+  Instant audio_send_time_ = kDistantPast;
   IngressTable ingresses_;
   std::optional<uint32_t> audio_epoch_;
   AudioWindow audio_window_;

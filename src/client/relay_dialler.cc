@@ -76,7 +76,7 @@ const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& pe
     const auto covers_region = [&](const auto& connection) {
       const bool is_dial_overdue = !is_attached && context_.now - connection->get_health_change_time() > kDialTimeout;
       const bool has_failed = connection->get_link() != nullptr ? !connection->is_healthy() : is_dial_overdue;
-      return connection->get_contact().region == contact.region && !has_failed;
+      return connection->get_contact().region == contact.region && !has_failed && connection->close_time == kNever;
     };
     const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
     return !is_attached_to(contact) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);

@@ -9,7 +9,7 @@ namespace wovenline {
 // The primary and two standbys.
 inline constexpr size_t kAttachmentCount = AttachmentList::kCapacity;
 // Room for replacements, for a search, and for connections that are being left.
-inline constexpr size_t kMaxConnectionCount = 9;
+inline constexpr size_t kMaxConnectionCount = 14;
 // The first is the primary.
 using OwnedConnections = std::vector<std::unique_ptr<RelayConnection>>;
 
