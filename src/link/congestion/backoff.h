@@ -62,6 +62,8 @@ class Backoff {
   bool has_seen_queue() const { return has_seen_queue_; }
   // The datagrams since the signal last responded to the rate.
   const DeliverySpan& get_residual_span() const { return residual_span_; }
+  // The datagrams with which they are compared.
+  const DeliverySpan& get_reference_span() const { return reference_span_; }
 
  private:
   void start_round(Instant now, const DeliverySpan& signal_span);

@@ -1,6 +1,8 @@
 // docs/congestion.md describes the states and thresholds.
 #include "link/congestion/congestion_controller.h"
 
+#include <cmath>
+
 #include "common/prefetch.h"
 #include "link/congestion/controller_implementation.h"
 
@@ -20,6 +22,10 @@ constexpr Duration kFormerRateMemory = 60s;
 constexpr Duration kPolicerMemory = 60s;
 // Of the usual rate. A backlog this small may leave at once.
 constexpr Duration kResumedBacklog = 20ms;
+// The usual rate lags behind a load that has just begun, and omits the copies that waiting calls for. A backlog would
+// stand at that rate, so it doubles this often: after the feedback of a usual round trip.
+constexpr Duration kResumeDoublingTime = 200ms;
+constexpr double kMaxResumeDoublingCount = 10;
 
 // One key frame, but between 30 and 120 ms of the capacity.
 double get_tolerated_backlog(DataRate capacity) {
@@ -75,8 +81,21 @@ void CongestionController::Implementation::update_state(Instant now, size_t queu
   stall_duration_ = stall_.get_stall_duration(now, delay_.get_jitter_margin());
   // A backoff expects late acknowledgements while the queue drains, and measures with the rate it has set.
   is_stalled_ = stall_duration_ > (backoff_ && !backoff_->has_long_queue() ? kLongStall : 0us);
-  is_resuming_ = is_stalled_ ? is_resuming_ || stall_.is_lagging()
-                             : is_resuming_ && queued_bytes > usual_rate_.get_bytes_in(kResumedBacklog);
+  update_resumption(now);
+}
+
+void CongestionController::Implementation::update_resumption(Instant now) {
+  if (is_stalled_ && stall_.is_lagging()) return start_resumption(now);
+  if (!is_resuming_ || is_stalled_) return;
+  is_resuming_ = queued_bytes_ > usual_rate_.get_bytes_in(kResumedBacklog);
+  const double doubling_count = to_seconds(now - resume_time_) / to_seconds(kResumeDoublingTime);
+  resume_gain_ = std::exp2(std::min(doubling_count, kMaxResumeDoublingCount));
+}
+
+void CongestionController::Implementation::start_resumption(Instant now) {
+  is_resuming_ = true;
+  resume_time_ = now;
+  resume_gain_ = 1;
 }
 
 Duration CongestionController::Implementation::get_transmission_allowance() const {

@@ -17,8 +17,8 @@ bool CongestionController::Implementation::is_capacity_fall(const DeliverySpan& 
 void CongestionController::Implementation::handle_signal(Instant now, const DeliverySpan& span) {
   if (probe_) return is_capacity_fall(span) ? start_backoff(now, span) : fail_probe(now, span);
   // Without media there is no rate to lower, so a test would take any queue for a longer path.
-  if (!has_media()) return signals_.discard_signal();
-  if (expects_bottleneck() || signals_.screen_signal(span, stall_.get_round_trip_time())) start_backoff(now, span);
+  if (!has_media() || signals_.is_outdated(span, get_carried_cost())) return signals_.discard_signal();
+  if (expects_bottleneck() || signals_.screen_signal(now, span, stall_.get_round_trip_time())) start_backoff(now, span);
 }
 
 void CongestionController::Implementation::check_overload(Instant now, Instant send_time, const DeliverySpan& span) {
@@ -86,11 +86,15 @@ void CongestionController::Implementation::continue_backoff(Instant now, Backoff
     if (is_conclusive && !backoff_->has_seen_queue())
       loss_.bound_random_loss(backoff_->get_residual_span().get_loss_fraction());
   } else if (outcome == Backoff::Outcome::kIndependent) {
-    loss_.accept_as_random(backoff_->get_residual_span(), /*is_tested=*/true);
+    // Without a bottleneck, the loss before the test is random too, and the test alone is a small sample.
+    DeliverySpan random_span = backoff_->get_residual_span();
+    if (!capacity_ && !backoff_->has_seen_queue()) random_span += backoff_->get_reference_span();
+    loss_.accept_as_random(random_span, /*is_tested=*/true);
     if (delay_.is_elevated()) delay_.raise_base_delay();
   }
   backoff_.reset();
-  is_resuming_ = outcome != Backoff::Outcome::kIndependent;
+  is_resuming_ = false;
+  if (outcome != Backoff::Outcome::kIndependent) start_resumption(now);
   delay_.restart_period();
   backoff_end_time_ = now;
   failed_probe_count_ = 0;

@@ -87,6 +87,9 @@ class CongestionController::Implementation {
   void end_probe(Instant now);
   void update_probing(Instant now);
   void update_rates(Instant now);
+  // After a pause, video resumes at a rate that rises until its backlog has drained.
+  void start_resumption(Instant now);
+  void update_resumption(Instant now);
   // A trunk that takes over flows from another must not find their bottleneck by overloading it.
   void adopt_shared_bottleneck(Instant now);
   // Another trunk's backoff has not ended the congestion, so this one may have accepted its loss as random.
@@ -120,6 +123,8 @@ class CongestionController::Implementation {
   std::optional<CapacityProbe> probe_;
 
   Duration stall_duration_{};
+  Instant resume_time_ = kDistantPast;
+  double resume_gain_ = 1;
   Duration probe_start_queue_delay_{};
   DataRate smoothing_rate_;
   DataRate usual_rate_;

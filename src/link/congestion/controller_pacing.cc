@@ -16,7 +16,7 @@ std::optional<DataRate> CongestionController::Implementation::get_pacing_rate() 
   if (capacity_)
     return std::max({*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate(), get_copy_allowance()});
   if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-  if (is_resuming_) return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+  if (is_resuming_) return (usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime)) * resume_gain_;
   return std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 #include "link/congestion/signal_monitor.h"
 
 #include <cmath>
+#include <utility>
 
 namespace wovenline {
 namespace {
@@ -11,9 +12,19 @@ constexpr double kMinTestedDatagramRate = 2000;
 constexpr int kObservedRoundTripCount = 2;
 constexpr Duration kMinObservationTime = 250ms;
 constexpr double kSevereLossMargin = 0.7;  // 1.5 standard deviations of one datagram's loss.
+// A signal selects the worst run of datagrams, in which 15% of random loss often measures 28%. Loss within this margin
+// (2.5 standard deviations of one datagram's loss) above kMaxUntestedLoss is observed further, up to this count.
+constexpr double kUntestedLossMargin = 1.1;
+constexpr double kMaxObservedDatagramCount = 250;
+// A run that is this long and was sent at less than this share of the present load predates that load.
+constexpr Duration kMinOutdatedDuration = 1s;
+constexpr double kMaxOutdatedShare = 0.5;
 // In standard deviations: the size bias that marks loss as a bottleneck's, and that is a signal without any other.
 constexpr double kMinOverflowScore = 3;
 constexpr double kMinSignalScore = 4.3;
+// Without a rise of the loss beyond this ratio, size bias must occur twice within this time.
+constexpr double kMaxSteadyLossRatio = 1.6;
+constexpr Duration kSizeBiasMemory = 10s;
 
 }  // namespace
 
@@ -47,8 +58,25 @@ const DeliverySpan* SignalMonitor::get_signal_span(bool is_probing) const {
   return size_bias_.get_score() > min_score ? &size_bias_.get_recent_span() : nullptr;
 }
 
-bool SignalMonitor::screen_signal(const DeliverySpan& span, Duration round_trip_time) {
+bool SignalMonitor::is_outdated(const DeliverySpan& span, DataRate carried_rate) const {
+  return !delay_.has_signal() && span.send_duration > kMinOutdatedDuration &&
+         span.get_send_rate() < carried_rate * kMaxOutdatedShare;
+}
+
+// Steady random loss is tested at every acknowledgement, and reaches kMinSignalScore about once in 10 hours. A
+// bottleneck reaches it again on new datagrams.
+bool SignalMonitor::is_size_bias_repeated(Instant now) {
+  if (now - std::exchange(size_bias_time_, now) < kSizeBiasMemory) return true;
+  size_bias_ = {};
+  return false;
+}
+
+bool SignalMonitor::screen_signal(Instant now, const DeliverySpan& span, Duration round_trip_time) {
   if (delay_.is_elevated()) return true;
+  if (!loss_.has_signal() && span.get_loss_fraction() < loss_.get_verified_loss_fraction() * kMaxSteadyLossRatio &&
+      !is_size_bias_repeated(now)) {
+    return false;
+  }
   // The mean loss of recurring outages could not respond to a test.
   if (2 * span.filtered_count > span.feedback_count) {
     loss_.accept_as_random(span, /*is_tested=*/true);
@@ -60,7 +88,10 @@ bool SignalMonitor::screen_signal(const DeliverySpan& span, Duration round_trip_
   if (!is_thin || is_severe || has_size_bias()) return true;
   // Repair raises the rate, which turns a policer's loss severe and leaves random loss as it is.
   if (span.send_duration < kObservedRoundTripCount * round_trip_time + kMinObservationTime) return false;
-  if (span.get_loss_fraction() > kMaxUntestedLoss) return true;
+  if (const double excess_loss = span.get_loss_fraction() - kMaxUntestedLoss; excess_loss > 0) {
+    return excess_loss > kUntestedLossMargin / std::sqrt(span.get_datagram_count()) ||
+           span.get_datagram_count() >= kMaxObservedDatagramCount;
+  }
   loss_.accept_as_random(span, /*is_tested=*/false);
   return false;
 }

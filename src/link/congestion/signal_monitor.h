@@ -26,9 +26,11 @@ class SignalMonitor {
 
   // The datagrams that show congestion, or null.
   const DeliverySpan* get_signal_span(bool is_probing) const;
+  // Whether span mostly covers a time before the link carried carried_rate, and so cannot measure its throughput.
+  bool is_outdated(const DeliverySpan& span, DataRate carried_rate) const;
   // Whether the signal of span calls for a backoff on a link without a known bottleneck. If not, its loss is observed
   // further or accepted as random.
-  bool screen_signal(const DeliverySpan& span, Duration round_trip_time);
+  bool screen_signal(Instant now, const DeliverySpan& span, Duration round_trip_time);
   void discard_signal();
   // For datagrams that were sent at a rate which is already known to be too high.
   void discard_loss_signal();
@@ -39,6 +41,7 @@ class SignalMonitor {
 
  private:
   bool has_size_bias() const;
+  bool is_size_bias_repeated(Instant now);
 
   bool is_trunk_;
   SpanBuilder spans_;
@@ -46,6 +49,8 @@ class SignalMonitor {
   LossMonitor loss_;
   OutageFilter outages_;
   SizeBias size_bias_;
+  // Of the last signal that had no other evidence.
+  Instant size_bias_time_ = kDistantPast;
   QueueLengthEstimator queue_length_;
   Tolerance tolerance_ = get_unlimited_tolerance(0);
 };

@@ -1,0 +1,30 @@
+// Random loss and stalled hosts must not be taken for congestion or failure; see journal/false-signals.md.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+TEST(LinkRegression, SingleCallOnALossyTrunkMissesAlmostNoVideo) {
+  constexpr int kSeedCount = 200;
+  int64_t missed_count = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + R"(
+duration_s = 14
+warmup_s = 1
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30, loss_percent = 18 }]
+calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 8, video_kbit_s = [500], access = { delay_ms = 1 } }]
+)",
+                                             "test.toml");
+    const auto video = Simulation(scenario, 1).finish_run()["video0"];
+    missed_count += video["offered"].get<int64_t>() - video["delivered"].get<int64_t>();
+  }
+  // Of about 100,000 packets. One false backoff costs 5 to 20.
+  EXPECT_LE(missed_count, 50);
+}
+
+}  // namespace
+}  // namespace wovenline
