@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/client_types.h"
-#include "link/clock/caller_clock.h"
+#include "link/clock/call_clock.h"
 #include "wire/access_messages.h"
 
 namespace wovenline {
@@ -20,7 +20,7 @@ struct CallContext {
   EntropySource& entropy;
   Random random;
   Instant now;
-  CallerClock clock;
+  CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;
 };

@@ -20,14 +20,11 @@ FlowReceiver::FlowReceiver(CallContext& context)
       history_start_time_(context.now),
       monitor_(context.now) {}
 
-std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
-  const PacketHeader& header = packet.header;
-  const std::optional<TimeBounds> arrival_time = context_.clock.get_bounds(context_.now);
-  const std::optional<TimeBounds> history_start = context_.clock.get_bounds(history_start_time_);
-  if (!arrival_time || !history_start || header.stream > Stream::kReport || packet.body.size() <= kSealTagSize) {
-    return std::nullopt;
-  }
-  PacketArrival arrival{expand_send_time(header.send_time_ms, arrival_time->latest)};
+std::optional<PacketArrival> FlowReceiver::open_packet(const Packet& packet, TimeScaleId scale) {
+  const std::optional<TimeBounds> arrival_time = context_.clock.get_bounds(scale, context_.now);
+  const std::optional<TimeBounds> history_start = context_.clock.get_bounds(scale, history_start_time_);
+  if (!arrival_time || !history_start) return std::nullopt;
+  PacketArrival arrival{scale, expand_send_time(packet.header.send_time_ms, arrival_time->latest)};
   // A send time after the latest arrival means that the two callers disagree on mesh time, so nothing is proven.
   if (arrival.send_time > arrival_time->latest || arrival.send_time <= history_start->latest ||
       arrival.send_time < arrival_time->earliest - kMaxArrivalAge) {
@@ -35,20 +32,37 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
   }
   arrival.local_send_time = context_.now - (arrival_time->latest - arrival.send_time);
   opened_payload_.resize(packet.body.size() - kSealTagSize);
-  if (!cipher_.open_payload(header, arrival.send_time, packet.body, opened_payload_)) return std::nullopt;
+  if (!cipher_.open_payload(packet.header, arrival.send_time, packet.body, opened_payload_, scale)) return std::nullopt;
+  return arrival;
+}
 
+std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
+  if (packet.header.stream > Stream::kReport || packet.body.size() <= kSealTagSize) return std::nullopt;
+  for (const TimeScaleId scale : context_.clock.list_scales()) {
+    if (std::optional<PacketArrival> arrival = open_packet(packet, scale)) {
+      accept_opened_packet(packet.header, *arrival);
+      return arrival;
+    }
+  }
+  return std::nullopt;
+}
+
+void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArrival& arrival) {
   Epoch& epoch = find_or_add_epoch(header.epoch);
   epoch.last_receive_time = context_.now;
   if (!epoch.filters[static_cast<size_t>(header.stream)].accept_packet(header.sequence, arrival.send_time)) {
     ++duplicate_packets_;
-    return arrival;
+    return;
   }
   const bool is_current_epoch = &epoch == &epochs_.back();
+  if (is_current_epoch) context_.clock.record_peer_scale(context_.now, arrival.time_scale);
   // Whatever is missing before this packet was sent no later, so its deadline is no later either.
   if (header.stream != Stream::kReport) {
     if (is_current_epoch)
       monitor_.record_sent(context_.now, arrival.local_send_time, get_stream_layer(header.stream), header.sequence);
-    queue_opened_packet(header, arrival.send_time);
+    queue_opened_packet(header, arrival);
+  } else if (const std::optional<ClockOffer> offer = decode_clock_offer(opened_payload_)) {
+    if (is_current_epoch) context_.clock.receive_offer(context_.now, *offer);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     if (const uint8_t uptime = arrival.report->uptime.value_or(UINT8_MAX); uptime < UINT8_MAX) {
       monitor_.record_peer_start(arrival.local_send_time - uptime * kUptimeUnit);
@@ -58,7 +72,6 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
                            arrival.report->last_sequences[to_index(layer)]);
     }
   }
-  return arrival;
 }
 
 FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
@@ -73,7 +86,7 @@ FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
   return epochs_.emplace_back(Epoch{.id = id});
 }
 
-void FlowReceiver::queue_opened_packet(const PacketHeader& header, MeshTime send_time) {
+void FlowReceiver::queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival) {
   if (queue_start_ == queue_end_) queue_start_ = queue_end_ = 0;
   if (queue_end_ == kMaxQueuedPackets) {
     queue_start_ = std::max(queue_start_, kMaxQueuedPackets / 2);
@@ -84,7 +97,8 @@ void FlowReceiver::queue_opened_packet(const PacketHeader& header, MeshTime send
   QueuedPacket& queued = queue_[queue_end_++];
   queued.layer = get_stream_layer(header.stream);
   queued.sequence = header.sequence;
-  queued.send_time = send_time;
+  queued.time_scale = arrival.time_scale;
+  queued.send_time = arrival.send_time;
   queued.route = header.route;
   std::swap(queued.payload, opened_payload_);
 }
@@ -92,7 +106,7 @@ void FlowReceiver::queue_opened_packet(const PacketHeader& header, MeshTime send
 std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
   while (queue_start_ < queue_end_) {
     const QueuedPacket& queued = queue_[queue_start_++];
-    const std::optional<TimeBounds> handoff_time = context_.clock.get_bounds(context_.now);
+    const std::optional<TimeBounds> handoff_time = context_.clock.get_bounds(queued.time_scale, context_.now);
     if (handoff_time && queued.send_time <= handoff_time->latest &&
         handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
       monitor_.record_delivered(context_.now, queued.layer, queued.sequence);

@@ -11,6 +11,7 @@ namespace wovenline {
 
 // An authentic and recent packet, whether or not it is a duplicate.
 struct PacketArrival {
+  TimeScaleId time_scale = kUnnamedTimeScale;
   MeshTime send_time;
   // The earliest that send_time can be on this caller's clock.
   Instant local_send_time;
@@ -37,13 +38,17 @@ class FlowReceiver {
   struct QueuedPacket {
     Layer layer = Layer::kAudio;
     uint16_t sequence = 0;
+    TimeScaleId time_scale = kUnnamedTimeScale;
     MeshTime send_time;
     Route route;
     ByteVector payload;
   };
 
+  // Fills opened_payload_. nullopt unless the packet is authentic, recent and stamped on scale.
+  std::optional<PacketArrival> open_packet(const Packet& packet, TimeScaleId scale);
+  void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
   Epoch& find_or_add_epoch(uint32_t id);
-  void queue_opened_packet(const PacketHeader& header, MeshTime send_time);
+  void queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival);
 
   CallContext& context_;
   FlowCipher cipher_;

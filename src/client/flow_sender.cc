@@ -48,6 +48,10 @@ void FlowSender::flush_pending() {
 void FlowSender::run_maintenance() {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return;
+  if (const std::optional<ClockOffer> offer = context_.clock.create_offer(context_.now, context_.random)) {
+    MessageBuffer buffer;
+    send_payload(Stream::kReport, encode_message(*offer, buffer));
+  }
   access_round_trip_time_ = primary->get_link()->get_statistics().min_round_trip_time;
   const std::pair primaries{primary->get_contact().id, peer_.get_primary_relay()};
   if (std::exchange(primaries_, primaries) != primaries) resend_audio_after_move();
@@ -78,10 +82,11 @@ void FlowSender::resend_audio_to_new_standbys() {
 
 bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload) {
   const RelayConnection* primary = attachments_.get_primary();
-  const std::optional<TimeBounds> bounds = context_.clock.get_bounds(offer_time);
-  if (primary == nullptr || !bounds) return false;
-  const MeshTime send_time = bounds->earliest;
-  if (send_time < newest_send_time_ - kMaxSendTimeRegression) {
+  const std::optional<SendStamp> stamp = context_.clock.create_stamp(context_.now, offer_time);
+  if (primary == nullptr || !stamp) return false;
+  const MeshTime send_time = stamp->time;
+  const bool has_new_scale = std::exchange(time_scale_, stamp->scale).value_or(stamp->scale) != stamp->scale;
+  if (has_new_scale || send_time < newest_send_time_ - kMaxSendTimeRegression) {
     epoch_ = context_.entropy.draw_integer();
     newest_send_time_ = send_time;
   }
@@ -99,7 +104,7 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
                             .alternates = recovery_.list_targets()};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
-  cipher_.seal_payload(header, send_time, payload, body);
+  cipher_.seal_payload(header, send_time, payload, body, stamp->scale);
 
   // The uplink's delay and the width of this caller's clock bound add up to one round trip.
   const RelayNotice& relay_state = primary->get_state();

@@ -45,6 +45,8 @@ class FlowSender {
   const PathRecovery& recovery_;
   FlowCipher cipher_;
   uint32_t epoch_;
+  // The scale of all send times in epoch_.
+  std::optional<TimeScaleId> time_scale_;
   MeshTime newest_send_time_;
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
   std::vector<PendingPacket> pending_;

@@ -88,10 +88,16 @@ void RelayConnection::handle_message(Bytes message) {
 void RelayConnection::handle_state(const RelayNotice& state) {
   if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
     const Duration clock_width = state.latest_time - state.earliest_time;
-    if (clock_width_ && clock_width - *clock_width_ > kMaxClockWidening) context_.clock.discard_samples();
+    const TimeScaleId scale = state.time_scale.value_or(kUnnamedTimeScale);
+    if (clock_width_ && scale == time_scale_ && clock_width - *clock_width_ > kMaxClockWidening)
+      context_.clock.discard_samples(scale);
     clock_width_ = clock_width;
-    context_.clock.add_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
-                              {state.earliest_time, state.latest_time}, context_.now);
+    time_scale_ = scale;
+    context_.clock.add_sample({scale,
+                               heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
+                               {state.earliest_time, state.latest_time},
+                               context_.now,
+                               primary_});
   }
   if (state.sequence > state_.sequence) state_ = state;
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();

@@ -96,6 +96,7 @@ class RelayConnection final : private MessageHandler {
   std::array<Instant, 8> heartbeat_times_{};
   // Of the last clock bounds that the relay sent on this link.
   std::optional<Duration> clock_width_;
+  TimeScaleId time_scale_ = kUnnamedTimeScale;
 };
 
 }  // namespace wovenline

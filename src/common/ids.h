@@ -16,6 +16,13 @@ inline constexpr RelayId kNoRelay = 0;
 // The random internal ID of one admission. It is unrelated to the call_id of the control API.
 using CallId = uint64_t;
 
+// Names the clock that a time was read from. Times on different scales cannot be compared.
+using TimeScaleId = uint32_t;
+// The scale of relays and callers of the first release, which state none.
+inline constexpr TimeScaleId kUnnamedTimeScale = 0;
+
+constexpr TimeScaleId to_time_scale_id(uint64_t random_bits) { return random_bits % UINT32_MAX + 1; }
+
 // 0 or 1, in the order of the admission request. A flow is named by its sending participant.
 using ParticipantIndex = uint8_t;
 

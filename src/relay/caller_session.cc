@@ -238,6 +238,7 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
     state.heartbeat_sequence = heartbeat_sequence;
     state.earliest_time = bounds.earliest;
     state.latest_time = bounds.latest;
+    if (heartbeat_sequence != 0) state.time_scale = worker_.clock->scale;
   }
   send_message(state);
 }

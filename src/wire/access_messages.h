@@ -61,10 +61,12 @@ struct RelayNotice {
   uint8_t route_length = 0;
   // True if the relay returns a caller's packets of Stream::kRelay. Empty from a relay of the first release.
   std::optional<bool> echoes_probes;
+  // Of earliest_time and latest_time. Empty from a relay of the first release, or if heartbeat_sequence is 0.
+  std::optional<TimeScaleId> time_scale;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, service, route_delay, route_length,
-                    echoes_probes);
+                    echoes_probes, time_scale);
   }
 };
 

@@ -13,19 +13,27 @@ AeadNonce build_nonce(const PacketHeader& header, MeshTime send_time) {
   return nonce;
 }
 
+// Empty for kUnnamedTimeScale, as in the first release.
+Bytes to_associated_data(const TimeScaleId& scale) {
+  return {reinterpret_cast<const uint8_t*>(&scale), scale == kUnnamedTimeScale ? 0 : sizeof scale};
+}
+
 }  // namespace
 
 FlowCipher::FlowCipher(const SecretKey& end_to_end_key, CallId call_id, ParticipantIndex sender)
     : aead_(derive_key(end_to_end_key, "wovenline flow key",
                        {std::bit_cast<std::array<uint8_t, sizeof call_id>>(call_id), Bytes(&sender, 1)})) {}
 
-void FlowCipher::seal_payload(const PacketHeader& header, MeshTime send_time, Bytes payload, MutableBytes body) const {
-  aead_.seal_bytes(build_nonce(header, send_time), {}, payload, body.first(payload.size()), body.last(kSealTagSize));
+void FlowCipher::seal_payload(const PacketHeader& header, MeshTime send_time, Bytes payload, MutableBytes body,
+                              TimeScaleId scale) const {
+  aead_.seal_bytes(build_nonce(header, send_time), to_associated_data(scale), payload, body.first(payload.size()),
+                   body.last(kSealTagSize));
 }
 
-bool FlowCipher::open_payload(const PacketHeader& header, MeshTime send_time, Bytes body, MutableBytes payload) const {
-  return aead_.open_bytes(build_nonce(header, send_time), {}, body.first(payload.size()), payload,
-                          body.last(kSealTagSize));
+bool FlowCipher::open_payload(const PacketHeader& header, MeshTime send_time, Bytes body, MutableBytes payload,
+                              TimeScaleId scale) const {
+  return aead_.open_bytes(build_nonce(header, send_time), to_associated_data(scale), body.first(payload.size()),
+                          payload, body.last(kSealTagSize));
 }
 
 }  // namespace wovenline

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "common/random.h"
 #include "link/clock/clock_probe.h"
@@ -123,6 +124,8 @@ class MeshClockTest : public testing::Test {
   Duration eastward_delay_ = 120ms;
   Duration westward_delay_ = 40ms;
   bool are_regions_connected_ = true;
+  // Pairs of node indexes, the lower first, that exchange no probes.
+  std::set<std::pair<size_t, size_t>> cut_links_;
 
  private:
   struct Probe {
@@ -140,6 +143,7 @@ class MeshClockTest : public testing::Test {
   void send_probe(size_t sender, size_t receiver) {
     const int distance = nodes_[receiver].region - nodes_[sender].region;
     if (sender == receiver || std::abs(distance) > (are_regions_connected_ ? 1 : 0)) return;
+    if (cut_links_.contains(std::minmax(sender, receiver))) return;
     Probe probe{sender, receiver};
     ByteWriter writer(probe.bytes);
     nodes_[sender].clock->write_probe(get_local_time(nodes_[sender]), receiver + 1, writer);

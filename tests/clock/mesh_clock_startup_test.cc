@@ -37,6 +37,41 @@ TEST_F(MeshClockTest, RegionRebootsWithWrongWallClocks) {
   }
 }
 
+TEST_F(MeshClockTest, TimeScaleIdIsSharedOnlyByRelaysThatHaveComparedClocks) {
+  const auto get_scale = [&](size_t index) { return nodes_[index].clock->get_time_scale(); };
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(10s);
+  const TimeScaleId scale = get_scale(0);
+  EXPECT_EQ(get_scale(1), scale);
+  EXPECT_EQ(get_scale(2), scale);
+  are_regions_connected_ = false;
+  restart_node(0, save_state(0));
+  for (size_t index : {1, 2}) reboot_node(index);
+  run_for(10s);
+  EXPECT_EQ(get_scale(0), scale);
+  EXPECT_NE(get_scale(1), scale);
+  EXPECT_EQ(get_scale(2), get_scale(1));
+  are_regions_connected_ = true;
+  run_for(3s);
+  for (size_t index : {0, 1, 2}) EXPECT_EQ(get_scale(index), scale);
+}
+
+TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
+  cut_links_ = {{0, 2}};
+  start_mesh({{0ms, 0ms}, {0ms}});
+  run_for(30s);
+  cut_links_ = {{0, 2}, {1, 2}};
+  nodes_[2].wall_error = 30ms;
+  reboot_node(2);
+  run_for(5s);
+  cut_links_ = {{1, 2}};
+  for (int step = 0; step < 300 && nodes_[2].clock->get_time_scale() != nodes_[0].clock->get_time_scale(); ++step)
+    run_for(10ms);
+  run_for(500ms);
+  cut_links_ = {};
+  run_for(30s, [&] { expect_true_time(); });
+}
+
 TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
   start_mesh({{0ms}, {0ms}});
   for (const auto& [eastward, westward] : {std::pair{330ms, 3ms}, {3ms, 330ms}, {40ms, 120ms}, {330ms, 330ms}}) {
@@ -215,7 +250,7 @@ TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
   const ByteVector state = MeshClock({.expects_neighbours = false}, save_time, MeshTime{kEpoch}).save_state(save_time);
   const auto is_restored = [&](const ByteVector& saved_state, Instant now) {
     const MeshClock clock({.expects_neighbours = false, .saved_state = saved_state}, now, MeshTime{});
-    return clock.get_reading(now).value().offset == kEpoch - 1h;
+    return clock.get_reading(now).value().get_bounds(Instant{}).get_midpoint() == MeshTime{kEpoch - 1h};
   };
   EXPECT_TRUE(is_restored(state, save_time + 9min));
   EXPECT_FALSE(is_restored(state, save_time + 11min));

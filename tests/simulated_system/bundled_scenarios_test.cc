@@ -42,7 +42,8 @@ INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
                                          "../tests/independent/reproductions/thin_link_many_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
-                         testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock"));
+                         testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock",
+                                         "extra/reboot_while_cut_off", "extra/calls_on_wide_clock"));
 
 TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {

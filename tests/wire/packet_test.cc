@@ -36,7 +36,7 @@ TEST(PacketTest, SendTimeExpandsAcrossTheWrapOfItsField) {
   EXPECT_EQ(expand_send_time(4, wrap_time - 100ms), wrap_time + 4ms);
 }
 
-TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceAndFullTime) {
+TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceFullTimeAndTimeScale) {
   const SecretKey key{3};
   const MeshTime send_time{500'000h};
   const ByteVector payload{1, 2, 3};
@@ -52,6 +52,10 @@ TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceAndFullTime) {
   EXPECT_FALSE(cipher.open_payload({.stream = Stream::kVideo0}, send_time, body, opened));
   EXPECT_FALSE(cipher.open_payload({.sequence = 1}, send_time, body, opened));
   EXPECT_FALSE(cipher.open_payload({}, send_time + 65'536ms, body, opened));
+  EXPECT_FALSE(cipher.open_payload({}, send_time, body, opened, 7));
+  cipher.seal_payload({}, send_time, payload, body, 7);
+  EXPECT_TRUE(cipher.open_payload({}, send_time, body, opened, 7));
+  EXPECT_FALSE(cipher.open_payload({}, send_time, body, opened, 8));
 }
 
 TEST(MessageCodecTest, LongestRelayListFitsAndEveryTruncationIsRefused) {

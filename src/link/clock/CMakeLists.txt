@@ -1,1 +1,1 @@
-wovenline_add_library(clock wovenline_common)
+wovenline_add_library(clock wovenline_wire)

@@ -11,7 +11,7 @@ constexpr Duration kMaxTransitionDistance = 2s;
 
 }  // namespace
 
-void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time) {
+void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time, bool is_holdover) {
   if (relay_time.earliest > relay_time.latest || !is_in_clock_range(relay_time.earliest.time_since_epoch()) ||
       !is_in_clock_range(relay_time.latest.time_since_epoch())) {
     return;
@@ -21,7 +21,8 @@ void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time,
   filter_.add_exchange({.request_time = request_time,
                         .remote_upper_bound = relay_time.latest.time_since_epoch(),
                         .remote_lower_bound = relay_time.earliest.time_since_epoch(),
-                        .reply_time = reply_time});
+                        .reply_time = reply_time},
+                       is_holdover);
   const std::optional<OffsetInterval> new_samples = filter_.get_interval(reply_time);
   if (!old_offset || !old_samples || !new_samples || old_samples->overlaps(*new_samples)) return;
   const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;

@@ -10,8 +10,9 @@ namespace wovenline {
 // Bounds mesh time on a caller from two-way timestamps, with no assumption that delays are symmetric.
 class CallerClock {
  public:
-  // A relay read relay_time after request_time and before reply_time. Samples may come from several relays.
-  void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time);
+  // A relay read relay_time after request_time and before reply_time. Samples may come from several relays. With
+  // is_holdover, the earlier samples do not expire.
+  void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time, bool is_holdover = false);
   // For when a relay has withdrawn the bounds that it reported earlier.
   void discard_samples() { filter_ = {}; }
 

@@ -52,10 +52,12 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   writer.write<uint16_t>(claim.generation);
   writer.write<uint8_t>(claim.support_percent);
   writer.write<uint16_t>(std::chrono::floor<AgeUnits>(std::min(claim.scale_age, kMaxScaleAge)).count());
-  if (!probe.baseline) return;
-  write_distance(writer, probe.baseline->window.min - claim.estimate);
-  write_distance(writer, probe.baseline->window.max - claim.estimate);
-  write_distance(writer, probe.baseline->error);
+  if (probe.baseline) {
+    write_distance(writer, probe.baseline->window.min - claim.estimate);
+    write_distance(writer, probe.baseline->window.max - claim.estimate);
+    write_distance(writer, probe.baseline->error);
+  }
+  writer.write<TimeScaleId>(claim.scale);
 }
 
 std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
@@ -80,6 +82,7 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
     const OffsetInterval distances{Duration{reader.read<int32_t>()}, Duration{reader.read<int32_t>()}};
     probe.baseline = {distances.shift_by(claim.estimate), Duration{reader.read<uint32_t>()}};
   }
+  if (reader.get_remaining_size() > 0) claim.scale = reader.read<TimeScaleId>();
   if (!reader.is_valid()) return std::nullopt;
   if (flags & kHasEcho) probe.echo = echo;
   if (flags & kHasClaim) probe.claim = claim;

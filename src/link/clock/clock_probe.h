@@ -4,12 +4,13 @@
 #include <optional>
 
 #include "common/bytes.h"
+#include "common/ids.h"
 #include "link/clock/offset_interval.h"
 
 namespace wovenline {
 
-// With a baseline; 42 bytes without.
-inline constexpr size_t kMaxClockProbeSize = 54;
+// With a baseline; 46 bytes without.
+inline constexpr size_t kMaxClockProbeSize = 58;
 // The largest scale_age that the format holds.
 inline constexpr Duration kMaxScaleAge = 100ms * UINT16_MAX;
 
@@ -30,6 +31,7 @@ struct ClockClaim {
   bool is_precise = false;
   // The relay's kernel reports that NTP keeps its wall clock synchronized.
   bool is_synchronized = false;
+  TimeScaleId scale = kUnnamedTimeScale;
 };
 
 // Where a relay saw a neighbour's estimate while that was precise, as offsets from the relay's own monotonic clock.

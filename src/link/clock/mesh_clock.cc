@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "common/random.h"
 #include "link/clock/clock_serialization.h"
 #include "link/clock/link_baselines.h"
 #include "link/clock/local_clock.h"
@@ -33,7 +34,8 @@ constexpr Duration kTransitionDuration = 2 * OffsetFilter::kWindow + 10s;
 constexpr Duration kMaxTransitionDistance = 2s;
 // The interval of an older state has grown by over 60 ms on each side, so the neighbours' baselines are more precise.
 constexpr Duration kMaxStateAge = 10min;
-constexpr uint8_t kStateVersion = 1;
+constexpr uint8_t kStateVersion = 2;
+constexpr uint8_t kFirstVersionWithScale = 2;
 
 bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<int16_t>(first - second) > 0; }
 
@@ -42,7 +44,10 @@ bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<i
 class MeshClock::Implementation {
  public:
   Implementation(const MeshClockConfig& config, Instant now, MeshTime wall_time)
-      : is_ready_(!config.expects_neighbours), local_(config.max_wall_clock_error, now, wall_time) {
+      : is_ready_(!config.expects_neighbours),
+        local_(config.max_wall_clock_error, now, wall_time),
+        max_wall_clock_error_(config.max_wall_clock_error),
+        scale_(to_time_scale_id(combine_hashes(now.time_since_epoch().count(), wall_time.time_since_epoch().count()))) {
     if (restore_state(now, config.saved_state)) follow_local_clock(local_.observe_wall_clock(now, wall_time, {}));
   }
 
@@ -64,7 +69,8 @@ class MeshClock::Implementation {
                                      .support_percent = support_percent_,
                                      .scale_age = get_scale_age(now),
                                      .is_precise = local_.is_precise() && !local_.has_lost_synchronization(),
-                                     .is_synchronized = local_.is_synchronized()});
+                                     .is_synchronized = local_.is_synchronized(),
+                                     .scale = scale_});
     if (const std::optional<NeighbourClaim> claim = neighbour.get_claim(now); !is_precise_on_local_scale(now, claim)) {
       probe.baseline = baselines_.find_baseline(now, id, claim ? claim->estimate_window.get_width() : 0us);
     }
@@ -92,8 +98,11 @@ class MeshClock::Implementation {
     if (tied_interval_) interval = interval.extend_to(*tied_interval_);
     if (now < transition_end_time_) interval = interval.extend_to(previous_interval_);
     interval = interval.widen_by(get_max_drift(kReadingLifetime));
-    return MeshClockReading{interval.min, interval.max, local_.get_estimate()};
+    const Duration offset = std::min(local_.get_estimate(), interval.min + 2 * max_wall_clock_error_);
+    return MeshClockReading{interval.min, interval.max, offset, get_time_scale()};
   }
+
+  TimeScaleId get_time_scale() const { return to_time_scale_id(combine_hashes(scale_, generation_)); }
 
   double get_forward_delay_share(RelayId neighbour) const {
     const auto entry = neighbours_.find(neighbour);
@@ -103,28 +112,32 @@ class MeshClock::Implementation {
   ByteVector save_state(Instant now) const {
     if (!is_ready_) return {};
     ByteVector state(sizeof kStateVersion + sizeof generation_ + sizeof(int64_t) + LocalClock::kStateSize +
-                     baselines_.get_state_size());
+                     baselines_.get_state_size() + sizeof scale_);
     ByteWriter writer(state);
     writer.write<uint8_t>(kStateVersion);
     writer.write<uint16_t>(generation_);
     write_duration(writer, get_scale_age(now));
     local_.write_state(writer);
     baselines_.write_state(writer);
+    writer.write<TimeScaleId>(scale_);
     return state;
   }
 
  private:
   bool restore_state(Instant now, Bytes state) {
     ByteReader reader(state);
-    if (reader.read<uint8_t>() != kStateVersion) return false;
+    const auto version = reader.read<uint8_t>();
+    if (version == 0 || version > kStateVersion) return false;
     const auto generation = reader.read<uint16_t>();
     const Duration scale_age = read_duration(reader);
     LocalClock local = local_;
     local.read_state(reader);
     LinkBaselines baselines;
     baselines.read_state(reader);
+    const TimeScaleId scale = version >= kFirstVersionWithScale ? reader.read<TimeScaleId>() : scale_;
     const Duration state_age = now - local.get_update_time();
     if (!reader.is_complete() || state_age < 0us || state_age > kMaxStateAge) return false;
+    scale_ = scale;
     generation_ = generation;
     if (scale_age > 0us) scale_start_time_ = local.get_update_time() - scale_age;
     has_checked_scale_ = scale_age > 0us;
@@ -155,14 +168,16 @@ class MeshClock::Implementation {
     local_.set_has_synchronized_neighbour(
         std::any_of(claims_.begin(), claims_.end(), [](const ClockClaim& claim) { return claim.is_synchronized; }));
     const Duration startup_duration = claims_.size() < neighbours_.size() ? kMaxStartupDuration : kMinStartupDuration;
-    if (running_duration_ >= startup_duration) is_ready_ = is_startup_complete_ = true;
+    if (running_duration_ >= startup_duration) is_ready_ = true;
 
     for (const NeighbourClaim& claim : claims_) local_.narrow_interval(claim);
     hold_vote();
     // Any baseline takes precedence over the assumption that the wall clock is correct.
+    // The first relay to answer may be a seed that never was a neighbour, so the wait starts again at a join.
+    const bool has_heard_neighbours = running_duration_ - join_duration_ >= startup_duration;
     for (const bool has_baseline : {true, false}) {
       for (const NeighbourClaim& claim : claims_) {
-        if (claim.has_baseline == has_baseline) local_.check_wall_clock(claim, is_startup_complete_);
+        if (claim.has_baseline == has_baseline) local_.check_wall_clock(claim, has_heard_neighbours);
       }
     }
     resolve_lasting_dispute(now);
@@ -190,14 +205,18 @@ class MeshClock::Implementation {
         join_generation(now, *claim);
       }
       if (claim->generation != generation_) continue;
+      if (claim->scale != kUnnamedTimeScale) scale_ = std::min(scale_, claim->scale);
       if (claim->scale_age > 0us) scale_start_time_ = std::min(scale_start_time_, now - claim->scale_age);
       claims_.push_back(*claim);
     }
   }
 
   void join_older_scale(const ClockClaim& claim) {
+    // Callers must not mix the samples of the two scales, even if the older one has no ID.
+    scale_ = claim.scale != kUnnamedTimeScale ? claim.scale : to_time_scale_id(combine_hashes(scale_, scale_));
     set_generation(claim.generation);
     local_.adopt_claim(claim, true);
+    join_duration_ = running_duration_;
     baselines_ = {};
     transition_end_time_ = kDistantPast;
     has_checked_scale_ = true;
@@ -301,10 +320,14 @@ class MeshClock::Implementation {
 
   Duration running_duration_{};
   bool is_ready_;
-  bool is_startup_complete_ = false;
+  // running_duration_ when an older scale was last joined.
+  Duration join_duration_{};
   // The time scale comes from a saved state or from an older neighbour, and not only from the wall clock.
   bool has_checked_scale_ = false;
   LocalClock local_;
+  const Duration max_wall_clock_error_;
+  // Unique to each start, until the lowest ID of relays with one scale age has replaced the others.
+  TimeScaleId scale_;
   // When a neighbour first confirmed the time scale, on any relay.
   Instant scale_start_time_ = kNever;
   uint16_t generation_ = 0;
@@ -335,6 +358,7 @@ bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes probe) {
 }
 void MeshClock::remove_neighbour(RelayId neighbour) { implementation_->remove_neighbour(neighbour); }
 std::optional<MeshClockReading> MeshClock::get_reading(Instant now) const { return implementation_->get_reading(now); }
+TimeScaleId MeshClock::get_time_scale() const { return implementation_->get_time_scale(); }
 double MeshClock::get_forward_delay_share(RelayId neighbour) const {
   return implementation_->get_forward_delay_share(neighbour);
 }

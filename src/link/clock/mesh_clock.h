@@ -27,8 +27,10 @@ struct MeshClockReading {
   // Mesh time minus local time lies between these.
   Duration min_offset{};
   Duration max_offset{};
-  // The best estimate, for scheduling only.
+  // For scheduling only. It is near min_offset in a wide interval, so that no packet is dropped for an age that it may
+  // not have.
   Duration offset{};
+  TimeScaleId scale = kUnnamedTimeScale;
 
   TimeBounds get_bounds(Instant now) const {
     return {MeshTime{now.time_since_epoch() + min_offset}, MeshTime{now.time_since_epoch() + max_offset}};
@@ -54,6 +56,8 @@ class MeshClock {
 
   // nullopt until the clock has been checked; the relay accepts no caller until then.
   std::optional<MeshClockReading> get_reading(Instant now) const;
+  // Relays that have compared their clocks converge on one ID. Each generation has its own.
+  TimeScaleId get_time_scale() const;
   // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
   double get_forward_delay_share(RelayId neighbour) const;
   // Empty until there is a reading.

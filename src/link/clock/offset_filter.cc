@@ -7,7 +7,7 @@ OffsetInterval OffsetFilter::Window::get_interval(Instant local_time) const {
   return {offset.min - 2 * get_max_drift(local_time - min_time), offset.max + 2 * get_max_drift(local_time - max_time)};
 }
 
-void OffsetFilter::add_exchange(const TimestampExchange& exchange) {
+void OffsetFilter::add_exchange(const TimestampExchange& exchange, bool is_holdover) {
   const Instant now = exchange.reply_time;
   const Window sample{.start_time = now,
                       .min_time = now,
@@ -17,6 +17,7 @@ void OffsetFilter::add_exchange(const TimestampExchange& exchange) {
   const OffsetInterval sample_interval = sample.get_interval(now);
   if (now < exchange.request_time || sample_interval.get_width() < 0us) return;
 
+  if (windows_ && is_holdover) windows_->front().start_time = now;
   if (!windows_ || now - windows_->front().start_time >= 2 * kWindow || !get_interval(now)->overlaps(sample_interval)) {
     windows_ = {sample, sample};
     return;

@@ -24,8 +24,9 @@ class OffsetFilter {
   // jitter and outlasts a standing queue.
   static constexpr Duration kWindow = 10s;
 
-  // An exchange that contradicts the earlier ones replaces them, since one of the clocks has been set.
-  void add_exchange(const TimestampExchange& exchange);
+  // An exchange that contradicts the earlier ones replaces them, since one of the clocks has been set. With
+  // is_holdover, the earlier ones do not expire.
+  void add_exchange(const TimestampExchange& exchange, bool is_holdover = false);
   // local_time may be before the exchanges. nullopt before the first one.
   std::optional<OffsetInterval> get_interval(Instant local_time) const;
 

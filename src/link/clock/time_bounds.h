@@ -9,6 +9,8 @@ struct TimeBounds {
   MeshTime earliest;
   MeshTime latest;
 
+  bool overlaps(const TimeBounds& other) const { return earliest <= other.latest && other.earliest <= latest; }
+  Duration get_width() const { return latest - earliest; }
   MeshTime get_midpoint() const { return earliest + (latest - earliest) / 2; }
 };
 

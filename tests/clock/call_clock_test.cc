@@ -1,0 +1,199 @@
+#include "link/clock/call_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/peer_report.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kEpoch = 500'000h;
+constexpr Duration kAccessDelay = 10ms;
+
+struct RelayClock {
+  TimeScaleId scale = kUnnamedTimeScale;
+  // The relay's bounds minus true time.
+  OffsetInterval error{-5ms, 5ms};
+};
+
+constexpr RelayClock kRunningRelay{20};
+constexpr RelayClock kRebootedRelay{10, {195ms, 205ms}};
+constexpr RelayClock kWideRelay{20, {-300ms, 300ms}};
+
+// Two callers whose clocks drift apart at the highest rate.
+class CallClockTest : public testing::Test {
+ protected:
+  struct Caller {
+    Duration origin{};
+    int64_t drift_ppm = 0;
+    // The first is the primary.
+    std::vector<RelayClock> relays;
+    CallClock clock;
+  };
+
+  static Instant get_local_time(const Caller& caller, Duration time) {
+    return Instant{caller.origin + time + time * caller.drift_ppm / 1'000'000};
+  }
+
+  // Every 100 ms, each caller samples its relays and sends one packet, with an offer if one is due.
+  void run_for(Duration duration) {
+    for (const Duration end_time = time_ + duration; time_ < end_time;) {
+      time_ += 100ms;
+      for (Caller& caller : callers_) sample_relays(caller);
+      const std::array stamps{create_stamp(0), create_stamp(1)};
+      for (size_t sender : {0, 1}) {
+        Caller& receiver = callers_[1 - sender];
+        if (!is_connected_ || !receiver.clock.list_scales().contains(stamps[sender].scale)) continue;
+        const Instant arrival_time = get_local_time(receiver, time_ + path_delay_);
+        receiver.clock.record_peer_scale(arrival_time, stamps[sender].scale);
+        if (const auto offer = callers_[sender].clock.create_offer(get_local_time(callers_[sender], time_), random_)) {
+          receiver.clock.receive_offer(arrival_time, *offer);
+          ++offer_count_;
+        }
+      }
+    }
+  }
+
+  void sample_relays(Caller& caller) const {
+    const MeshTime relay_time{kEpoch + time_ - kAccessDelay};
+    for (const RelayClock& relay : caller.relays) {
+      caller.clock.add_sample({relay.scale,
+                               get_local_time(caller, time_ - 2 * kAccessDelay),
+                               {relay_time + relay.error.min, relay_time + relay.error.max},
+                               get_local_time(caller, time_),
+                               &relay == caller.relays.data()});
+    }
+  }
+
+  SendStamp create_stamp(size_t sender) {
+    const Instant now = get_local_time(callers_[sender], time_);
+    return callers_[sender].clock.create_stamp(now, now).value();
+  }
+
+  // The age that the receiver proves for a packet of sender with no delay; nullopt if it cannot open the packet.
+  std::optional<Duration> get_proof_cost(size_t sender) {
+    const SendStamp stamp = create_stamp(sender);
+    const Caller& receiver = callers_[1 - sender];
+    if (!receiver.clock.list_scales().contains(stamp.scale)) return std::nullopt;
+    return receiver.clock.get_bounds(stamp.scale, get_local_time(receiver, time_)).value().latest - stamp.time;
+  }
+
+  void expect_proof_cost(Duration max_cost) {
+    for (size_t sender : {0, 1}) {
+      const std::optional<Duration> cost = get_proof_cost(sender);
+      ASSERT_TRUE(cost) << "sender " << sender;
+      EXPECT_TRUE(*cost >= 0us && *cost <= max_cost) << "sender " << sender << ": " << to_milliseconds(*cost) << " ms";
+    }
+  }
+
+  std::array<Caller, 2> callers_{Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+  Duration path_delay_ = 2 * kAccessDelay;
+  bool is_connected_ = true;
+  int offer_count_ = 0;
+
+ private:
+  Duration time_{};
+  Random random_{1};
+};
+
+TEST_F(CallClockTest, PreciseRelaysCauseNoOffer) {
+  run_for(30s);
+  expect_proof_cost(31ms);
+  EXPECT_EQ(offer_count_, 0);
+}
+
+TEST_F(CallClockTest, CallersWithNoCommonScaleOpenNoPacket) {
+  callers_[0].relays = {kRebootedRelay};
+  run_for(5s);
+  EXPECT_FALSE(get_proof_cost(0));
+  EXPECT_FALSE(get_proof_cost(1));
+}
+
+TEST_F(CallClockTest, CallerWithTwoScalesFollowsItsPeer) {
+  for (const auto& [primary, standby] : {std::pair{kRebootedRelay, kRunningRelay}, {kRunningRelay, kRebootedRelay}}) {
+    callers_[0].relays = {primary, standby};
+    callers_[1].relays = {standby};
+    run_for(10s);
+    expect_proof_cost(31ms);
+    EXPECT_EQ(create_stamp(0).scale, standby.scale);
+  }
+}
+
+TEST_F(CallClockTest, CallersThatFollowEachOtherSettleOnOneScale) {
+  callers_[0].relays = {kRebootedRelay, kRunningRelay};
+  callers_[1].relays = {kRunningRelay, kRebootedRelay};
+  run_for(300ms);
+  const TimeScaleId scale = create_stamp(0).scale;
+  for (int step = 0; step < 50; ++step) {
+    run_for(100ms);
+    ASSERT_EQ(create_stamp(0).scale, scale);
+    ASSERT_EQ(create_stamp(1).scale, scale);
+  }
+}
+
+TEST_F(CallClockTest, NewIdOfTheSameTimeLosesNoPacket) {
+  run_for(1s);
+  for (Caller& caller : callers_) {
+    caller.relays = {{5}};
+    for (int step = 0; step < 30; ++step) {
+      run_for(100ms);
+      expect_proof_cost(33ms);
+    }
+  }
+  run_for(3s);
+  EXPECT_EQ(create_stamp(0).scale, 5U);
+}
+
+TEST_F(CallClockTest, ScaleThatThePrimaryLeftForAnotherTimeIsGivenUpAtOnce) {
+  for (Caller& caller : callers_) caller.relays = {kRebootedRelay};
+  run_for(1s);
+  for (Caller& caller : callers_) caller.relays = {kRunningRelay};
+  run_for(100ms);
+  EXPECT_EQ(create_stamp(0).scale, kRunningRelay.scale);
+}
+
+TEST_F(CallClockTest, PeerOfTheFirstReleaseGetsPacketsWithNoScale) {
+  callers_[1].relays = {{kUnnamedTimeScale}};
+  run_for(200ms);
+  EXPECT_EQ(create_stamp(0).scale, kUnnamedTimeScale);
+  expect_proof_cost(31ms);
+}
+
+TEST_F(CallClockTest, OffersReplaceAWideIntervalForHours) {
+  for (const RelayClock& peer_relay : {kWideRelay, kRunningRelay}) {
+    callers_[0].relays = {kWideRelay};
+    callers_[1].relays = {peer_relay};
+    for (int minute = 0; minute < 120 && !HasFailure(); ++minute) {
+      run_for(1min);
+      expect_proof_cost(31ms);
+    }
+  }
+}
+
+TEST_F(CallClockTest, MeshTimeReturnsWhenOffersStop) {
+  for (Caller& caller : callers_) caller.relays = {kWideRelay};
+  run_for(1s);
+  EXPECT_NE(create_stamp(0).scale, kWideRelay.scale);
+  is_connected_ = false;
+  run_for(1200ms);
+  EXPECT_EQ(create_stamp(0).scale, kWideRelay.scale);
+}
+
+TEST_F(CallClockTest, SamplesFromBeforeAWideIntervalAreKept) {
+  path_delay_ = 300ms;
+  run_for(5s);
+  callers_[0].relays = {kWideRelay};
+  run_for(100s);
+  // 200 ppm of 100 s on top of the usual cost, and the actual drift.
+  expect_proof_cost(61ms);
+}
+
+TEST(ClockOfferTest, IsNeverMistakenForAPeerReport) {
+  MessageBuffer buffer;
+  EXPECT_TRUE(decode_clock_offer(encode_message(ClockOffer{}, buffer)));
+  EXPECT_FALSE(decode_message<PeerReport>(encode_message(ClockOffer{}, buffer)));
+  EXPECT_FALSE(decode_clock_offer(encode_message(PeerReport{}, buffer)));
+}
+
+}  // namespace
+}  // namespace wovenline
