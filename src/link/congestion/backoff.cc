@@ -85,6 +85,7 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate) {
   const bool is_release = delay_.is_stall_end() && (!has_queue_grown_ || span.delivered_bytes >= kMinReleasedBytes);
   if (is_release && !has_excess_loss(signal_span_)) {
+    has_seen_release_ = span.delivered_bytes >= kMinReleasedBytes;
     is_confirmed_ = has_lossy_queue_ = false;
     return Outcome::kTransient;
   }
@@ -252,6 +253,8 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
     return had_loss || is_confirmed_ ? Outcome::kRelieved : Outcome::kTransient;
   }
 
+  // Other links may have crowded this one out when the saturation was measured.
+  if (saturation_rate_) saturation_rate_ = std::max(*saturation_rate_, residual_span_.get_throughput(0));
   const bool is_saturated = is_confirmed_ && saturation_rate_ && *saturation_rate_ < audio_rate;
   const bool is_full_queue = has_queue && is_probable() && !has_delay_fallen;
   is_congested_ = has_size_bias || has_delay_risen || is_saturated || (is_full_queue && is_confirmed_);

@@ -58,6 +58,8 @@ class Backoff {
   bool is_congested() const { return is_congested_; }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
+  // The held datagrams arrived at once, so the signal was a stalled host's.
+  bool has_seen_release() const { return has_seen_release_; }
   bool is_collapse() const { return context_.is_collapse; }
   bool has_seen_queue() const { return has_seen_queue_; }
   // The datagrams since the signal last responded to the rate.
@@ -87,6 +89,7 @@ class Backoff {
   bool is_confirmed_ = false;
   bool has_lossy_queue_ = false;
   bool has_seen_queue_ = false;
+  bool has_seen_release_ = false;
   bool has_queue_grown_ = false;
   // The delivered rate at which more traffic was only dropped.
   std::optional<DataRate> saturation_rate_;

@@ -9,7 +9,6 @@
 namespace wovenline {
 namespace {
 
-constexpr Duration kRateUpdateInterval = 100ms;   // Three video frames.
 constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
 // While a backoff sheds new audio, only this share of the capacity is filled. The first estimates of several trunks
 // add up to more than the link, and established audio is lost for as long as the queue overflows.
@@ -25,6 +24,7 @@ constexpr Duration kResumedBacklog = 20ms;
 // The usual rate lags behind a load that has just begun, and omits the copies that waiting calls for. A backlog would
 // stand at that rate, so it doubles this often: after the feedback of a usual round trip.
 constexpr Duration kResumeDoublingTime = 200ms;
+constexpr double kLagResumeShare = 0.5;  // Of the usual rate; one doubling restores it.
 constexpr double kMaxResumeDoublingCount = 10;
 
 // One key frame, but between 30 and 120 ms of the capacity.
@@ -85,17 +85,23 @@ void CongestionController::Implementation::update_state(Instant now, size_t queu
 }
 
 void CongestionController::Implementation::update_resumption(Instant now) {
-  if (is_stalled_ && stall_.is_lagging()) return start_resumption(now);
+  if (is_stalled_ && stall_.is_lagging()) {
+    // On an access link, lag together with delay in the sending direction is most likely a fall of its capacity.
+    const bool has_queue = !is_trunk_ && !capacity_ && delay_.is_elevated();
+    return start_resumption(now, has_queue ? std::optional(usual_rate_ * kLagResumeShare) : std::nullopt);
+  }
   if (!is_resuming_ || is_stalled_) return;
-  is_resuming_ = queued_bytes_ > usual_rate_.get_bytes_in(kResumedBacklog);
+  is_resuming_ = resume_gain_ < 1 || queued_bytes_ > usual_rate_.get_bytes_in(kResumedBacklog);
   const double doubling_count = to_seconds(now - resume_time_) / to_seconds(kResumeDoublingTime);
-  resume_gain_ = std::exp2(std::min(doubling_count, kMaxResumeDoublingCount));
+  resume_gain_ = initial_resume_gain_ * std::exp2(std::min(doubling_count, kMaxResumeDoublingCount));
 }
 
-void CongestionController::Implementation::start_resumption(Instant now) {
+void CongestionController::Implementation::start_resumption(Instant now, std::optional<DataRate> start_rate) {
   is_resuming_ = true;
   resume_time_ = now;
-  resume_gain_ = 1;
+  const DataRate full_rate = std::max(get_draining_rate(), kMinPacingRate);
+  resume_gain_ = initial_resume_gain_ =
+      std::clamp(start_rate.value_or(full_rate), kMinPacingRate, full_rate) / full_rate;
 }
 
 Duration CongestionController::Implementation::get_transmission_allowance() const {
@@ -106,6 +112,7 @@ Duration CongestionController::Implementation::get_transmission_allowance() cons
 void CongestionController::Implementation::update_rates(Instant now) {
   const double elapsed = to_seconds(now - std::exchange(rate_update_time_, now));
   if (now - shared_time_ > kBottleneckSummaryLifetime) shared_ = {};
+  established_audio_bytes_ = {0, established_audio_bytes_[0]};
   former_rate_ = former_rate_ * std::max(1 - elapsed / to_seconds(kFormerRateMemory), 0.0);
   if (!is_stalled_ && !backoff_) {
     const double weight = std::min(elapsed / to_seconds(kUsualRateAveragingTime), 1.0);

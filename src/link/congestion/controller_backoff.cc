@@ -69,6 +69,9 @@ void CongestionController::Implementation::continue_backoff(Instant now, Backoff
       backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit)) {
     backoff_->confirm_bottleneck();
   }
+  // A longer path is unlikely to begin together with a jump of the load.
+  if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && has_load_jumped())
+    backoff_->confirm_bottleneck();
   const bool is_conclusive = is_backoff_conclusive(now, outcome);
   if (is_conclusive) {
     capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
@@ -92,9 +95,12 @@ void CongestionController::Implementation::continue_backoff(Instant now, Backoff
     loss_.accept_as_random(random_span, /*is_tested=*/true);
     if (delay_.is_elevated()) delay_.raise_base_delay();
   }
-  backoff_.reset();
   is_resuming_ = false;
-  if (outcome != Backoff::Outcome::kIndependent) start_resumption(now);
+  // A backoff shows nothing about higher rates than its own, unless the usual rate has proved not to cause the signal.
+  const bool is_rate_harmless = outcome == Backoff::Outcome::kIndependent && !has_load_jumped();
+  if (!capacity_ && !is_rate_harmless)
+    start_resumption(now, backoff_->has_seen_release() ? std::nullopt : std::optional(backoff_->get_pacing_rate()));
+  backoff_.reset();
   delay_.restart_period();
   backoff_end_time_ = now;
   failed_probe_count_ = 0;

@@ -24,7 +24,10 @@ class CongestionController::Implementation {
         audio_(config.kind),
         rate_update_time_(now) {}
 
-  void record_offered_message(Priority priority, size_t size) { shedder_.record_offered_message(priority, size); }
+  void record_offered_message(Priority priority, size_t size) {
+    shedder_.record_offered_message(priority, size);
+    if (priority < std::min(shedder_.get_limit(), kEstablishedAudioLimit)) established_audio_bytes_[0] += size;
+  }
 
   void record_sent_datagram(Instant now, size_t size, size_t padding_size) {
     shedder_.record_sent_bytes(size - padding_size);
@@ -51,6 +54,9 @@ class CongestionController::Implementation {
   }
 
  private:
+  static constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
+  // A paced backlog drains within this time.
+  static constexpr Duration kSmoothingDrainTime = 200ms;
   // Pacing just below the capacity keeps bursts in the link's own queue, where audio overtakes them.
   static constexpr double kHoldPacingGain = 0.96;
   static constexpr Duration kLongStall = 70ms;  // With the stall timeout, above two full queues of 50 ms.
@@ -65,8 +71,13 @@ class CongestionController::Implementation {
   DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
 
   bool is_audio_unprotected() const { return audio_.get_protected_limit() < kOriginalAudioLimit; }
+  // The averages lag behind the audio that a failover moves to this trunk, which must not wait for them.
+  DataRate get_takeover_rate() const;
+  DataRate get_draining_rate() const { return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime); }
   // Copies of audio precede the video of other trunks too, which yield to the queue that the copies cause.
   DataRate get_copy_allowance() const;
+  // As after a failover.
+  bool has_load_jumped() const;
   bool expects_bottleneck() const { return capacity_ || shared_.has_bottleneck; }
 
   // On a link's own bottleneck, a video datagram's transmission time is part of its delay.
@@ -88,7 +99,7 @@ class CongestionController::Implementation {
   void update_probing(Instant now);
   void update_rates(Instant now);
   // After a pause, video resumes at a rate that rises until its backlog has drained.
-  void start_resumption(Instant now);
+  void start_resumption(Instant now, std::optional<DataRate> start_rate);
   void update_resumption(Instant now);
   // A trunk that takes over flows from another must not find their bottleneck by overloading it.
   void adopt_shared_bottleneck(Instant now);
@@ -123,12 +134,15 @@ class CongestionController::Implementation {
   std::optional<CapacityProbe> probe_;
 
   Duration stall_duration_{};
+  double initial_resume_gain_ = 1;
   Instant resume_time_ = kDistantPast;
   double resume_gain_ = 1;
   Duration probe_start_queue_delay_{};
   DataRate smoothing_rate_;
   DataRate usual_rate_;
   DataRate former_rate_;
+  // Offered in the present and the previous kRateUpdateInterval.
+  std::array<size_t, 2> established_audio_bytes_{};
   size_t queued_bytes_ = 0;
   size_t min_queued_bytes_ = 0;
   int failed_probe_count_ = 0;

@@ -4,8 +4,8 @@
 namespace wovenline {
 namespace {
 
-constexpr double kCopyAllowance = 3.5;  // Of the audio: three transmissions and their headers.
-constexpr Duration kSmoothingDrainTime = 200ms;
+constexpr double kCopyAllowance = 3.5;    // Of the audio: three transmissions and their headers.
+constexpr double kTakeoverAllowance = 2;  // Of the audio: its headers, and what is sent again after a failover.
 
 }  // namespace
 
@@ -15,18 +15,25 @@ std::optional<DataRate> CongestionController::Implementation::get_pacing_rate() 
     return std::min(backoff_->get_pacing_rate(), capacity_before_backoff_.value_or(backoff_->get_pacing_rate()));
   if (capacity_)
     return std::max({*capacity_ * kHoldPacingGain, probe_ ? probe_->get_rate() : DataRate(), get_copy_allowance()});
-  if (is_policed_) return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
-  if (is_resuming_) return (usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime)) * resume_gain_;
+  if (is_policed_ && !(is_resuming_ && resume_gain_ < 1))
+    return smoothing_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime);
+  if (is_resuming_) return get_draining_rate() * resume_gain_;
   return std::nullopt;
 }
 
 std::optional<DataRate> CongestionController::Implementation::get_audio_pacing_rate() const {
   std::optional<DataRate> rate = get_pacing_rate();
   if (rate) rate = std::max(*rate, get_min_pacing_rate());
+  if (rate && is_trunk_) rate = std::max(*rate, get_takeover_rate());
   if (!is_stalled_) return rate;
   if (!is_trunk_) return stall_duration_ > kLongStall ? get_min_pacing_rate() : rate;
   const DataRate stalled_rate = audio_.get_stalled_trunk_rate(stall_duration_);
   return std::min(rate.value_or(stalled_rate), stalled_rate);
+}
+
+DataRate CongestionController::Implementation::get_takeover_rate() const {
+  const size_t size = std::max(established_audio_bytes_[0], established_audio_bytes_[1]);
+  return DataRate::from_bytes(static_cast<double>(size), kRateUpdateInterval) * kTakeoverAllowance;
 }
 
 DataRate CongestionController::Implementation::get_copy_allowance() const {

@@ -20,10 +20,12 @@ BottleneckSummary CongestionController::Implementation::get_summary() const {
   return summary;
 }
 
+bool CongestionController::Implementation::has_load_jumped() const {
+  return get_carried_cost() >= usual_rate_ * kTakeoverRatio + kMinTestedRate;
+}
+
 void CongestionController::Implementation::adopt_shared_bottleneck(Instant now) {
-  if (capacity_ || backoff_ || !shared_.has_bottleneck || is_audio_unprotected() ||
-      get_carried_cost() < usual_rate_ * kTakeoverRatio + kMinTestedRate)
-    return;
+  if (capacity_ || backoff_ || !shared_.has_bottleneck || is_audio_unprotected() || !has_load_jumped()) return;
   capacity_ = std::max({shedder_.get_offered_rate(kAllAudioLimit) * kTakeoverHeadroom, usual_rate_, kMinPacingRate});
   failed_probe_count_ = 0;
   schedule_probe(now);
