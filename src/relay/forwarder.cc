@@ -62,6 +62,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
     }
     if (is_video_packet) header.alternates.truncate(1);
     header.hop_index = 0;
+    if (!is_video_packet && divert_on_full_path(packet, path.route)) return result;
     if (!is_video_packet) send_audio_copies(packet, path, is_from_standby);
     header.route = path.route;
     header.delay_ahead += path.delay;
@@ -70,6 +71,14 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
   }
   worker_.increment_counter(RelayCounter::kUnroutablePackets);
   return {};
+}
+
+// A full path has no room for copies to the standbys of a suspect egress, so the packet itself goes to one.
+bool Forwarder::divert_on_full_path(Packet& packet, const Route& route) {
+  const RelayId egress = route.back();
+  if (!worker_.trunks.has_failed_recently(egress) || !worker_.topology->crosses_full_region_pair(route)) return false;
+  packet.header.route = {route.front()};
+  return worker_.detours.divert_to_standby(packet, egress, worker_.trunks.get_neighbour(egress).failure_time);
 }
 
 // The packet has no route yet, and its alternates follow the egress of path.
@@ -143,9 +152,12 @@ void Forwarder::forward_packet(Packet& packet) {
   }
   if (is_lane_usable && lane->is_overloaded()) worker_.detours.copy_around_bottleneck(packet);
   if (is_lane_usable) return send_on_lane(*lane, packet, neighbour.delay);
-  const bool is_detoured = worker_.detours.send_around_hop(packet, lane != nullptr ? &lane->get_link() : nullptr);
-  if (lane != nullptr &&
-      (!is_detoured || (!is_video(header.stream) && lane->get_suspect_duration() < kSuspectCopyTime))) {
+  const bool stays_on_lane = lane != nullptr && !is_video(header.stream) &&
+                             lane->get_suspect_duration() < kSuspectCopyTime &&
+                             !worker_.detours.is_next_hop_full(header);
+  const bool is_detoured =
+      worker_.detours.send_around_hop(packet, lane != nullptr ? &lane->get_link() : nullptr, !stays_on_lane);
+  if (stays_on_lane || (lane != nullptr && !is_detoured)) {
     send_on_lane(*lane, packet, neighbour.delay);
   } else if (!is_detoured) {
     worker_.increment_counter(RelayCounter::kUnroutablePackets);

@@ -38,6 +38,7 @@ class Forwarder {
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
+  bool divert_on_full_path(Packet& packet, const Route& route);
   void send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby);
   bool needs_protection(const PacketHeader& header, const PathChoice& path) const;
   void deliver_packet(Packet& packet);

@@ -17,15 +17,9 @@ constexpr Duration kSuspectOverdueTime = 130ms;
 constexpr Duration kSilentOverdueTime = 350ms;
 // The queues that a failover builds in both directions of its detour.
 constexpr Duration kAnswerMargin = 80ms;
-// A little under the 100 ms between every second tick of the selector, so a late tick skips no probe.
-constexpr Duration kActiveProbeInterval = 90ms;
-// A path that has failed for longer is probed as a backup.
-constexpr Duration kFailureProbeDuration = 1s;
 
 // A link that has video to shed drains its queue within this time.
 constexpr Duration kQueueDrainTime = 400ms;
-// From the first slow probe: kQueueDrainTime, a round trip, and then two probes of each backup.
-constexpr Duration kQueueComparisonTime = 1200ms;
 // More than the delay of a shared queue varies between the probes of two paths.
 constexpr Duration kMinBypassGain = 80ms;
 
@@ -93,15 +87,19 @@ CandidatePath* CandidatePaths::find_path(const Route& route) {
   return path == paths_.end() ? nullptr : &*path;
 }
 
+bool CandidatePaths::is_failing() const {
+  return has_path([](const CandidatePath& path) { return path.slot_count > 0 && !path.is_healthy(); });
+}
+
 void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route& route) {
   CandidatePath* path = find_path(route);
   if (path == nullptr) {
     path = find_path({});
     if (path == nullptr && paths_.size() < kMaxPathCount) path = &paths_.emplace_back();
     if (path == nullptr) {
-      // A full table gives up a path without flows: a down one first, else the one that was needed longest ago.
+      // A full table gives up a path without flows: a down one, else an unconfirmed one, else the least needed one.
       const auto get_rank = [](const CandidatePath& item) {
-        return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown,
+        return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown, !item.is_unconfirmed,
                           std::max(item.last_needed_time, item.hold_down_end));
       };
       path = &*std::min_element(paths_.begin(), paths_.end(),
@@ -143,6 +141,8 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
     if (metrics.usable && !path.metrics.usable) path.probes = ProbeMonitor(from_milliseconds(metrics.round_trip_ms));
     if (metrics.usable) path.metrics = metrics;
     path.metrics.usable = metrics.usable;
+    const Route& route = path.choice.route;
+    path.is_failure_reported_by_egress = finder.get_topology()->reports_failed_link(egress_, route[route.size() - 2]);
   }
 }
 
@@ -161,7 +161,8 @@ bool CandidatePaths::update_health(Instant now) {
         has_new_failure = true;
         if (health >= PathHealth::kSilent) {
           // A further failure before the egress has answered does not give it more time.
-          if (egress_check_.answered_send_time >= last_failure_time_) last_failure_start_ = path.failure_start;
+          if (egress_check_.alive_time >= last_failure_time_) last_failure_start_ = path.failure_start;
+          if (now - last_failure_time_ > kFailureDuration) first_failure_time_ = path.failure_start;
           last_failure_time_ = now;
         }
       }
@@ -170,6 +171,10 @@ bool CandidatePaths::update_health(Instant now) {
     path.health = health;
     if (path.metrics.bottleneck) path.last_bottleneck = path.metrics.bottleneck;
     path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
+  }
+  const bool has_recent_failure = now - last_failure_time_ <= kFailureDuration;
+  for (CandidatePath& path : paths_) {
+    path.is_unconfirmed = has_recent_failure && path.probes.get_answered_send_time() < first_failure_time_;
   }
   return has_new_failure;
 }
@@ -208,7 +213,11 @@ Duration CandidatePaths::estimate_failover_time(const CandidatePath& path) const
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
   float round_trip_ms = 0;
   for (const CandidatePath& path : paths_) {
-    egress_check_.answered_send_time = std::max(egress_check_.answered_send_time, path.probes.get_answered_send_time());
+    egress_check_.alive_time = std::max(egress_check_.alive_time, path.probes.get_answered_send_time());
+    // That report takes half the time of an answer.
+    if (path.is_failure_reported_by_egress && !path.is_healthy() && now - path.failure_start < kFailureDuration) {
+      egress_check_.alive_time = now;
+    }
     if (path.slot_count > 0 && path.is_healthy()) round_trip_ms = std::max(round_trip_ms, path.metrics.round_trip_ms);
   }
   egress_check_.answer_due_time = last_failure_start_ + from_milliseconds(round_trip_ms) + kAnswerMargin;
@@ -226,25 +235,9 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
-    choice.is_egress_suspect = egress_check_.answered_send_time < last_failure_time_;
+    choice.is_egress_suspect = egress_check_.alive_time < last_failure_time_;
     choice.failure_time = last_failure_time_;
   }
-}
-
-bool CandidatePaths::is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const {
-  if (path.is_free() || !path.metrics.usable) return false;
-  if (path.is_healthy() && path.probes.get_last_send_time() < last_failure_time_) return true;
-  const bool is_in_doubt = path.is_healthy() ? is_alert || path.get_overdue_time(now) > 20ms
-                                             : now - path.failure_start < kFailureProbeDuration;
-  // Two probes tell whether a backup shares a new queue.
-  const bool awaits_comparison =
-      path.is_healthy() && std::any_of(paths_.begin(), paths_.end(), [&](const CandidatePath& used) {
-        return used.slot_count > 0 && used.is_queueing_audio() &&
-               path.probes.get_last_send_time() < used.probes.get_queue_start() + kQueueComparisonTime;
-      });
-  const Duration interval =
-      path.slot_count > 0 || is_in_doubt || awaits_comparison ? kActiveProbeInterval : kBackupProbeInterval;
-  return now - path.probes.get_last_send_time() >= interval;
 }
 
 }  // namespace wovenline

@@ -1,6 +1,7 @@
 // The few paths to one egress that an ingress keeps ready, and the health of each.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "routing/path_finder.h"
@@ -9,7 +10,8 @@
 
 namespace wovenline {
 
-inline constexpr Duration kBackupProbeInterval = 1s;
+// A failure is recent for this long. After that, the failed path is probed as a backup.
+inline constexpr Duration kFailureDuration = 1s;
 
 // A position in CandidatePaths, stable while flows use the path.
 using PathIndex = uint8_t;
@@ -36,6 +38,10 @@ struct CandidatePath {
   // When health last left kHealthy, and the last time that it was anything else.
   Instant failure_start = kDistantPast;
   Instant failure_end = kDistantPast;
+  // The egress itself advertises the failure of the last hop, so it has survived that failure.
+  bool is_failure_reported_by_egress = false;
+  // Paths to the egress are failing, and this one has not answered a probe since the first of those failures.
+  bool is_unconfirmed = false;
   // The lower of the advertised and the probed limit.
   Priority priority_limit = kNoPriorityLimit;
   std::optional<RegionPair> last_bottleneck;
@@ -44,11 +50,15 @@ struct CandidatePath {
 
   // The state of FlowSplitter.
   uint16_t slot_count = 0;
+  // False if the slots have only reports, as those of a standby or a muted caller do.
+  bool carries_audio = false;
   Instant shedding_start = kNever;
   Instant inferior_start = kNever;
   Instant next_relief_time = kDistantPast;
   // No flow moves here for latency until this time, because flows have left this path for lack of capacity.
   Instant hold_down_end = kDistantPast;
+  // No flow moves here from a working path until this time, because the path has failed a trial.
+  Instant next_trial_time = kDistantPast;
   // What the path carried of this ingress's flows at that overload.
   DataRate carried_rate;
   uint8_t overload_count = 0;
@@ -78,9 +88,15 @@ class CandidatePaths {
   bool update_health(Instant now);
   // Fills in each path's PathChoice.
   void update_choices(Instant now, TwoPathCopyMode copy_mode);
-  // Whether probes of path are due. All paths are probed at the full rate while is_alert holds.
-  bool is_probe_due(Instant now, const CandidatePath& path, bool is_alert) const;
 
+  template <typename Predicate>
+  bool has_path(Predicate predicate) const {
+    return std::any_of(paths_.begin(), paths_.end(),
+                       [&](const auto& path) { return !path.is_free() && predicate(path); });
+  }
+  // True if a path with flows is not healthy.
+  bool is_failing() const;
+  Instant get_last_failure_time() const { return last_failure_time_; }
   const EgressCheck& get_egress_check() const { return egress_check_; }
   CandidatePath* find_path(const Route& route);
   std::vector<CandidatePath>& get_paths() { return paths_; }
@@ -98,6 +114,8 @@ class CandidatePaths {
   Instant last_failure_time_ = kDistantPast;
   // When that path was first suspect.
   Instant last_failure_start_ = kDistantPast;
+  // The first failure that followed a second without any.
+  Instant first_failure_time_ = kDistantPast;
   EgressCheck egress_check_;
 };
 

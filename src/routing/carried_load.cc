@@ -51,12 +51,14 @@ double CarriedLoad::get_confirmed_share(const RegionPairList& source, const Regi
   return share;
 }
 
-bool CarriedLoad::can_take_over(const RegionPairList& source, const RegionPairList& target) const {
+bool CarriedLoad::can_take_over(const RegionPairList& source, const RegionPairList& target, bool is_ingress) const {
   if (!needs_confirmation_) return true;
+  // The current rate leaves out the paths that have just failed.
   DataRate rate;
-  for (RegionPair pair : source) rate = std::max(rate, get_load(pair).rate);
+  for (RegionPair pair : source) rate = std::max({rate, get_load(pair).rate, get_load(pair).peak_rate});
   return std::all_of(target.begin(), target.end(), [&](RegionPair pair) {
-    return source.contains(pair) || (rate > DataRate() && get_load(pair).peak_rate * kRateTolerance >= rate);
+    return source.contains(pair) ||
+           (is_ingress && rate > DataRate() && get_load(pair).peak_rate * kRateTolerance >= rate);
   });
 }
 

@@ -21,8 +21,8 @@ class CarriedLoad {
 
   // The share of rate, from 0 to 1, that is known to fit when it moves from a path over source to one over target.
   double get_confirmed_share(const RegionPairList& source, const RegionPairList& target, DataRate rate) const;
-  // The same for all that may cross source: its rate is unknown if no flow of this worker does.
-  bool can_take_over(const RegionPairList& source, const RegionPairList& target) const;
+  // The same for all that may cross source: that rate is known only at the ingress of its flows.
+  bool can_take_over(const RegionPairList& source, const RegionPairList& target, bool is_ingress) const;
   // Counts a move against the spare rate of target until the next measurement.
   void reserve_rate(const RegionPairList& source, const RegionPairList& target, DataRate rate);
 

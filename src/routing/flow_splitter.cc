@@ -20,6 +20,8 @@ constexpr double kHeadroomShare = 0.25;
 constexpr float kShedCost = 300;
 constexpr float kHoldDownCost = 30;
 constexpr float kSuspectCost = 200;
+// After a partition most idle links that look usable are dead, and each one that is tried costs about 150 ms of audio.
+constexpr float kUnconfirmedCost = 150;
 
 // An outage this short is undone, so a false alarm leaves every flow where it was.
 constexpr Duration kFalseAlarmWindow = 150ms;
@@ -61,6 +63,15 @@ constexpr float kMaxMoveFraction = 0.5;
 constexpr Duration kRecoveryDuration = 1s;
 constexpr Duration kConfirmationAge = 2s;
 
+// Probes cannot show that a path holds the audio. Under that load, a narrow or lossy link shows within this time.
+constexpr Duration kTrialDuration = 600ms;
+constexpr Duration kTrialRetryDelay = 10s;
+
+bool carries_audio_well(const CandidatePath& path) {
+  return path.is_healthy() && !path.is_shedding_audio() && !path.is_unrepairable() &&
+         path.probes.get_queue_start() == kNever;
+}
+
 bool shares_known_bottleneck(const CandidatePath& path, const CandidatePath& used) {
   return (used.metrics.headroom || used.priority_limit < kNoPriorityLimit) && crosses_bottleneck(path, used);
 }
@@ -89,7 +100,7 @@ float FlowSplitter::get_placement_cost(Instant now, const CandidatePath& path) c
     cost = std::max(cost, used.get_target_cost() + kMinGain);
   }
   return cost + kShedCost * shed_fraction + (find_overloaded_path(now, path) != nullptr ? kHoldDownCost : 0) +
-         kSuspectCost * static_cast<float>(path.health);
+         kSuspectCost * static_cast<float>(path.health) + (path.is_unconfirmed ? kUnconfirmedCost : 0);
 }
 
 std::optional<DataRate> FlowSplitter::estimate_room(Instant now, const CandidatePath& path) const {
@@ -158,6 +169,36 @@ PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
   return slot.path;
 }
 
+void FlowSplitter::move_on_trial(Instant now, const CandidatePath& path, const SlotList& slots,
+                                 const PathWeights& weights) {
+  slots_.move_slots(now, slots, weights);
+  if (path.is_shedding_audio()) return;
+  for (FlowSlot* slot : slots) {
+    const CandidatePath& target = paths_[slot->path];
+    if (&target == &path || (target.metrics.crosses_full_region_pair && share_region_pair(path, target))) continue;
+    slot->fallback_path = static_cast<PathIndex>(&path - paths_.data());
+    has_trials_ = true;
+  }
+}
+
+void FlowSplitter::finish_trials(Instant now) {
+  if (!std::exchange(has_trials_, false)) return;
+  for (FlowSlot& slot : slots_.get_slots()) {
+    if (slot.fallback_path == kNoPath) continue;
+    CandidatePath& path = paths_[slot.path];
+    CandidatePath& fallback = paths_[slot.fallback_path];
+    if (!carries_audio_well(path) && carries_audio_well(fallback)) {
+      path.next_trial_time = now + kTrialRetryDelay;
+      slots_.assign_slot(slot, slot.fallback_path);
+    } else if (!fallback.is_healthy() || path.probes.get_answered_send_time() >= slot.move_time + kTrialDuration) {
+      slot.fallback_path = kNoPath;
+    } else {
+      fallback.last_needed_time = now;
+      has_trials_ = true;
+    }
+  }
+}
+
 void FlowSplitter::undo_false_alarms(Instant now) {
   for (FlowSlot& slot : slots_.get_slots()) {
     if (slot.evacuated_path == kNoPath) continue;
@@ -204,7 +245,7 @@ bool FlowSplitter::can_relieve(Instant now, const CandidatePath& path, const Can
   // Another trunk into the same queue looks free only until it is used.
   if (crosses_bottleneck(target, path)) return false;
   if (path.is_shedding_audio()) return !target.is_shedding_audio();
-  if (target.is_unrepairable()) return false;
+  if (target.is_unrepairable() || now < target.next_trial_time) return false;
   if (get_shed_fraction(target) == 0) return now >= target.next_relief_time;
   return get_shed_fraction(target) + kMinShedDifference <= get_shed_fraction(path);
 }
@@ -237,7 +278,7 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const double fraction = std::max<double>(fitting, (shed_fraction - target_shed_fraction) * kEqualizationGain);
   const auto move_count = static_cast<size_t>(fraction * static_cast<double>(slots.size()) + random_.draw_fraction());
   slots.resize(std::min(slots.size(), move_count));
-  slots_.move_slots(now, slots, *weights);
+  move_on_trial(now, path, slots, *weights);
   start_hold_down(now, path, rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin));
 }
 
@@ -281,6 +322,7 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
   const Priority min_limit = path.is_unrepairable() ? kOriginalAudioLimit : kNoPriorityLimit;
   const auto get_gain = [&](const CandidatePath& target) {
     const bool is_ready = target.is_healthy() && !shares_known_bottleneck(target, path) &&
+                          (now >= target.next_trial_time || path.is_unrepairable()) &&
                           target.priority_limit >= min_limit && now - target.failure_end >= kRecoveryDuration &&
                           now - target.probes.get_answered_send_time() < kConfirmationAge;
     const float hold_down_cost = find_overloaded_path(now, target) != nullptr ? 2 * kLargeGain : 0;
@@ -314,7 +356,7 @@ void FlowSplitter::improve_path(Instant now, CandidatePath& path) {
     if ((*weights)[index] == 0 || !headroom) continue;
     while (!slots.empty() && sum_rates(slots) > *headroom * kHeadroomShare) slots.pop_back();
   }
-  slots_.move_slots(now, slots, *weights);
+  move_on_trial(now, path, slots, *weights);
 }
 
 void FlowSplitter::improve_paths(Instant now) {

@@ -22,6 +22,8 @@ class FlowSplitter {
   void evacuate_paths(Instant now);
   // Moves the excess off paths that shed.
   void relieve_paths(Instant now);
+  // Ends the trials that have a result. The flows of a failed one return to their earlier path.
+  void finish_trials(Instant now);
   // Moves a fraction of the flows to cheaper paths. Called a few times a second.
   void improve_paths(Instant now);
   // The policy that the other three replace: every flow takes the path that is cheapest now.
@@ -41,6 +43,8 @@ class FlowSplitter {
   // Spreads moved_rate over the eligible paths within tolerance of the cheapest. Returns nullopt if none is eligible.
   std::optional<PathWeights> choose_targets(Instant now, float tolerance, DataRate moved_rate,
                                             const PathFilter& is_eligible) const;
+  // Moves slots off a path that still carries their audio, and goes on doing so during a trial.
+  void move_on_trial(Instant now, const CandidatePath& path, const SlotList& slots, const PathWeights& weights);
   void undo_false_alarms(Instant now);
   void leave_queue(Instant now, CandidatePath& path);
   void start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate);
@@ -52,6 +56,7 @@ class FlowSplitter {
   SlotTable& slots_;
   Random random_;
   DataRate ingress_rate_;
+  bool has_trials_ = false;
   Instant last_evacuation_time_ = kDistantPast;
   Instant last_forced_move_time_ = kDistantPast;
 };

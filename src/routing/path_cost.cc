@@ -119,6 +119,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     }
   }
   metrics.usable = true;
+  metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
   metrics.region_pairs = list_region_pairs(directory, route);
   metrics.cost = compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
   const float slack_ms = kMeshBudgetMs - metrics.delay_ms;

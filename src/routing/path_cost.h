@@ -57,6 +57,7 @@ struct PathMetrics {
   // False if any link is advertised as unusable; the other fields then cover only the links before it.
   bool usable = false;
   bool crosses_draining_relay = false;
+  bool crosses_full_region_pair = false;
   float delay_ms = 0;
   float round_trip_ms = 0;
   float longest_hop_ms = 0;

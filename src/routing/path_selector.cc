@@ -4,9 +4,9 @@
 #include <deque>
 #include <utility>
 
-#include "common/token_bucket.h"
 #include "routing/detour_cache.h"
 #include "routing/flow_splitter.h"
+#include "routing/probe_scheduler.h"
 #include "routing/protection_routes.h"
 
 namespace wovenline {
@@ -29,10 +29,6 @@ constexpr Duration kMinSearchInterval = 40ms;
 constexpr size_t kMaxSearchesPerPoll = 16;
 // A route with no alternative is still used for this long after it fails, in case the failure is a loss burst.
 constexpr Duration kLastRouteGrace = 300ms;
-// Bounds the probes of one egress's backups beyond their routine ones. A failover needs a burst of them, but on a
-// narrow link a lasting alert would fill the link with probes and so sustain itself.
-constexpr double kExtraProbesPerSecond = 4;
-constexpr double kMaxExtraProbeCount = 24;
 constexpr Duration kProbeLifetime = 2s;
 
 struct Egress {
@@ -56,7 +52,7 @@ struct Egress {
   Instant last_active_time;
   Instant last_search_time = kDistantPast;
   Instant next_balance_time;
-  TokenBucket extra_probe_bucket;
+  ProbeScheduler probe_scheduler;
   bool was_search_wide = false;
   // Since the last search.
   bool has_new_failure = false;
@@ -67,21 +63,11 @@ struct SentProbe {
   Instant send_time;
 };
 
-template <typename Predicate>
-bool has_path(const Egress& egress, Predicate predicate) {
-  const std::vector<CandidatePath>& paths = egress.candidates.get_paths();
-  return std::any_of(paths.begin(), paths.end(), [&](const auto& path) { return !path.is_free() && predicate(path); });
-}
-
-bool is_failing(const Egress& egress) {
-  return has_path(egress, [](const CandidatePath& path) { return path.slot_count > 0 && !path.is_healthy(); });
-}
-
 bool is_in_trouble(const Egress& egress) {
-  return is_failing(egress) || has_path(egress, [](const CandidatePath& path) {
-           return path.slot_count > 0 && (path.priority_limit < kNoPriorityLimit ||
-                                          path.metrics.crosses_draining_relay || path.inferior_start != kNever);
-         });
+  return egress.candidates.is_failing() || egress.candidates.has_path([](const CandidatePath& path) {
+    return path.slot_count > 0 && (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
+                                   path.inferior_start != kNever);
+  });
 }
 
 }  // namespace
@@ -120,7 +106,14 @@ class PathSelector::Implementation {
       path = egress->splitter.place_flow(now, flow_hash);
       if (path == kNoPath) return nullptr;
     }
-    return &egress->candidates.get_paths()[path].choice;
+    const std::vector<CandidatePath>& paths = egress->candidates.get_paths();
+    const PathIndex fallback_path = egress->slots.get_slot(flow_hash).fallback_path;
+    if (fallback_path == kNoPath) [[likely]]
+      return &paths[path].choice;
+    trial_choice_ = paths[path].choice;
+    trial_choice_.audio_copy_route = paths[fallback_path].choice.route;
+    trial_choice_.audio_copy_delay = paths[fallback_path].choice.delay;
+    return &trial_choice_;
   }
 
   std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
@@ -137,8 +130,8 @@ class PathSelector::Implementation {
       const std::optional<Detour> detour = detours_.find_detour(now, finder_, request, flow_hash);
       if (!detour) break;
       const Directory& directory = finder_.get_topology()->get_directory();
-      if (load_.can_take_over(list_region_pairs(directory, route), list_region_pairs(directory, detour->route)))
-        return detour;
+      const RegionPairList source = list_region_pairs(directory, route);
+      if (load_.can_take_over(source, list_region_pairs(directory, detour->route), hop_index == 0)) return detour;
     }
     return std::nullopt;
   }
@@ -235,7 +228,7 @@ class PathSelector::Implementation {
 
   bool is_search_due(Instant now, const Egress& egress, bool is_tick) {
     const bool is_stale = egress.search_generation != generation_;
-    if (!has_path(egress, [](const CandidatePath& path) { return path.metrics.usable; })) {
+    if (!egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; })) {
       return is_stale && finder_.has_budget(now, SearchNeed::kEssential);
     }
     const bool is_alert = is_in_trouble(egress);
@@ -268,24 +261,20 @@ class PathSelector::Implementation {
     if (config_.always_best_path) {
       egress.splitter.move_to_best_path(now);
     } else {
+      egress.splitter.finish_trials(now);
       egress.splitter.evacuate_paths(now);
       egress.splitter.relieve_paths(now);
     }
     candidates.update_choices(now, config_.two_path_copies);
-    const bool is_reachable = has_path(egress, [](const CandidatePath& path) { return path.metrics.usable; });
+    const bool is_reachable = egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; });
     egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
   }
 
   void send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes) {
-    const bool is_alert = is_failing(egress);
-    for (CandidatePath& path : egress.candidates.get_paths()) {
-      if (!egress.candidates.is_probe_due(now, path, is_alert)) continue;
-      const bool is_extra = path.slot_count == 0 && now - path.probes.get_last_send_time() < kBackupProbeInterval;
-      if (is_extra && !egress.extra_probe_bucket.take_tokens(now, 1, kExtraProbesPerSecond, kMaxExtraProbeCount))
-        continue;
-      path.probes.record_sent_probe(now);
-      sent_probes_.push_back({path.choice.route, now});
-      probes.push_back({next_probe_id_++, path.choice.route});
+    for (CandidatePath& path : egress.candidates.get_paths()) path.carries_audio = egress.slots.carries_audio(path);
+    for (const CandidatePath* path : egress.probe_scheduler.take_due_probes(now, egress.candidates)) {
+      sent_probes_.push_back({path->choice.route, now});
+      probes.push_back({next_probe_id_++, path->choice.route});
     }
   }
 
@@ -294,6 +283,7 @@ class PathSelector::Implementation {
   Random random_;
   PathFinder finder_;
   const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
+  PathChoice trial_choice_;
   ProtectionRoutes protection_routes_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;

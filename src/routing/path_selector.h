@@ -51,8 +51,9 @@ struct PathChoice {
 
 // Whether an egress has survived the failure of a path to it.
 struct EgressCheck {
-  // The send time of the newest probe that the egress has answered, on any path.
-  Instant answered_send_time = kDistantPast;
+  // The send time of the newest probe that the egress has answered, on any path, or the present while the egress
+  // itself reports the failure.
+  Instant alive_time = kDistantPast;
   // By this time a live egress has answered the probes that followed the last failure.
   Instant answer_due_time = kDistantPast;
 };

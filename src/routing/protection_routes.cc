@@ -20,7 +20,7 @@ std::optional<Detour> search_route(PathFinder& finder, const Route& route, Relay
   std::optional<Route> found = finder.find_route({route.front()}, ends_at_standby ? standby : egress, penalties);
   if (!found || *found == route || (ends_at_standby && found->contains(egress))) return std::nullopt;
   const PathMetrics metrics = finder.evaluate_route(*found);
-  if (metrics.priority_limit < kNoPriorityLimit) return std::nullopt;
+  if (metrics.priority_limit < kNoPriorityLimit || metrics.crosses_full_region_pair) return std::nullopt;
   if (ends_at_standby) found->push_back(egress);
   return Detour{*found, from_milliseconds(metrics.delay_ms)};
 }

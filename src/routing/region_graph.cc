@@ -4,6 +4,17 @@
 #include <numeric>
 
 namespace wovenline {
+namespace {
+
+// The audio of three flows.
+constexpr DataRate kMinHeadroom = DataRate::from_kbit_s(250);
+
+bool is_full(const LinkAdvert& link) {
+  const std::optional<DataRate> headroom = decode_headroom(link.headroom_code);
+  return link.carries_media && (link.limit_code < kNoLimitCode || (headroom && *headroom < kMinHeadroom));
+}
+
+}  // namespace
 
 RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), links_(region_count * region_count) {}
 
@@ -19,6 +30,7 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
       link.has_failed_link = true;
       failed_nodes_[neighbour] = true;
     }
+    link.is_full |= is_full(state);
     if (!state.usable) continue;
     link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));
     link.delay_sum_ms += decode_delay_ms(state.delay_code);

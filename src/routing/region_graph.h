@@ -26,6 +26,8 @@ struct RegionPairState {
   // Over the links with a known bottleneck; 0 if there is none.
   uint8_t min_headroom_code = 0;
   bool has_failed_link = false;
+  // A link with media sheds or has almost no headroom. Failed links count, because a full queue makes links suspect.
+  bool is_full = false;
 };
 
 class RegionGraph {

@@ -13,6 +13,9 @@ namespace {
 // About 2 s without a packet.
 constexpr uint8_t kMaxIdleIntervalCount = 8;
 constexpr Duration kDemandHalfLife = 10s;
+// A third of an audio flow, and over twice a caller's reports: as a rate, and within one measurement of 250 ms.
+constexpr float kMinAudioBytesPerSecond = 2000;
+constexpr uint32_t kMinAudioByteCount = 500;
 
 // The moved rate doubles in the path's round trip plus this time, in which a queue shows in a probe.
 constexpr Duration kRampFeedbackDelay = 100ms;
@@ -81,6 +84,13 @@ DataRate SlotTable::get_path_rate(const CandidatePath& path) const {
   return DataRate::from_bytes_per_second(total);
 }
 
+bool SlotTable::carries_audio(const CandidatePath& path) const {
+  return path.slot_count > 0 && std::any_of(slots_.begin(), slots_.end(), [&](const FlowSlot& slot) {
+           return slot.path == get_index(path) &&
+                  (slot.bytes_per_second >= kMinAudioBytesPerSecond || slot.byte_count >= kMinAudioByteCount);
+         });
+}
+
 float SlotTable::get_shed_fraction(Priority limit) const {
   if (limit >= kNoPriorityLimit) return 0;
   float shed = 0;
@@ -102,6 +112,7 @@ void SlotTable::assign_slot(FlowSlot& slot, PathIndex path) {
   if (slot.path != kNoPath) --paths_[slot.path].slot_count;
   if (path != kNoPath) ++paths_[path].slot_count;
   slot.path = path;
+  slot.fallback_path = kNoPath;
   set_moved_share(slot, 1);
 }
 

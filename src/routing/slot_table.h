@@ -28,6 +28,8 @@ struct FlowSlot {
   bool withholds_video = false;
   // The path that the slot was evacuated from, while a false alarm can still be undone.
   PathIndex evacuated_path = kNoPath;
+  // The working path that the slot has left. It also carries the audio until path has passed its trial.
+  PathIndex fallback_path = kNoPath;
   uint8_t idle_interval_count = 0;
   uint32_t byte_count = 0;
   float bytes_per_second = 0;
@@ -61,6 +63,7 @@ class SlotTable {
   DataRate get_path_rate(const CandidatePath& path) const;
   // The share of the offered bytes with a priority of limit or more.
   float get_shed_fraction(Priority limit) const;
+  bool carries_audio(const CandidatePath& path) const;
   // Adds the paths in use to a measurement of the CarriedLoad.
   void report_load() const;
 

@@ -28,6 +28,14 @@ Duration Topology::get_region_delay(RelayId from, RelayId to) const {
   return from_region == to_region || links.usable_link_count == 0 ? 0us : from_milliseconds(links.min_delay_ms);
 }
 
+bool Topology::crosses_full_region_pair(const Route& route) const {
+  return std::adjacent_find(route.begin(), route.end(), [&](RelayId from, RelayId to) {
+           const RegionSlot from_region = directory_->find_region(from);
+           const RegionSlot to_region = directory_->find_region(to);
+           return from_region != to_region && get_region_graph().get_link(from_region, to_region).is_full;
+         }) != route.end();
+}
+
 bool Topology::is_live(RelayId relay) const {
   const NodeIndex node = directory_->find_node(relay);
   return node != kNoNode && reachable_[node];
@@ -36,6 +44,11 @@ bool Topology::is_live(RelayId relay) const {
 const LinkAdvert* Topology::find_link(RelayId origin, RelayId neighbour) const {
   const NodeIndex node = directory_->find_node(origin);
   return node == kNoNode ? nullptr : adverts_[node]->find_link(neighbour);
+}
+
+bool Topology::reports_failed_link(RelayId origin, RelayId neighbour) const {
+  const LinkAdvert* link = find_link(origin, neighbour);
+  return link != nullptr && !link->usable;
 }
 
 const RegionGraph& Topology::get_region_graph() const {

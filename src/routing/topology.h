@@ -9,6 +9,7 @@
 #include "routing/directory.h"
 #include "routing/region_graph.h"
 #include "wire/relay_contact.h"
+#include "wire/route.h"
 
 namespace wovenline {
 
@@ -33,9 +34,13 @@ class Topology {
 
   // The least delay from the region of one relay to that of another; zero if they are equal or have no link.
   Duration get_region_delay(RelayId from, RelayId to) const;
+  // True if a hop of route joins two regions whose links are full, so that any further packet displaces another.
+  bool crosses_full_region_pair(const Route& route) const;
   // True if usable links, any number of them, lead from the owner to relay.
   bool is_live(RelayId relay) const;
   const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;
+  // True if origin advertises its link to neighbour as unusable. A relay that has crashed reports no such failure.
+  bool reports_failed_link(RelayId origin, RelayId neighbour) const;
 
   const Directory& get_directory() const { return *directory_; }
   const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }
