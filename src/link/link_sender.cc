@@ -82,13 +82,17 @@ void LinkSender::set_shared_summary(Instant now, const BottleneckSummary& summar
   controller_.set_shared_summary(now, summary);
 }
 
+bool LinkSender::is_policed_audio_link() const {
+  return !is_trunk_ && controller_.is_policed() && controller_.get_priority_limit() <= kAllAudioLimit;
+}
+
 bool LinkSender::is_trunk_behind_bottleneck() const {
   return is_trunk_ && (shares_bottleneck_ || controller_.get_capacity());
 }
 
 // A datagram of its own adds 60 bytes to a probe or an acknowledgement, which on a narrow link can exceed the audio.
 bool LinkSender::can_wait_for_audio(Instant time) const {
-  return time - last_media_time_ < kMaxAudioGap && is_trunk_behind_bottleneck();
+  return time - last_media_time_ < kMaxAudioGap && (is_trunk_behind_bottleneck() || is_policed_audio_link());
 }
 
 // Batches leave at most once per batch_delay_, so the first message after a pause does not wait.
@@ -240,7 +244,7 @@ void LinkSender::run_probe_timers(Instant now) {
     queue_.release_idle_storage();
     detector_.release_idle_storage();
   }
-  liveness_.set_idle_trunk(is_trunk_ && now - last_media_time_ > kRateInterval * 4);
+  liveness_.set_idle_trunk(now - last_media_time_ > kRateInterval * 4);
   const uint32_t timeout_count = liveness_.get_timeout_count();
   if (liveness_.take_probe(now)) owes_probe_ = true;
   if (liveness_.get_timeout_count() > timeout_count && is_repairable() && tuning_.uses_retransmission) {
@@ -249,7 +253,8 @@ void LinkSender::run_probe_timers(Instant now) {
     if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {
-    if (budget_pacer_.get_ready_time() <= now) owes_probe_ = true;
+    if (!(is_policed_audio_link() && can_wait_for_audio(now)) && budget_pacer_.get_ready_time() <= now)
+      owes_probe_ = true;
     --tail_probe_count_;
     tail_probe_time_ = tail_probe_count_ > 0 ? now + kTailProbeDelays[tail_probe_count_ - 1] : kNever;
   }

@@ -51,6 +51,8 @@ class LinkSender {
   size_t get_paced_datagram_size() const;
   bool is_splitting_preferred() const;
   bool is_trunk_behind_bottleneck() const;
+  // An access link whose policer has no room for video. Any extra datagram can cost the audio packet that follows it.
+  bool is_policed_audio_link() const;
   bool can_wait_for_audio(Instant time) const;
   void request_flush(Instant now);
   void apply_feedback(Instant now);

@@ -36,6 +36,9 @@ constexpr double kMaxQuicklyAcceptedLoss = 0.22;
 // A link that sends less than this share of its usual rate has paused its video.
 constexpr double kMaxPausedShare = 0.5;
 
+// A queue of this length or more drops nothing while it holds less than this share of what it has held.
+constexpr Duration kMinMeasuredQueueDelay = 30ms;
+constexpr double kMaxLosslessQueueShare = 0.6;
 // Jitter can deliver this much of a draining queue at once, which looks like the end of a host's stall.
 constexpr double kMinReleasedBytes = 5000;
 
@@ -83,7 +86,8 @@ Backoff::Backoff(Instant now, const DeliverySpan& signal_span, const DelayMonito
 }
 
 Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate) {
-  const bool is_release = delay_.is_stall_end() && (!has_queue_grown_ || span.delivered_bytes >= kMinReleasedBytes);
+  const bool is_release =
+      delay_.is_stall_end() && (!has_seen_busy_period_ || span.delivered_bytes >= kMinReleasedBytes);
   if (is_release && !has_excess_loss(signal_span_)) {
     has_seen_release_ = span.delivered_bytes >= kMinReleasedBytes;
     is_confirmed_ = has_lossy_queue_ = false;
@@ -91,6 +95,7 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   }
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
   peak_delay_ = std::max(peak_delay_, delay_.get_smoothed_queue_delay());
+  measure_random_loss(span);
   if (send_time - span.send_duration <= round_start_time_ + kSettlingTime) {
     if (residual_span_.feedback_count == 0) response_queue_delay_ = delay_.get_smoothed_queue_delay();
     if (round_count_ == 1 && send_time <= round_start_time_) return add_signal_sample(span);
@@ -106,10 +111,10 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   return is_test_complete() ? evaluate_test(now, audio_rate) : Outcome::kPending;
 }
 
-void Backoff::record_queue_growth(Instant now, const DeliverySpan& span) {
-  // While this link sends little, the growth is other links' doing, and its throughput is not its share.
+void Backoff::record_busy_period(Instant now, const DeliverySpan& span) {
+  // While this link sends little, the queue is other links' doing, and its throughput is not its share.
   if (span.get_send_rate() < throughput_ * kMaxPausedShare) return;
-  is_confirmed_ = has_seen_queue_ = has_queue_grown_ = true;
+  is_confirmed_ = has_seen_queue_ = has_seen_busy_period_ = true;
   if (span.get_throughput(context_.random_loss_fraction) >= get_capacity() * kMaxPacingGain) return;
   min_capacity_ = throughput_ = {};
   capacity_span_ = reference_span_ = span;
@@ -129,6 +134,23 @@ DataRate Backoff::get_capacity() const {
 }
 
 bool Backoff::has_long_queue() const { return is_confirmed_ && delay_.get_queue_delay() >= kLongQueueDelay; }
+
+// Repair needs the random loss before the backoff ends, and so does the backoff to tell that it may.
+void Backoff::measure_random_loss(const DeliverySpan& span) {
+  const Duration previous_delay = delay_.get_queue_delay() + span.send_duration - span.arrival_duration;
+  if (!is_confirmed_ || peak_delay_ <= kMinMeasuredQueueDelay + delay_.get_noise_margin() ||
+      std::max(previous_delay, delay_.get_queue_delay()) >= peak_delay_ * kMaxLosslessQueueShare)
+    return;
+  random_span_ += span;
+  if (get_random_span() != nullptr)
+    context_.random_loss_fraction = std::min(random_span_.get_loss_fraction(), kMaxQuicklyAcceptedLoss);
+}
+
+const DeliverySpan* Backoff::get_random_span() const {
+  return random_span_.get_datagram_count() >= kMinLossDatagramCount && random_span_.has_more_loss_than(0)
+             ? &random_span_
+             : nullptr;
+}
 
 void Backoff::start_round(Instant now, const DeliverySpan& signal_span) {
   ++round_count_;
@@ -153,7 +175,7 @@ Backoff::Outcome Backoff::add_signal_sample(const DeliverySpan& span) {
   if (!delay_.is_elevated() &&
       (has_seen_queue_ ? !has_excess_loss(recent) : recent.get_loss_fraction() <= context_.random_loss_fraction)) {
     // A queue that empties at more than its throughput was a stalled host.
-    if (has_queue_grown_ || (is_probable() && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
+    if (has_seen_busy_period_ || (is_probable() && recent.get_send_rate() <= throughput_)) return Outcome::kPending;
     is_confirmed_ = has_lossy_queue_ = false;
     return Outcome::kTransient;
   }

@@ -42,8 +42,8 @@ class Backoff {
   // audio_rate is the audio that the link sends whatever the pacing rate.
   Outcome add_sample(Instant now, Instant send_time, const DeliverySpan& span, DataRate audio_rate);
 
-  // span holds the datagrams that arrived while the queue grew.
-  void record_queue_growth(Instant now, const DeliverySpan& span);
+  // span holds the datagrams that arrived while the queue grew or overflowed.
+  void record_busy_period(Instant now, const DeliverySpan& span);
   // Evidence from outside the experiment shows a bottleneck.
   void confirm_bottleneck() { is_confirmed_ = true; }
 
@@ -60,6 +60,8 @@ class Backoff {
   bool has_long_queue() const;
   // The held datagrams arrived at once, so the signal was a stalled host's.
   bool has_seen_release() const { return has_seen_release_; }
+  // The datagrams that met a queue far from full, if they are enough to measure the random loss; otherwise null.
+  const DeliverySpan* get_random_span() const;
   bool is_collapse() const { return context_.is_collapse; }
   bool has_seen_queue() const { return has_seen_queue_; }
   // The datagrams since the signal last responded to the rate.
@@ -71,6 +73,7 @@ class Backoff {
   void start_round(Instant now, const DeliverySpan& signal_span);
   Outcome add_signal_sample(const DeliverySpan& span);
   void evaluate_signal();
+  void measure_random_loss(const DeliverySpan& span);
   bool is_test_complete() const;
   Outcome evaluate_test(Instant now, DataRate audio_rate);
   void record_response(Instant now);
@@ -90,10 +93,11 @@ class Backoff {
   bool has_lossy_queue_ = false;
   bool has_seen_queue_ = false;
   bool has_seen_release_ = false;
-  bool has_queue_grown_ = false;
+  bool has_seen_busy_period_ = false;
   // The delivered rate at which more traffic was only dropped.
   std::optional<DataRate> saturation_rate_;
   DeliverySpan capacity_span_;
+  DeliverySpan random_span_;
   DataRate min_capacity_;
 
   // Since the signal last responded, and the datagrams before that.

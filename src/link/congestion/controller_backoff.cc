@@ -22,10 +22,10 @@ void CongestionController::Implementation::handle_signal(Instant now, const Deli
 }
 
 void CongestionController::Implementation::check_overload(Instant now, Instant send_time, const DeliverySpan& span) {
-  growth_.add_sample(span, delay_);
-  if (const DeliverySpan* growth_span = growth_.get_span(); growth_span != nullptr && has_media()) {
-    if (!backoff_ && !probe_ && send_time > probe_end_time_) start_backoff(now, *growth_span);
-    if (backoff_) backoff_->record_queue_growth(now, *growth_span);
+  busy_period_.add_sample(span, delay_);
+  if (const DeliverySpan* busy_span = busy_period_.get_span(); busy_span != nullptr && has_media()) {
+    if (!backoff_ && !probe_ && send_time > probe_end_time_) start_backoff(now, *busy_span);
+    if (backoff_) backoff_->record_busy_period(now, *busy_span);
   }
   // The datagrams that were sent before the last backoff ended have had their effect.
   if (backoff_ || send_time <= backoff_end_time_) return;
@@ -79,6 +79,10 @@ void CongestionController::Implementation::continue_backoff(Instant now, Backoff
     if (capacity_before_backoff_) capacity_ = std::min(capacity_, capacity_before_backoff_);
     former_rate_ = std::max(former_rate_, usual_rate_);
     policer_time_ = backoff_->has_seen_queue() ? kDistantPast : now;
+  }
+  if (const DeliverySpan* random_span = backoff_->get_random_span();
+      random_span != nullptr && random_span->has_more_loss_than(get_verified_loss())) {
+    loss_.accept_as_random(*random_span, /*is_tested=*/true);
   }
   if (outcome == Backoff::Outcome::kPending) {
     if (capacity_ != previous_capacity) update_limits(now);

@@ -4,10 +4,10 @@
 
 #include "common/random.h"
 #include "link/congestion/audio_guard.h"
+#include "link/congestion/busy_period.h"
 #include "link/congestion/capacity_probe.h"
 #include "link/congestion/collapse_detector.h"
 #include "link/congestion/congestion_controller.h"
-#include "link/congestion/queue_growth.h"
 #include "link/congestion/signal_monitor.h"
 #include "link/congestion/stall_detector.h"
 
@@ -119,7 +119,7 @@ class CongestionController::Implementation {
   DelayMonitor& delay_ = signals_.get_delay();
   LossMonitor& loss_ = signals_.get_loss();
   CollapseDetector collapse_;
-  QueueGrowth growth_;
+  BusyPeriod busy_period_;
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
