@@ -64,9 +64,7 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
   } else if (const std::optional<ClockOffer> offer = decode_clock_offer(opened_payload_)) {
     if (is_current_epoch) context_.clock.receive_offer(context_.now, *offer);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
-    if (const uint8_t uptime = arrival.report->uptime.value_or(UINT8_MAX); uptime < UINT8_MAX) {
-      monitor_.record_peer_start(arrival.local_send_time - uptime * kUptimeUnit);
-    }
+    if (arrival.report->uptime) monitor_.record_peer_uptime(arrival.local_send_time, *arrival.report->uptime);
     for (Layer layer : kAllLayers) {
       monitor_.record_sent(context_.now, arrival.local_send_time, layer,
                            arrival.report->last_sequences[to_index(layer)]);

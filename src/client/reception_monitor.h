@@ -17,8 +17,8 @@ class ReceptionMonitor {
   void start_epoch() { is_epoch_new_.fill(true); }
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
-  // The peer started at about start_time, or later. Its losses during its own set-up are not counted either.
-  void record_peer_start(Instant start_time);
+  // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
+  void record_peer_uptime(Instant send_time, uint8_t uptime);
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
 
   bool is_audio_degraded(Instant now);
@@ -30,8 +30,17 @@ class ReceptionMonitor {
     Instant latest_send_time;
   };
 
+  void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
+  void estimate_unheard_packets(Instant now);
+
   Instant start_time_;
+  // The peer's audio between these times is not expected to arrive.
   Instant peer_start_time_ = kDistantPast;
+  Instant set_up_end_time_ = kDistantPast;
+  // The peer's first process had started by this time.
+  Instant latest_peer_start_time_ = kNever;
+  Instant first_contact_time_ = kNever;
+  bool has_estimated_ = false;
   std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
   std::array<bool, kLayerCount> is_epoch_new_{};
   // Oldest first.

@@ -85,7 +85,7 @@ TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
 
 TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
   for (int loss_count : {4, 5}) {
-    ReceptionMonitor monitor(Instant{-10s});
+    ReceptionMonitor monitor(Instant{-1s});
     bool was_degraded = false;
     for (int index = 0; index < 1000; ++index) {
       const Instant now{index * 20ms};
@@ -103,7 +103,7 @@ TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
 
 TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) {
   for (const uint16_t next_sequence : {125, 9000, 50}) {
-    ReceptionMonitor monitor(Instant{-10s});
+    ReceptionMonitor monitor(Instant{-1s});
     monitor.record_sent(Instant{}, Instant{}, Layer::kAudio, 100);
     monitor.start_epoch();
     monitor.record_sent(Instant{500ms}, Instant{500ms}, Layer::kAudio, next_sequence);
@@ -114,7 +114,7 @@ TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) 
 TEST(ReceptionMonitorTest, LossesInTheFirstSecondOfARestartedPeerDoNotDegrade) {
   for (const Duration outage_end : {800ms, 1200ms}) {
     ReceptionMonitor monitor(Instant{-10s});
-    monitor.record_peer_start(Instant{});
+    monitor.record_peer_uptime(Instant{10ms}, 1);
     bool was_degraded = false;
     for (uint16_t sequence = 0; sequence < 200; ++sequence) {
       const Instant now{sequence * 20ms};
@@ -126,6 +126,49 @@ TEST(ReceptionMonitorTest, LossesInTheFirstSecondOfARestartedPeerDoNotDegrade) {
     }
     EXPECT_EQ(was_degraded, outage_end > 1s);
   }
+}
+
+// Delivers the audio that a peer with peer_start sends from first_time to 4 s, except at lost_times. Returns whether
+// the monitor was ever degraded.
+bool play_audio(ReceptionMonitor& monitor, Duration peer_start, Duration first_time,
+                const std::set<Duration>& lost_times = {}) {
+  bool was_degraded = false;
+  monitor.record_peer_uptime(Instant{first_time},
+                             std::min<int64_t>((first_time - peer_start) / kUptimeUnit, UINT8_MAX));
+  for (Duration time = first_time; time < 4s; time += 20ms) {
+    const auto sequence = static_cast<uint16_t>(time / 20ms);
+    if (!lost_times.contains(time)) {
+      monitor.record_sent(Instant{time}, Instant{time}, Layer::kAudio, sequence);
+      monitor.record_delivered(Instant{time}, Layer::kAudio, sequence);
+    }
+    was_degraded = monitor.is_audio_degraded(Instant{time}) || was_degraded;
+  }
+  return was_degraded;
+}
+
+TEST(ReceptionMonitorTest, AudioBetweenTheSetUpAndTheFirstContactCountsAsLost) {
+  for (const Duration first_time : {1000ms, 1060ms}) {
+    ReceptionMonitor monitor(Instant{});
+    EXPECT_EQ(play_audio(monitor, 0s, first_time, {2s, 3s}), first_time > 1s);
+  }
+}
+
+TEST(ReceptionMonitorTest, PeerThatStartsSlightlyLaterSharesTheSetUpTime) {
+  ReceptionMonitor monitor(Instant{});
+  EXPECT_TRUE(play_audio(monitor, 400ms, 600ms, {1100ms, 1120ms, 1140ms, 1160ms, 1180ms, 1200ms}));
+}
+
+TEST(ReceptionMonitorTest, StatisticsCountThePacketsBeforeALateFirstContact) {
+  ReceptionMonitor monitor(Instant{});
+  EXPECT_TRUE(play_audio(monitor, 0s, 2s));
+  EXPECT_EQ(monitor.get_counts().on_time_packets[0], 100);
+  EXPECT_NEAR(monitor.get_counts().expected_packets[0], 150, 2);
+}
+
+TEST(ReceptionMonitorTest, PeerThatJoinsLateHasLostNothing) {
+  ReceptionMonitor monitor(Instant{});
+  EXPECT_FALSE(play_audio(monitor, 1800ms, 2s));
+  EXPECT_EQ(monitor.get_counts().expected_packets[0], 100);
 }
 
 }  // namespace
