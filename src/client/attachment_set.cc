@@ -73,7 +73,8 @@ ConnectionList AttachmentSet::list_standbys() const {
   ConnectionList standbys;
   const auto get_rank = [this](const RelayConnection* connection) {
     const bool is_proven = is_searching() && connection->is_delivering();
-    return std::tuple(!connection->get_state().service.has_route, !is_proven, !is_home(*connection));
+    return std::tuple(!connection->get_state().service.has_route, connection->is_impaired(), !is_proven,
+                      !is_home(*connection));
   };
   for (size_t index = 1; index < connections_.size(); ++index) {
     if (!connections_[index]->is_healthy() || connections_[index]->close_time != kNever) continue;
@@ -101,7 +102,7 @@ ConnectionList AttachmentSet::list_return_candidates() const {
   const RelayConnection* primary = get_primary();
   if (primary == nullptr || is_home(*primary) || context_.now < return_home_time_) return candidates;
   for (RelayConnection* standby : list_standbys()) {
-    if (is_home(*standby) && standby->get_state().service.has_route &&
+    if (is_home(*standby) && standby->can_serve() &&
         context_.now - standby->get_health_change_time() >= kReturnHomeDelay) {
       candidates.push_back(standby);
     }
@@ -112,6 +113,13 @@ ConnectionList AttachmentSet::list_return_candidates() const {
 const RelayConnection* AttachmentSet::find_connection(RelayId relay) const {
   for (const auto& connection : connections_) {
     if (connection->get_contact().id == relay) return connection.get();
+  }
+  return nullptr;
+}
+
+RelayConnection* AttachmentSet::find_standby(RelayId relay) const {
+  for (RelayConnection* standby : list_standbys()) {
+    if (standby->get_contact().id == relay) return standby;
   }
   return nullptr;
 }
@@ -133,7 +141,7 @@ void AttachmentSet::run_maintenance() {
   remove_failed_connections();
   leave_draining_relays();
   dialler_.add_connections();
-  for (const auto& connection : connections_) connection->send_due_heartbeat();
+  for (const auto& connection : connections_) connection->run_maintenance();
 }
 
 void AttachmentSet::remove_failed_connections() {
@@ -165,7 +173,11 @@ void AttachmentSet::leave_draining_relays() {
     if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
   }
   if (connections_.empty() || !connections_.front()->get_state().service.draining) return;
-  if (const ConnectionList standbys = list_standbys(); !standbys.empty()) promote_standby(*standbys.front());
+  const ConnectionList standbys = list_standbys();
+  // A draining relay still carries the call, so there is time to check its replacement.
+  if (standbys.empty() || !standbys.front()->verify_forwarding()) return;
+  connections_.front()->close_time = context_.now + kLeaveDelay;
+  promote_standby(*standbys.front());
 }
 
 void AttachmentSet::leave_surplus_standby() {

@@ -43,13 +43,16 @@ class AttachmentSet {
   RelayConnection* get_primary() const {
     return connections_.empty() || connections_.front()->get_link() == nullptr ? nullptr : connections_.front().get();
   }
-  // The healthy standbys: those with a route to the peer first, and among them those of the home region.
+  // The healthy standbys: those with a route to the peer first, then those that are not impaired, then those of the
+  // home region.
   ConnectionList list_standbys() const;
   // The healthy standbys, then those that have a link and wait for the answer to their first heartbeat.
   ConnectionList list_linked_standbys() const;
   // The home relays that would replace a primary in another region, once the peer receives a report through them.
   ConnectionList list_return_candidates() const;
   const RelayConnection* find_connection(RelayId relay) const;
+  // Null unless relay is a healthy standby.
+  RelayConnection* find_standby(RelayId relay) const;
   bool is_home(const RelayConnection& connection) const { return dialler_.is_home(connection.get_contact()); }
   // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
   bool is_trunk_congested() const;

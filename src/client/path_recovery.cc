@@ -79,6 +79,9 @@ RecoveryState PathRecovery::choose_state() const {
   const bool is_primary_healthy = primary != nullptr && primary->is_healthy();
   // Copies, or a move to a relay in another region, would bypass the shedding and starve the admitted calls.
   if (is_primary_healthy && context_.now - overload_time_ < kCongestionHoldTime) return RecoveryState::kSuspended;
+  // The links to all other relays pass the same queue.
+  if (is_primary_healthy && !primary->is_remote() && primary->get_quality().is_overloaded())
+    return RecoveryState::kSuspended;
   if (context_.now - last_failure_time_ >= kSettlingTime) return RecoveryState::kNormal;
   if (attachments_.has_healthy_relay() && is_path_congested() && interruption_duration_ < kCongestedProbeDelay)
     return RecoveryState::kSuspended;
@@ -113,6 +116,10 @@ bool PathRecovery::is_search_due() const {
     return primary->get_state().route_length == 0 && context_.now - start_time > kFirstSearchDelay;
   }
   if (is_failure_lasting()) return interruption_duration_ % kWaitingSearchInterval < kAttemptTime;
+  // An overload between regions does not make a caller change its primary, so this is a second fault.
+  const bool has_moved =
+      attachments_.get_failover_count() > 0 && context_.now - attachments_.get_primary_change_time() < kSettlingTime;
+  if (service.route_suspect && has_moved) return true;
   // Congestion explains loss, but not a long silence.
   if (!has_spare_capacity()) return peer_.is_either_caller_silent() && interruption_duration_ >= kSlowSearchDelay;
   if (!peer_.is_either_caller_silent()) return interruption_duration_ >= kSlowSearchDelay;
@@ -148,6 +155,22 @@ bool PathRecovery::has_spare_capacity() const { return peer_.is_call_settled() &
 
 bool PathRecovery::may_guess() const { return has_spare_capacity() && interruption_duration_ < kMaxGuessTime; }
 
+// The relays of a remote region are reached over one path, which probes of all of them could fill.
+ConnectionList PathRecovery::list_probed_standbys() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  const bool is_primary_congested =
+      primary != nullptr && primary->is_healthy() && primary->get_quality().is_congested();
+  ConnectionList probed;
+  for (RelayConnection* standby : attachments_.list_linked_standbys()) {
+    const auto shares_path = [&](const RelayConnection* other) {
+      return standby->is_remote() && other->get_contact().region == standby->get_contact().region;
+    };
+    if (!(is_primary_congested && shares_path(primary)) && std::none_of(probed.begin(), probed.end(), shares_path))
+      probed.push_back(standby);
+  }
+  return probed;
+}
+
 void PathRecovery::check_forwarding() {
   if (RelayConnection* primary = attachments_.get_primary()) {
     const bool expects_audio = peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime;
@@ -155,7 +178,7 @@ void PathRecovery::check_forwarding() {
                                                                                     : kReportEchoDelay);
   }
   if (!is_copying() || !(has_spare_capacity() || attachments_.is_searching())) return;
-  for (RelayConnection* standby : attachments_.list_standbys())
+  for (RelayConnection* standby : list_probed_standbys())
     standby->check_forwarding(state_ == RecoveryState::kWaiting ? kWaitingSearchInterval : kEvidenceWindow);
 }
 
@@ -168,7 +191,7 @@ RelayIdList PathRecovery::choose_audio_relays() const {
   // While the primaries deliver some audio, copies could overflow a detour that the mesh has just taken.
   const bool is_silent = is_interrupted_ && peer_.is_either_caller_silent() && state_ != RecoveryState::kWaiting;
   if (!is_silent && !is_primary_bypassed()) return {};
-  const ConnectionList standbys = attachments_.list_linked_standbys();
+  const ConnectionList standbys = list_probed_standbys();
   RelayIdList all_relays;
   RelayIdList routing_relays;
   const RelayConnection* delivering = nullptr;
@@ -192,7 +215,8 @@ RelayIdList PathRecovery::choose_audio_relays() const {
 
 // Without a standby, a copy can still avoid the peer's primary.
 bool PathRecovery::can_copy_through_primary() const {
-  return attachments_.get_primary()->is_healthy() && peer_.get_relays().size() >= 2;
+  const RelayConnection& primary = *attachments_.get_primary();
+  return primary.is_healthy() && !primary.get_quality().is_congested() && peer_.get_relays().size() >= 2;
 }
 
 std::optional<Duration> PathRecovery::get_probe_interval() const {
@@ -240,7 +264,7 @@ CopyRouteList PathRecovery::list_report_copies(uint16_t sequence) const {
     return routes;
   }
   // Reports also go through relays without a route, and so find out when they have one.
-  const ConnectionList standbys = attachments_.list_linked_standbys();
+  const ConnectionList standbys = list_probed_standbys();
   const bool uses_all = has_spare_capacity() || attachments_.is_searching();
   for (size_t index = 0; index < standbys.size(); ++index) {
     if (uses_all || index == interruption_duration_ / kAttemptTime % standbys.size())

@@ -63,6 +63,7 @@ class PathRecovery {
   bool may_guess() const;
   // How many layers, counted from audio, all known directions of both access links carry.
   uint8_t count_access_layers() const;
+  ConnectionList list_probed_standbys() const;
   void check_forwarding();
   RelayIdList choose_audio_relays() const;
   bool can_copy_through_primary() const;

@@ -94,9 +94,11 @@ bool PeerTracker::is_either_caller_silent() const {
          (is_report_fresh() && report_.peer_silent) || (loss != nullptr && is_outage(loss->window));
 }
 
-bool PeerTracker::is_either_flow_lossy() const {
+bool PeerTracker::is_either_flow_lossy() const { return is_audio_lossy() || is_sent_audio_lossy(); }
+
+bool PeerTracker::is_sent_audio_lossy() const {
   const AudioLoss* loss = get_reported_loss();
-  return is_audio_lossy() || (loss != nullptr && is_lossy(loss->window));
+  return loss != nullptr && is_lossy(loss->window);
 }
 
 bool PeerTracker::is_call_settled() const { return last_arrival_time_ - first_arrival_time_ >= kSettlingTime; }

@@ -43,7 +43,9 @@ class PeerTracker {
   bool is_peer_silent() const;
   // Whether nothing arrives in one direction, or none of its audio.
   bool is_either_caller_silent() const;
-  // Whether about a third of the newest audio is missing, in either direction.
+  // Whether about a third of the newest audio is missing: of the peer's, of this caller's, or of either.
+  bool is_audio_lossy() const;
+  bool is_sent_audio_lossy() const;
   bool is_either_flow_lossy() const;
   // The peer's audio that has arrived, if its packets have stopped or many are missing.
   std::optional<AudioWindow> find_audio_loss() const;
@@ -51,7 +53,6 @@ class PeerTracker {
 
  private:
   void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
-  bool is_audio_lossy() const;
 
   const CallContext& context_;
   CallerLocation location_;

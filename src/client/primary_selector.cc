@@ -11,18 +11,12 @@ constexpr Duration kMoveSettlingTime = 600ms;
 constexpr Duration kMinPrimaryTime = 1s;
 // A relay in another region replaces another such relay only if that saves this much of the deadline.
 constexpr Duration kMinPathCostGain = 50ms;
-// The time that repair takes, per unit of loss: 15% costs 150 ms.
-constexpr Duration kRepairTimePerLoss = 1s;
+// A congested link is left for one that saves this much, which exceeds the noise of the estimates.
+constexpr Duration kMinLinkCostGain = 100ms;
 
 // The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
 Duration get_path_cost(const RelayConnection& connection) {
-  const LinkStatistics link = connection.get_link()->get_statistics();
-  return link.round_trip_time + connection.get_state().route_delay +
-         from_seconds(link.recent_loss_fraction * to_seconds(kRepairTimePerLoss));
-}
-
-bool can_serve(const RelayConnection& connection) {
-  return connection.get_state().service.has_route && !connection.get_state().service.draining;
+  return connection.get_quality().get_cost() + connection.get_state().route_delay;
 }
 
 }  // namespace
@@ -30,11 +24,14 @@ bool can_serve(const RelayConnection& connection) {
 void PrimarySelector::run_maintenance(bool is_degraded, bool is_suspended) {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return;
-  if (!is_suspended && is_degraded && !peer_.get_report().closed && is_primary_too_distant(*primary))
-    attachments_.search_relays(peer_.get_relays());
+  const bool needs_closer_relay = (!is_suspended && is_degraded && is_primary_too_distant(*primary)) ||
+                                  (primary->is_impaired() && peer_.is_either_flow_lossy());
+  if (needs_closer_relay && !peer_.get_report().closed) attachments_.search_relays(peer_.get_relays());
   RelayConnection* carrying = is_suspended ? nullptr : find_carrying_standby(*primary);
   bypassed_since_ = carrying != nullptr ? std::min(bypassed_since_, context_.now) : kNever;
   RelayConnection* better = context_.now - bypassed_since_ >= kEvidenceTime ? carrying : find_routing_standby(*primary);
+  if (better == nullptr) better = find_standby_with_better_link(*primary, is_degraded);
+  if (better == nullptr) better = bypass_.find_replacement(*primary);
   if (better == nullptr) better = find_closer_standby(*primary);
   if (better != nullptr) return attachments_.replace_primary(*better);
   if (attachments_.is_searching()) return;
@@ -48,7 +45,7 @@ bool PrimarySelector::is_confirmed(const RelayConnection& connection) const {
 }
 
 bool PrimarySelector::is_primary_too_distant(const RelayConnection& primary) const {
-  return !attachments_.is_home(primary) &&
+  return primary.is_remote() &&
          get_path_cost(primary) + peer_.get_report().access_round_trip_time + kMinPathCostGain > kDeliveryDeadline;
 }
 
@@ -56,7 +53,25 @@ bool PrimarySelector::is_primary_too_distant(const RelayConnection& primary) con
 RelayConnection* PrimarySelector::find_routing_standby(const RelayConnection& primary) const {
   if (primary.get_state().service.has_route) return nullptr;
   for (RelayConnection* standby : attachments_.list_standbys()) {
-    if (can_serve(*standby) && standby->is_delivering()) return standby;
+    if (standby->can_serve() && standby->is_delivering()) return standby;
+  }
+  return nullptr;
+}
+
+// The caller's own measurement needs no report of the peer. The relays of one region are reached over the same path.
+RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConnection& primary,
+                                                                bool is_degraded) const {
+  if (!primary.is_remote() || !(primary.is_impaired() || primary.get_quality().is_congested())) return nullptr;
+  // An idle standby shows a loss on the caller's own access link late, so loss counts only while it harms the call.
+  const bool counts_loss = peer_.has_heard_peer() && (is_degraded || peer_.is_either_flow_lossy());
+  const auto get_cost = [&](const RelayConnection& connection) {
+    return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
+  };
+  for (RelayConnection* standby : attachments_.list_standbys()) {
+    if (standby->can_serve() && standby->get_contact().region != primary.get_contact().region &&
+        get_cost(*standby) + kMinLinkCostGain < get_cost(primary) && standby->verify_forwarding()) {
+      return standby;
+    }
   }
   return nullptr;
 }
@@ -69,7 +84,7 @@ RelayConnection* PrimarySelector::find_closer_standby(const RelayConnection& pri
     return nullptr;
   }
   for (RelayConnection* standby : attachments_.list_standbys()) {
-    if (can_serve(*standby) && standby->get_state().route_length > 0 && is_confirmed(*standby) &&
+    if (standby->can_serve() && standby->get_state().route_length > 0 && is_confirmed(*standby) &&
         get_path_cost(*standby) + kMinPathCostGain < get_path_cost(primary)) {
       return standby;
     }

@@ -2,8 +2,7 @@
 // does not answer.
 #pragma once
 
-#include "client/attachment_set.h"
-#include "client/peer_tracker.h"
+#include "client/route_bypass.h"
 
 namespace wovenline {
 
@@ -19,6 +18,7 @@ class PrimarySelector {
   // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
   bool is_primary_too_distant(const RelayConnection& primary) const;
   RelayConnection* find_routing_standby(const RelayConnection& primary) const;
+  RelayConnection* find_standby_with_better_link(const RelayConnection& primary, bool is_degraded) const;
   RelayConnection* find_closer_standby(const RelayConnection& primary) const;
   RelayConnection* find_carrying_standby(const RelayConnection& primary) const;
   bool is_confirmed(const RelayConnection& connection) const;
@@ -28,6 +28,7 @@ class PrimarySelector {
   const PeerTracker& peer_;
   // Since when find_carrying_standby has found a standby.
   Instant bypassed_since_ = kNever;
+  RouteBypass bypass_{context_, attachments_, peer_};
 };
 
 }  // namespace wovenline

@@ -70,7 +70,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   echo_ = EchoMonitor();
   heartbeat_sequence_ = 0;
   update_health();
-  send_due_heartbeat();
+  run_maintenance();
 }
 
 void RelayConnection::handle_message(Bytes message) {
@@ -103,7 +103,12 @@ void RelayConnection::handle_state(const RelayNotice& state) {
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
 }
 
-void RelayConnection::send_due_heartbeat() {
+void RelayConnection::run_maintenance() {
+  if (!link_) return;
+  const LinkStatistics statistics = link_->get_statistics();
+  const double downlink_loss_fraction = state_.downlink_loss_percent.value_or(0) / 100.0;
+  quality_.record_measurement(statistics.round_trip_time,
+                              std::max(statistics.recent_loss_fraction, downlink_loss_fraction));
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
 }
 
@@ -135,6 +140,11 @@ void RelayConnection::check_forwarding(Duration max_age) {
   if (!is_healthy() || !state_.echoes_probes.value_or(false)) return;
   echo_.start_check(heartbeat_sequence_ + 1);
   send_heartbeat();
+}
+
+bool RelayConnection::verify_forwarding() {
+  check_forwarding(kEvidenceWindow);
+  return !echo_.is_checking();
 }
 
 void RelayConnection::send_echo_probe() {

@@ -2,6 +2,7 @@
 
 #include "client/call_context.h"
 #include "client/echo_monitor.h"
+#include "client/link_quality.h"
 #include "link/link.h"
 #include "wire/handshake.h"
 #include "wire/packet.h"
@@ -29,8 +30,9 @@ class RelayConnection final : private MessageHandler {
   }
   // Returns false if datagram is not authentic.
   bool receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram);
-  // Sends a heartbeat if one is due. The caller times this so that it shares a datagram with media.
-  void send_due_heartbeat();
+  // Updates the link's quality, and sends a heartbeat if one is due. The caller times this so that the heartbeat shares
+  // a datagram with media.
+  void run_maintenance();
   void send_heartbeat();
   // Returns the next timeout. allow_tls is set while no relay answers over UDP.
   Instant poll(DatagramSink& sink, bool allow_tls);
@@ -38,6 +40,8 @@ class RelayConnection final : private MessageHandler {
   void send_message(const UplinkMessage& message);
   // Checks that the relay forwards packets, unless it has done so within max_age.
   void check_forwarding(Duration max_age);
+  // Whether the relay has just forwarded a packet, or cannot be checked. If not, it starts a check.
+  bool verify_forwarding();
   void set_primary(bool primary);
   // See CallerHeartbeat::background.
   void set_background(bool background);
@@ -49,8 +53,16 @@ class RelayConnection final : private MessageHandler {
   // Whether the relay has answered a heartbeat on the current link, and the link is not suspect.
   bool is_answering() const { return state_.sequence != 0 && !link_->is_suspect(); }
   bool is_healthy() const { return is_answering() && !echo_.is_black_hole(); }
+  bool can_serve() const { return state_.service.has_route && !state_.service.draining; }
   // Whether a packet of the peer has recently arrived through this relay.
   bool is_delivering() const { return context_.now - last_delivery_time <= kEvidenceWindow; }
+  // As of the last maintenance.
+  const LinkQuality& get_quality() const { return quality_; }
+  // Whether the relay is outside the caller's region, so that its link crosses links between regions.
+  bool is_remote() const { return contact_.region != context_.ticket.region; }
+  // Whether the link to a remote relay is too slow or lossy for the deadline. The relays of the caller's region differ
+  // only in the caller's own access link, which no other relay avoids.
+  bool is_impaired() const { return is_remote() && quality_.is_too_costly(); }
   const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
@@ -89,6 +101,7 @@ class RelayConnection final : private MessageHandler {
   Instant health_change_time_;
   Instant link_start_time_;
   RelayNotice state_;
+  LinkQuality quality_;
   EchoMonitor echo_;
   uint32_t heartbeat_sequence_ = 0;
   Instant next_heartbeat_time_ = kNever;

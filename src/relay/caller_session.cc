@@ -228,11 +228,14 @@ void CallerSession::update_service(const ServiceState& service) {
 }
 
 void CallerSession::send_state(uint32_t heartbeat_sequence) {
+  const double loss_fraction = link_.get_statistics().recent_loss_fraction;
   RelayNotice state{.sequence = ++state_sequence_,
                     .service = service_,
                     .route_delay = route_delay_,
                     .route_length = static_cast<uint8_t>(route_.size()),
-                    .echoes_probes = true};
+                    .echoes_probes = true,
+                    .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
+                    .allows_bypass = worker_.callers.has_only_narrow_bottlenecks()};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

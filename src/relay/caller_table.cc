@@ -14,6 +14,10 @@ constexpr size_t kSessionsPerCapacityCaller = 4;
 constexpr size_t kExtraSessions = 16'384;
 // No caller receives this many packets between two heartbeats; a larger step is a false report.
 constexpr uint32_t kMaxPacketCountStep = 100'000;
+// The audio of about five flows. Callers that bypass so narrow a bottleneck in vain harm few others.
+constexpr DataRate kMaxNarrowRate = DataRate::from_kbit_s(500);
+// Several measurements of a busy trunk.
+constexpr Duration kBottleneckMemory = 1s;
 
 }  // namespace
 
@@ -67,6 +71,15 @@ InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) 
     if (CallerSession* session = find_session(call_id, participant)) sessions.push_back(session);
   }
   return sessions;
+}
+
+void CallerTable::record_bottleneck(DataRate rate) {
+  (rate <= kMaxNarrowRate ? narrow_bottleneck_time_ : wide_bottleneck_time_) = worker_.now;
+}
+
+bool CallerTable::has_only_narrow_bottlenecks() const {
+  return worker_.now - narrow_bottleneck_time_ < kBottleneckMemory &&
+         worker_.now - wide_bottleneck_time_ >= kBottleneckMemory;
 }
 
 void CallerTable::revoke_call(CallId call_id) {

@@ -24,6 +24,12 @@ class CallerTable {
   InlineVector<CallerSession*, 2> list_call_sessions(CallId call_id) const;
   bool is_empty() const { return sessions_.empty(); }
 
+  // A trunk sheds, and the trunks between its two regions carry rate.
+  void record_bottleneck(DataRate rate);
+  // Whether each trunk of this worker that sheds carries only a few flows' audio, all trunks of its region pair
+  // together.
+  bool has_only_narrow_bottlenecks() const;
+
   void revoke_call(CallId call_id);
   void announce_drain();
   void add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current);
@@ -35,6 +41,8 @@ class CallerTable {
   Worker& worker_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
   ExpiringTable<CallId, bool> revoked_calls_;
+  Instant narrow_bottleneck_time_ = kDistantPast;
+  Instant wide_bottleneck_time_ = kDistantPast;
   std::array<uint64_t, kLayerCount> expected_packets_{};
   std::array<uint64_t, kLayerCount> on_time_packets_{};
 };

@@ -31,6 +31,7 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
 }
 
 void TrunkConnection::set_shared_summary(const BottleneckSummary& summary) {
+  region_pair_rate_ = DataRate::from_kbit_s(summary.delivered_kbit_s);
   link_.set_shared_bottleneck_summary(worker_.now, summary);
 }
 
@@ -107,7 +108,10 @@ void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
   overload_.record_statistics(statistics);
   const double overload_loss = overload_.get_lasting_loss_fraction();
-  if (link_.get_priority_limit() < kNoPriorityLimit) worker_.trunk_congestion_time = worker_.now;
+  if (link_.get_priority_limit() < kNoPriorityLimit) {
+    worker_.trunk_congestion_time = worker_.now;
+    worker_.callers.record_bottleneck(std::max(region_pair_rate_, statistics.capacity.value_or(DataRate())));
+  }
   const double loss_fraction = statistics.audio_rate > DataRate()
                                    ? std::max(statistics.recent_loss_fraction, overload_.get_severe_loss_fraction())
                                    : statistics.loss_fraction;

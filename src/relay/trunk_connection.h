@@ -56,6 +56,8 @@ class TrunkConnection final : public Connection {
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
   BottleneckSummary reported_summary_;
+  // What all trunks between the two regions deliver.
+  DataRate region_pair_rate_;
   bool sheds_audio_ = false;
   // Since the last maintenance.
   bool has_received_media_ = false;

@@ -3,6 +3,7 @@
 
 #include "client/echo_monitor.h"
 #include "client/ingress_table.h"
+#include "client/link_quality.h"
 #include "wire/peer_report.h"
 
 namespace wovenline {
@@ -61,6 +62,21 @@ TEST(IngressTableTest, ListsThePrimaryAndTheTwoFastestOfManyRelays) {
   for (RelayId relay = 9; relay >= kPrimary; --relay)
     table.record_arrival(Instant{200ms - relay * 10ms}, relay, Instant{0ms}, true);
   EXPECT_THAT(table.list_heard_relays(Instant{200ms}, kPrimary), ElementsAre(kPrimary, 9, 8));
+}
+
+TEST(LinkQualityTest, LongPathIsNotCongestedButAQueueOrLossIs) {
+  LinkQuality quality;
+  quality.record_measurement(250ms, 0.02);
+  EXPECT_FALSE(quality.is_congested());
+  EXPECT_FALSE(quality.is_too_costly());
+  quality.record_measurement(250ms, 0.2);
+  EXPECT_TRUE(quality.is_congested());
+  EXPECT_TRUE(quality.is_too_costly());
+  quality.record_measurement(350ms, 0);
+  EXPECT_TRUE(quality.is_congested());
+  EXPECT_FALSE(quality.is_overloaded());
+  quality.record_measurement(500ms, 0);
+  EXPECT_TRUE(quality.is_overloaded());
 }
 
 TEST(AudioWindowTest, TracksMissingPacketsAcrossTheWrapOfSequenceNumbers) {

@@ -47,6 +47,33 @@ TEST(FailoverRegression, CallerLeavesACongestedPrimaryThatHasNoRoute) { expect_n
 
 TEST(FailoverRegression, TrickleOfPacketsCountsAsAnInterruption) { expect_no_breach(52528); }
 
+TEST(FailoverRegression, VideoDoesNotHideTheLossOfAllAudio) { expect_no_breach(100622); }
+
+TEST(FailoverRegression, SearchDialsEveryKnownRegionAtOnce) { expect_no_breach(30542); }
+
+TEST(FailoverRegression, NewCallSearchesWhenItsSecondPrimaryHasNoWorkingRoute) { expect_no_breach(108000); }
+
+TEST(FailoverRegression, CallerLeavesARemotePrimaryBehindALongQueue) { expect_no_breach(107434); }
+
+TEST(FailoverRegression, CallerLeavesARemotePrimaryOfItsTicketBehindALongQueue) { expect_no_breach(70382); }
+
+TEST(FailoverRegression, CallerBypassesANarrowTrunkThroughThePeersRelay) { expect_no_breach(102732); }
+
+TEST(FailoverRegression, OnlyOneCallerBypassesATrunkThatIsNarrowInBothDirections) { expect_no_breach(59273); }
+
+TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 10
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [] }]
+events = [{ at_s = 4, action = "drain", target = "a-0" }]
+)",
+                                           "test.toml");
+  Simulation simulation(scenario, 1);
+  simulation.run_until(8s);
+  EXPECT_EQ(simulation.get_caller(0).get_client()->get_statistics().failover_count, 1U);
+}
+
 TEST(FailoverRegression, CallersThatLeaveTheSameBlackHolesMeetAtTheNextRelay) {
   const Scenario scenario = parse_scenario(R"(duration_s = 8
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }, { name = "c", relays = 1 }]

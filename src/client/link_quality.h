@@ -1,0 +1,48 @@
+// Judges the link between a caller and one relay by its round trip and its loss.
+#pragma once
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace wovenline {
+
+class LinkQuality {
+ public:
+  // loss_fraction is that of the worse direction.
+  void record_measurement(Duration round_trip_time, double loss_fraction) {
+    round_trip_time_ = round_trip_time;
+    lowest_round_trip_time_ = std::min(lowest_round_trip_time_, round_trip_time);
+    loss_fraction_ = loss_fraction;
+  }
+
+  Duration get_round_trip_time() const { return round_trip_time_; }
+  // The part of the deadline that the link uses: its round trip, and the time to repair its loss.
+  Duration get_cost() const { return round_trip_time_ + from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
+  bool is_too_costly() const { return get_cost() > kMaxCost; }
+  // Whether the link loses or queues packets, so that further traffic on its path would probably harm the call.
+  bool is_congested() const {
+    return loss_fraction_ > kCongestedLossFraction || get_queue_delay() > kCongestedQueueDelay;
+  }
+  // Whether the link's queue alone makes most audio late.
+  bool is_overloaded() const { return get_queue_delay() > kOverloadedQueueDelay && round_trip_time_ > kMaxCost; }
+
+ private:
+  // The time that repair takes, per unit of loss: 15% costs 150 ms.
+  static constexpr Duration kRepairTimePerLoss = 1s;
+  // With the peer's access link and the clock bounds, this leaves no time for a route between regions.
+  static constexpr Duration kMaxCost = 280ms;
+  // Both are above the usual loss and jitter of a mobile link.
+  static constexpr double kCongestedLossFraction = 0.12;
+  static constexpr Duration kCongestedQueueDelay = 60ms;
+  // Half of the deadline.
+  static constexpr Duration kOverloadedQueueDelay = 200ms;
+
+  Duration get_queue_delay() const { return round_trip_time_ - std::min(lowest_round_trip_time_, round_trip_time_); }
+
+  Duration round_trip_time_{};
+  Duration lowest_round_trip_time_ = Duration::max();
+  double loss_fraction_ = 0;
+};
+
+}  // namespace wovenline

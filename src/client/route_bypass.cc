@@ -1,0 +1,56 @@
+#include "client/route_bypass.h"
+
+namespace wovenline {
+namespace {
+
+// Two report intervals.
+constexpr Duration kRecoveryTime = 500ms;
+// The mesh moves a flow off a lossy path within about this time after the peer has reported the loss.
+constexpr Duration kRerouteTime = 300ms;
+// If both callers moved, they would swap relays. So participant 1 waits for the news of its peer's move.
+constexpr Duration kSecondParticipantDelay = 400ms;
+// The caller's link may share the bottleneck. The caller then leaves it again, and does not retry for this long.
+constexpr Duration kAttemptInterval = 10s;
+
+}  // namespace
+
+RelayConnection* RouteBypass::find_replacement(const RelayConnection& primary) {
+  const Instant now = context_.now;
+  if (!is_route_failing(primary.get_state())) return nullptr;
+  if (now - std::exchange(last_failure_time_, now) >= kRecoveryTime) failure_start_time_ = now;
+  if (!is_bypass_allowed(primary) || now < next_attempt_time_ || primary.get_contact().id == peer_.get_primary_relay())
+    return nullptr;
+  RelayConnection* standby = attachments_.find_standby(peer_.get_primary_relay());
+  if (standby == nullptr) {
+    attachments_.search_relays(peer_.get_relays());
+    return nullptr;
+  }
+  const bool may_peer_move = context_.ticket.participant == 1 && (peer_.is_peer_silent() || peer_.is_audio_lossy()) &&
+                             now - failure_start_time_ < kSecondParticipantDelay;
+  if (may_peer_move || standby->get_quality().is_congested() || standby->is_impaired() ||
+      standby->get_state().service.draining || !standby->verify_forwarding()) {
+    return nullptr;
+  }
+  next_attempt_time_ = now + kAttemptInterval;
+  return standby;
+}
+
+bool RouteBypass::is_route_failing(const RelayNotice& notice) const {
+  if (peer_.get_report().closed) return false;
+  if (notice.service.route_layer_count == 0 || peer_.is_sent_audio_lossy()) return true;
+  if (peer_.is_report_fresh() && peer_.get_report().peer_silent) return true;
+  // A narrow trunk that holds the audio has no room for its repair.
+  return notice.allows_bypass.value_or(false) &&
+         (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded);
+}
+
+// The link to the peer's relay usually shares the trunk's bottleneck, and is not shed with it. So a caller needs its
+// relay's permission, unless it has left its home region, and so uses such a link already.
+bool RouteBypass::is_bypass_allowed(const RelayConnection& primary) const {
+  const RelayNotice& notice = primary.get_state();
+  return notice.allows_bypass.value_or(false) ||
+         (!attachments_.is_home(primary) &&
+          (notice.service.route_overloaded || context_.now - failure_start_time_ >= kRerouteTime));
+}
+
+}  // namespace wovenline
