@@ -57,6 +57,8 @@ void ChunkPacker::arrange_repair(Instant now, const Transmission& transmission, 
   packed.needs_tail_probe = packed.needs_tail_probe || plan.needs_tail_probe;
   packed.parity_penalty += plan.parity_penalty * static_cast<double>(size);
   packed.parity_due_time = std::min(packed.parity_due_time, now + plan.parity_delay);
+  if (plan.parity_penalty > 0)
+    packed.requested_parity_time = std::min(packed.requested_parity_time, now + plan.parity_delay);
   if (plan.copy_count > 0) {
     plan.copy_count = budget_.charge_copies(traffic_class, size, plan.copy_count);
     queue_.schedule_copies(now, id, plan);

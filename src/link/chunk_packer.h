@@ -24,6 +24,8 @@ struct PackedChunks {
   // The cost of losing the chunks that asked for parity, in datagrams, and when that parity is due.
   double parity_penalty = 0;
   Instant parity_due_time = kNever;
+  // That time without the limits of the other chunks, whose retransmissions wait for the parity too.
+  Instant requested_parity_time = kNever;
   bool needs_tail_probe = false;
 };
 

@@ -10,6 +10,12 @@ namespace {
 constexpr size_t kMaxBatchBytes = 60'000;
 // Copies included. With one video layer, audio sent twice is 28% of a call.
 constexpr double kMaxCheapAudioShare = 0.35;
+// Parity of audio may exceed the pacing rate, so it is sized for at most this loss, and adds at most two thirds.
+constexpr double kMaxAudioParityLoss = 0.18;
+// It covers this much loss beyond the accepted one, as in the backoff that tests a new loss.
+constexpr double kMaxUnverifiedParityLoss = 0.08;
+// It cannot repair more loss than this, which it may be causing, and then obeys the pacing rate.
+constexpr double kMaxEssentialParityLoss = 0.33;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
 // Audio beyond the pacing rate delays other traffic by at most this long and two datagrams.
@@ -99,7 +105,7 @@ bool LinkSender::can_wait_for_audio(Instant time) const {
 void LinkSender::request_flush(Instant now) {
   const bool is_batch_full = queue_.get_queued_bytes() >= paced_backlog_bytes_ + kMaxBatchBytes;
   const Instant batch_time = is_batch_full ? now : std::max(now, last_flush_time_ + batch_delay_);
-  flush_time_ = std::min(flush_time_, std::max(batch_time, get_pacer_ready_time(queue_.get_occupied_queues())));
+  flush_time_ = std::min(flush_time_, std::max(batch_time, get_backlog_ready_time()));
 }
 
 void LinkSender::process_ack(Instant now, const AckFrame& frame) {
@@ -131,6 +137,11 @@ void LinkSender::apply_feedback(Instant now) {
   update_repair_conditions();
 }
 
+bool LinkSender::prefers_audio_parity() const {
+  return is_trunk_ && tuning_.parity_mode == ParityMode::kBlock &&
+         (is_trunk_behind_bottleneck() || budget_pacer_.is_active());
+}
+
 void LinkSender::update_repair_conditions() {
   const LossEstimator& loss = detector_.get_loss();
   const RoundTripEstimator& round_trip = detector_.get_round_trip();
@@ -150,6 +161,10 @@ void LinkSender::update_repair_conditions() {
     conditions.is_audio_cheap = statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
     conditions.is_audio_constrained = budget_pacer_.is_active() && !conditions.is_audio_cheap;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
+    if (prefers_audio_parity()) {
+      conditions.audio_parity_loss_fraction = std::min(
+          {observed_loss, kMaxAudioParityLoss, controller_.get_random_loss_fraction() + kMaxUnverifiedParityLoss});
+    }
   }
   conditions.allows_control_copies = !is_trunk_behind_bottleneck();
   policy_.set_conditions(conditions);
@@ -169,6 +184,7 @@ Instant LinkSender::get_next_timeout() const {
   // These may share the next batch.
   Instant batched_timeout = queue_.get_copy_time();
   if (parity_) batched_timeout = std::min(batched_timeout, parity_->get_due_time());
+  if (audio_parity_) batched_timeout = std::min(batched_timeout, audio_parity_->get_due_time());
   timeout = std::min(timeout, std::max(batched_timeout, last_flush_time_ + batch_delay_));
   if (probe_pacer_.is_active()) {
     timeout = std::min(
@@ -187,7 +203,8 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   run_probe_timers(now);
   queue_.run_timers(now);
   if (parity_) parity_->schedule_parity(now, policy_.get_conditions());
-  if (queue_.get_queued_bytes() > queued_bytes || (parity_ && parity_->has_parity())) request_flush(now);
+  if (audio_parity_) audio_parity_->schedule_parity(now, policy_.get_conditions());
+  if (queue_.get_queued_bytes() > queued_bytes || has_video_parity() || has_audio_parity()) request_flush(now);
 
   const bool is_ack_due = now >= get_ack_time();
   if (now >= flush_time_ || is_ack_due || owes_probe_) {
@@ -234,7 +251,7 @@ void LinkSender::update_rates(Instant now) {
   rate_interval_start_bytes_ = statistics_.sent_bytes;
   rate_interval_audio_bytes_ = 0;
   budget_.expire_credit(now);
-  policy_.finish_rate_interval(elapsed);
+  policy_.finish_rate_interval(elapsed, statistics_.send_rate);
 }
 
 void LinkSender::run_probe_timers(Instant now) {
@@ -277,6 +294,17 @@ Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
   return (queues & kEssentialQueues) != 0 ? ready_time : std::max(ready_time, budget_pacer_.get_ready_time());
 }
 
+// Parity of audio stands in for its retransmission, and is paced like one.
+QueueMask LinkSender::get_audio_parity_queues() const {
+  if (!has_audio_parity()) return 0;
+  const bool is_essential = detector_.get_loss().get_instant_loss_fraction() < kMaxEssentialParityLoss;
+  return is_essential ? kEssentialQueues : kControlAndAudioQueues & ~kEssentialQueues;
+}
+
+Instant LinkSender::get_backlog_ready_time() const {
+  return get_pacer_ready_time(queue_.get_occupied_queues() | get_audio_parity_queues());
+}
+
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
   if (get_pacer_ready_time(0) <= now && !controller_.is_stalled()) return kAllQueues;
   if (get_pacer_ready_time(kControlAndAudioQueues & ~kEssentialQueues) <= now) return kControlAndAudioQueues;
@@ -289,7 +317,8 @@ bool LinkSender::is_mtu_probe_due(Instant now) const {
 
 void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   const uint64_t first_number = detector_.get_next_number();
-  update_parity_encoder();
+  update_parity_encoder(parity_, TrafficClass::kVideo0, tuning_.parity_mode != ParityMode::kOff && policy_.has_loss());
+  update_parity_encoder(audio_parity_, TrafficClass::kAudio, policy_.uses_audio_parity());
   // Behind a bottleneck, a probe that closely followed other datagrams would be dropped.
   if (pacer_.is_active() && is_mtu_probe_due(now) && get_pacer_ready_time(0) <= now &&
       get_paced_datagram_size() == get_max_datagram_size()) {
@@ -297,12 +326,16 @@ void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   }
   while (true) {
     const QueueMask queues = get_permitted_queues(now);
-    const bool has_urgent_chunks = (queue_.get_occupied_queues() & kControlAndAudioQueues) != 0;
-    if (queues == kAllQueues && parity_ && parity_->has_parity() && !has_urgent_chunks) {
-      send_parity(now, sink);
+    const QueueMask occupied_queues = queue_.get_occupied_queues();
+    const bool permits_audio_parity = (queues & get_audio_parity_queues()) != 0;
+    const bool permits_video_parity = queues == kAllQueues && has_video_parity();
+    if (permits_audio_parity && (occupied_queues & kEssentialQueues) == 0) {
+      send_parity(now, *audio_parity_, sink);
+    } else if (permits_video_parity && (occupied_queues & kControlAndAudioQueues) == 0) {
+      send_parity(now, *parity_, sink);
     } else if (queue_.peek_transmission(now, queues)) {
       send_chunks(now, queues, sink);
-    } else if (queues != kAllQueues || !parity_ || !parity_->has_parity()) {
+    } else if (!permits_audio_parity && !permits_video_parity) {
       break;
     }
   }
@@ -319,19 +352,18 @@ void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   }
   paced_backlog_bytes_ = queue_.get_queued_bytes();
   flush_time_ = kNever;
-  if (paced_backlog_bytes_ > 0 || (parity_ && parity_->has_parity())) {
-    flush_time_ = std::max(get_pacer_ready_time(queue_.get_occupied_queues()), now + kPacingQuantum);
+  if (paced_backlog_bytes_ > 0 || has_video_parity() || has_audio_parity()) {
+    flush_time_ = std::max(get_backlog_ready_time(), now + kPacingQuantum);
   }
 }
 
-void LinkSender::update_parity_encoder() {
-  const bool is_useful = tuning_.parity_mode != ParityMode::kOff && policy_.has_loss();
-  if (is_useful && !parity_) {
-    parity_ = std::make_unique<ParityEncoder>(is_trunk_ ? LinkKind::kTrunk : LinkKind::kAccess, tuning_.parity_mode,
-                                              next_symbol_number_, budget_);
-  } else if (!is_useful && parity_ && parity_->empty()) {
-    next_symbol_number_ = parity_->get_end_symbol_number();
-    parity_.reset();
+void LinkSender::update_parity_encoder(std::unique_ptr<ParityEncoder>& encoder, TrafficClass traffic_class,
+                                       bool is_useful) {
+  if (is_useful && !encoder) {
+    encoder = std::make_unique<ParityEncoder>(is_trunk_ ? LinkKind::kTrunk : LinkKind::kAccess, tuning_.parity_mode,
+                                              traffic_class, next_symbol_number_, budget_);
+  } else if (!is_useful && encoder && encoder->empty()) {
+    encoder.reset();
   }
 }
 

@@ -49,6 +49,7 @@ class LinkSender {
   bool is_repairable() const { return path_.transport == Transport::kUdp; }
   size_t get_max_datagram_size() const;
   size_t get_paced_datagram_size() const;
+  size_t get_max_audio_symbol_size(const Chunk& first_chunk) const;
   bool is_splitting_preferred() const;
   bool is_trunk_behind_bottleneck() const;
   // An access link whose policer has no room for video. Any extra datagram can cost the audio packet that follows it.
@@ -56,6 +57,7 @@ class LinkSender {
   bool can_wait_for_audio(Instant time) const;
   void request_flush(Instant now);
   void apply_feedback(Instant now);
+  bool prefers_audio_parity() const;
   void update_repair_conditions();
   bool detects_outage_losses() const;
   bool is_outage_possible() const;
@@ -67,11 +69,15 @@ class LinkSender {
   bool is_mtu_probe_due(Instant now) const;
   QueueMask get_permitted_queues(Instant now) const;
   Instant get_pacer_ready_time(QueueMask queues) const;
+  QueueMask get_audio_parity_queues() const;
+  Instant get_backlog_ready_time() const;
 
   void flush_queues(Instant now, DatagramSink& sink);
-  void update_parity_encoder();
+  void update_parity_encoder(std::unique_ptr<ParityEncoder>& encoder, TrafficClass traffic_class, bool is_useful);
+  bool has_audio_parity() const { return audio_parity_ && audio_parity_->has_parity(); }
+  bool has_video_parity() const { return parity_ && parity_->has_parity(); }
   void send_chunks(Instant now, QueueMask queues, DatagramSink& sink);
-  void send_parity(Instant now, DatagramSink& sink);
+  void send_parity(Instant now, ParityEncoder& encoder, DatagramSink& sink);
   void send_padding(Instant now, DatagramSink& sink);
   void send_mtu_probe(Instant now, DatagramSink& sink);
   static OpenDatagram open_datagram(DatagramSink& sink, size_t max_size);
@@ -103,6 +109,8 @@ class LinkSender {
   Pacer probe_pacer_;
   // Exists while the link has measurable loss.
   std::unique_ptr<ParityEncoder> parity_;
+  // Exists while audio has blocks of its own, whose symbols are small and precede video.
+  std::unique_ptr<ParityEncoder> audio_parity_;
   uint64_t next_symbol_number_;
 
   Instant flush_time_ = kNever;

@@ -23,6 +23,9 @@ constexpr size_t kMinPacedSize = 500;
 // turn. The minimum holds one audio packet.
 constexpr Duration kMaxPolicedDuration = 4ms;
 constexpr size_t kMinPolicedSize = 280;
+// Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
+constexpr size_t kMinAudioSymbolSize = 200;
+constexpr Duration kAudioSymbolDuration = 500us;
 
 }  // namespace
 
@@ -39,6 +42,11 @@ size_t LinkSender::get_paced_datagram_size() const {
   return std::min(get_max_datagram_size(), std::max(size, is_policed ? kMinPolicedSize : kMinPacedSize));
 }
 
+size_t LinkSender::get_max_audio_symbol_size(const Chunk& first_chunk) const {
+  return std::max(kMinAudioSymbolSize + static_cast<size_t>(statistics_.audio_rate.get_bytes_in(kAudioSymbolDuration)),
+                  first_chunk.data.size() + kMaxChunkHeaderSize);
+}
+
 bool LinkSender::is_splitting_preferred() const {
   return policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
          statistics_.send_rate > kMinForcedSplittingRate || policy_.is_parity_dominant(statistics_.send_rate);
@@ -48,14 +56,19 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   const size_t max_size = get_paced_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
   append_ack(now, datagram);
+  const std::optional<Transmission> first_audio = audio_parity_ && policy_.uses_audio_parity()
+                                                      ? queue_.peek_transmission(now, queues & kControlAndAudioQueues)
+                                                      : std::nullopt;
+  const bool is_audio_symbol = first_audio.has_value();
+  ParityEncoder* encoder = is_audio_symbol ? audio_parity_.get() : parity_.get();
   const PackingRules rules{
-      .queues = queues,
-      .splits_messages = is_splitting_preferred(),
-      .allows_parity = parity_ != nullptr,
+      .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
+      .splits_messages = !is_audio_symbol && is_splitting_preferred(),
+      .allows_parity = encoder != nullptr,
       .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
-  const MutableBytes space =
-      datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(),
-                              datagram.writer.get_remaining_size() - (parity_ ? kParityReserve : 0));
+  size_t space_size = datagram.writer.get_remaining_size() - (encoder != nullptr ? kParityReserve : 0);
+  if (first_audio) space_size = std::min(space_size, get_max_audio_symbol_size(first_audio->chunk));
+  const MutableBytes space = datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(), space_size);
   const PackedChunks packed = ChunkPacker(queue_, detector_, policy_, budget_).pack_chunks(now, rules, space);
   const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
 
@@ -64,9 +77,10 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   if (packed.is_full && unused_size <= kMaxAlignmentPadding) append_zeros(datagram, unused_size);
   if (is_protected) {
     datagram.flags |= kProtected;
+    const Instant due_time = is_audio_symbol ? packed.requested_parity_time : packed.parity_due_time;
     datagram.writer.write<uint16_t>(
-        parity_->add_symbol(now, detector_.get_next_number(), chunks, packed.parity_penalty, packed.parity_due_time));
-    parity_->schedule_parity(now, policy_.get_conditions());
+        encoder->add_symbol(now, detector_.get_next_number(), chunks, packed.parity_penalty, due_time));
+    encoder->schedule_parity(now, policy_.get_conditions());
   }
 
   if (packed.needs_tail_probe &&
@@ -85,14 +99,16 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   commit_datagram(now, datagram, sink);
 }
 
-void LinkSender::send_parity(Instant now, DatagramSink& sink) {
+void LinkSender::send_parity(Instant now, ParityEncoder& encoder, DatagramSink& sink) {
   OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
-  datagram.repair_size = parity_->get_parity_size();
+  datagram.repair_size = encoder.get_parity_size();
   // The MTU fell after the sources were sent.
-  if (datagram.repair_size > datagram.writer.get_remaining_size()) return parity_->discard_parity();
-  parity_->write_parity(datagram.writer);
+  if (datagram.repair_size > datagram.writer.get_remaining_size()) return encoder.discard_parity();
+  encoder.write_parity(datagram.writer);
+  const bool is_audio = &encoder == audio_parity_.get();
+  if (is_audio) rate_interval_audio_bytes_ += datagram.repair_size;
   // The sender holds retransmissions until it hears what the last parity achieved.
-  const bool ends_block = !parity_->has_parity() && tuning_.parity_mode == ParityMode::kBlock &&
+  const bool ends_block = !is_audio && !encoder.has_parity() && tuning_.parity_mode == ParityMode::kBlock &&
                           !policy_.get_conditions().needs_interleaving();
   datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
   statistics_.redundant_bytes += datagram.repair_size;
@@ -154,7 +170,9 @@ void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSi
   cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
   sink.commit_datagram(path_, size);
 
-  const uint64_t settled_number = std::min(parity_ ? parity_->get_settled_number() : UINT64_MAX, number + 1);
+  const uint64_t settled_number =
+      std::min({parity_ ? parity_->get_settled_number() : UINT64_MAX,
+                audio_parity_ ? audio_parity_->get_settled_number() : UINT64_MAX, number + 1});
   detector_.record_datagram(
       {.send_time = now,
        .unsettled_count = static_cast<uint16_t>(std::min<uint64_t>(number + 1 - settled_number, UINT16_MAX)),

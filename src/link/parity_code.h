@@ -10,6 +10,9 @@ namespace wovenline {
 // From the first source symbol of an interleaved block to its last parity symbol: the slack of a hop of 100 ms.
 inline constexpr Duration kMaxInterleavedParityDelay = 200ms;
 
+// The parity of a block of audio leaves over this time, since a short queue would drop a burst.
+inline constexpr Duration kAudioParitySpread = 40ms;
+
 // The most blocks that are filled at once. Full ones last for 100 ms at 450 Mbit/s on a trunk, and 14 Mbit/s on an
 // access link. It bounds the symbols that a decoder stores, to 24 MiB and 768 KiB.
 constexpr size_t get_max_interleaving_depth(LinkKind kind) { return kind == LinkKind::kTrunk ? 64 : 2; }

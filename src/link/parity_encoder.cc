@@ -18,17 +18,18 @@ constexpr double kInterleavedBlockSize = 24;
 
 }  // namespace
 
-ParityEncoder::ParityEncoder(LinkKind kind, ParityMode mode, uint64_t first_symbol_number, RepairBudget& budget)
+ParityEncoder::ParityEncoder(LinkKind kind, ParityMode mode, TrafficClass traffic_class, uint64_t& next_symbol_number,
+                             RepairBudget& budget)
     : mode_(mode),
+      traffic_class_(traffic_class),
       max_depth_(get_max_interleaving_depth(kind)),
-      budget_(budget),
-      symbols_(first_symbol_number),
-      window_begin_(first_symbol_number) {}
+      next_symbol_number_(next_symbol_number),
+      budget_(budget) {}
 
 uint64_t ParityEncoder::add_symbol(Instant now, uint64_t packet_number, Bytes chunks, double penalty,
                                    Instant due_time) {
   if (mode_ == ParityMode::kSlidingWindow && source_count_ == kMaxParitySpan) advance_window();
-  if (source_count_ == 0) opening_time_ = now;
+  if (source_count_ == 0) open_window(now);
   const uint64_t number = window_begin_ + source_count_ % depth_ * kMaxParitySpan + source_count_ / depth_;
   while (!symbols_.contains(number)) symbols_.push_back({});
   symbols_[number] = {make_source_symbol(packet_number, chunks), packet_number, due_time, penalty};
@@ -36,7 +37,7 @@ uint64_t ParityEncoder::add_symbol(Instant now, uint64_t packet_number, Bytes ch
   ++added_count_;
   penalty_sum_ += penalty;
   due_time_ = std::min(due_time_, due_time);
-  return number;
+  return number + number_offset_;
 }
 
 Instant ParityEncoder::get_closing_time() const {
@@ -55,7 +56,7 @@ void ParityEncoder::schedule_parity(Instant now, const RepairConditions& conditi
                                 : schedule_sliding_window(now, conditions.loss_fraction);
   }
   if (source_count_ == 0) {
-    is_interleaved_ = mode_ == ParityMode::kBlock && conditions.needs_interleaving();
+    is_interleaved_ = mode_ == ParityMode::kBlock && is_video(traffic_class_) && conditions.needs_interleaving();
     if (!is_interleaved_) depth_ = 1;
   }
   while (released_job_count_ < jobs_.size() &&
@@ -71,7 +72,10 @@ void ParityEncoder::schedule_blocks(Instant now, const RepairConditions& conditi
   if (now < closing_time && source_count_ < depth_ * kMaxParitySpan) return;
   const auto source_count = static_cast<double>(source_count_);
   if (!is_interleaved_) {
-    add_jobs(now, choose_parity_count(source_count_, conditions.loss_fraction, penalty_sum_ / source_count), 0us);
+    const bool is_audio = traffic_class_ == TrafficClass::kAudio;
+    const double loss_fraction = is_audio ? conditions.audio_parity_loss_fraction : conditions.loss_fraction;
+    add_jobs(now, choose_parity_count(source_count_, loss_fraction, penalty_sum_ / source_count),
+             is_audio ? kAudioParitySpread : 0us);
     return close_window();
   }
 
@@ -112,6 +116,12 @@ void ParityEncoder::schedule_sliding_window(Instant now, double loss_fraction) {
   close_window();
 }
 
+void ParityEncoder::open_window(Instant now) {
+  opening_time_ = now;
+  number_offset_ = next_symbol_number_ - window_begin_;
+  reserved_end_number_ = next_symbol_number_ += depth_ * kMaxParitySpan;
+}
+
 void ParityEncoder::advance_window() {
   penalty_sum_ -= symbols_[window_begin_++].penalty;
   --source_count_;
@@ -119,6 +129,8 @@ void ParityEncoder::advance_window() {
 
 void ParityEncoder::close_window() {
   window_begin_ = symbols_.get_end_index();
+  // Unless another block has opened meanwhile, the next one follows without a gap.
+  if (next_symbol_number_ == reserved_end_number_) next_symbol_number_ = window_begin_ + number_offset_;
   source_count_ = 0;
   penalty_sum_ = 0;
   due_time_ = kNever;
@@ -129,7 +141,7 @@ void ParityEncoder::add_jobs(Instant now, size_t job_count, Duration spread) {
   const uint64_t first_index = jobs_.get_end_index();
   for (size_t index = 0; index < job_count; ++index) {
     Job job = index < block_count ? make_job(index) : jobs_[first_index + index - block_count];
-    if (!budget_.charge_parity(job.symbol_size)) break;
+    if (!budget_.charge_parity(traffic_class_, job.symbol_size)) break;
     if (index % block_count == 0) next_row_ = (next_row_ + 1) % kParityRowCount;
     job.row = next_row_;
     jobs_.push_back(job);
@@ -143,6 +155,7 @@ void ParityEncoder::add_jobs(Instant now, size_t job_count, Duration spread) {
 ParityEncoder::Job ParityEncoder::make_job(size_t block_index) const {
   Job job{.first_symbol = window_begin_ + block_index * kMaxParitySpan,
           .window_begin = window_begin_,
+          .number_offset = number_offset_,
           .symbol_count = static_cast<uint8_t>((source_count_ - block_index + depth_ - 1) / depth_)};
   for (uint64_t number = job.first_symbol; number < job.first_symbol + job.symbol_count; ++number) {
     job.symbol_size = std::max<size_t>(job.symbol_size, symbols_[number].bytes.size());
@@ -152,11 +165,13 @@ ParityEncoder::Job ParityEncoder::make_job(size_t block_index) const {
 
 void ParityEncoder::write_parity(ByteWriter& writer) {
   const Job& job = jobs_.front();
-  write_parity_header(writer, {static_cast<uint16_t>(job.first_symbol), job.symbol_count, job.row, {}});
+  write_parity_header(writer,
+                      {static_cast<uint16_t>(job.first_symbol + job.number_offset), job.symbol_count, job.row, {}});
   const MutableBytes parity = writer.reserve_bytes(job.symbol_size);
   std::fill(parity.begin(), parity.end(), 0);
   for (uint64_t number = job.first_symbol; number < job.first_symbol + job.symbol_count; ++number) {
-    add_scaled_bytes(parity, symbols_[number].bytes.get_bytes(), get_parity_coefficient(job.row, number));
+    add_scaled_bytes(parity, symbols_[number].bytes.get_bytes(),
+                     get_parity_coefficient(job.row, number + job.number_offset));
   }
   discard_parity();
 }

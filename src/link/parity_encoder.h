@@ -16,7 +16,10 @@ namespace wovenline {
 // numbers.
 class ParityEncoder {
  public:
-  ParityEncoder(LinkKind kind, ParityMode mode, uint64_t first_symbol_number, RepairBudget& budget);
+  // The encoders of a link share next_symbol_number, from which each block reserves its range. Parity is charged to the
+  // budget of traffic_class. That of audio is spread over kAudioParitySpread, and never interleaved.
+  ParityEncoder(LinkKind kind, ParityMode mode, TrafficClass traffic_class, uint64_t& next_symbol_number,
+                RepairBudget& budget);
 
   // penalty is the cost of losing the datagram, whose parity is due by due_time. Returns its symbol number.
   uint64_t add_symbol(Instant now, uint64_t packet_number, Bytes chunks, double penalty, Instant due_time);
@@ -35,8 +38,6 @@ class ParityEncoder {
     return symbols_.empty() || is_interleaved_ ? UINT64_MAX : symbols_.front().packet_number;
   }
   bool empty() const { return symbols_.empty(); }
-  // Above all symbol numbers so far.
-  uint64_t get_end_symbol_number() const { return symbols_.get_end_index(); }
 
  private:
   struct Symbol {
@@ -51,6 +52,7 @@ class ParityEncoder {
     uint64_t first_symbol = 0;
     // Neither this job nor a later one covers a symbol below this.
     uint64_t window_begin = 0;
+    uint64_t number_offset = 0;
     Instant release_time;
     uint16_t symbol_size = 0;
     uint8_t symbol_count = 0;
@@ -60,6 +62,7 @@ class ParityEncoder {
   Instant get_closing_time() const;
   void schedule_blocks(Instant now, const RepairConditions& conditions);
   void schedule_sliding_window(Instant now, double loss_fraction);
+  void open_window(Instant now);
   void advance_window();
   void close_window();
   Job make_job(size_t block_index) const;
@@ -68,7 +71,9 @@ class ParityEncoder {
   void free_symbols();
 
   ParityMode mode_;
+  TrafficClass traffic_class_;
   size_t max_depth_;
+  uint64_t& next_symbol_number_;
   RepairBudget& budget_;
   RingBuffer<Symbol> symbols_;
   RingBuffer<Job> jobs_;
@@ -76,7 +81,10 @@ class ParityEncoder {
   size_t released_job_count_ = 0;
 
   // New parity covers the symbols from this number on: source_count_ of them, in depth_ blocks.
-  uint64_t window_begin_;
+  uint64_t window_begin_ = 0;
+  // Added to the window's indices in symbols_, it gives their numbers on the wire.
+  uint64_t number_offset_ = 0;
+  uint64_t reserved_end_number_ = 0;
   size_t source_count_ = 0;
   size_t depth_ = 1;
   bool is_interleaved_ = false;

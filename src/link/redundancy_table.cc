@@ -11,7 +11,7 @@ namespace {
 
 // All costs are in transmissions of the message. These are the costs of missing the deadline, by traffic class: one
 // more copy is sent while it lowers the chance of a miss by more than their inverse.
-constexpr std::array<double, kTrafficClassCount> kMissCosts{200, 3000, 160, 100, 70};
+constexpr std::array<double, kTrafficClassCount> kMissCosts{200, kAudioMissCost, 160, 100, 70};
 // Under bursts audio costs more: isolated misses are concealed, and those of an outage are heard.
 constexpr std::array<double, kTrafficClassCount> kBurstMissCosts{200, 20'000, 160, 120, 100};
 // The cost of delaying audio by one round. It makes audio travel twice from about 6% loss on.

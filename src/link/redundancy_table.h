@@ -5,6 +5,9 @@
 
 namespace wovenline {
 
+// The cost of an audio packet that misses its deadline under independent loss, in transmissions.
+inline constexpr double kAudioMissCost = 3000;
+
 // Times in this file are in rounds: the time from a transmission to its retransmission.
 struct RedundancyChoice {
   uint8_t copy_count = 0;

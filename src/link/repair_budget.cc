@@ -23,8 +23,8 @@ void RepairBudget::record_original(TrafficClass traffic_class, size_t size) {
   accounts_[index].earned += kRepairRatios[index] * static_cast<double>(size);
 }
 
-bool RepairBudget::charge_parity(size_t size) {
-  return charge_bytes(TrafficClass::kVideo0, size, kRetransmissionReserve);
+bool RepairBudget::charge_parity(TrafficClass traffic_class, size_t size) {
+  return charge_bytes(traffic_class, size, kRetransmissionReserve);
 }
 
 uint8_t RepairBudget::charge_copies(TrafficClass traffic_class, size_t size, uint8_t copy_count) {

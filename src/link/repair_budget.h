@@ -11,7 +11,7 @@ class RepairBudget {
   void record_original(TrafficClass traffic_class, size_t size);
   // These return false, and charge nothing, if the budget is exhausted.
   bool charge_retransmission(TrafficClass traffic_class, size_t size) { return charge_bytes(traffic_class, size, 0); }
-  bool charge_parity(size_t size);
+  bool charge_parity(TrafficClass traffic_class, size_t size);
   // Returns how many of copy_count copies fit. As the budget runs out, later copies and higher layers go first.
   uint8_t charge_copies(TrafficClass traffic_class, size_t size, uint8_t copy_count);
   // Call periodically: it lets unused credit expire.

@@ -36,6 +36,16 @@ constexpr double kMinCheapParityBytes = 30'000;
 // A block that spans fewer bursts fails so often that copies of the lower layers are worth more.
 constexpr int kMinBurstsPerBlock = 8;
 
+// A block of audio takes sources for three to six packets of each flow.
+constexpr Duration kMinAudioParityDelay = 60ms;
+constexpr Duration kMaxAudioParityDelay = 120ms;
+// Half a flow, which puts three packets in a block.
+constexpr DataRate kMinAudioParityRate = DataRate::from_kbit_s(32);
+// Of the link's rate. Below it, copies displace little video, add less delay and repair more loss.
+constexpr double kMinAudioParityShare = 0.07;
+// With more slack, a retransmission is in time even if the first report of the loss is lost, and costs less.
+constexpr double kMaxAudioParityRounds = 1.2;
+
 // With less loss, a missing acknowledgement is as likely to mean a queue or a failure as an outage.
 constexpr double kMinOutageLoss = 0.025;
 // Shorter bursts end before a timeout could notice them.
@@ -66,9 +76,13 @@ bool RepairPolicy::expects_outages() const {
   return conditions_.audio_loss_fraction >= kMinOutageLoss && has_had_outages();
 }
 
-void RepairPolicy::finish_rate_interval(Duration elapsed) {
-  const DataRate rate = DataRate::from_bytes(static_cast<double>(std::exchange(candidate_bytes_, 0)), elapsed);
-  candidate_rate_ = (candidate_rate_ + rate) * 0.5;
+void RepairPolicy::finish_rate_interval(Duration elapsed, DataRate send_rate) {
+  const auto update_rate = [elapsed](DataRate& rate, size_t& byte_count) {
+    rate = (rate + DataRate::from_bytes(static_cast<double>(std::exchange(byte_count, 0)), elapsed)) * 0.5;
+  };
+  update_rate(candidate_rate_, candidate_bytes_);
+  update_rate(audio_candidate_rate_, audio_candidate_bytes_);
+  is_audio_parity_efficient_ = audio_candidate_rate_ > std::max(kMinAudioParityRate, send_rate * kMinAudioParityShare);
 }
 
 // The hops ahead that are likely to be as lossy as this one: a trunk's loss says nothing about the last access link,
@@ -81,10 +95,16 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
                                                  uint8_t hops_ahead, bool is_retransmission, bool allows_parity) {
   if (traffic_class == TrafficClass::kControl && !conditions_.allows_control_copies) return {};
   const Duration round = conditions_.round_duration;
+  const bool is_first_audio_loss = traffic_class == TrafficClass::kAudio && audio_profile_.loss_level == 0;
+  const bool can_retransmit = uses_retransmission_ && (!is_first_audio_loss || has_round_behind_queue(slack));
   slack = std::max(slack - kSlackMargin - hops_ahead * kSlackMarginPerHop, 0us);
-  if (!uses_retransmission_) slack = std::min(slack, round * 9 / 10);
+  if (!can_retransmit) slack = std::min(slack, round * 9 / 10);
   const double slack_rounds = static_cast<double>(slack.count()) / static_cast<double>(round.count());
   const uint8_t similar_hops = count_similar_hops(hops_ahead);
+  if (traffic_class == TrafficClass::kAudio) {
+    const std::optional<RepairPlan> plan = plan_audio_parity(size, slack, similar_hops);
+    if (plan && allows_parity) return *plan;
+  }
   // Redundancy may take a share of the slack that is too short for another round; the hops ahead need the rest.
   const Duration allowance = (slack < round ? slack : std::min(slack - round, round / 2)) * 2 / (2 + similar_hops);
   RepairPlan plan{.parity_delay = std::min(allowance * 3 / 4, kMaxParityDelay)};
@@ -122,6 +142,18 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
   plan.needs_tail_probe = false;
   plan_copies(traffic_class, choice, allowance, plan);
   return plan;
+}
+
+std::optional<RepairPlan> RepairPolicy::plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops) {
+  const Duration round = conditions_.round_duration;
+  const Duration delay = std::min(slack * 2 / (2 + similar_hops) * 9 / 10 - kAudioParitySpread, kMaxAudioParityDelay);
+  if (slack >= round * kMaxAudioParityRounds || delay < kMinAudioParityDelay ||
+      delay < kMinBurstsPerBlock * conditions_.burst_duration) {
+    return std::nullopt;
+  }
+  audio_candidate_bytes_ += size;
+  if (!uses_audio_parity()) return std::nullopt;
+  return RepairPlan{.parity_penalty = static_cast<float>(kAudioMissCost), .parity_delay = delay};
 }
 
 void RepairPolicy::plan_copies(TrafficClass traffic_class, const RedundancyChoice& choice, Duration allowance,

@@ -1,6 +1,8 @@
 // Chooses how to protect each transmission, from the loss and the retransmission rounds that its message has left.
 #pragma once
 
+#include <optional>
+
 #include "link/link_config.h"
 #include "link/redundancy_table.h"
 
@@ -20,6 +22,8 @@ struct RepairConditions {
   bool is_audio_cheap = false;
   // Audio fills much of a bottleneck, which has room for only the most valuable copies.
   bool is_audio_constrained = false;
+  // If positive, the link is a trunk behind a bottleneck, where parity for this loss may replace audio's copies.
+  double audio_parity_loss_fraction = 0;
   // False behind a trunk's bottleneck, where the copies of probes and updates would displace audio.
   bool allows_control_copies = true;
 
@@ -57,23 +61,34 @@ class RepairPolicy {
   bool expects_outages() const;
   // Whether parity covers most of send_rate. Every parity symbol is as large as a full datagram.
   bool is_parity_dominant(DataRate send_rate) const { return candidate_rate_ > send_rate * 0.3; }
+  // Whether audio has recently asked for parity of its own, whose symbols must then hold no video.
+  bool uses_audio_parity() const { return conditions_.audio_parity_loss_fraction > 0 && is_audio_parity_efficient_; }
   // Call a few times per second, with the time since the last call.
-  void finish_rate_interval(Duration elapsed);
+  void finish_rate_interval(Duration elapsed, DataRate send_rate);
 
   // slack is the time until the message's latest departure.
   RepairPlan plan_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
                                bool is_retransmission, bool allows_parity) {
-    const bool needs_audio_copies =
-        traffic_class == TrafficClass::kAudio &&
-        (audio_profile_.loss_level > 0 || (conditions_.is_audio_cheap && slack < conditions_.round_duration));
-    if (!has_loss() && !is_retransmission && !needs_audio_copies) return {};
+    const bool needs_audio_redundancy = traffic_class == TrafficClass::kAudio &&
+                                        (audio_profile_.loss_level > 0 || conditions_.audio_parity_loss_fraction > 0 ||
+                                         (conditions_.is_audio_cheap && !has_round_behind_queue(slack)));
+    if (!has_loss() && !is_retransmission && !needs_audio_redundancy) return {};
     return plan_lossy_transmission(traffic_class, size, slack, hops_ahead, is_retransmission, allows_parity);
   }
 
  private:
+  // A usual queue of 50 ms, and the margins of the slack.
+  static constexpr Duration kQueueAllowance = 60ms;
+
+  // A clean trunk's first loss is likely to come with a full queue, which delays the retransmission too.
+  bool has_round_behind_queue(Duration slack) const {
+    return slack >= conditions_.round_duration + (kind_ == LinkKind::kTrunk ? kQueueAllowance : 0us);
+  }
   uint8_t count_similar_hops(uint8_t hops_ahead) const;
   RepairPlan plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
                                      bool is_retransmission, bool allows_parity);
+  // Returns nullopt if audio with this slack should rely on copies and retransmission.
+  std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
   // Sets the count and timing of the copies, which should leave within allowance.
   void plan_copies(TrafficClass traffic_class, const RedundancyChoice& choice, Duration allowance,
                    RepairPlan& plan) const;
@@ -82,9 +97,13 @@ class RepairPolicy {
   // Of the video that could use parity. It predicts how large a block would get.
   DataRate candidate_rate_;
   size_t candidate_bytes_ = 0;
+  // The same for audio.
+  DataRate audio_candidate_rate_;
+  size_t audio_candidate_bytes_ = 0;
   LossProfile profile_;
   LossProfile audio_profile_;
   LinkKind kind_;
+  bool is_audio_parity_efficient_ = false;
   bool uses_copies_;
   bool uses_retransmission_;
   bool interleaves_parity_;

@@ -50,7 +50,8 @@ class ParityRoundTrip : public testing::TestWithParam<std::pair<ParityMode, Dura
 TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
   Random random(2);
   RepairBudget budget;
-  ParityEncoder encoder(LinkKind::kTrunk, GetParam().first, 65'000, budget);
+  uint64_t next_symbol_number = 65'000;
+  ParityEncoder encoder(LinkKind::kTrunk, GetParam().first, TrafficClass::kVideo0, next_symbol_number, budget);
   ParityDecoder decoder(LinkKind::kTrunk, 65'000);
   std::map<uint64_t, ByteVector> missing;
   std::vector<ByteVector> sources;

@@ -26,5 +26,17 @@ calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 8, video_kb
   EXPECT_LE(missed_count, 50);
 }
 
+TEST(LinkRegression, ParityProtectsAudioWhereItsCopiesWouldExceedTheBottleneck) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 20
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 110 }]
+calls = [{ name = "main", count = 20, from = "a", to = "b", video_kbit_s = [300] }]
+events = [{ at_s = 2, action = "set_link", between = ["a", "b"], capacity_mbit_s = 4.5, loss_percent = 15 }]
+windows = [{ name = "steady", from_s = 8, until_s = 18 }]
+)",
+                                           "test.toml");
+  EXPECT_GE(Simulation(scenario, 1).finish_run()["windows"]["steady"]["audio"]["on_time_percent"].get<double>(), 99.5);
+}
+
 }  // namespace
 }  // namespace wovenline
