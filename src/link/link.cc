@@ -172,6 +172,14 @@ void Link::set_shared_bottleneck_summary(Instant now, const BottleneckSummary& s
   implementation_->get_sender().set_shared_summary(now, summary);
 }
 
+std::optional<AudioReport> Link::take_audio_report() {
+  return implementation_->get_sender().get_controller().take_audio_report();
+}
+
+void Link::set_audio_allowance(Instant now, const AudioAllowance& allowance) {
+  implementation_->get_sender().get_controller().set_audio_allowance(now, allowance);
+}
+
 const NetworkPath& Link::get_path() const { return implementation_->get_sender().get_path(); }
 
 }  // namespace wovenline

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/datagram.h"
+#include "link/congestion/audio_report.h"
 #include "link/congestion/bottleneck_summary.h"
 #include "link/link_config.h"
 #include "wire/crypto.h"
@@ -121,6 +122,9 @@ class Link {
   BottleneckSummary get_bottleneck_summary() const;
   // summary merges those of all trunks between the same two regions, this one included.
   void set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary);
+  // See CongestionController.
+  std::optional<AudioReport> take_audio_report();
+  void set_audio_allowance(Instant now, const AudioAllowance& allowance);
   // Loads into the cache what receive_datagram, or else send_message and poll, will use. It changes nothing.
   void prefetch_state(bool will_receive) const;
   const NetworkPath& get_path() const;

@@ -230,6 +230,7 @@ bool LinkSender::is_outage_likely() const { return policy_.expects_outages() && 
 void LinkSender::update_pacing(Instant now) {
   controller_.update_state(now, paced_backlog_bytes_);
   queue_.set_priority_limit(controller_.get_priority_limit());
+  if (is_trunk_) batch_delay_ = std::max(tuning_.trunk_batch_delay, controller_.get_min_batch_delay());
   // A stall is paced as a collapse of capacity, unless an outage explains it. Video waits either way.
   const bool is_in_outage = controller_.is_stalled() && !controller_.get_capacity() && is_outage_likely();
   pacer_.set_rate(now, is_in_outage ? DataRate() : controller_.get_audio_pacing_rate().value_or(DataRate()),

@@ -12,7 +12,6 @@ constexpr size_t kMaxTrunkStoredBytes = 128 << 20;
 // Bounds the records too: a message counts as at least this size, even after its release, until all older ones are
 // gone.
 constexpr size_t kMinMessageCost = 128;
-constexpr Priority kFirstNewAudioPriority = make_priority(Layer::kAudio, 128);
 
 }  // namespace
 
@@ -55,7 +54,7 @@ void SendQueue::enqueue_fragment(FragmentId id, const Message& message, Transmis
   // Copies of established audio can fill the whole pacing rate, so they must not precede the originals of new audio.
   const bool is_audio_copy = message.traffic_class == TrafficClass::kAudio && kind == TransmissionKind::kCopy;
   const size_t level = static_cast<size_t>(message.traffic_class) +
-                       (message.priority >= kFirstNewAudioPriority || is_audio_copy ? 1 : 0);
+                       (message.priority >= kEstablishedAudioLimit || is_audio_copy ? 1 : 0);
   const size_t queue_index = level * kTransmissionKindCount + static_cast<size_t>(kind);
   queues_[queue_index].push_back({id, is_repeat, fragments_[id].size});
   if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;
@@ -76,9 +75,16 @@ void SendQueue::release_message(Message& message) {
   message.bytes.reset();
 }
 
+// While audio is shed, what remains fits the link, so a backlog is served oldest first and nothing expires in it.
+size_t SendQueue::choose_queue(QueueMask queues) const {
+  const size_t index = std::countr_zero(queues);
+  const bool prefers_retransmission = priority_limit_ < kOriginalAudioLimit && index == kTransmissionKindCount;
+  return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
+}
+
 std::optional<Transmission> SendQueue::peek_transmission(Instant now, QueueMask queues) {
   while ((occupied_queues_ & queues) != 0) {
-    const size_t queue_index = std::countr_zero<QueueMask>(occupied_queues_ & queues);
+    const size_t queue_index = choose_queue(occupied_queues_ & queues);
     const FragmentId id = queues_[queue_index].front().id;
     const auto kind = static_cast<TransmissionKind>(queue_index % kTransmissionKindCount);
     Message* message = find_message(id);

@@ -126,6 +126,7 @@ class SendQueue {
   // nullptr if the fragment needs no further transmission.
   Message* find_message(FragmentId id);
   void enqueue_fragment(FragmentId id, const Message& message, TransmissionKind kind, bool is_repeat = false);
+  size_t choose_queue(QueueMask queues) const;
   void pop_entry(size_t queue_index);
   void release_message(Message& message);
 

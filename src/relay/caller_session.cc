@@ -60,6 +60,7 @@ void CallerSession::handle_packet(Packet& packet) {
       worker_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
+  rank_.record_limit(worker_.now, result.priority_limit);
   route_ = result.route;
   route_delay_ = result.delay;
   ServiceState service = service_;
@@ -69,7 +70,6 @@ void CallerSession::handle_packet(Packet& packet) {
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
   service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
   service.route_overloaded = result.priority_limit < kFirstCopyRank;
-  rank_.record_audio_outcome(worker_.now, service.route_layer_count == 0);
   update_service(service);
 }
 
@@ -130,7 +130,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   heartbeat_ = heartbeat;
   link_.set_background(heartbeat.background);
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
-  if (!is_primary()) rank_.record_audio_outcome(worker_.now, heartbeat.audio_shed);
+  if (!is_primary() && heartbeat.audio_shed) rank_.record_shedding(worker_.now);
   // No packets renew a standby's state, and its caller waits for a route to return to it.
   const Route start{worker_.shared.config.self.id};
   service_.has_route =

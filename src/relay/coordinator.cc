@@ -23,7 +23,8 @@ Coordinator::Coordinator(Worker& worker, MeshTime wall_time)
               std::any_of(worker.shared.config.seeds.begin(), worker.shared.config.seeds.end(),
                           [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; }),
               worker.shared.config.saved_clock_state},
-             worker.now, wall_time) {}
+             worker.now, wall_time),
+      audio_limits_(worker.shared.config.self.id, *this) {}
 
 Router& Coordinator::access_router() {
   router_timeout_ = kDistantPast;
@@ -72,6 +73,11 @@ void Coordinator::update_bottleneck(LaneKey key, const BottleneckSummary& summar
   if (const std::string* region = find_region(key.neighbour)) {
     bottlenecks_.update_lane(worker_.now, *region, key, summary);
   }
+}
+
+void Coordinator::add_audio_report(LaneKey key, const AudioReport& report) {
+  if (const std::string* region = find_region(key.neighbour))
+    audio_limits_.add_report(worker_.now, *region, key, report);
 }
 
 void Coordinator::redial_lane(LaneKey key) {
@@ -151,7 +157,12 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (type == TrunkMessageType::kRouting && access_router().receive_message(worker_.now, id, reader.read_remaining())) {
     return;
   }
-  if (type == TrunkMessageType::kBottleneck) return receive_bottleneck_message(id, reader.read_remaining());
+  if (type == TrunkMessageType::kBottleneck) {
+    return receive_region_message<BottleneckMessage>(id, reader.read_remaining(), bottlenecks_);
+  }
+  if (type == TrunkMessageType::kAudioLimit) {
+    return receive_region_message<AudioLimitMessage>(id, reader.read_remaining(), audio_limits_);
+  }
   if (type != TrunkMessageType::kHeartbeat) return worker_.increment_counter(RelayCounter::kMalformedMessages);
   const auto entry = neighbours_.find(id);
   if (entry == neighbours_.end()) return;
@@ -169,11 +180,12 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (!has_clock_ || has_new_scale) publish_clock();
 }
 
-void Coordinator::receive_bottleneck_message(RelayId sender, Bytes body) {
-  const std::optional<BottleneckMessage> message = decode_message<BottleneckMessage>(body);
+template <typename Message, typename Exchange>
+void Coordinator::receive_region_message(RelayId sender, Bytes body, Exchange& exchange) {
+  const std::optional<Message> message = decode_message<Message>(body);
   if (!message) return worker_.increment_counter(RelayCounter::kMalformedMessages);
   if (const std::string* region = find_region(message->far_relay)) {
-    bottlenecks_.receive_message(worker_.now, *region, sender, *message);
+    exchange.receive_message(worker_.now, *region, sender, *message);
   }
 }
 
@@ -187,7 +199,8 @@ Instant Coordinator::poll() {
   }
   if (heartbeat_timeout_ <= worker_.now) run_heartbeats();
   if (clock_timeout_ <= worker_.now) publish_clock();
-  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, bottlenecks_.poll(worker_.now, *this)});
+  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, bottlenecks_.poll(worker_.now, *this),
+                   audio_limits_.poll(worker_.now)});
 }
 
 void Coordinator::publish_clock() {
@@ -236,11 +249,30 @@ void Coordinator::send_routing_message(RelayId neighbour, Bytes message) {
   send_trunk_message(neighbour, TrunkMessageType::kRouting, message);
 }
 
-void Coordinator::send_to_own_region(const BottleneckMessage& message) {
+template <typename Message>
+void Coordinator::send_region_message(TrunkMessageType type, const Message& message) {
   MessageBuffer buffer;
   const Bytes body = encode_message(message, buffer);
   for (const RelayId id : list_usable_neighbours(worker_.shared.config.self.region)) {
-    send_trunk_message(id, TrunkMessageType::kBottleneck, body);
+    send_trunk_message(id, type, body);
+  }
+}
+
+void Coordinator::send_to_own_region(const BottleneckMessage& message) {
+  send_region_message(TrunkMessageType::kBottleneck, message);
+}
+
+void Coordinator::send_to_own_region(const AudioLimitMessage& message) {
+  send_region_message(TrunkMessageType::kAudioLimit, message);
+}
+
+void Coordinator::apply_allowance(const std::string& region, const AudioAllowance& allowance) {
+  for (const RelayId id : list_usable_neighbours(region)) {
+    for (const auto& lane_entry : neighbours_.at(id).lanes) {
+      post_to_lane({id, lane_entry.first}, [allowance](Worker& owner, LaneKey key) {
+        if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_audio_allowance(allowance);
+      });
+    }
   }
 }
 

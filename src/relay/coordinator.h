@@ -5,6 +5,7 @@
 #include <map>
 
 #include "link/clock/mesh_clock.h"
+#include "relay/audio_limit_exchange.h"
 #include "relay/bottleneck_exchange.h"
 #include "relay/relay_status.h"
 #include "relay/trunk_table.h"
@@ -13,7 +14,7 @@
 
 namespace wovenline {
 
-class Coordinator final : private RouterOutput, private BottleneckOutput {
+class Coordinator final : private RouterOutput, private BottleneckOutput, private AudioLimitOutput {
  public:
   Coordinator(Worker& worker, MeshTime wall_time);
 
@@ -22,6 +23,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput {
   void close_lane(LaneKey key);
   void update_lane(LaneKey key, const LinkMeasurement& measurement);
   void update_bottleneck(LaneKey key, const BottleneckSummary& summary);
+  void add_audio_report(LaneKey key, const AudioReport& report);
   void redial_lane(LaneKey key);
   void receive_trunk_message(RelayId neighbour, Bytes message);
 
@@ -52,6 +54,8 @@ class Coordinator final : private RouterOutput, private BottleneckOutput {
   void release_neighbour(RelayId neighbour) override;
   void send_to_own_region(const BottleneckMessage& message) override;
   void apply_summary(LaneKey lane, const BottleneckSummary& summary) override;
+  void send_to_own_region(const AudioLimitMessage& message) override;
+  void apply_allowance(const std::string& region, const AudioAllowance& allowance) override;
 
   LinkMeasurement merge_lanes(RelayId id, const Neighbour& neighbour) const;
   void publish_neighbour(RelayId id, Neighbour& neighbour);
@@ -59,7 +63,10 @@ class Coordinator final : private RouterOutput, private BottleneckOutput {
   const std::string* find_region(RelayId id) const;
   std::vector<RelayId> list_usable_neighbours(const std::string& region) const;
   void probe_region_of(RelayId id);
-  void receive_bottleneck_message(RelayId sender, Bytes body);
+  template <typename Message, typename Exchange>
+  void receive_region_message(RelayId sender, Bytes body, Exchange& exchange);
+  template <typename Message>
+  void send_region_message(TrunkMessageType type, const Message& message);
   void run_heartbeats();
   void send_heartbeat(RelayId id, const Neighbour& neighbour);
   void send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body);
@@ -70,6 +77,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput {
   Router router_;
   MeshClock clock_;
   BottleneckExchange bottlenecks_;
+  AudioLimitExchange audio_limits_;
   std::map<RelayId, Neighbour> neighbours_;
   std::shared_ptr<const Topology> topology_;
   Instant router_timeout_ = kDistantPast;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "common/random.h"
 #include "wire/priority.h"
@@ -12,51 +13,53 @@ namespace wovenline {
 // together.
 class FlowRank {
  public:
-  FlowRank(CallId call_id, Instant now) : hash_(mix_bits(call_id)), served_since_(now) { update_rank(now); }
+  FlowRank(CallId call_id, Instant now) : hash_(mix_bits(call_id)), served_since_(now) {
+    audio_rank_ = previous_rank_ = kFirstNewcomerRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewcomerRank);
+  }
 
   uint8_t get_audio_rank() const { return audio_rank_; }
   uint8_t get_video_rank() const { return static_cast<uint8_t>(hash_); }
 
-  // Called about once a second.
+  // Called about once a second. A flow that gained rank while it is shed would pass under the limit.
   void update_rank(Instant now) {
-    const double served_ratio = to_seconds(now - served_since_) / to_seconds(kNewcomerTime);
-    if (served_ratio < 1) {
-      audio_rank_ = kFirstNewcomerRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewcomerRank);
-      return;
-    }
-    // A flow that gained rank while it is shed would pass under the limit and overload the link again.
-    if (shed_since_ != kNever) return;
-    const int tier = 1 + static_cast<int>(std::log(served_ratio) / std::log(kAgeRatioPerTier));
-    audio_rank_ = std::max(0, kFirstNewcomerRank - tier * kRanksPerTier) + (hash_ >> 16) % kRanksPerTier;
+    const double age_ratio = to_seconds(now - served_since_) / to_seconds(kNewcomerTime);
+    if (age_ratio < 1 || now - shed_time_ < kMinServedTime) return;
+    const double age_rank = (kFirstNewcomerRank - kRanksPerAge) / std::sqrt(std::sqrt(age_ratio));
+    previous_rank_ = std::exchange(audio_rank_, static_cast<int>(age_rank) + (hash_ >> 16) % kRanksPerAge);
+    update_time_ = now;
   }
 
-  void record_audio_outcome(Instant now, bool shed) {
-    if (!shed) {
-      shed_since_ = kNever;
-      return;
+  // limit is that of the flow's route. A new one was chosen for the ranks of a moment ago, which therefore apply.
+  void record_limit(Instant now, Priority limit) {
+    if (limit < std::min(std::exchange(limit_, limit), kOriginalAudioLimit) && now - update_time_ < kLimitDelay) {
+      audio_rank_ = previous_rank_;
     }
-    shed_since_ = std::min(shed_since_, now);
-    if (audio_rank_ >= kFirstNewcomerRank || now - shed_since_ >= kSeniorityGraceTime) {
-      served_since_ = now;
-      update_rank(now);
-    }
+    if (audio_rank_ >= limit) record_shedding(now);
+  }
+
+  void record_shedding(Instant now) {
+    shed_time_ = now;
+    if (audio_rank_ >= kFirstNewcomerRank) served_since_ = now;
   }
 
  private:
-  // Long enough for a link to settle after a burst of new calls.
+  // Long enough for a link to settle after a burst of new calls. The rank then falls with the fourth root of the age:
+  // by 15 from 10 to 20 s, and by 3 from one to two hours.
   static constexpr Duration kNewcomerTime = 3s;
-  // Ranks change rarely, since a link chooses its limit from their recent rates. The last tier is reached after 2
-  // hours.
-  static constexpr double kAgeRatioPerTier = 3;
-  // Calls of one tier are spread over this many ranks, so that a link can shed a part of them.
-  static constexpr int kRanksPerTier = 16;
-  // An old call keeps its rank through a short dip of the limit.
-  static constexpr Duration kSeniorityGraceTime = 1s;
+  // Calls of one age are spread over this many ranks, so that a link can shed a part of them.
+  static constexpr int kRanksPerAge = 12;
+  // A route appears unlimited for a moment after a move, or when its probes are lost.
+  static constexpr Duration kMinServedTime = 2s;
+  // A probe interval and a round trip with queues.
+  static constexpr Duration kLimitDelay = 400ms;
 
   uint64_t hash_;
   Instant served_since_;
-  Instant shed_since_ = kNever;
-  uint8_t audio_rank_ = 0;
+  Instant shed_time_ = kDistantPast;
+  Instant update_time_ = kDistantPast;
+  Priority limit_ = kNoPriorityLimit;
+  uint8_t audio_rank_;
+  uint8_t previous_rank_;
 };
 
 }  // namespace wovenline

@@ -56,14 +56,18 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
                                path.is_egress_suspect};
 
     const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
-    if (header.get_priority() >= result.priority_limit || is_needless_copy) {
+    // A trunk sheds original audio itself, and so knows how much of it waits to return.
+    const Priority limit = std::min(std::max(path.priority_limit, kOriginalAudioLimit), worker_.cpu_limit.get_limit());
+    if (header.get_priority() >= limit || is_needless_copy) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
     }
     if (is_video_packet) header.alternates.truncate(1);
     header.hop_index = 0;
-    if (!is_video_packet && divert_on_full_path(packet, path.route)) return result;
-    if (!is_video_packet) send_audio_copies(packet, path, is_from_standby);
+    if (!is_video_packet && header.get_priority() < path.priority_limit) {
+      if (divert_on_full_path(packet, path.route)) return result;
+      send_audio_copies(packet, path, is_from_standby);
+    }
     header.route = path.route;
     header.delay_ahead += path.delay;
     forward_packet(packet);

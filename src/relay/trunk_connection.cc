@@ -1,5 +1,6 @@
 #include "relay/trunk_connection.h"
 
+#include "link/congestion/audio_sample.h"
 #include "relay/worker.h"
 
 namespace wovenline {
@@ -31,8 +32,12 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
 }
 
 void TrunkConnection::set_shared_summary(const BottleneckSummary& summary) {
-  region_pair_rate_ = DataRate::from_kbit_s(summary.delivered_kbit_s);
+  region_pair_rate_ = DataRate::from_kbit_s(summary.capacity_kbit_s);
   link_.set_shared_bottleneck_summary(worker_.now, summary);
+}
+
+void TrunkConnection::set_audio_allowance(const AudioAllowance& allowance) {
+  link_.set_audio_allowance(worker_.now, allowance);
 }
 
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
@@ -75,6 +80,7 @@ void TrunkConnection::handle_suspicion_change() {
 
 void TrunkConnection::check_overload() {
   report_bottleneck();
+  report_audio();
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
@@ -102,6 +108,17 @@ void TrunkConnection::report_bottleneck() {
   if (std::exchange(reported_summary_, summary) == summary) return;
   worker_.post_to_coordinator(
       [key = session_.key, summary](Coordinator& coordinator) { coordinator.update_bottleneck(key, summary); });
+}
+
+void TrunkConnection::report_audio() {
+  std::optional<AudioReport> report = link_.take_audio_report();
+  if (!report || link_.is_suspect()) return;
+  // Callers that took the first losses for a failure would send copies across the same link.
+  const bool lacks_audio = AudioSample(*report, kAudioReportInterval).has_deficit();
+  if (std::exchange(lacked_audio_, lacks_audio) && lacks_audio) worker_.trunk_congestion_time = worker_.now;
+  worker_.post_to_coordinator([key = session_.key, report = std::move(*report)](Coordinator& coordinator) {
+    coordinator.add_audio_report(key, report);
+  });
 }
 
 void TrunkConnection::report_measurement() {

@@ -32,6 +32,7 @@ class TrunkConnection final : public Connection {
   void send_routed_packet(const Packet& packet, const MessageOptions& options);
 
   void set_shared_summary(const BottleneckSummary& summary);
+  void set_audio_allowance(const AudioAllowance& allowance);
 
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
@@ -50,14 +51,16 @@ class TrunkConnection final : public Connection {
 
   void report_measurement();
   void report_bottleneck();
+  void report_audio();
 
   const LaneSession session_;
   const Instant open_time_;
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
   BottleneckSummary reported_summary_;
-  // What all trunks between the two regions deliver.
+  // The summed capacity of all trunks between the two regions.
   DataRate region_pair_rate_;
+  bool lacked_audio_ = false;
   bool sheds_audio_ = false;
   // Since the last maintenance.
   bool has_received_media_ = false;

@@ -6,7 +6,7 @@
 namespace wovenline {
 
 // layer * 256 + rank; higher values are shed first. A video flow's rank is a hash that is the same in all its layers.
-// An audio flow's rank is 128 to 223 (a hash) while it is new or shed, and falls from 127 the longer it is served.
+// An audio flow's rank is 128 to 223 (a hash) until it has been served for 3 s, and falls from 127 with its age.
 // Audio that failover duplicates has a rank from 224, so that it never displaces another flow's only packet.
 // Access links carry one flow and use rank 0. Because a priority is in every packet, a relay sheds whole layers of
 // whole flows without flow state: it carries the packets whose priority is below a limit.

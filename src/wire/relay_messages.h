@@ -14,6 +14,8 @@ enum class TrunkMessageType : uint8_t {
   kHeartbeat,
   // Followed by a BottleneckMessage.
   kBottleneck,
+  // Followed by an AudioLimitMessage.
+  kAudioLimit,
 };
 
 // Each relay on the route lowers priority_limit to that of its outgoing trunk.

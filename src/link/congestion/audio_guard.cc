@@ -15,17 +15,9 @@ constexpr double kAccessHeadroom = 1.7;
 constexpr DataRate kControlRate = DataRate::from_kbit_s(30);  // Control messages and acknowledgements.
 constexpr Duration kStallHalfLife = 250ms;
 constexpr DataRate kMinStalledRate = DataRate::from_kbit_s(250);  // Probes and routing messages.
-// Rates are averaged over about 200 ms.
-constexpr double kRateMemory = 0.5;
-constexpr Duration kMinMeasuredDuration = 100ms;
-// New audio beyond this multiple of the usual audio plus three flows is a burst, and is not protected.
+// New audio beyond this multiple of the usual audio plus three flows is a burst.
 constexpr double kMaxProtectedGrowth = 1.5;
 constexpr DataRate kProtectedMargin = DataRate::from_kbit_s(250);
-constexpr double kMaxHarmlessLoss = 0.02;
-
-DataRate get_carried_rate(const LoadShedder& shedder, Priority limit) {
-  return shedder.get_offered_rate(std::min(limit, shedder.get_limit()));
-}
 
 }  // namespace
 
@@ -33,40 +25,9 @@ void AudioGuard::average_usual_rate(const LoadShedder& shedder, double weight) {
   usual_cost_ += (shedder.get_cost(std::min(shedder.get_limit(), kAllAudioLimit)) - usual_cost_) * weight;
 }
 
-void AudioGuard::measure_rates(const LoadShedder& shedder, BottleneckSummary& summary) {
-  const DataRate established_rate = get_carried_rate(shedder, kEstablishedAudioLimit);
-  summary.established_audio_kbit_s = established_rate.to_kbit_s();
-  summary.new_audio_kbit_s = (get_carried_rate(shedder, kOriginalAudioLimit) - established_rate).to_kbit_s();
-  summary.sent_kbit_s = recent_span_.get_send_rate().to_kbit_s();
-  summary.delivered_kbit_s = recent_span_.get_throughput(0).to_kbit_s();
-  if (recent_span_.send_duration > kMinMeasuredDuration) recent_span_.scale_by(kRateMemory);
-}
-
-std::optional<DataRate> AudioGuard::check_overload(Instant now, const LoadShedder& shedder,
-                                                   const BottleneckSummary& shared) {
-  const std::optional<AudioShares> shares = overload_.update_state(now, shared);
-  if (!shares) return std::nullopt;
-  protected_limit_ = shares->established_share < 1 ? 0 : std::min(protected_limit_, kEstablishedAudioLimit);
-  const DataRate established_rate = get_carried_rate(shedder, kEstablishedAudioLimit);
-  return established_rate * shares->established_share +
-         (get_carried_rate(shedder, kOriginalAudioLimit) - established_rate) * shares->new_share;
-}
-
-// Audio that the limit has admitted stays protected until check_overload sheds it.
-void AudioGuard::update_protection(Instant now, const LoadShedder& shedder, const BottleneckSummary& shared) {
-  if (is_trunk_) {
-    const Priority limit = shedder.get_limit();
-    const bool protects_all = shared.carries_video || overload_.is_shedding_useless(now) ||
-                              (limit >= kOriginalAudioLimit && !is_burst_overloading(shedder));
-    protected_limit_ = protects_all ? kOriginalAudioLimit : std::min(limit, kEstablishedAudioLimit);
-  }
+void AudioGuard::update_protection(const LoadShedder& shedder, Priority max_limit) {
+  if (is_trunk_) protected_limit_ = std::min(max_limit, kOriginalAudioLimit);
   protected_rate_ = shedder.get_offered_rate(protected_limit_);
-}
-
-// A burst can be many times the link, so it cannot wait for the sums. Delay without loss may be a stalled host.
-bool AudioGuard::is_burst_overloading(const LoadShedder& shedder) const {
-  return shedder.get_offered_rate(kOriginalAudioLimit) > get_max_usual_rate() &&
-         (protected_limit_ < kOriginalAudioLimit || recent_span_.has_more_loss_than(kMaxHarmlessLoss));
 }
 
 DataRate AudioGuard::get_max_usual_rate() const { return usual_cost_ * kMaxProtectedGrowth + kProtectedMargin; }

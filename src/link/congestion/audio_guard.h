@@ -1,6 +1,5 @@
 #pragma once
 
-#include "link/congestion/audio_overload_detector.h"
 #include "link/congestion/backoff.h"
 #include "link/congestion/load_shedder.h"
 
@@ -10,19 +9,15 @@ namespace wovenline {
 inline constexpr DataRate kMinPacingRate = DataRate::from_kbit_s(90);
 
 // Decides which audio is carried whatever the estimated capacity. A link's share of a common bottleneck can be less
-// than its audio while other links still carry video, so audio yields only if the sums show an overload.
+// than its audio while other links still carry video, so only an AudioLimiter sheds audio.
 class AudioGuard {
  public:
   explicit AudioGuard(LinkKind kind) : is_trunk_(kind == LinkKind::kTrunk) {}
 
   // weight is the share of the average that the present rate replaces.
   void average_usual_rate(const LoadShedder& shedder, double weight);
-  void add_sample(const DeliverySpan& span) { recent_span_ += span; }
-  // Called about every 100 ms. Adds this link's rates to summary.
-  void measure_rates(const LoadShedder& shedder, BottleneckSummary& summary);
-  // Called about every 100 ms. Returns the rate of audio to keep, if the link must shed some now.
-  std::optional<DataRate> check_overload(Instant now, const LoadShedder& shedder, const BottleneckSummary& shared);
-  void update_protection(Instant now, const LoadShedder& shedder, const BottleneckSummary& shared);
+  // max_limit is that of the region pair's AudioLimiter.
+  void update_protection(const LoadShedder& shedder, Priority max_limit);
 
   // Priorities below this are neither shed nor paced below their rate.
   Priority get_protected_limit() const { return protected_limit_; }
@@ -33,14 +28,11 @@ class AudioGuard {
 
  private:
   DataRate get_max_usual_rate() const;
-  bool is_burst_overloading(const LoadShedder& shedder) const;
 
   bool is_trunk_;
   Priority protected_limit_ = kAllAudioLimit;
   DataRate protected_rate_;
   DataRate usual_cost_;
-  DeliverySpan recent_span_;
-  AudioOverloadDetector overload_;
 };
 
 }  // namespace wovenline

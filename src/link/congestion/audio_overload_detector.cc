@@ -1,57 +1,101 @@
 #include "link/congestion/audio_overload_detector.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace wovenline {
 namespace {
 
-// Audio travels in small datagrams, so it fits only if this multiple of its rate arrives.
-constexpr double kHeaderFactor = 1.1;
-// With less, the senders and not the path limit what arrives.
-constexpr double kMinSendMargin = 1.1;
-// How long too little must arrive. Established audio outlasts a stalled host and the onset of a policer.
-constexpr Duration kNewAudioDelay = 150ms;
-constexpr Duration kEstablishedAudioDelay = 350ms;
-// The share of the delivered rate that audio keeps. The rest is for headers, repair and draining the queue.
-constexpr double kKeptShare = 0.75;
-// Bounds the harm of one wrong measurement.
-constexpr double kMinEstablishedShare = 0.4;
-// A round trip, the repair of what was sent before, and the averaging of the rates.
-constexpr Duration kResponseTime = 700ms;
-// Shedding was useless if it left this share of the loss, and what arrives fell with what is sent.
-constexpr double kMaxRemainingLossShare = 0.7;
-constexpr Duration kUselessTime = 3s;
+// One sample can hold a host's stall or an outage, and the next its end.
+constexpr size_t kMinSampleCount = 4;
+// Rates are compared between means of this many samples.
+constexpr size_t kMeanSampleCount = 2;
+// Under random loss, delivery follows the send rate with an elasticity of 1, and behind a bottleneck with 0.
+constexpr double kMinSendRatio = 1.3;
+constexpr double kMaxElasticity = 0.3;
+// Above the 40 ms of jitter that a path may have, which on a busy link is a nearly constant delay.
+constexpr Duration kMinGrowingDelay = 44ms;
+constexpr Duration kMinGrowthPerSample = 4ms;
+// A full queue delivers rates within this ratio in this many consecutive samples, and random loss seldom does.
+constexpr double kMaxSteadyRatio = 1.12;
+constexpr size_t kSteadySampleCount = 3;
+// With a burst of new audio, this much loss makes a bottleneck likely.
+constexpr double kMinLikelyLoss = 0.35;
+// The less of the audio arrives, the less evidence is needed, since no flow is whole anyway and a probe undoes a wrong
+// decision. These shares suffice: for kMaxSampleCount samples; at a steady rate behind a queue; if only new flows need
+// to yield; and behind any queue. 15% random loss leaves 0.95.
+constexpr double kLastingDeliveredShare = 0.9;
+constexpr double kSteadyDeliveredShare = 0.85;
+constexpr double kBurstDeliveredShare = 0.8;
+constexpr double kQueuedDeliveredShare = 0.6;
+constexpr size_t kMaxSampleCount = 20;
+// Three flows. The samples of fewer cannot tell a policer from severe random loss.
+constexpr DataRate kMinTrialRate = DataRate::from_kbit_s(200);
 
 }  // namespace
 
-std::optional<AudioShares> AudioOverloadDetector::update_state(Instant now, const BottleneckSummary& summary) {
-  const double established_rate = summary.established_audio_kbit_s;
-  const double new_rate = summary.new_audio_kbit_s;
-  const double delivered_rate = summary.delivered_kbit_s;
-  const double audio_rate = established_rate + new_rate;
-  const bool is_overloaded =
-      !summary.carries_video && delivered_rate < audio_rate * kHeaderFactor &&
-      summary.sent_kbit_s > std::max(delivered_rate, established_rate * kHeaderFactor) * kMinSendMargin;
-  if (summary.is_congested) congestion_time_ = now;
-  overload_start_time_ = is_overloaded ? std::min(overload_start_time_, now) : kNever;
-  if (!is_overloaded || now - shed_time_ < kResponseTime || is_shedding_useless(now)) return std::nullopt;
-
-  const double loss = 1 - delivered_rate / summary.sent_kbit_s;
-  if (overload_start_time_ < shed_time_ && loss > loss_before_shedding_ * kMaxRemainingLossShare &&
-      delivered_rate < delivered_rate_before_shedding_ * kKeptShare) {
-    useless_end_time_ = now + kUselessTime;
-    shed_time_ = kDistantPast;
+std::optional<AudioSample> AudioOverloadDetector::add_sample(const AudioSample& sample, const AudioReport& report) {
+  samples_.push_back(sample);
+  if (samples_.size() > kMaxSampleCount) samples_.pop_front();
+  const size_t count = samples_.size();
+  const AudioSample recent = sum_samples(count - std::min(count, kMeanSampleCount), kMeanSampleCount);
+  if (!recent.has_deficit()) {
+    samples_.clear();
     return std::nullopt;
   }
-  if (congestion_time_ < overload_start_time_) return std::nullopt;
-  const double kept_rate = delivered_rate * kKeptShare;
-  const bool sheds_established = delivered_rate < established_rate * kHeaderFactor;
-  if (now - overload_start_time_ < (sheds_established ? kEstablishedAudioDelay : kNewAudioDelay)) return std::nullopt;
-  shed_time_ = now;
-  loss_before_shedding_ = loss;
-  delivered_rate_before_shedding_ = delivered_rate;
-  if (sheds_established) return AudioShares{std::max(kept_rate / established_rate, kMinEstablishedShare), 0};
-  return AudioShares{1, std::max(kept_rate - established_rate, 0.0) / new_rate};
+  if (count < kMeanSampleCount) return std::nullopt;
+
+  const double delivered_share = recent.delivered_bytes / recent.audio_bytes;
+  const bool has_queue = sample.queue_delay >= kMinReportedQueueDelay;
+  if (report.get_offered_rate(kEstablishedAudioLimit) * kAudioHeaderFactor < recent.get_delivered_rate() &&
+      delivered_share < kBurstDeliveredShare && (has_queue || recent.get_loss_fraction() > kMinLikelyLoss)) {
+    return recent;
+  }
+  if (count < kSteadySampleCount) return std::nullopt;
+  if ((sample.is_congested || (has_queue && delivered_share < kSteadyDeliveredShare)) && is_delivery_steady())
+    return recent;
+  if (count < kMinSampleCount) return std::nullopt;
+  const bool is_lasting =
+      count == kMaxSampleCount && report.capacity_kbit_s > 0 && delivered_share < kLastingDeliveredShare;
+  const bool is_overloaded = sample.is_congested || is_queue_growing() ||
+                             (has_queue && delivered_share < kQueuedDeliveredShare) ||
+                             (recent.get_audio_rate() > kMinTrialRate && (is_delivery_inelastic() || is_lasting));
+  if (!is_overloaded) return std::nullopt;
+  // The first sample may precede the overload in part.
+  return sum_samples(count - (kMinSampleCount - 1), kMinSampleCount);
+}
+
+AudioSample AudioOverloadDetector::sum_samples(size_t first_index, size_t count) const {
+  AudioSample sum;
+  for (size_t index = first_index; index < std::min(first_index + count, samples_.size()); ++index) {
+    sum += samples_[index];
+  }
+  return sum;
+}
+
+// Retransmissions raise the send rate, and a backoff from video lowers it.
+bool AudioOverloadDetector::is_delivery_inelastic() const {
+  const AudioSample recent = sum_samples(samples_.size() - kMeanSampleCount, kMeanSampleCount);
+  const AudioSample earlier = sum_samples(0, std::min(samples_.size() / 2, kMinSampleCount));
+  const double send_change = std::abs(std::log(recent.get_send_rate() / earlier.get_send_rate()));
+  const double delivery_change = std::abs(std::log(recent.get_delivered_rate() / earlier.get_delivered_rate()));
+  return send_change > std::log(kMinSendRatio) && delivery_change < kMaxElasticity * send_change;
+}
+
+bool AudioOverloadDetector::is_delivery_steady() const {
+  const auto [lowest, highest] = std::minmax_element(samples_.end() - kSteadySampleCount, samples_.end(),
+                                                     [](const AudioSample& first, const AudioSample& second) {
+                                                       return first.get_delivered_rate() < second.get_delivered_rate();
+                                                     });
+  return highest->get_delivered_rate() < lowest->get_delivered_rate() * kMaxSteadyRatio;
+}
+
+bool AudioOverloadDetector::is_queue_growing() const {
+  const auto stops_growing = [](const AudioSample& earlier, const AudioSample& later) {
+    return later.queue_delay < earlier.queue_delay + kMinGrowthPerSample;
+  };
+  return samples_.back().queue_delay > kMinGrowingDelay &&
+         std::adjacent_find(samples_.end() - kMinSampleCount, samples_.end(), stops_growing) == samples_.end();
 }
 
 }  // namespace wovenline

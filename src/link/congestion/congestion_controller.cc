@@ -10,9 +10,6 @@ namespace wovenline {
 namespace {
 
 constexpr Duration kUsualRateAveragingTime = 1s;  // Longer than a failover takes.
-// While a backoff sheds new audio, only this share of the capacity is filled. The first estimates of several trunks
-// add up to more than the link, and established audio is lost for as long as the queue overflows.
-constexpr double kAudioBurstGain = 0.6;
 // Traffic that routing moved away returns only when the capacity is seen to be back, so probing aims for the rate
 // before the congestion, which is forgotten with this time constant.
 constexpr Duration kFormerRateMemory = 60s;
@@ -37,16 +34,15 @@ double get_tolerated_backlog(DataRate capacity) {
 void CongestionController::Implementation::record_feedback(Instant now, const LinkFeedback& feedback) {
   std::optional<DeliverySpan> span = signals_.build_span(feedback);
   if (!span) return;
-  if (is_trunk_) audio_.add_sample(*span);
+  if (is_trunk_) reporter_.add_sample(*span);
   stall_.record_feedback(now, feedback);
   const DeliverySpan raw_span = *span;
   span = signals_.add_sample(now, feedback, *span, std::max(usual_rate_, capacity_.value_or(DataRate())), is_resuming_);
+  if (reporter_.is_limited()) return;
   const bool had_backoff = backoff_.has_value();
   check_overload(now, feedback.send_time, raw_span);
   if (backoff_ && !had_backoff) return update_limits(now);
   if (backoff_ && backoff_->is_collapse()) span = raw_span;
-  // A burst of new audio is shed at its first loss.
-  if (backoff_ && is_trunk_ && span->lost_count > 0) update_limits(now);
   if (backoff_)
     return continue_backoff(now, backoff_->add_sample(now, feedback.send_time, *span, audio_.get_protected_rate()));
 
@@ -76,6 +72,7 @@ void CongestionController::Implementation::update_state(Instant now, size_t queu
   queued_bytes_ = queued_bytes;
   min_queued_bytes_ = std::min(min_queued_bytes_, queued_bytes);
   if (now - rate_update_time_ >= kRateUpdateInterval) update_rates(now);
+  if (is_trunk_ && reporter_.is_update_due(now)) update_audio_report(now);
   if (probe_) probe_->update_rate(now);
   stall_.set_expects_queue(is_trunk_ && capacity_);
   stall_duration_ = stall_.get_stall_duration(now, delay_.get_jitter_margin());
@@ -123,8 +120,9 @@ void CongestionController::Implementation::update_rates(Instant now) {
   const bool has_backlog = capacity_ && !is_congested && min_queued_bytes_ > get_tolerated_backlog(*capacity_);
   min_queued_bytes_ = queued_bytes_;
   shedder_.update_rates(now, get_random_loss_fraction(), is_congested, has_backlog ? *capacity_ : DataRate());
+  summary_capacity_ = capacity_.value_or(DataRate());
+  if (reporter_.is_limited()) return update_limits(now);
   if (is_trunk_) {
-    check_audio_overload(now);
     adopt_shared_bottleneck(now);
     yield_to_congested_trunk(now);
   }
@@ -133,12 +131,13 @@ void CongestionController::Implementation::update_rates(Instant now) {
 }
 
 void CongestionController::Implementation::update_limits(Instant now) {
-  audio_.update_protection(now, shedder_, shared_);
-  const bool is_audio_burst =
-      backoff_ && audio_.get_protected_limit() == kEstablishedAudioLimit && shedder_.get_limit() < kAllAudioLimit;
-  const double gain = is_audio_burst ? kAudioBurstGain : kHoldPacingGain;
-  const std::optional<DataRate> budget = capacity_ ? std::optional(*capacity_ * gain) : std::nullopt;
-  shedder_.update_limit(now, budget, audio_.get_protected_limit());
+  audio_.update_protection(shedder_, reporter_.get_limit());
+  const std::optional<DataRate> budget = capacity_ ? std::optional(*capacity_ * kHoldPacingGain) : std::nullopt;
+  if (reporter_.is_limited()) {
+    shedder_.set_limit(now, reporter_.get_limit());
+  } else {
+    shedder_.update_limit(now, budget, audio_.get_protected_limit());
+  }
   is_policed_ = now - policer_time_ < kPolicerMemory;
   if (is_policed_) smoothing_rate_ = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, kMinPacingRate);
 
@@ -177,6 +176,11 @@ void CongestionController::set_shared_summary(Instant now, const BottleneckSumma
 std::optional<DataRate> CongestionController::get_audio_pacing_rate() const {
   return implementation_->get_audio_pacing_rate();
 }
+std::optional<AudioReport> CongestionController::take_audio_report() { return implementation_->take_audio_report(); }
+void CongestionController::set_audio_allowance(Instant now, const AudioAllowance& allowance) {
+  implementation_->set_audio_allowance(now, allowance);
+}
+Duration CongestionController::get_min_batch_delay() const { return implementation_->get_min_batch_delay(); }
 void CongestionController::prefetch_state() const { prefetch_object(*implementation_); }
 bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }
 bool CongestionController::is_policed() const { return implementation_->is_policed(); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "link/congestion/audio_report.h"
 #include "link/congestion/bottleneck_summary.h"
 #include "link/congestion/link_feedback.h"
 #include "link/link_config.h"
@@ -43,6 +44,11 @@ class CongestionController {
   BottleneckSummary get_summary() const;
   // The merged summaries of all trunks between the same two regions, this one included.
   void set_shared_summary(Instant now, const BottleneckSummary& summary);
+  // The exchange with the AudioLimiter of a trunk's region pair. A report is returned once.
+  std::optional<AudioReport> take_audio_report();
+  void set_audio_allowance(Instant now, const AudioAllowance& allowance);
+  // While audio alone fills the link, fuller datagrams make room for more calls.
+  Duration get_min_batch_delay() const;
   void prefetch_state() const;
 
  private:

@@ -64,11 +64,6 @@ bool CongestionController::Implementation::is_backoff_conclusive(Instant now, Ba
 
 void CongestionController::Implementation::continue_backoff(Instant now, Backoff::Outcome outcome) {
   const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
-  // A longer and lossier path is unlikely to begin together with a burst of new audio.
-  if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && is_audio_unprotected() &&
-      backoff_->get_capacity() < shedder_.get_offered_rate(kOriginalAudioLimit)) {
-    backoff_->confirm_bottleneck();
-  }
   // A longer path is unlikely to begin together with a jump of the load.
   if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && has_load_jumped())
     backoff_->confirm_bottleneck();

@@ -4,6 +4,7 @@
 
 #include "common/random.h"
 #include "link/congestion/audio_guard.h"
+#include "link/congestion/audio_reporter.h"
 #include "link/congestion/busy_period.h"
 #include "link/congestion/capacity_probe.h"
 #include "link/congestion/collapse_detector.h"
@@ -27,6 +28,7 @@ class CongestionController::Implementation {
   void record_offered_message(Priority priority, size_t size) {
     shedder_.record_offered_message(priority, size);
     if (priority < std::min(shedder_.get_limit(), kEstablishedAudioLimit)) established_audio_bytes_[0] += size;
+    reporter_.record_offered_message(priority, size);
   }
 
   void record_sent_datagram(Instant now, size_t size, size_t padding_size) {
@@ -38,7 +40,11 @@ class CongestionController::Implementation {
   void update_state(Instant now, size_t queued_bytes);
   std::optional<DataRate> get_pacing_rate() const;
   std::optional<DataRate> get_audio_pacing_rate() const;
-  DataRate get_probe_rate() const { return probe_ && !is_stalled_ ? probe_->get_rate() : DataRate(); }
+  DataRate get_probe_rate() const {
+    if (is_stalled_) return {};
+    if (reporter_.is_probing()) return reporter_.get_send_rate();
+    return probe_ ? probe_->get_rate() : DataRate();
+  }
   bool is_stalled() const { return is_stalled_; }
   bool is_policed() const { return backoff_ ? !backoff_->has_seen_queue() : is_policed_; }
   double get_random_loss_fraction() const {
@@ -52,6 +58,9 @@ class CongestionController::Implementation {
     shared_ = summary;
     shared_time_ = now;
   }
+  std::optional<AudioReport> take_audio_report() { return reporter_.take_report(); }
+  void set_audio_allowance(Instant now, const AudioAllowance& allowance);
+  Duration get_min_batch_delay() const;
 
  private:
   static constexpr Duration kRateUpdateInterval = 100ms;  // Three video frames.
@@ -68,9 +77,11 @@ class CongestionController::Implementation {
   const Backoff* get_backoff() const { return backoff_ ? &*backoff_ : nullptr; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
-  DataRate get_min_pacing_rate() const { return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff()); }
+  DataRate get_min_pacing_rate() const {
+    if (reporter_.is_limited()) return reporter_.get_min_pacing_rate();
+    return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff());
+  }
 
-  bool is_audio_unprotected() const { return audio_.get_protected_limit() < kOriginalAudioLimit; }
   // The averages lag behind the audio that a failover moves to this trunk, which must not wait for them.
   DataRate get_takeover_rate() const;
   DataRate get_draining_rate() const { return usual_rate_ + DataRate::from_bytes(queued_bytes_, kSmoothingDrainTime); }
@@ -105,8 +116,9 @@ class CongestionController::Implementation {
   void adopt_shared_bottleneck(Instant now);
   // Another trunk's backoff has not ended the congestion, so this one may have accepted its loss as random.
   void yield_to_congested_trunk(Instant now);
-  // The backoff ends, since it would measure this trunk's share of the collapse.
-  void check_audio_overload(Instant now);
+  void update_audio_report(Instant now);
+  // Under an audio limit the trunk runs no backoff or probe, which would measure only its share of the overload.
+  void follow_audio_allowance(Instant now, bool was_limited);
   void update_limits(Instant now);
   Tolerance get_tolerance() const;
   const bool is_trunk_;
@@ -123,7 +135,9 @@ class CongestionController::Implementation {
   StallDetector stall_;
   LoadShedder shedder_;
   AudioGuard audio_;
-  BottleneckSummary measured_rates_;
+  AudioReporter reporter_;
+  // capacity_ as of the last rate update, so that a summary does not change with each acknowledgement.
+  DataRate summary_capacity_;
   BottleneckSummary shared_;
   Instant shared_time_ = kDistantPast;
 

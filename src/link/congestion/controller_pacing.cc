@@ -11,6 +11,7 @@ constexpr double kTakeoverAllowance = 2;  // Of the audio: its headers, and what
 
 std::optional<DataRate> CongestionController::Implementation::get_pacing_rate() const {
   if (is_stalled_ && (backoff_ || stall_.is_lagging())) return DataRate();
+  if (reporter_.is_limited()) return reporter_.get_send_rate();
   if (backoff_)
     return std::min(backoff_->get_pacing_rate(), capacity_before_backoff_.value_or(backoff_->get_pacing_rate()));
   if (capacity_)
@@ -24,7 +25,7 @@ std::optional<DataRate> CongestionController::Implementation::get_pacing_rate() 
 std::optional<DataRate> CongestionController::Implementation::get_audio_pacing_rate() const {
   std::optional<DataRate> rate = get_pacing_rate();
   if (rate) rate = std::max(*rate, get_min_pacing_rate());
-  if (rate && is_trunk_) rate = std::max(*rate, get_takeover_rate());
+  if (rate && is_trunk_ && !reporter_.is_limited()) rate = std::max(*rate, get_takeover_rate());
   if (!is_stalled_) return rate;
   if (!is_trunk_) return stall_duration_ > kLongStall ? get_min_pacing_rate() : rate;
   const DataRate stalled_rate = audio_.get_stalled_trunk_rate(stall_duration_);

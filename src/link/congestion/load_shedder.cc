@@ -73,9 +73,9 @@ void LoadShedder::update_limit(Instant now, std::optional<DataRate> budget, Prio
     limit_ = shed_limit;
     shed_time_ = now;
   } else if (now - shed_time_ >= kPushbackDelay) {
-    limit_ = std::max(
-        {limit_, min_limit, find_affordable_limit(*budget, kVideoRestoreUtilization, kAudioRestoreUtilization)});
+    limit_ = std::max(limit_, find_affordable_limit(*budget, kVideoRestoreUtilization, kAudioRestoreUtilization));
   }
+  limit_ = std::max(limit_, min_limit);
   recent_limits_[0] = std::min(recent_limits_[0], limit_);
   marginal_priority_ = offered_load_.find_marginal_priority(limit_);
 }
@@ -87,7 +87,12 @@ DataRate LoadShedder::get_cost(Priority limit) const {
   return rate * cost_factor_ + overhead_ * share;
 }
 
-DataRate LoadShedder::get_audio_budget(DataRate rate) const { return rate * (cost_factor_ / kAudioShedUtilization); }
+void LoadShedder::set_limit(Instant now, Priority limit) {
+  limit_ = limit;
+  shed_time_ = now;
+  recent_limits_[0] = std::min(recent_limits_[0], limit_);
+  marginal_priority_ = offered_load_.find_marginal_priority(limit_);
+}
 
 DataRate LoadShedder::get_required_budget() const {
   if (limit_ > kAllAudioLimit) return get_cost(limit_) * (1 / kVideoRestoreUtilization);

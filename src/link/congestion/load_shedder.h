@@ -20,6 +20,8 @@ class LoadShedder {
   void update_rates(Instant now, double random_loss_fraction, bool is_congested, DataRate backlog_rate);
   // Priorities below min_limit are carried whatever the budget.
   void update_limit(Instant now, std::optional<DataRate> budget, Priority min_limit);
+  // For a limit that is chosen elsewhere.
+  void set_limit(Instant now, Priority limit);
 
   Priority get_limit() const { return limit_; }
   // The priority that would be shed next.
@@ -27,8 +29,6 @@ class LoadShedder {
   DataRate get_cost(Priority limit) const;
   // Without repair.
   DataRate get_offered_rate(Priority limit) const { return offered_load_.get_rate_below(limit); }
-  // The budget under which audio is shed down to rate.
-  DataRate get_audio_budget(DataRate rate) const;
   // The smallest budget under which the present limit stays.
   DataRate get_required_budget() const;
 

@@ -15,8 +15,6 @@ constexpr double kChangeBytes = 50'000;
 constexpr double kChangeWeight = 0.7;
 // Flows that a trunk sheds end or move elsewhere. The one flow of an access link stays, so its rates are kept.
 constexpr Duration kTrunkMemoryTime = 30s;
-// The time after which the ingress ranks a shed flow as new.
-constexpr Duration kDemotionTime = 1s;
 constexpr float kMinBytesPerSecond = 200;  // A thirtieth of an audio flow; less counts as none.
 
 }  // namespace
@@ -36,6 +34,7 @@ void OfferedLoad::update_rates(Instant now, Priority shed_from) {
   update_time_ = now;
   if (bins_.empty() || elapsed <= 0us) return;
   const double seconds = to_seconds(elapsed);
+  shed_from = std::max(shed_from, kOriginalAudioLimit);
   const size_t carried_bin_count = count_bins_below(shed_from);
 
   double byte_count = 0;
@@ -57,22 +56,6 @@ void OfferedLoad::update_rates(Instant now, Priority shed_from) {
     bin.bytes_per_second += change * (is_remembered ? memory_weight : weight);
     if (bin.bytes_per_second < kMinBytesPerSecond && bin.byte_count == 0) bin.bytes_per_second = 0;
     bin.byte_count = 0;
-  }
-  if (shed_from < kEstablishedAudioLimit && bins_.size() > kLayerCount) demote_shed_audio(carried_bin_count, seconds);
-}
-
-// Established flows that stay shed return with the ranks of new ones.
-void OfferedLoad::demote_shed_audio(size_t carried_bin_count, double seconds) {
-  const size_t first_new_bin = count_bins_below(kEstablishedAudioLimit);
-  const size_t end_bin = count_bins_below(kOriginalAudioLimit);
-  const double share = std::min(seconds / to_seconds(kDemotionTime), 1.0);
-  double moved_rate = 0;
-  for (size_t index = carried_bin_count; index < first_new_bin; ++index) {
-    moved_rate += bins_[index].bytes_per_second * share;
-    bins_[index].bytes_per_second *= 1 - share;
-  }
-  for (size_t index = first_new_bin; index < end_bin; ++index) {
-    bins_[index].bytes_per_second += moved_rate / (end_bin - first_new_bin);
   }
 }
 

@@ -7,8 +7,8 @@
 
 namespace wovenline {
 
-// The rate of media that a link is offered, by priority. The rate of shed priorities is remembered, because their
-// senders stop offering them.
+// The rate of media that a link is offered, by priority. The rate of shed video and copies is remembered, because
+// their senders stop offering them.
 class OfferedLoad {
  public:
   OfferedLoad(LinkKind kind, Instant now);
@@ -29,7 +29,6 @@ class OfferedLoad {
     float bytes_per_second = 0;
   };
 
-  void demote_shed_audio(size_t carried_bin_count, double seconds);
   size_t count_bins_below(Priority limit) const;
 
   // log2 of the priorities in a bin: a layer on access links, two ranks on trunks.
