@@ -61,6 +61,8 @@ struct LinkStatistics {
   double loss_fraction = 0;
   // At least loss_fraction; on a thin link it follows a jump seconds earlier.
   double recent_loss_fraction = 0;
+  // The full size of a jump beyond what repair is designed for; otherwise, and behind a bottleneck, 0.
+  double severe_loss_fraction = 0;
   DataRate send_rate;
   DataRate audio_rate;
   std::optional<DataRate> capacity;

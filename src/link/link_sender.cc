@@ -375,6 +375,7 @@ LinkStatistics LinkSender::get_statistics() const {
   statistics.loss_fraction = detector_.get_loss().get_loss_fraction();
   statistics.recent_loss_fraction = detector_.get_loss().get_recent_loss_fraction();
   statistics.capacity = controller_.get_capacity();
+  statistics.severe_loss_fraction = statistics.capacity ? 0 : detector_.get_loss().get_severe_loss_fraction();
   statistics.max_datagram_size = get_max_datagram_size();
   return statistics;
 }

@@ -1,6 +1,7 @@
 #include "link/loss_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace wovenline {
 namespace {
@@ -20,6 +21,10 @@ constexpr double kMaxMemorySeconds = 20;
 constexpr double kMinSampleCount = 16;
 // Fewer recent losses than this are no evidence of a jump.
 constexpr double kMinJumpLossCount = 2.5;
+// Severe loss exceeds this by two standard errors. Bursts at a mean of 15% seldom do.
+constexpr double kSevereLossFraction = 0.25;
+// The estimate stays below the 50% from which routing takes a link for collapsed, which needs lasting evidence.
+constexpr double kMaxSevereLossFraction = 0.45;
 // Burst statistics average this many runs: under a second of a lossy single call.
 constexpr uint32_t kRunMemory = 32;
 // A run's ends are known to within the gaps to the neighbouring datagrams; a longer gap says nothing about an outage.
@@ -51,6 +56,12 @@ void LossEstimator::record_outcomes(Instant now, uint32_t delivered_count, uint3
 double LossEstimator::get_recent_loss_fraction() const {
   // Halved, so that the noise of the fast average rarely exceeds the slow one under steady loss.
   return std::max(slow_.get_fraction(), fast_.lost >= kMinJumpLossCount ? fast_.get_fraction() / 2 : 0);
+}
+
+double LossEstimator::get_severe_loss_fraction() const {
+  const double margin = 2 * std::sqrt(fast_.total * kSevereLossFraction * (1 - kSevereLossFraction));
+  if (fast_.lost <= fast_.total * kSevereLossFraction + margin) return 0;
+  return std::min(fast_.get_fraction(), kMaxSevereLossFraction);
 }
 
 void LossEstimator::record_run(Instant send_time, bool is_missing) {

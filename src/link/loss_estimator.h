@@ -18,6 +18,8 @@ class LossEstimator {
   double get_loss_fraction() const { return slow_.get_fraction(); }
   // As above, but it rises within about 100 ms of a jump.
   double get_recent_loss_fraction() const;
+  // The mean over the last 100 to 400 ms, if it is clearly beyond what repair is designed for; otherwise 0.
+  double get_severe_loss_fraction() const;
   // The mean over about 30 ms, whatever the bursts.
   double get_instant_loss_fraction() const { return instant_.get_fraction(); }
   // The time over which losses are correlated: near the mean outage, and near zero for independent loss.

@@ -1,7 +1,6 @@
 #include "relay/overload_detector.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace wovenline {
@@ -19,10 +18,6 @@ constexpr Duration kMaxProgressGap = 60ms;
 // Evidence comes and goes with each acknowledgement.
 constexpr Duration kHoldTime = 100ms;
 constexpr Duration kLastingDuration = 150ms;
-// Per report, which a busy trunk makes every 100 ms.
-constexpr double kLossCountDecay = 0.75;
-// The loss must exceed this by two standard errors. Bursts at a mean of 15% seldom do.
-constexpr double kSevereLossFraction = 0.25;
 
 }  // namespace
 
@@ -30,18 +25,6 @@ void OverloadDetector::record_statistics(const LinkStatistics& statistics) {
   min_round_trip_time_ = statistics.min_round_trip_time;
   has_capacity_ = statistics.capacity.has_value();
   is_thick_ = statistics.send_rate >= kMinThickRate;
-  const auto add_increase = [](double& recent_count, uint64_t& previous_total, uint64_t total) {
-    recent_count = recent_count * kLossCountDecay + static_cast<double>(total - std::exchange(previous_total, total));
-  };
-  add_increase(recent_sent_count_, sent_datagrams_, statistics.sent_datagrams);
-  add_increase(recent_lost_count_, lost_datagrams_, statistics.lost_datagrams);
-}
-
-// The counts lag each other by a round trip, so the result is kept below the loss that means a collapse.
-double OverloadDetector::get_severe_loss_fraction() const {
-  const double margin = 2 * std::sqrt(recent_sent_count_ * kSevereLossFraction * (1 - kSevereLossFraction));
-  if (has_capacity_ || recent_lost_count_ <= recent_sent_count_ * kSevereLossFraction + margin) return 0;
-  return std::min(recent_lost_count_ / recent_sent_count_, kOverloadLossFraction * 0.9);
 }
 
 bool OverloadDetector::update_state(Instant now, const Link& link) {

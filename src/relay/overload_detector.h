@@ -19,9 +19,6 @@ class OverloadDetector {
   bool is_overloaded() const { return overload_since_ != kNever; }
   // The peak loss of an overload that has outlasted a loss burst; otherwise 0.
   double get_lasting_loss_fraction() const;
-  // The loss of the last 400 ms, if it is clearly beyond what repair is designed for; otherwise 0.
-  // The link's own estimate takes many seconds to follow such a jump.
-  double get_severe_loss_fraction() const;
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
@@ -38,11 +35,6 @@ class OverloadDetector {
   bool has_capacity_ = false;
   Duration min_round_trip_time_{};
   double peak_loss_fraction_ = 0;
-  // The link's counters at the last report, and their decayed increases.
-  uint64_t sent_datagrams_ = 0;
-  uint64_t lost_datagrams_ = 0;
-  double recent_sent_count_ = 0;
-  double recent_lost_count_ = 0;
   bool is_thick_ = false;
 };
 

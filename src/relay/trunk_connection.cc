@@ -130,7 +130,7 @@ void TrunkConnection::report_measurement() {
     worker_.callers.record_bottleneck(std::max(region_pair_rate_, statistics.capacity.value_or(DataRate())));
   }
   const double loss_fraction = statistics.audio_rate > DataRate()
-                                   ? std::max(statistics.recent_loss_fraction, overload_.get_severe_loss_fraction())
+                                   ? std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction)
                                    : statistics.loss_fraction;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),

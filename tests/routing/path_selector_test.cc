@@ -63,6 +63,7 @@ class PathSelectorTest : public testing::Test {
     }
     std::vector<PathProbe> probes;
     if (now_ >= selector_->get_next_timeout()) selector_->poll(now_, probes);
+    probe_count_ += probes.size();
     for (const PathProbe& probe : probes) {
       const auto is_black_hole = [&](RelayId relay) { return probe.route.contains(relay); };
       if (std::any_of(black_holes_.begin(), black_holes_.end(), is_black_hole)) continue;
@@ -92,6 +93,7 @@ class PathSelectorTest : public testing::Test {
   Duration probe_round_trip_ = 100ms;
   std::array<int, kFlowCount> move_counts_{};
   std::optional<PathChoice> last_choice_;
+  size_t probe_count_ = 0;
 };
 
 TEST_F(PathSelectorTest, EqualNoisyPathsCauseNoMoves) {
@@ -150,6 +152,94 @@ TEST_F(PathSelectorTest, VideoTakesNoDetourOverUntriedRegionPairs) {
   run_for(1s);
   EXPECT_TRUE(selector_->find_detour(now_, {kIngress}, kEgress, kEgress));
   EXPECT_FALSE(selector_->find_video_detour(now_, {kIngress, kEgress}, 0, kEgress, 0));
+}
+
+TEST_F(PathSelectorTest, TransitRelayDoesNotTakeItsOwnLoadForThatOfDetouredVideo) {
+  builder_.add_link(5, 4, 10ms);
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  selector_->set_neighbour_usable(now_, 4, false);
+  selector_->set_neighbour_usable(now_, 5, false);
+  run_for(3s);
+  ASSERT_EQ(count_video_flows(3), kFlowCount);
+  EXPECT_TRUE(selector_->find_video_detour(now_, {kIngress, kEgress}, 0, kEgress, 0));
+  EXPECT_FALSE(selector_->find_video_detour(now_, {5, kIngress, kEgress}, 1, kEgress, 0));
+}
+
+TEST_F(PathSelectorTest, FirstAudioThroughATransitRelayIsCopiedUntilAProbeIsAnswered) {
+  cut_link(kIngress, kEgress);
+  run_for(kStep);
+  EXPECT_EQ(last_choice_->audio_copy_route, (Route{kIngress, 4, kEgress}));
+  run_for(300ms);
+  EXPECT_TRUE(last_choice_->audio_copy_route.empty());
+}
+
+TEST_F(PathSelectorTest, AudioStaysOnItsWorkingPathDuringATrialAndReturnsIfThatFails) {
+  run_for(1s);
+  builder_.add_link(kIngress, kEgress, 200ms);
+  for (int step = 0; step < 200 && last_choice_->route[1] == kEgress; ++step) run_for(kStep);
+  ASSERT_NE(last_choice_->route[1], kEgress);
+  EXPECT_EQ(last_choice_->audio_copy_route, (Route{kIngress, kEgress}));
+  black_holes_ = {3, 4, 5};
+  const Route direct_route{kIngress, kEgress};
+  for (int step = 0; step < 150; ++step) {
+    run_for(kStep);
+    ASSERT_TRUE(last_choice_->route == direct_route || last_choice_->audio_copy_route == direct_route) << step;
+  }
+  EXPECT_EQ(last_choice_->route, direct_route);
+}
+
+TEST_F(PathSelectorTest, TrialEndsWhenTheNewPathHasCarriedTheAudio) {
+  run_for(1s);
+  builder_.add_link(kIngress, kEgress, 200ms);
+  run_for(6s);
+  EXPECT_NE(last_choice_->route[1], kEgress);
+  EXPECT_TRUE(last_choice_->audio_copy_route.empty());
+}
+
+TEST_F(PathSelectorTest, SecondFailureMovesFlowsOnlyToAPathThatHasAnsweredSinceTheFirst) {
+  run_for(1s);
+  black_holes_ = {3, 4};
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(160ms);
+  selector_->set_neighbour_usable(now_, 3, false);
+  const double earlier_count = count_flows(4);
+  run_for(kStep);
+  EXPECT_EQ(count_flows(3), 0);
+  EXPECT_EQ(count_flows(4), earlier_count);
+}
+
+TEST_F(PathSelectorTest, EgressThatReportsTheFailureItselfIsNotSuspect) {
+  run_for(1s);
+  probe_round_trip_ = 300ms;
+  cut_link(kIngress, kEgress);
+  run_for(100ms);
+  ASSERT_TRUE(last_choice_->is_egress_suspect);
+  cut_link(kEgress, kIngress);
+  run_for(100ms);
+  EXPECT_FALSE(last_choice_->is_egress_suspect);
+}
+
+TEST_F(PathSelectorTest, ProbesAcrossFullRegionPairsAreBounded) {
+  for (RelayId next_hop : {2, 3, 4, 5}) {
+    LinkAdvert& link = builder_.get_link(kIngress, next_hop);
+    link.carries_media = true;
+    link.limit_code = kAllAudioLimit / kPriorityLimitStep;
+  }
+  run_for(5s);
+  probe_count_ = 0;
+  run_for(10s);
+  // Five a second on the path in use, and one for all backups.
+  EXPECT_NEAR(static_cast<double>(probe_count_), 60, 8);
+}
+
+TEST_F(PathSelectorTest, PathWithOnlyReportsIsProbedAsABackup) {
+  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  for (int step = 0; step < 500; ++step, now_ += kStep) {
+    if (step % 12 == 0) selector_->select_path(now_, kEgress, 1, make_priority(Layer::kAudio, 0), 80);
+    exchange_probes();
+  }
+  EXPECT_NEAR(static_cast<double>(probe_count_), 20, 4);
 }
 
 TEST_F(PathSelectorTest, FalseAlarmLeavesEveryFlowWhereItWas) {

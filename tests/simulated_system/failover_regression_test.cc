@@ -27,6 +27,12 @@ TEST(FailoverRegression, AudioLeavesAQueueThatOnlyOneRelayPairHas) { expect_no_b
 
 TEST(FailoverRegression, AudioLeavesAQueueThatItsFirstProbesAlreadyMet) { expect_no_breach(54368); }
 
+TEST(FailoverRegression, MoveFromALossyPathToANarrowOneLosesNoAudio) { expect_no_breach(107893); }
+
+TEST(FailoverRegression, FlowsTakeAPathThatAnswersAfterAPartition) { expect_no_breach(108027); }
+
+TEST(FailoverRegression, NewFlowDoesNotDependOnAnUntestedTransitRelay) { expect_no_breach(59251); }
+
 TEST(FailoverRegression, SearchDialsASecondHomeRelay) { expect_no_breach(24629); }
 
 TEST(FailoverRegression, CallThatStartsOnABlackHoleSearches) { expect_no_breach(25077); }
