@@ -91,7 +91,8 @@ a socket could serve about 64, which is one datagram per poll and so no batch.
 
 ## Workers on four lossy hops
 
-The default worker count follows the callers' packet rate, and ignores hops and repair. On `four_hop_bursts.toml` the emulator
+The default worker count followed the callers' packet rate, and ignored hops and repair. On `four_hop_bursts.toml` the emulator
 used 1.9 cores and ran 4.5 to 7 ms late at p99, against a limit of 10. Two runs of the recovery benchmark were invalid, and missed
 0.11% and 0.08% of audio and 54% and 3% of video2, with 2.04 and 1.67 wire bytes. With four workers the next run was valid: 0.03%,
-1.3% and 1.64. A machine of 32 cores now gives four workers to any scenario that needs more than one.
+1.3% and 1.64. A floor of four workers on large machines came first. It is replaced by an estimate that counts each
+group's hops and the repair of the scenario's highest loss, which gives this scenario six.

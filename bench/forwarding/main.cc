@@ -12,6 +12,7 @@
 #include "coturn_peer.h"
 #include "lab/addressing/block_reservation.h"
 #include "lab/emulator/emulator.h"
+#include "lab/emulator/worker_estimate.h"
 #include "lab/scenario/scenario_parser.h"
 #include "media_player.h"
 #include "net/clocks.h"
@@ -42,7 +43,8 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
   const AddressPlan& addresses = reservation.get_plan();
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
   // The peers send several times as many kernel messages as the emulator's own estimate assumes.
-  EmulatorConfig config{.addresses = addresses, .worker_count = 2 * choose_worker_count(scenario, 1)};
+  EmulatorConfig config{.addresses = addresses,
+                        .worker_count = 2 * choose_worker_count(scenario, 1, std::thread::hardware_concurrency())};
   PlainCallers callers;
   for (CallerIndex index = 0; index < plan.get_caller_count(); ++index) {
     config.planned_callers.push_back(get_caller_endpoint(plan, index));

@@ -1,26 +1,8 @@
 #include "lab/emulator/emulator.h"
 
-#include <cmath>
-
 #include "lab/emulator/datagram_worker.h"
 
 namespace wovenline {
-namespace {
-
-// About half of what a worker carries when each datagram is a kernel message of its own.
-constexpr double kMessagesPerWorker = 50'000;
-// Estimates of the kernel messages per second through the emulator: of a caller's audio and feedback on all hops, of
-// each kbit/s of its video, and of the probes and updates on one trunk.
-constexpr double kMessagesPerCaller = 250;
-constexpr double kMessagesPerVideoKbit = 0.2;
-constexpr double kMessagesPerTrunk = 25;
-constexpr size_t kTypicalTrunkCount = 46;
-// The estimate ignores further hops and repair, which saturate two workers on four lossy hops. A large machine
-// therefore gives a busy scenario at least this many.
-constexpr unsigned kMinBusyWorkerCount = 4;
-constexpr unsigned kCoresPerExtraWorker = 8;
-
-}  // namespace
 
 Emulator::Emulator(const Scenario& scenario, EmulatorConfig config)
     : context_(scenario, std::move(config)),
@@ -51,21 +33,6 @@ EmulatorResults Emulator::stop_workers() {
     results.health.merge_health(worker->get_health());
   }
   return results;
-}
-
-size_t choose_worker_count(const Scenario& scenario, size_t machine_count) {
-  double message_rate =
-      kMessagesPerTrunk * scenario.relays.size() * std::min(scenario.relays.size(), kTypicalTrunkCount);
-  for (const CallGroup& group : scenario.groups) {
-    double caller_rate = kMessagesPerCaller;
-    for (const double kbit_s : group.video_kbit_s) caller_rate += kMessagesPerVideoKbit * kbit_s;
-    message_rate += 2 * group.count * caller_rate * group.rate_multiplier;
-  }
-  const size_t limit = std::max(std::thread::hardware_concurrency() / 2, 2U);
-  const auto count = std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1, limit);
-  return count > 1 ? std::max<size_t>(count, std::min(std::thread::hardware_concurrency() / kCoresPerExtraWorker,
-                                                      kMinBusyWorkerCount))
-                   : count;
 }
 
 }  // namespace wovenline

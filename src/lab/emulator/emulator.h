@@ -44,7 +44,4 @@ class Emulator {
   std::vector<std::unique_ptr<DatagramWorker>> workers_;
 };
 
-// Enough workers for the scenario's packet rate, within half of this machine's cores.
-size_t choose_worker_count(const Scenario& scenario, size_t machine_count);
-
 }  // namespace wovenline

@@ -11,6 +11,7 @@
 #include "lab/addressing/block_reservation.h"
 #include "lab/addressing/http_endpoints.h"
 #include "lab/emulator/emulator.h"
+#include "lab/emulator/worker_estimate.h"
 #include "lab/scenario/scenario_parser.h"
 #include "lab/workload/call_plan.h"
 #include "net/clocks.h"
@@ -51,7 +52,8 @@ EmulatorConfig make_config(const EmulatorOptions& options, const Scenario& scena
   // A cluster from `up` also carries callers that the scenario does not list.
   const size_t min_worker_count = options.is_endless ? std::thread::hardware_concurrency() / kCoresPerSpareWorker : 0;
   config.worker_count = options.worker_count.value_or(
-      std::max(choose_worker_count(scenario, config.machines.get_machine_count()), min_worker_count));
+      std::max(choose_worker_count(scenario, config.machines.get_machine_count(), std::thread::hardware_concurrency()),
+               min_worker_count));
   if (config.worker_count < 1 || config.worker_count > kMaxEmulatorWorkerCount) {
     throw InputError("--workers must be from 1 to " + std::to_string(kMaxEmulatorWorkerCount));
   }
