@@ -28,6 +28,7 @@ AdmissionDriver::AdmissionDriver(const LoadContext& context, std::function<void(
       connection_count_(
           std::min(kTotalConnectionCount / context.config.share_count, HttpClientConfig{}.max_connections_per_origin)),
       sent_counts_(context.config.control_urls.size()),
+      is_failing_(context.config.control_urls.size()),
       client_({.bind_ip = context.config.backend_ip}) {
   const LoadConfig& config = context.config;
   if (config.share_index == config.share_count) return;
@@ -79,13 +80,23 @@ void AdmissionDriver::send_due_requests() {
   for (; !due_requests_.empty(); due_requests_.pop_front()) {
     Request& request = due_requests_.front();
     if (sent_counts_[request.url_index] == connection_count_) {
-      const auto least_count = std::min_element(sent_counts_.begin(), sent_counts_.end());
-      if (*least_count == connection_count_) return;
-      request.url_index = least_count - sent_counts_.begin();
+      const std::optional<size_t> url_index = find_spare_node();
+      if (!url_index) return;
+      request.url_index = *url_index;
     }
     ++sent_counts_[request.url_index];
     send_request(request);
   }
+}
+
+// A node that is down always has free connections, and would keep the requests that wait for a working one.
+std::optional<size_t> AdmissionDriver::find_spare_node() const {
+  std::optional<size_t> spare_index;
+  for (size_t index = 0; index < sent_counts_.size(); ++index) {
+    if (is_failing_[index] || sent_counts_[index] == connection_count_) continue;
+    if (!spare_index || sent_counts_[index] < sent_counts_[*spare_index]) spare_index = index;
+  }
+  return spare_index;
 }
 
 void AdmissionDriver::send_request(const Request& request) {
@@ -110,7 +121,8 @@ void AdmissionDriver::handle_reply(const Reply& reply) {
   Request request = reply.request;
   --sent_counts_[request.url_index];
   const std::optional<HttpResponse>& response = reply.result.response;
-  if (!response || response->status >= 500) {
+  is_failing_[request.url_index] = !response || response->status >= 500;
+  if (is_failing_[request.url_index]) {
     ++request.attempt_index;
     request.url_index = (request.url_index + 1) % sent_counts_.size();
     scheduled_requests_.emplace(reply.time + kRetryDelay, request);

@@ -39,6 +39,7 @@ class AdmissionDriver {
 
   void queue_request(const Request& request);
   void send_due_requests();
+  std::optional<size_t> find_spare_node() const;
   void send_request(const Request& request);
   void handle_reply(const Reply& reply);
   // Returns false if the status is not one that the method defines.
@@ -50,7 +51,9 @@ class AdmissionDriver {
   // Per control node: the limit on sent requests, and their number.
   const size_t connection_count_;
   std::vector<size_t> sent_counts_;
-  // They wait here for a free connection to any node, so that their timeouts do not run meanwhile.
+  // Per control node: whether its last request got no decision.
+  std::vector<bool> is_failing_;
+  // They wait here for a free connection, so that their timeouts do not run meanwhile.
   std::deque<Request> due_requests_;
   std::mutex mutex_;
   std::condition_variable reply_available_;
