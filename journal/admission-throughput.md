@@ -62,6 +62,29 @@ before, and 8, 10 and 111 ms after; the host withheld the most CPU time in that 
 now completes on 3 and on 5 nodes.
 
 - The burst straddles the goal. Deciding is still serial, and memory allocation is a quarter of the leader's CPU time.
-- The sustained p99 is about 10 ms for 5 s with 100,000 calls, but 34 to 67 ms for 30 s with 1.5 million, at nearly the same
-  p50. The cause is not identified. The longer phase includes etcd's compactions and snapshots, on one disk that all
-  members share, and the relays' lists of calls are 15 times as long. The next step is a time series of the appends.
+
+## The sustained p99
+
+It is about 10 ms for 5 s with 100,000 calls, but 34 to 67 ms for 30 s with 1.5 million, at nearly the same p50. A temporary
+patch recorded every request and the wall and CPU time of each step of the leader, and etcd's metrics were read before and
+after. Real processes, 3 nodes, 1.5 million calls, 30 s, one run each, at raised priority beside a load average of 24 to 36.
+
+The requests over 25 ms come in five stalls, with none between them. So it is not a queue.
+
+| Suspect | Finding |
+|---|---|
+| etcd's compaction, every 10 s | **Cause.** It deletes 1,000 revisions in one transaction, which held an append for 85 and 104 ms. |
+| `QualityStore` | **Cause.** Its two hash maps grow under the service's lock, for up to 110 ms of CPU time, on the followers too. The stalls came at 7, 14 and 28 s, after 57,000, 115,000 and 229,000 releases. They end when the store is full. |
+| fsync of the WAL | No. Its mean is 0.6 ms, and one of 36,000 took over 16 ms. |
+| Raft snapshots | No. Two on each member, under 10 ms together. |
+| Load reports | No. None held the lock for 2 ms. |
+| The sweep for abandoned calls, and checkpoints | No. At most 3.6 ms and under 2 ms. |
+
+| Variant | p50, ms | p99 | Maximum | Requests over 25 ms |
+|---|---|---|---|---|
+| Unchanged | 5.5 | 53 | 226 | 1.6% |
+| etcd with `--experimental-compaction-batch-limit=100` | 5.7 | 22 | 201 | 0.9% |
+| Also both maps reserved at the start | 6.7 | 18 | 47 | 0.25% |
+
+Neither change is in the product yet. With the smaller batches a compaction takes 0.6 to 0.8 s instead of 0.12. The flag's name
+in etcd 3.6, and the effect on the burst and on 5 nodes, were not checked.
