@@ -6,23 +6,27 @@
 namespace wovenline {
 namespace {
 
-// The lowest value that docs/control.md allows, and the round trips that it asks for.
+// As docs/control.md recommends. Timeouts that differ between nodes make repeated split votes rare.
 constexpr Duration kMinElectionTimeout = 300ms;
-constexpr int kElectionTimeoutRoundTrips = 5;
+constexpr int kElectionMeanRoundTrips = 5;
+constexpr int kElectionLongestRoundTrips = 2;
 
 std::string format_address(const IpAddress& ip, uint16_t port) { return SocketAddress{ip, port}.to_string(); }
 
-Duration choose_election_timeout(const Scenario& scenario) {
+Duration choose_election_timeout(const Scenario& scenario, uint32_t node_index) {
   const NetworkState network(scenario, {});
+  const Endpoint node = Endpoint::for_control(scenario, node_index);
   Duration timeout = kMinElectionTimeout;
-  for (uint32_t first = 0; first < scenario.control_node_count; ++first) {
-    for (uint32_t second = 0; second < scenario.control_node_count; ++second) {
-      const auto delay =
-          network.get_stream_delay(Endpoint::for_control(scenario, first), Endpoint::for_control(scenario, second));
-      timeout = std::max(timeout, kElectionTimeoutRoundTrips * 2 * delay.value_or(0us));
-    }
+  Duration mean_round_trip_time{};
+  for (uint32_t peer_index = 0; peer_index < scenario.control_node_count; ++peer_index) {
+    if (peer_index == node_index) continue;
+    const Endpoint peer = Endpoint::for_control(scenario, peer_index);
+    const Duration round_trip_time =
+        network.get_stream_delay(node, peer).value_or(0us) + network.get_stream_delay(peer, node).value_or(0us);
+    mean_round_trip_time += round_trip_time / (scenario.control_node_count - 1);
+    timeout = std::max(timeout, kElectionLongestRoundTrips * round_trip_time);
   }
-  return timeout;
+  return std::max(timeout, kElectionMeanRoundTrips * mean_round_trip_time);
 }
 
 }  // namespace
@@ -86,7 +90,8 @@ toml::table make_control_config(const Scenario& scenario, const AddressPlan& add
                      {"bind_ip", listen_ip.to_string()},
                      {"etcd", toml::table{{"client_listen", format_address(listen_ip, kLabEtcdClientPort)},
                                           {"peer_listen", format_address(listen_ip, kLabEtcdPeerPort)},
-                                          {"election_timeout_ms", choose_election_timeout(scenario) / 1ms}}},
+                                          {"election_timeout_ms",
+                                           choose_election_timeout(scenario, node - scenario.relays.size()) / 1ms}}},
                      {"nodes", std::move(nodes)},
                      {"links", std::move(links)}};
 }

@@ -59,6 +59,11 @@ std::string LedgerReplicator::get_leader_name() const {
   return leader_name_;
 }
 
+std::string LedgerReplicator::get_expected_leader_name() const {
+  const std::string elected_node_name = supervisor_.get_status().elected_node_name;
+  return elected_node_name.empty() ? get_leader_name() : elected_node_name;
+}
+
 Duration LedgerReplicator::run_step() try {
   const MemberStatus member = supervisor_.get_status();
   if (member.start_count != etcd_start_count_) {

@@ -44,6 +44,8 @@ class LedgerReplicator {
   bool is_leader() const { return is_leader_; }
   // Empty if unknown. It may name this node before is_leader is true.
   std::string get_leader_name() const;
+  // The winner of a recent Raft election, which is about to claim the ledger, otherwise the leader.
+  std::string get_expected_leader_name() const;
   // Whether this node could take over at once.
   bool is_caught_up() const { return is_caught_up_; }
   const ReplicatorCounters& get_counters() const { return counters_; }

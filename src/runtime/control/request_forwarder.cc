@@ -99,7 +99,9 @@ void RequestForwarder::route_request(HttpRequest request, HttpResponder respond)
 }
 
 void RequestForwarder::receive_forwarded_requests(const std::string& body, const HttpResponder& respond) {
-  if (!replicator_.is_leader())
+  // The winner of an election queues requests, so that their travel overlaps with its claim.
+  if (!replicator_.is_leader() &&
+      (!replicator_.is_caught_up() || replicator_.get_expected_leader_name() != config_.get_config()->name))
     return respond(make_error_response(kMisdirectedStatus, "not_leader", "this node is not the leader"));
   ByteReader reader(to_bytes(body));
   if (reader.read<uint8_t>() != kFormatVersion) reader.invalidate();
@@ -117,7 +119,7 @@ void RequestForwarder::receive_forwarded_requests(const std::string& body, const
   const std::shared_ptr<Results> results(
       new Results{std::vector<HttpResponse>(requests.size()), requests.size(), respond});
   for (size_t index = 0; index < requests.size(); ++index) {
-    execute_request_(std::move(requests[index]), [results, index](HttpResponse response) {
+    route_request(std::move(requests[index]), [results, index](HttpResponse response) {
       results->responses[index] = std::move(response);
       if (--results->missing_count > 0) return;
       results->respond({.content_type = "application/octet-stream", .body = encode_responses(results->responses)});
@@ -127,7 +129,7 @@ void RequestForwarder::receive_forwarded_requests(const std::string& body, const
 
 Duration RequestForwarder::dispatch_requests() {
   const auto config = config_.get_config();
-  const std::string leader_name = replicator_.get_leader_name();
+  const std::string leader_name = replicator_.get_expected_leader_name();
   const Instant now = read_monotonic_clock();
   const std::scoped_lock lock(mutex_);
   if (!leader_name.empty()) leader_time_ = now;

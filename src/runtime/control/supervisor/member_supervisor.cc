@@ -20,6 +20,8 @@ constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kMaxRepairBackoff = 10s;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
+// The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
+constexpr int kClaimElectionCount = 2;
 // Pessimistic rates, from which the timeouts for loading a disk and for receiving a copy follow.
 constexpr DataRate kDiskLoadRate = DataRate::from_mbit_s(400);
 constexpr DataRate kTransferRate = DataRate::from_mbit_s(20);
@@ -54,6 +56,8 @@ MemberSupervisor::~MemberSupervisor() {
 MemberStatus MemberSupervisor::get_status() const {
   const std::scoped_lock lock(status_mutex_);
   MemberStatus status = status_;
+  if (read_monotonic_clock() - election_time_ > kClaimElectionCount * config_.get_config()->etcd.election_timeout)
+    status.elected_node_name.clear();
   status.voter_count = editor_.get_voter_count();
   status.may_stop = status.state == MemberState::kWaiting || status.state == MemberState::kJoining ||
                     (!status.has_raft_leader && read_monotonic_clock() > stall_time_);
@@ -92,11 +96,26 @@ Duration MemberSupervisor::monitor_member() {
       editor_.refresh_voter_count();
       has_quorum = true;
     }
+    if (etcd_status->leader_id != observed_leader_id_) record_election(*etcd_status);
   } catch (const std::exception& error) {
     log_debug("etcd is not available", {{"error", error.what()}});
   }
   record_etcd_status(before.start_count, etcd_status, has_quorum);
   return kMonitorInterval;
+}
+
+void MemberSupervisor::record_election(const EtcdStatus& etcd_status) {
+  observed_leader_id_ = etcd_status.leader_id;
+  std::string node_name;
+  if (etcd_status.leader_id != 0 && !etcd_status.is_learner) {
+    for (const EtcdMember& member : etcd_.list_members()) {
+      if (member.id == etcd_status.leader_id) node_name = member.name;
+    }
+  }
+  log_info("the Raft leader changed", {{"leader", node_name}});
+  const std::scoped_lock lock(status_mutex_);
+  status_.elected_node_name = node_name;
+  election_time_ = read_monotonic_clock();
 }
 
 void MemberSupervisor::record_etcd_status(uint64_t start_count, const std::optional<EtcdStatus>& etcd_status,

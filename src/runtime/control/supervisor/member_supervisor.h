@@ -29,6 +29,7 @@ class MemberSupervisor {
  private:
   // The monitor's step follows the process and its view of the leader; it never waits for another node's supervisor.
   Duration monitor_member();
+  void record_election(const EtcdStatus& etcd_status);
   void record_etcd_status(uint64_t start_count, const std::optional<EtcdStatus>& etcd_status, bool has_quorum);
 
   // The repair thread's step brings a member that does not serve back.
@@ -62,6 +63,10 @@ class MemberSupervisor {
   EtcdStatus etcd_status_;
   // When a member that has no leader counts as stalled.
   Instant stall_time_;
+  Instant election_time_ = kDistantPast;
+
+  // Used by the monitor thread only.
+  MemberId observed_leader_id_ = 0;
 
   // Used by the repair thread only.
   LearnerGrant grant_;

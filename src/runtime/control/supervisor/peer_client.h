@@ -39,6 +39,8 @@ struct MemberStatus {
   bool is_storage_full = false;
   // Why the node does not serve, if that is known.
   std::string problem;
+  // The node whose member has just won a Raft election, or empty. It is not sent to other nodes.
+  std::string elected_node_name;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, has_raft_leader, is_raft_leader,
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
