@@ -23,6 +23,8 @@ constexpr double kOverdueCountPerLoss = 20;
 // Probes follow each other this fast for the first 200 ms, and then back off to the longest interval.
 constexpr Duration kMinRetryInterval = 20ms;
 constexpr uint32_t kFastRetryCount = 10;
+// In phase with the audio of another link, every probe would evict an audio packet from a small policer.
+constexpr Duration kRetryJitter = 5ms;
 // A trunk without media sends only the probes that suspicion needs at that pace. A relay has dozens of them, and under
 // loss their probes and the replies took 20 kbit/s each.
 constexpr Duration kIdleRetryInterval = 100ms;
@@ -95,7 +97,7 @@ bool LivenessMonitor::take_probe(Instant now) {
       interval = std::max({interval, kIdleRetryInterval, round_trip_bound_ + kTimeoutMargin});
     }
     if (is_background_) interval = std::max(interval, kBackgroundRetryInterval);
-    timeout_time_ = now + interval;
+    timeout_time_ = now + random_.draw_duration(interval - kRetryJitter, interval + kRetryJitter);
   } else if (is_idle(now)) {
     next_idle_interval_ = draw_idle_interval(random_, idle_probe_interval_);
   } else if (now < requested_probe_time_) {
