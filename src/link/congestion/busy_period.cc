@@ -7,9 +7,8 @@ namespace {
 
 // Above the 40 ms of jitter that a path may have before the noise margin shows it.
 constexpr Duration kMinQueueDelay = 50ms;
-constexpr Duration kMinGrowth = 25ms;
+constexpr Duration kMinGrowth = 40ms;
 // An overflow has significantly more loss than a lossy path, and is reported by more acknowledgements than an outage.
-constexpr double kMaxPathLoss = 0.3;
 constexpr int kMinLossyFeedbackCount = 3;
 constexpr Duration kMinOverflowDuration = 40ms;  // Longer than a video frame.
 
@@ -55,7 +54,7 @@ void BusyPeriod::track_overflow(const DeliverySpan& span) {
   }
   is_overflowing_ = span.lost_count > 0 && lossy_feedback_count_ >= kMinLossyFeedbackCount &&
                     overflow_span_.arrival_duration >= kMinOverflowDuration &&
-                    overflow_span_.has_more_loss_than(kMaxPathLoss);
+                    overflow_span_.has_more_loss_than(kMaxRandomLoss);
 }
 
 }  // namespace wovenline

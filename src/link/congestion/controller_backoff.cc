@@ -23,7 +23,9 @@ void CongestionController::Implementation::handle_signal(Instant now, const Deli
 
 void CongestionController::Implementation::check_overload(Instant now, Instant send_time, const DeliverySpan& span) {
   busy_period_.add_sample(span, delay_);
-  if (const DeliverySpan* busy_span = busy_period_.get_span(); busy_span != nullptr && has_media()) {
+  // Without video there is nothing to stop, and a wrong capacity would cost the copies of audio.
+  if (const DeliverySpan* busy_span = busy_period_.get_span();
+      busy_span != nullptr && shedder_.get_marginal_priority() >= kAllAudioLimit) {
     if (!backoff_ && !probe_ && send_time > probe_end_time_) start_backoff(now, *busy_span);
     if (backoff_) backoff_->record_busy_period(now, *busy_span);
   }
@@ -64,9 +66,7 @@ bool CongestionController::Implementation::is_backoff_conclusive(Instant now, Ba
 
 void CongestionController::Implementation::continue_backoff(Instant now, Backoff::Outcome outcome) {
   const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
-  // A longer path is unlikely to begin together with a jump of the load.
-  if (outcome == Backoff::Outcome::kPending && backoff_->is_probable() && has_load_jumped())
-    backoff_->confirm_bottleneck();
+  const bool is_conclusive = is_backoff_conclusive(now, outcome);
   const bool is_conclusive = is_backoff_conclusive(now, outcome);
   if (is_conclusive) {
     capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
