@@ -44,8 +44,6 @@ class Backoff {
 
   // span holds the datagrams that arrived while the queue grew or overflowed.
   void record_busy_period(Instant now, const DeliverySpan& span);
-  // Evidence from outside the experiment shows a bottleneck.
-  void confirm_bottleneck() { is_confirmed_ = true; }
 
   DataRate get_pacing_rate() const;
   // The throughput of the last round that was congested, or else of the signal.

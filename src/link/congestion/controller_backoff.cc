@@ -67,7 +67,6 @@ bool CongestionController::Implementation::is_backoff_conclusive(Instant now, Ba
 void CongestionController::Implementation::continue_backoff(Instant now, Backoff::Outcome outcome) {
   const std::optional<DataRate> previous_capacity = std::exchange(capacity_, capacity_before_backoff_);
   const bool is_conclusive = is_backoff_conclusive(now, outcome);
-  const bool is_conclusive = is_backoff_conclusive(now, outcome);
   if (is_conclusive) {
     capacity_ = std::max(backoff_->get_capacity(), kMinPacingRate);
     // A trunk that repairs harder, or reacts later, measures a larger share, so only a probe raises the capacity.
