@@ -6,6 +6,12 @@ CallQualityEntry make_quality_entry(const CallRecord& record) {
   return {record.call_id, record.call_name, {record.participants[0].id, record.participants[1].id}};
 }
 
+// A map that grows to 250,000 entries would hold the service's lock for up to 100 ms.
+QualityStore::QualityStore(size_t max_entries) : max_entries_(max_entries) {
+  by_id_.reserve(max_entries);
+  by_name_.reserve(max_entries);
+}
+
 void QualityStore::add_call(const CallRecord& record) {
   if (max_entries_ == 0 || by_id_.contains(record.call_id)) return;
   if (entries_.size() == max_entries_) {

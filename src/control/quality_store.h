@@ -24,7 +24,7 @@ CallQualityEntry make_quality_entry(const CallRecord& record);
 class QualityStore {
  public:
   // Past max_entries, the oldest call is dropped.
-  explicit QualityStore(size_t max_entries) : max_entries_(max_entries) {}
+  explicit QualityStore(size_t max_entries);
 
   // Remembers the call's names, which its quality records lack. A call that is already known is ignored.
   void add_call(const CallRecord& record);

@@ -84,7 +84,8 @@ std::vector<std::string> build_arguments(const ControlConfig& config, const Star
       "--snapshot-count=5000",
       // Truncating the ledger's log frees space only after a compaction.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s",
-      fmt::format("--quota-backend-bytes={}", etcd.quota_bytes),
+      // Appends wait for a compaction's transaction: 100 ms at the default of 1,000. etcd 3.6 still accepts this name.
+      "--experimental-compaction-batch-limit=100", fmt::format("--quota-backend-bytes={}", etcd.quota_bytes),
       // Above the largest batch: 1 MiB each of changes, checkpoints and the relay directory.
       "--max-request-bytes=8388608", "--logger=zap", "--log-outputs=stderr", "--log-level=error"};
   if (order.mode == StartMode::kBootstrap) arguments.push_back("--initial-cluster-token=" + order.cluster_token);
