@@ -87,6 +87,7 @@ TEST_F(AudioLimiterTest, BurstOfNewFlowsShedsNoEstablishedFlow) {
   capacity_kbit_s_ = 12'000;
   run_for(1s);
   add_flows(kFirstNewcomerRank, 96, 4);
+  offered_.burst_kbit_s = kFlowRate.to_kbit_s() * 96 * 4;
   run_for(300ms);
   EXPECT_LT(get_utilization(), 1);
   run_for(5s);

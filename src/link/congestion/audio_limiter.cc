@@ -16,6 +16,8 @@ constexpr double kMinBurstRatio = 1.5;
 constexpr double kMinKeptShare = 0.3;
 // Failover and handshakes crowd the trunks out for a moment, so a known capacity falls to at most this share at once.
 constexpr double kMinCapacityRatio = 0.7;
+// Of the audio, while it is tried whether all of it fits.
+constexpr double kTrialCapacityRatio = 1.3;
 // Shares of the capacity: for restored audio with its overhead, and for all traffic.
 constexpr double kMaxUtilization = 0.92;
 constexpr double kPacingGain = 0.97;
@@ -64,11 +66,6 @@ constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(400);
 constexpr double kRecoveryGrowth = 1;
 constexpr double kRecoveredShare = 0.75;
 constexpr double kFormerCapacityMemory = 0.98;  // Per sample before the limit.
-// Copies above this share of the audio show a failover, whose traffic crowds the trunks out for up to this long.
-constexpr double kMinFailoverShare = 0.25;
-constexpr Duration kMaxFailoverTime = 1s;
-// If this share of the audio still arrives then, only the copies are shed at first.
-constexpr double kFailoverDeliveredShare = 0.75;
 // Without feedback a probe stops at this multiple of the capacity.
 constexpr double kMaxProbeLead = 1.6;
 // The trunks control their rates again once this multiple of all audio fits.
@@ -79,10 +76,6 @@ constexpr double kReleaseHeadroom = 1.15;
 void AudioLimiter::update_allowance(Instant now, const AudioReport& report) {
   if (phase_ == Phase::kSettling && now - phase_start_time_ >= report.round_trip_time + kSettlingTime) {
     enter_phase(now, Phase::kHolding);
-  }
-  if (DataRate::from_kbit_s(report.copy_kbit_s) > report.get_offered_rate(allowance_.limit) * kMinFailoverShare &&
-      now - std::exchange(copy_time_, now) > kMaxFailoverTime) {
-    failover_start_time_ = now;
   }
   if (report.sent_kbit_s > 0) period_ += AudioSample(report, kAudioReportInterval);
   switch (phase_) {
@@ -155,15 +148,26 @@ void AudioLimiter::detect_overload(Instant now, const AudioReport& report) {
   former_capacity_ = std::max(former_capacity_ * kFormerCapacityMemory, sample->get_delivered_rate());
   if (now - phase_start_time_ > kPathLossLifetime) path_loss_fraction_ = 0;
   if (path_loss_fraction_ > 0 && !has_queue(*sample) && !has_loss(*sample)) return detector_.clear_samples();
-  const std::optional<AudioSample> overload = detector_.add_sample(*sample, report);
+  const auto overload = detector_.add_sample(*sample, report);
   if (!overload) return;
   former_capacity_ = std::max(former_capacity_, DataRate::from_kbit_s(report.capacity_kbit_s));
   adopt_allowance(now, {});
-  shed_audio(now, *overload, report);
+  const DataRate audio_rate = report.get_offered_rate(kOriginalAudioLimit);
+  if (overload->is_steady && overload->sample.get_delivered_rate() < audio_rate) {
+    return shed_audio(now, overload->sample, report);
+  }
+  // The audio may fit if it is paced, in full datagrams and without copies. One period of holding decides.
+  allowance_.limit = kOriginalAudioLimit;
+  congested_period_count_ = kMinCongestedPeriodCount - 1;
+  previous_period_ = overload->sample;
+  set_capacity(audio_rate * kTrialCapacityRatio);
+  enter_phase(now, Phase::kSettling);
 }
 
 void AudioLimiter::shed_audio(Instant now, const AudioSample& overload, const AudioReport& report) {
-  DataRate capacity = std::max(overload.get_delivered_rate(), get_capacity() * kMinCapacityRatio);
+  const DataRate capacity =
+      std::max(overload.get_delivered_rate(),
+               allowance_.limit < kOriginalAudioLimit ? get_capacity() * kMinCapacityRatio : DataRate());
   former_capacity_ = std::max(former_capacity_, capacity);
   const DataRate carried_rate = report.get_offered_rate(allowance_.limit);
   const DataRate established_rate = report.get_offered_rate(std::min(allowance_.limit, kEstablishedAudioLimit));
@@ -174,12 +178,6 @@ void AudioLimiter::shed_audio(Instant now, const AudioSample& overload, const Au
     kept_rate = std::max(kept_rate, established_rate);
   }
   kept_rate = std::max(kept_rate, established_rate * kMinKeptShare);
-  // Without copies, and in full datagrams, the audio may fit.
-  const double min_share = now - failover_start_time_ < kMaxFailoverTime ? kFailoverDeliveredShare : 1;
-  if (!allowance_.is_limited() && capacity >= carried_rate * min_share) {
-    kept_rate = carried_rate;
-    capacity = std::max(capacity, carried_rate * kAudioHeaderFactor);
-  }
   allowance_.limit = std::min(allowance_.limit, report.find_limit(kept_rate));
   overload_ = previous_period_ = overload;
   failed_probe_count_ = 0;
@@ -249,7 +247,7 @@ void AudioLimiter::continue_probing(Instant now, const AudioReport& report) {
       period->has_more_loss_than(usual_loss, kProbeLossTolerance) ||
       (AudioSample(previous) += *period).has_more_loss_than(usual_loss, kProbeLossTolerance)) {
     if (path_loss_fraction_ > kMaxTrustedLoss && get_capacity() <= probe_start_capacity_) path_loss_fraction_ = 0;
-    ++failed_probe_count_;
+    if (++failed_probe_count_ > 1) former_capacity_ = get_capacity();
     // The queue of the probe counts as draining in the next period.
     previous_period_.queue_delay = kDeliveryDeadline;
     return enter_phase(now, Phase::kSettling);
@@ -277,15 +275,18 @@ void AudioLimiter::raise_probe_rate() {
 
 // Calls begin, unmute and change their ranks under the limit.
 void AudioLimiter::shed_excess(Instant now, const AudioReport& report) {
-  if (report.get_offered_rate(allowance_.limit) * cost_factor_ <= get_capacity()) {
+  const DataRate carried_rate = report.get_offered_rate(allowance_.limit);
+  const DataRate capacity =
+      allowance_.limit < kOriginalAudioLimit ? get_capacity() : std::max(get_capacity(), former_capacity_);
+  if (carried_rate * kMinCostFactor <= capacity) {
     excess_start_time_ = kNever;
     return;
   }
   excess_start_time_ = std::min(excess_start_time_, now);
-  const bool is_overflow = report.get_offered_rate(allowance_.limit) > get_capacity();
+  const bool is_overflow = carried_rate > capacity;
   const Priority min_limit =
       is_overflow && now - excess_start_time_ >= kMaxExcessTime ? Priority{} : kEstablishedAudioLimit;
-  const Priority limit = report.find_limit(get_capacity() * (kMaxUtilization / cost_factor_));
+  const Priority limit = report.find_limit(capacity * (kMaxUtilization / cost_factor_));
   allowance_.limit = std::min(allowance_.limit, std::max(limit, min_limit));
 }
 

@@ -65,9 +65,6 @@ class AudioLimiter {
   DataRate probe_start_capacity_;
   int failed_probe_count_ = 0;
   int congested_period_count_ = 0;
-  // The last report with many copies, and the first of its series.
-  Instant copy_time_ = kDistantPast;
-  Instant failover_start_time_ = kDistantPast;
   Instant excess_start_time_ = kNever;
 };
 

@@ -17,8 +17,12 @@ constexpr double kMaxElasticity = 0.3;
 constexpr Duration kMinGrowingDelay = 44ms;
 constexpr Duration kMinGrowthPerSample = 4ms;
 // A full queue delivers rates within this ratio in this many consecutive samples, and random loss seldom does.
-constexpr double kMaxSteadyRatio = 1.12;
+constexpr double kMaxConstantRatio = 1.12;
 constexpr size_t kSteadySampleCount = 3;
+// The same with the noise of a policer or of thin trunks.
+constexpr double kMaxSteadyRatio = 1.3;
+// Of the audio.
+constexpr double kMinBurstShare = 0.25;
 // With a burst of new audio, this much loss makes a bottleneck likely.
 constexpr double kMinLikelyLoss = 0.35;
 // The less of the audio arrives, the less evidence is needed, since no flow is whole anyway and a probe undoes a wrong
@@ -34,7 +38,8 @@ constexpr DataRate kMinTrialRate = DataRate::from_kbit_s(200);
 
 }  // namespace
 
-std::optional<AudioSample> AudioOverloadDetector::add_sample(const AudioSample& sample, const AudioReport& report) {
+std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample(const AudioSample& sample,
+                                                                                 const AudioReport& report) {
   samples_.push_back(sample);
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
   const size_t count = samples_.size();
@@ -47,13 +52,19 @@ std::optional<AudioSample> AudioOverloadDetector::add_sample(const AudioSample& 
 
   const double delivered_share = recent.delivered_bytes / recent.audio_bytes;
   const bool has_queue = sample.queue_delay >= kMinReportedQueueDelay;
-  if (report.get_offered_rate(kEstablishedAudioLimit) * kAudioHeaderFactor < recent.get_delivered_rate() &&
-      delivered_share < kBurstDeliveredShare && (has_queue || recent.get_loss_fraction() > kMinLikelyLoss)) {
-    return recent;
+  const bool is_burst =
+      report.burst_kbit_s > report.audio_kbit_s * kMinBurstShare &&
+      report.get_offered_rate(kEstablishedAudioLimit) * kAudioHeaderFactor < recent.get_delivered_rate();
+  if (is_burst && delivered_share < kBurstDeliveredShare && get_delivery_ratio(kMeanSampleCount) < kMaxSteadyRatio &&
+      (has_queue || recent.get_loss_fraction() > kMinLikelyLoss)) {
+    return Overload{recent, true};
   }
   if (count < kSteadySampleCount) return std::nullopt;
-  if ((sample.is_congested || (has_queue && delivered_share < kSteadyDeliveredShare)) && is_delivery_steady())
-    return recent;
+  const double delivery_ratio = get_delivery_ratio(kSteadySampleCount);
+  if ((sample.is_congested || (has_queue && delivered_share < kSteadyDeliveredShare)) &&
+      delivery_ratio < kMaxConstantRatio) {
+    return Overload{recent, true};
+  }
   if (count < kMinSampleCount) return std::nullopt;
   const bool is_lasting =
       count == kMaxSampleCount && report.capacity_kbit_s > 0 && delivered_share < kLastingDeliveredShare;
@@ -62,7 +73,7 @@ std::optional<AudioSample> AudioOverloadDetector::add_sample(const AudioSample& 
                              (recent.get_audio_rate() > kMinTrialRate && (is_delivery_inelastic() || is_lasting));
   if (!is_overloaded) return std::nullopt;
   // The first sample may precede the overload in part.
-  return sum_samples(count - (kMinSampleCount - 1), kMinSampleCount);
+  return Overload{sum_samples(count - kSteadySampleCount, kSteadySampleCount), delivery_ratio < kMaxSteadyRatio};
 }
 
 AudioSample AudioOverloadDetector::sum_samples(size_t first_index, size_t count) const {
@@ -82,12 +93,12 @@ bool AudioOverloadDetector::is_delivery_inelastic() const {
   return send_change > std::log(kMinSendRatio) && delivery_change < kMaxElasticity * send_change;
 }
 
-bool AudioOverloadDetector::is_delivery_steady() const {
-  const auto [lowest, highest] = std::minmax_element(samples_.end() - kSteadySampleCount, samples_.end(),
+double AudioOverloadDetector::get_delivery_ratio(size_t sample_count) const {
+  const auto [lowest, highest] = std::minmax_element(samples_.end() - sample_count, samples_.end(),
                                                      [](const AudioSample& first, const AudioSample& second) {
                                                        return first.get_delivered_rate() < second.get_delivered_rate();
                                                      });
-  return highest->get_delivered_rate() < lowest->get_delivered_rate() * kMaxSteadyRatio;
+  return highest->get_delivered_rate() / std::max(lowest->get_delivered_rate(), DataRate::from_kbit_s(1));
 }
 
 bool AudioOverloadDetector::is_queue_growing() const {

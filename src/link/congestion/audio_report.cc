@@ -10,7 +10,7 @@ void AudioReport::merge_with(const AudioReport& other) {
   sent_kbit_s += other.sent_kbit_s;
   delivered_kbit_s += other.delivered_kbit_s;
   datagrams_per_second += other.datagrams_per_second;
-  copy_kbit_s += other.copy_kbit_s;
+  burst_kbit_s += other.burst_kbit_s;
   capacity_kbit_s += other.capacity_kbit_s;
   trunk_count += other.trunk_count;
   lost_kbit_s += other.lost_kbit_s;

@@ -32,8 +32,8 @@ struct AudioReport {
   uint32_t delivered_kbit_s = 0;
   uint32_t lost_kbit_s = 0;
   uint32_t datagrams_per_second = 0;
-  // The offered audio that failover has duplicated.
-  uint32_t copy_kbit_s = 0;
+  // The audio of new calls beyond what the trunks usually carry.
+  uint32_t burst_kbit_s = 0;
   // Of the trunks that have measured one.
   uint32_t capacity_kbit_s = 0;
   // Those with original audio.
@@ -50,7 +50,7 @@ struct AudioReport {
   std::vector<RankRate> offered_rates;
 
   auto tie_fields() {
-    return std::tie(audio_kbit_s, sent_kbit_s, delivered_kbit_s, lost_kbit_s, datagrams_per_second, copy_kbit_s,
+    return std::tie(audio_kbit_s, sent_kbit_s, delivered_kbit_s, lost_kbit_s, datagrams_per_second, burst_kbit_s,
                     capacity_kbit_s, trunk_count, queue_delay, round_trip_time, is_congested, has_deficit,
                     offered_rates);
   }

@@ -19,7 +19,8 @@ constexpr double kRecentDatagramCount = 20;
 constexpr double kMinSendMargin = 1.15;
 // Six packets of each flow.
 constexpr Duration kAveragingTime = 120ms;
-constexpr float kMinBytesPerSecond = 200;  // A fortieth of an audio flow; less counts as none.
+constexpr Duration kUsualAveragingTime = 1s;  // Longer than a burst takes to be detected.
+constexpr float kMinBytesPerSecond = 200;     // A fortieth of an audio flow; less counts as none.
 // A trunk without audio for this long frees its counters.
 constexpr Duration kIdleTime = 1s;
 
@@ -44,16 +45,20 @@ void AudioReporter::update_report(Instant now, const Conditions& conditions) {
     is_reporting_ = allowance_.is_limited();
     audio_time_ = now;
     recent_span_ = {};
+    usual_rate_ = {};
     return;
   }
   const DataRate audio_rate = update_offered_rates(now, elapsed);
+  usual_rate_ += (audio_rate - usual_rate_) * std::min(to_seconds(elapsed) / to_seconds(kUsualAveragingTime), 1.0);
   recent_span_.scale_by(std::max(1 - span.get_datagram_count() / kRecentDatagramCount, 0.0));
   recent_span_ += span;
   update_participation(now, conditions, audio_rate);
   if (!is_reporting_) return;
   AudioReport& report = report_.emplace();
   report.offered_rates = list_offered_rates();
-  report.copy_kbit_s = sum_rates(kOriginalAudioLimit, kAllAudioLimit).to_kbit_s();
+  report.burst_kbit_s = std::clamp(sum_rates(0, kOriginalAudioLimit) - usual_rate_, DataRate(),
+                                   sum_rates(kEstablishedAudioLimit, kOriginalAudioLimit))
+                            .to_kbit_s();
   report.capacity_kbit_s = conditions.capacity.value_or(DataRate()).to_kbit_s();
   report.trunk_count = report.offered_rates.empty() ? 0 : 1;
   report.round_trip_time = conditions.round_trip_time;

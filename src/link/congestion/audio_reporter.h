@@ -61,6 +61,7 @@ class AudioReporter {
   AudioAllowance allowance_;
   double share_ = 0;
   DataRate carried_rate_;
+  DataRate usual_rate_;
   DeliverySpan span_;
   // Decaying sums over the last reports.
   DeliverySpan recent_span_;
