@@ -21,8 +21,9 @@ constexpr double kMaxConstantRatio = 1.12;
 constexpr size_t kSteadySampleCount = 3;
 // The same with the noise of a policer or of thin trunks.
 constexpr double kMaxSteadyRatio = 1.3;
-// Of the audio.
+// Of the audio. A higher send rate is repair or failover, which moves calls to a trunk without adding any.
 constexpr double kMinBurstShare = 0.25;
+constexpr double kMaxBurstSendRatio = 2;
 // With a burst of new audio, this much loss makes a bottleneck likely.
 constexpr double kMinLikelyLoss = 0.35;
 // The less of the audio arrives, the less evidence is needed, since no flow is whole anyway and a probe undoes a wrong
@@ -53,6 +54,7 @@ std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample
   const double delivered_share = recent.delivered_bytes / recent.audio_bytes;
   const bool has_queue = sample.queue_delay >= kMinReportedQueueDelay;
   const bool is_burst =
+      recent.sent_bytes < recent.audio_bytes * kMaxBurstSendRatio &&
       report.burst_kbit_s > report.audio_kbit_s * kMinBurstShare &&
       report.get_offered_rate(kEstablishedAudioLimit) * kAudioHeaderFactor < recent.get_delivered_rate();
   if (is_burst && delivered_share < kBurstDeliveredShare && get_delivery_ratio(kMeanSampleCount) < kMaxSteadyRatio &&
