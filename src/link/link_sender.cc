@@ -158,7 +158,9 @@ void LinkSender::update_repair_conditions() {
     // Behind a bottleneck, part of the loss may be this link's own doing. Copies of cheap audio only displace video.
     conditions.loss_fraction =
         std::min(observed_loss, controller_.get_random_loss_fraction() + (pacer_.is_active() ? 0 : kMaxUnverifiedLoss));
-    conditions.is_audio_cheap = statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
+    // A link without audio may be about to take over the audio of a failed one, with an unknown capacity.
+    conditions.is_audio_cheap =
+        statistics_.audio_rate > DataRate() && statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
     conditions.is_audio_constrained = budget_pacer_.is_active() && !conditions.is_audio_cheap;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
     if (prefers_audio_parity()) {

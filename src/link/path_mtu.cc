@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace wovenline {
 namespace {
@@ -19,11 +20,19 @@ constexpr uint32_t kMinEpisodeCount = 3;
 // At 15% random loss this asks for 7 large packets in a row, which happens twice in a million.
 constexpr double kMinMissingCount = 4;
 constexpr double kMissingCountPerLoss = 20;
+// Random loss of the small packets stays within this many standard deviations 9 times in 10.
+constexpr double kSmallLossDeviations = 1.5;
 
 }  // namespace
 
 void PathMtu::record_missing_packet(size_t size) {
-  if (size <= std::max<size_t>(kMinPacketSize, largest_delivered_size_) || size > packet_size_) return;
+  if (size > packet_size_) return;
+  if (size <= std::max<size_t>(kMinPacketSize, largest_delivered_size_)) {
+    if (missing_count_ == 0) return;
+    ++small_count_;
+    ++missing_small_count_;
+    return;
+  }
   smallest_missing_size_ = std::min<size_t>(smallest_missing_size_, size);
   ++missing_count_;
   is_in_episode_ = true;
@@ -34,6 +43,10 @@ void PathMtu::record_delivery_after_loss(Instant now, size_t size, double loss_f
   largest_delivered_size_ = std::max<size_t>(largest_delivered_size_, size);
   episode_count_ += is_in_episode_ ? 1 : 0;
   is_in_episode_ = false;
+  ++small_count_;
+  // A full queue or a policer drops small packets too.
+  const double expected_count = small_count_ * loss_fraction;
+  if (missing_small_count_ > expected_count + kSmallLossDeviations * std::sqrt(expected_count)) return;
   if (episode_count_ < kMinEpisodeCount || missing_count_ < kMinMissingCount + kMissingCountPerLoss * loss_fraction) {
     return;
   }
@@ -45,7 +58,7 @@ void PathMtu::record_delivery_after_loss(Instant now, size_t size, double loss_f
 void PathMtu::clear_evidence() {
   smallest_missing_size_ = UINT16_MAX;
   largest_delivered_size_ = 0;
-  missing_count_ = episode_count_ = 0;
+  missing_count_ = episode_count_ = small_count_ = missing_small_count_ = 0;
   is_in_episode_ = false;
 }
 

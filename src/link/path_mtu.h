@@ -15,6 +15,8 @@ class PathMtu {
 
   // Call these two in sending order for every packet but probes.
   void record_delivered_packet(Instant now, size_t size, double loss_fraction) {
+    // It was in flight at a fall, which it corrects.
+    if (size > packet_size_) record_delivered_probe(size);
     if (missing_count_ > 0) record_delivery_after_loss(now, size, loss_fraction);
   }
   void record_missing_packet(size_t size);
@@ -40,6 +42,9 @@ class PathMtu {
   uint16_t largest_delivered_size_ = 0;
   uint32_t missing_count_ = 0;
   uint32_t episode_count_ = 0;
+  // The smaller packets since then, and the missing ones among them.
+  uint32_t small_count_ = 0;
+  uint32_t missing_small_count_ = 0;
   bool is_in_episode_ = false;
 };
 

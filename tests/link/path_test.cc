@@ -1,5 +1,6 @@
 // Suspicion, address changes and the path MTU.
 #include "link/chain_helpers.h"
+#include "link/path_mtu.h"
 
 namespace wovenline {
 namespace {
@@ -140,6 +141,20 @@ TEST(LinkMtu, SmallMtuIsFoundDespiteLoss) {
   run_and_drain(chain, 5s);
   EXPECT_GT(get_on_time_percent(chain, Layer::kAudio), 99);
   EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2, 1s), 99);
+}
+
+TEST(LinkMtu, LossOfSmallPacketsTooLeavesTheMtuUnchanged) {
+  for (const bool loses_small_packets : {false, true}) {
+    PathMtu mtu;
+    for (int index = 0; index < 10; ++index) {
+      mtu.record_missing_packet(1500);
+      if (loses_small_packets) mtu.record_missing_packet(200);
+      mtu.record_delivered_packet(Instant(), 200, /*loss_fraction=*/0);
+    }
+    EXPECT_EQ(mtu.get_packet_size(), loses_small_packets ? PathMtu::kMaxPacketSize : PathMtu::kMinPacketSize);
+    mtu.record_delivered_packet(Instant(), 1500, /*loss_fraction=*/0);
+    EXPECT_EQ(mtu.get_packet_size(), PathMtu::kMaxPacketSize);
+  }
 }
 
 TEST(LinkMtu, LoneLargeMessagesGetThroughASmallMtu) {
