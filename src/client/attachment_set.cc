@@ -55,7 +55,7 @@ void AttachmentSet::send_packet(Bytes header, Bytes body, const MessageOptions& 
   link.send_message(context_.now, header, body, options);
   if (!link.is_suspect() || !is_audio_priority(options)) return;
   if (has_received_from_primary() && !has_collected_) return;
-  for (RelayConnection* standby : list_standbys())
+  for (RelayConnection* standby : list_failover_standbys())
     standby->get_link()->send_message(context_.now, header, body, options);
 }
 
@@ -84,6 +84,14 @@ ConnectionList AttachmentSet::list_standbys() const {
       std::swap(entry[0], entry[-1]);
     }
   }
+  return standbys;
+}
+
+// The link to a remote standby may cross the bottleneck that sheds audio, so it waits while a home standby may answer.
+ConnectionList AttachmentSet::list_failover_standbys() const {
+  ConnectionList standbys = list_standbys();
+  if (connections_.front()->get_state().service.route_overloaded && !standbys.empty() && is_home(*standbys.front()))
+    standbys.truncate(1);
   return standbys;
 }
 
@@ -269,7 +277,7 @@ void AttachmentSet::check_primary() {
   const RelayConnection& primary = *connections_.front();
   if (primary.is_answering()) return end_outage();
   if (outage_start_time_ == kNever) outage_start_time_ = next_standby_probe_time_ = context_.now;
-  const ConnectionList standbys = list_standbys();
+  const ConnectionList standbys = list_failover_standbys();
   Link* link = connections_.front()->get_link();
   const bool is_suspect = link != nullptr && link->is_suspect();
   // A relay that is still heard has not crashed. The caller's own link is probably congested, and copies would add to
@@ -310,7 +318,7 @@ void AttachmentSet::collect_unacknowledged(bool resends_audio) {
   has_collected_ = true;
   Link* link = connections_.front()->get_link();
   if (link == nullptr || !link->is_suspect()) return;
-  const ConnectionList standbys = list_standbys();
+  const ConnectionList standbys = list_failover_standbys();
   link->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
     if (!is_audio_priority(options)) {
       held_video_.push_back({ByteVector(message.begin(), message.end()), options});

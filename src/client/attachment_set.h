@@ -71,6 +71,7 @@ class AttachmentSet {
 
   // Whether a datagram came from the primary just before its outage began.
   bool has_received_from_primary() const;
+  ConnectionList list_failover_standbys() const;
   bool is_background(const RelayConnection& connection) const;
   void remove_failed_connections();
   void leave_draining_relays();

@@ -60,7 +60,10 @@ void FlowSender::run_maintenance() {
 
 void FlowSender::resend_audio_after_move() {
   const AudioLoss* loss = peer_.get_reported_loss();
-  if (loss == nullptr && attachments_.get_black_hole() == kNoRelay) return;
+  // The mesh itself resends what a crashed relay has not acknowledged, and a congested path has no room for more.
+  const bool has_left_black_hole =
+      attachments_.get_black_hole() != kNoRelay || (loss != nullptr && loss->black_hole != kNoRelay);
+  if (!has_left_black_hole && (loss == nullptr || recovery_.is_path_congested())) return;
   const CopyRoute route{attachments_.get_primary(), recovery_.list_targets()};
   history_.visit_packets(context_.now, [&](const AudioHistory::Entry& entry) {
     if (loss == nullptr || loss->window.is_missing(entry.header.sequence))

@@ -123,7 +123,9 @@ bool PathRecovery::is_search_due() const {
   // Congestion explains loss, but not a long silence.
   if (!has_spare_capacity()) return peer_.is_either_caller_silent() && interruption_duration_ >= kSlowSearchDelay;
   if (!peer_.is_either_caller_silent()) return interruption_duration_ >= kSlowSearchDelay;
-  return service.route_suspect || interruption_duration_ >= kUnexplainedSearchDelay;
+  // The route of a new primary in another region may lead back through the fault.
+  const bool has_left_region = has_moved && !attachments_.is_home(*primary);
+  return service.route_suspect || has_left_region || interruption_duration_ >= kUnexplainedSearchDelay;
 }
 
 // Whether either caller receives the other only through a standby, so that audio depends on the copies.
@@ -239,8 +241,12 @@ CopyRoute PathRecovery::make_copy_route(const RelayConnection& connection, size_
   CopyRoute route{&connection, list_targets()};
   AttachmentList& targets = route.targets;
   const RelayConnection* first_target = targets.empty() ? nullptr : attachments_.find_connection(targets.front());
-  const bool has_peer_moved = first_target != nullptr && first_target->get_echo_monitor().is_black_hole();
-  if (has_peer_moved || (attachments_.is_searching() && targets.contains(connection.get_contact().id))) {
+  const bool has_peer_moved =
+      first_target != nullptr && (first_target->get_echo_monitor().is_black_hole() || first_target->is_impaired());
+  // The peer's own search may have found this relay, although its last report does not list it.
+  const bool may_meet_peer =
+      targets.contains(connection.get_contact().id) || (!connection.is_delivering() && attempt % 2 == 0);
+  if (has_peer_moved || (attachments_.is_searching() && may_meet_peer)) {
     // A relay that both callers are attached to needs no route, and callers that leave one black hole often meet. If
     // the peer is not there, the relay tries the next target.
     move_to_front(targets, connection.get_contact().id);

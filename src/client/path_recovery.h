@@ -43,6 +43,8 @@ class PathRecovery {
   RecoveryState get_state() const { return state_; }
   // Whether the primary's trunks shed, or an access link carries at most one video layer.
   bool is_locally_congested() const;
+  // Whether either caller has recently been so.
+  bool is_path_congested() const;
   // False while the call is new or its path is congested.
   bool has_spare_capacity() const;
   // Set while reports are probes that should follow each other sooner than usual.
@@ -59,7 +61,6 @@ class PathRecovery {
   bool is_failure_lasting() const;
   bool is_search_due() const;
   bool is_primary_bypassed() const;
-  bool is_path_congested() const;
   bool may_guess() const;
   // How many layers, counted from audio, all known directions of both access links carry.
   uint8_t count_access_layers() const;

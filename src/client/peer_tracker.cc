@@ -35,9 +35,12 @@ PeerTracker::PeerTracker(const CallContext& context)
     : context_(context), location_{.relays = context.ticket.peer_relays}, last_arrival_time_(context.now) {}
 
 bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival& arrival) {
-  // Video can take another route than audio and reports, so it says nothing about them.
-  if (is_video(header.stream)) return false;
+  // Video can take another route than audio and reports, so it does not end a silence.
   const Instant now = context_.now;
+  if (is_video(header.stream)) {
+    last_video_time_ = now;
+    return false;
+  }
   if (!has_heard_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
   last_arrival_time_ = now;
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
@@ -109,7 +112,10 @@ bool PeerTracker::was_peer_sending_audio() const {
 }
 
 bool PeerTracker::is_peer_silent() const {
-  return get_silence_duration() > (was_peer_sending_audio() ? kAudioSilenceTime : kReportSilenceTime);
+  // When a link narrows, the video ahead of the audio in its queue keeps arriving.
+  const Duration video_silence = context_.now - last_video_time_;
+  return get_silence_duration() > kReportSilenceTime ||
+         (was_peer_sending_audio() && std::min(get_silence_duration(), video_silence) > kAudioSilenceTime);
 }
 
 bool PeerTracker::is_audio_lossy() const {

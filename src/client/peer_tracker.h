@@ -65,6 +65,7 @@ class PeerTracker {
   Instant unheard_since_ = kNever;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
+  Instant last_video_time_ = kDistantPast;
   Instant newest_send_time_ = kDistantPast;
   // When the peer sent its newest audio packet, or the first report that counted it.
   Instant audio_send_time_ = kDistantPast;

@@ -24,9 +24,7 @@ Duration get_path_cost(const RelayConnection& connection) {
 void PrimarySelector::run_maintenance(bool is_degraded, bool is_suspended) {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr) return;
-  const bool needs_closer_relay = (!is_suspended && is_degraded && is_primary_too_distant(*primary)) ||
-                                  (primary->is_impaired() && peer_.is_either_flow_lossy());
-  if (needs_closer_relay && !peer_.get_report().closed) attachments_.search_relays(peer_.get_relays());
+  if (needs_other_relays(*primary, is_degraded && !is_suspended)) attachments_.search_relays(peer_.get_relays());
   RelayConnection* carrying = is_suspended ? nullptr : find_carrying_standby(*primary);
   bypassed_since_ = carrying != nullptr ? std::min(bypassed_since_, context_.now) : kNever;
   RelayConnection* better = context_.now - bypassed_since_ >= kEvidenceTime ? carrying : find_routing_standby(*primary);
@@ -38,6 +36,17 @@ void PrimarySelector::run_maintenance(bool is_degraded, bool is_suspended) {
   for (RelayConnection* candidate : attachments_.list_return_candidates()) {
     if (is_confirmed(*candidate)) return attachments_.promote_standby(*candidate);
   }
+}
+
+// A search that the link to a remote primary calls for. PathRecovery starts those that the peer's silence calls for.
+bool PrimarySelector::needs_other_relays(const RelayConnection& primary, bool is_degraded) const {
+  if (peer_.get_report().closed) return false;
+  // A caller that has left its home region has met one fault already, and its standbys often share the next one.
+  if (!attachments_.is_home(primary) && primary.get_link()->is_suspect()) return true;
+  const bool is_recently_silent =
+      peer_.has_heard_peer() && peer_.is_either_caller_silent() && peer_.get_silence_duration() < kLongSilenceTime;
+  return (is_degraded && is_primary_too_distant(primary)) ||
+         (primary.is_impaired() && (is_recently_silent || peer_.is_either_flow_lossy()));
 }
 
 bool PrimarySelector::is_confirmed(const RelayConnection& connection) const {
@@ -64,12 +73,14 @@ RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConne
   if (!primary.is_remote() || !(primary.is_impaired() || primary.get_quality().is_congested())) return nullptr;
   // An idle standby shows a loss on the caller's own access link late, so loss counts only while it harms the call.
   const bool counts_loss = peer_.has_heard_peer() && (is_degraded || peer_.is_either_flow_lossy());
+  // Even a black hole is no worse than such a primary, so the move does not wait for an echo.
+  const bool is_useless = primary.get_quality().get_round_trip_time() > kDeliveryDeadline;
   const auto get_cost = [&](const RelayConnection& connection) {
     return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
   };
   for (RelayConnection* standby : attachments_.list_standbys()) {
     if (standby->can_serve() && standby->get_contact().region != primary.get_contact().region &&
-        get_cost(*standby) + kMinLinkCostGain < get_cost(primary) && standby->verify_forwarding()) {
+        get_cost(*standby) + kMinLinkCostGain < get_cost(primary) && (is_useless || standby->verify_forwarding())) {
       return standby;
     }
   }

@@ -15,6 +15,7 @@ class PrimarySelector {
   void run_maintenance(bool is_degraded, bool is_suspended);
 
  private:
+  bool needs_other_relays(const RelayConnection& primary, bool is_degraded) const;
   // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
   bool is_primary_too_distant(const RelayConnection& primary) const;
   RelayConnection* find_routing_standby(const RelayConnection& primary) const;

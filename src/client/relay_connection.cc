@@ -124,8 +124,13 @@ void RelayConnection::send_heartbeat() {
   const Duration primary_interval =
       heartbeat.sequence < kFastHeartbeatCount ? kFastHeartbeatInterval : kPrimaryHeartbeatInterval;
   next_heartbeat_time_ = context_.now + (primary_      ? primary_interval
-                                         : background_ ? kBackgroundInterval
+                                         : background_ ? draw_background_interval()
                                                        : kStandbyHeartbeatInterval);
+}
+
+// Without jitter, the connections of a burst of calls would stay in phase.
+Duration RelayConnection::draw_background_interval() {
+  return context_.random.draw_duration(kBackgroundInterval * 3 / 5, kBackgroundInterval * 7 / 5);
 }
 
 void RelayConnection::send_message(const UplinkMessage& message) {
@@ -213,7 +218,7 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
   const Duration interval = hello_count_ <= kFastHelloCount ? kFastHelloInterval : kSlowHelloInterval;
   next_hello_time_ = context_.now + (is_healthy() ? kUdpRetryInterval : interval);
-  if (background_) next_hello_time_ = context_.now + kBackgroundInterval;
+  if (background_) next_hello_time_ = context_.now + draw_background_interval();
 }
 
 }  // namespace wovenline

@@ -81,6 +81,7 @@ class RelayConnection final : private MessageHandler {
   void handle_message(Bytes message) override;
   void handle_state(const RelayNotice& state);
   void start_link(const Acceptance& acceptance, const NetworkPath& path);
+  Duration draw_background_interval();
   void send_echo_probe();
   void update_health();
   void update_dial();

@@ -222,7 +222,8 @@ void CallerSession::send_grant() {
 }
 
 void CallerSession::update_service(const ServiceState& service) {
-  if (service == service_) return;
+  const bool allows_bypass = worker_.callers.has_only_narrow_bottlenecks();
+  if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);
 }
@@ -235,7 +236,7 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
                     .route_length = static_cast<uint8_t>(route_.size()),
                     .echoes_probes = true,
                     .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
-                    .allows_bypass = worker_.callers.has_only_narrow_bottlenecks()};
+                    .allows_bypass = allows_bypass_};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;
