@@ -46,6 +46,8 @@ constexpr double kHoldingLossTolerance = 0.07;
 constexpr double kProbeLossTolerance = 0.04;
 constexpr Duration kHoldingDelayTolerance = 20ms;
 constexpr Duration kProbeDelayTolerance = 10ms;
+// A longer queue leaves too little time for repair.
+constexpr Duration kMaxHarmlessDelay = 70ms;
 // The least fall per period of a queue that drains.
 constexpr Duration kMinQueueFall = 3ms;
 // Loss is the path's own if this share of it remains, although less than this share of the earlier rate arrives.
@@ -62,9 +64,10 @@ constexpr double kMinProbeGrowth = 0.17;
 constexpr double kMaxProbeGrowth = 2;
 constexpr double kGrowthPerCapacityRise = 10;
 constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(400);
-// The further growth below this share of a capacity that was measured before.
+// The further growth below this share of a capacity that was measured before, or after this time without congestion.
 constexpr double kRecoveryGrowth = 1;
 constexpr double kRecoveredShare = 0.75;
+constexpr Duration kMaxSlowProbeTime = 800ms;
 constexpr double kFormerCapacityMemory = 0.98;  // Per sample before the limit.
 // Without feedback a probe stops at this multiple of the capacity.
 constexpr double kMaxProbeLead = 1.6;
@@ -180,6 +183,7 @@ void AudioLimiter::shed_audio(Instant now, const AudioSample& overload, const Au
   kept_rate = std::max(kept_rate, established_rate * kMinKeptShare);
   allowance_.limit = std::min(allowance_.limit, report.find_limit(kept_rate));
   overload_ = previous_period_ = overload;
+  baseline_ = {};
   failed_probe_count_ = 0;
   set_capacity(capacity);
   enter_phase(now, Phase::kSettling);
@@ -188,7 +192,7 @@ void AudioLimiter::shed_audio(Instant now, const AudioSample& overload, const Au
 // The link is still full, and trunks that reported late are now in the sum.
 void AudioLimiter::continue_settling() {
   const std::optional<AudioSample> period = take_period(kProbePeriod, kMinPeriodDatagramCount);
-  if (!period || !overload_ || period->get_delivered_rate() * kKeptShare < get_capacity()) return;
+  if (!period || baseline_.duration > 0us || period->get_delivered_rate() * kKeptShare < get_capacity()) return;
   set_capacity(period->get_delivered_rate());
 }
 
@@ -198,14 +202,17 @@ void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   const bool is_draining = period->queue_delay < std::exchange(previous_period_, *period).queue_delay - kMinQueueFall;
   learn_path(*period);
   if (has_queue(*period) && is_draining && !period->has_deficit()) return;
-  if (has_queue(*period) || has_loss(*period)) {
+  // While all audio is carried, congestion that it survives is no reason to shed some.
+  const bool is_harmful =
+      allowance_.limit < kOriginalAudioLimit ? has_loss(*period) : has_loss(*period) && period->has_deficit();
+  if (is_harmful || (has_queue(*period) && period->queue_delay > kMaxHarmlessDelay)) {
     if (++congested_period_count_ < kMinCongestedPeriodCount) return;
     congested_period_count_ = 0;
     return shed_audio(now, *period, report);
   }
   congested_period_count_ = 0;
   overload_.reset();
-  set_capacity(get_capacity());
+  set_capacity(std::max(get_capacity(), period->get_delivered_rate() * kMaxUtilization));
   baseline_.scale_by(kBaselineMemory);
   baseline_ += *period;
   const DataRate carried_rate = std::max(report.get_offered_rate(allowance_.limit), DataRate::from_kbit_s(1));
@@ -237,7 +244,7 @@ void AudioLimiter::learn_path(const AudioSample& period) {
 }
 
 void AudioLimiter::continue_probing(Instant now, const AudioReport& report) {
-  raise_probe_rate();
+  raise_probe_rate(now);
   const std::optional<AudioSample> period = take_period(kProbePeriod, kMinPeriodDatagramCount);
   if (!period) return;
   const AudioSample previous = std::exchange(previous_period_, *period);
@@ -262,10 +269,11 @@ void AudioLimiter::continue_probing(Instant now, const AudioReport& report) {
   enter_phase(now, Phase::kUnlimited);
 }
 
-void AudioLimiter::raise_probe_rate() {
+void AudioLimiter::raise_probe_rate(Instant now) {
   const DataRate rate = DataRate::from_kbit_s(allowance_.send_kbit_s);
   const double rise = get_capacity() / std::max(probe_start_capacity_, DataRate::from_kbit_s(1)) - 1;
-  const bool is_recovering = failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare;
+  const bool is_recovering = now - phase_start_time_ > kMaxSlowProbeTime ||
+                             (failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare);
   const double growth = std::min(
       kMinProbeGrowth + kGrowthPerCapacityRise * rise + (is_recovering ? kRecoveryGrowth : 0), kMaxProbeGrowth);
   const DataRate increase = std::max(rate, kMinGrowthBase) * (growth * to_seconds(kAudioReportInterval));
@@ -278,7 +286,8 @@ void AudioLimiter::shed_excess(Instant now, const AudioReport& report) {
   const DataRate carried_rate = report.get_offered_rate(allowance_.limit);
   const DataRate capacity =
       allowance_.limit < kOriginalAudioLimit ? get_capacity() : std::max(get_capacity(), former_capacity_);
-  if (carried_rate * kMinCostFactor <= capacity) {
+  const bool is_capacity_known = allowance_.limit < kOriginalAudioLimit || failed_probe_count_ > 0;
+  if (!is_capacity_known || carried_rate * kMinCostFactor <= capacity) {
     excess_start_time_ = kNever;
     return;
   }

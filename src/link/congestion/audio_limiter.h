@@ -41,7 +41,7 @@ class AudioLimiter {
   void continue_holding(Instant now, const AudioReport& report);
   void learn_path(const AudioSample& period);
   void continue_probing(Instant now, const AudioReport& report);
-  void raise_probe_rate();
+  void raise_probe_rate(Instant now);
   void shed_excess(Instant now, const AudioReport& report);
 
   AudioAllowance allowance_;
