@@ -86,7 +86,7 @@ void AudioLimiter::update_allowance(Instant now, const AudioReport& report) {
       detect_overload(now, report);
       break;
     case Phase::kSettling:
-      continue_settling();
+      is_trying_all_audio() ? detect_overload(now, report) : continue_settling();
       break;
     case Phase::kHolding:
       continue_holding(now, report);
@@ -120,7 +120,7 @@ void AudioLimiter::enter_phase(Instant now, Phase phase) {
   phase_ = phase;
   phase_start_time_ = now;
   period_ = {};
-  detector_.clear_samples();
+  if (!is_trying_all_audio()) detector_.clear_samples();
   allowance_.is_probing = phase == Phase::kProbing;
   set_capacity(get_capacity());
 }
@@ -134,6 +134,10 @@ std::optional<AudioSample> AudioLimiter::take_period(Duration min_duration, doub
   const bool is_complete = period_.duration >= min_duration && (period_.datagram_count >= min_datagram_count ||
                                                                 period_.duration >= kMaxPeriodRatio * min_duration);
   return is_complete ? std::optional(std::exchange(period_, {})) : std::nullopt;
+}
+
+bool AudioLimiter::is_trying_all_audio() const {
+  return allowance_.limit == kOriginalAudioLimit && baseline_.duration == 0us;
 }
 
 bool AudioLimiter::has_queue(const AudioSample& period) const {
@@ -153,12 +157,12 @@ void AudioLimiter::detect_overload(Instant now, const AudioReport& report) {
   if (path_loss_fraction_ > 0 && !has_queue(*sample) && !has_loss(*sample)) return detector_.clear_samples();
   const auto overload = detector_.add_sample(*sample, report);
   if (!overload) return;
+  const DataRate audio_rate = report.get_offered_rate(kOriginalAudioLimit);
+  const bool is_certain = overload->is_steady && overload->sample.get_delivered_rate() < audio_rate;
+  if (allowance_.is_limited() && !is_certain) return;
   former_capacity_ = std::max(former_capacity_, DataRate::from_kbit_s(report.capacity_kbit_s));
   adopt_allowance(now, {});
-  const DataRate audio_rate = report.get_offered_rate(kOriginalAudioLimit);
-  if (overload->is_steady && overload->sample.get_delivered_rate() < audio_rate) {
-    return shed_audio(now, overload->sample, report);
-  }
+  if (is_certain) return shed_audio(now, overload->sample, report);
   // The audio may fit if it is paced, in full datagrams and without copies. One period of holding decides.
   allowance_.limit = kOriginalAudioLimit;
   congested_period_count_ = kMinCongestedPeriodCount - 1;
@@ -218,7 +222,10 @@ void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   const DataRate carried_rate = std::max(report.get_offered_rate(allowance_.limit), DataRate::from_kbit_s(1));
   cost_factor_ =
       std::clamp((cost_factor_ + period->get_delivered_rate() / carried_rate) / 2, kMinCostFactor, kMaxCostFactor);
-  if (now - phase_start_time_ < kHoldingPeriod * std::min(failed_probe_count_, kMaxHoldingPeriodCount)) return;
+  // A probe into a queue that stands would show nothing but loss.
+  const int period_count =
+      has_queue(*period) ? kMaxHoldingPeriodCount : std::min(failed_probe_count_, kMaxHoldingPeriodCount);
+  if (now - phase_start_time_ < kHoldingPeriod * period_count) return;
   enter_phase(now, Phase::kProbing);
   probe_start_capacity_ = get_capacity();
 }

@@ -32,6 +32,8 @@ class AudioLimiter {
   DataRate get_capacity() const { return DataRate::from_kbit_s(allowance_.capacity_kbit_s); }
   // On a slow link the period lasts longer, to reach min_datagram_count.
   std::optional<AudioSample> take_period(Duration min_duration, double min_datagram_count);
+  // Only copies and video have been shed, and no period of holding has passed.
+  bool is_trying_all_audio() const;
   // Beyond the path's own.
   bool has_queue(const AudioSample& period) const;
   bool has_loss(const AudioSample& period) const;
