@@ -26,13 +26,11 @@ constexpr double kSmallLossDeviations = 1.5;
 }  // namespace
 
 void PathMtu::record_missing_packet(size_t size) {
-  if (size > packet_size_) return;
-  if (size <= std::max<size_t>(kMinPacketSize, largest_delivered_size_)) {
-    if (missing_count_ == 0) return;
+  if (size <= kMinPacketSize && missing_count_ > 0) {
     ++small_count_;
     ++missing_small_count_;
-    return;
   }
+  if (size <= std::max<size_t>(kMinPacketSize, largest_delivered_size_) || size > packet_size_) return;
   smallest_missing_size_ = std::min<size_t>(smallest_missing_size_, size);
   ++missing_count_;
   is_in_episode_ = true;
@@ -43,7 +41,7 @@ void PathMtu::record_delivery_after_loss(Instant now, size_t size, double loss_f
   largest_delivered_size_ = std::max<size_t>(largest_delivered_size_, size);
   episode_count_ += is_in_episode_ ? 1 : 0;
   is_in_episode_ = false;
-  ++small_count_;
+  small_count_ += size <= kMinPacketSize ? 1 : 0;
   // A full queue or a policer drops small packets too.
   const double expected_count = small_count_ * loss_fraction;
   if (missing_small_count_ > expected_count + kSmallLossDeviations * std::sqrt(expected_count)) return;

@@ -42,7 +42,7 @@ class PathMtu {
   uint16_t largest_delivered_size_ = 0;
   uint32_t missing_count_ = 0;
   uint32_t episode_count_ = 0;
-  // The smaller packets since then, and the missing ones among them.
+  // The packets since then that fit any MTU, and the missing ones among them.
   uint32_t small_count_ = 0;
   uint32_t missing_small_count_ = 0;
   bool is_in_episode_ = false;
