@@ -48,6 +48,8 @@ constexpr Duration kHoldingDelayTolerance = 20ms;
 constexpr Duration kProbeDelayTolerance = 10ms;
 // A longer queue leaves too little time for repair.
 constexpr Duration kMaxHarmlessDelay = 70ms;
+// It is the path's own delay if it remains at this share of the capacity.
+constexpr double kMaxDelayTestShare = 0.5;
 // The least fall per period of a queue that drains.
 constexpr Duration kMinQueueFall = 3ms;
 // Loss is the path's own if this share of it remains, although less than this share of the earlier rate arrives.
@@ -64,7 +66,8 @@ constexpr double kMinProbeGrowth = 0.17;
 constexpr double kMaxProbeGrowth = 2;
 constexpr double kGrowthPerCapacityRise = 10;
 constexpr DataRate kMinGrowthBase = DataRate::from_kbit_s(400);
-// The further growth below this share of a capacity that was measured before, or after this time without congestion.
+// The further growth below this share of a capacity that was measured before, and per second beyond this time without
+// congestion.
 constexpr double kRecoveryGrowth = 1;
 constexpr double kRecoveredShare = 0.75;
 constexpr Duration kMaxSlowProbeTime = 800ms;
@@ -205,7 +208,7 @@ void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   if (!period) return;
   const bool is_draining = period->queue_delay < std::exchange(previous_period_, *period).queue_delay - kMinQueueFall;
   learn_path(*period);
-  if (has_queue(*period) && is_draining && !period->has_deficit()) return;
+  if (has_queue(*period) && is_draining && !has_loss(*period)) return;
   // While all audio is carried, congestion that it survives is no reason to shed some.
   const bool is_harmful =
       allowance_.limit < kOriginalAudioLimit ? has_loss(*period) : has_loss(*period) && period->has_deficit();
@@ -245,7 +248,10 @@ void AudioLimiter::learn_path(const AudioSample& period) {
     path_loss_fraction_ = loss;
     baseline_ = {};
   }
-  if (has_rate_fallen && period.queue_delay > overload_->queue_delay - kProbeDelayTolerance) {
+  // A long queue still grows for a round trip, and then drains slowly.
+  const bool is_tested =
+      period.queue_delay <= kMaxHarmlessDelay || period.get_delivered_rate() < former_capacity_ * kMaxDelayTestShare;
+  if (has_rate_fallen && is_tested && period.queue_delay > overload_->queue_delay - kProbeDelayTolerance) {
     path_delay_ = period.queue_delay;
   }
 }
@@ -279,10 +285,11 @@ void AudioLimiter::continue_probing(Instant now, const AudioReport& report) {
 void AudioLimiter::raise_probe_rate(Instant now) {
   const DataRate rate = DataRate::from_kbit_s(allowance_.send_kbit_s);
   const double rise = get_capacity() / std::max(probe_start_capacity_, DataRate::from_kbit_s(1)) - 1;
-  const bool is_recovering = now - phase_start_time_ > kMaxSlowProbeTime ||
-                             (failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare);
-  const double growth = std::min(
-      kMinProbeGrowth + kGrowthPerCapacityRise * rise + (is_recovering ? kRecoveryGrowth : 0), kMaxProbeGrowth);
+  const bool is_recovering = failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare;
+  const double late_seconds = std::max(to_seconds(now - phase_start_time_ - kMaxSlowProbeTime), 0.0);
+  const double growth =
+      std::min(kMinProbeGrowth + kGrowthPerCapacityRise * rise + kRecoveryGrowth * (is_recovering ? 1 : late_seconds),
+               kMaxProbeGrowth);
   const DataRate increase = std::max(rate, kMinGrowthBase) * (growth * to_seconds(kAudioReportInterval));
   const DataRate max_rate = std::max(get_capacity(), kMinGrowthBase) * (kMaxProbeLead / (1 - path_loss_fraction_));
   allowance_.send_kbit_s = std::min(rate + increase, max_rate).to_kbit_s();
