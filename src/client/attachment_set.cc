@@ -238,6 +238,16 @@ bool AttachmentSet::is_trunk_congested() const {
   return primary != nullptr && primary->get_state().service.trunk_congested;
 }
 
+bool AttachmentSet::is_own_link_congested() const {
+  const RelayConnection* congested = nullptr;
+  for (const auto& connection : connections_) {
+    if (!connection->is_answering() || !connection->get_quality().is_congested()) continue;
+    if (congested != nullptr && congested->get_contact().region != connection->get_contact().region) return true;
+    congested = connection.get();
+  }
+  return false;
+}
+
 bool AttachmentSet::is_background(const RelayConnection& connection) const {
   if (is_searching()) return false;
   const RelayConnection& primary = *connections_.front();

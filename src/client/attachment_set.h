@@ -54,6 +54,8 @@ class AttachmentSet {
   // Null unless relay is a healthy standby.
   RelayConnection* find_standby(RelayId relay) const;
   bool is_home(const RelayConnection& connection) const { return dialler_.is_home(connection.get_contact()); }
+  // Whether the links to relays of two regions are congested, which points to the caller's own access link.
+  bool is_own_link_congested() const;
   // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
   bool is_trunk_congested() const;
   AttachmentList list_relays() const;

@@ -113,7 +113,9 @@ bool PathRecovery::is_search_due() const {
   if (!peer_.has_heard_peer()) {
     // The primary has had this caller's first reports, and has routed none of them.
     const Instant start_time = std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
-    return primary->get_state().route_length == 0 && context_.now - start_time > kFirstSearchDelay;
+    const bool has_second_fault = service.route_suspect && !attachments_.is_home(*primary);
+    return has_second_fault ||
+           (primary->get_state().route_length == 0 && context_.now - start_time > kFirstSearchDelay);
   }
   if (is_failure_lasting()) return interruption_duration_ % kWaitingSearchInterval < kAttemptTime;
   // An overload between regions does not make a caller change its primary, so this is a second fault.

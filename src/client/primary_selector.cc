@@ -40,7 +40,7 @@ void PrimarySelector::run_maintenance(bool is_degraded, bool is_suspended) {
 
 // A search that the link to a remote primary calls for. PathRecovery starts those that the peer's silence calls for.
 bool PrimarySelector::needs_other_relays(const RelayConnection& primary, bool is_degraded) const {
-  if (peer_.get_report().closed) return false;
+  if (peer_.get_report().closed || (primary.is_answering() && attachments_.is_own_link_congested())) return false;
   // A caller that has left its home region has met one fault already, and its standbys often share the next one.
   if (!attachments_.is_home(primary) && primary.get_link()->is_suspect()) return true;
   const bool is_recently_silent =
@@ -72,12 +72,17 @@ RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConne
                                                                 bool is_degraded) const {
   if (!primary.is_remote() || !(primary.is_impaired() || primary.get_quality().is_congested())) return nullptr;
   // An idle standby shows a loss on the caller's own access link late, so loss counts only while it harms the call.
-  const bool counts_loss = peer_.has_heard_peer() && (is_degraded || peer_.is_either_flow_lossy());
+  const bool counts_loss =
+      peer_.has_heard_peer() && (is_degraded || peer_.is_either_flow_lossy()) && !attachments_.is_own_link_congested();
   // Even a black hole is no worse than such a primary, so the move does not wait for an echo.
   const bool is_useless = primary.get_quality().get_round_trip_time() > kDeliveryDeadline;
   const auto get_cost = [&](const RelayConnection& connection) {
     return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
   };
+  // A primary that is merely distant may be the only relay with a route.
+  if (!primary.is_impaired() &&
+      get_cost(primary) - primary.get_quality().get_lowest_round_trip_time() < kMinLinkCostGain)
+    return nullptr;
   for (RelayConnection* standby : attachments_.list_standbys()) {
     if (standby->can_serve() && standby->get_contact().region != primary.get_contact().region &&
         get_cost(*standby) + kMinLinkCostGain < get_cost(primary) && (is_useless || standby->verify_forwarding())) {

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kHomeAttachmentCount = 2;
 constexpr Duration kMaxHomeRetryDelay = 4s;
 constexpr Duration kMaxOutsideRetryDelay = 30s;
-// A caller without any relay dials another relay of a region when one has not answered for this long.
+// A search dials another relay of a region when one has not answered for this long.
 constexpr Duration kDialTimeout = 300ms;
 // The first list of relays is requested after the call's set-up, so that a search can start without any relay.
 constexpr Duration kFirstListRequestDelay = 1s;
@@ -71,10 +71,9 @@ const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& pe
     return peer_relays.contains(contact.id) && !is_attached_to(contact);
   });
   if (peer_relay != nullptr) return peer_relay;
-  const bool is_attached = has_healthy_relay();
   return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
     const auto covers_region = [&](const auto& connection) {
-      const bool is_dial_overdue = !is_attached && context_.now - connection->get_health_change_time() > kDialTimeout;
+      const bool is_dial_overdue = context_.now - connection->get_health_change_time() > kDialTimeout;
       const bool has_failed = connection->get_link() != nullptr ? !connection->is_healthy() : is_dial_overdue;
       return connection->get_contact().region == contact.region && !has_failed && connection->close_time == kNever;
     };

@@ -9,36 +9,48 @@ constexpr Duration kRecoveryTime = 500ms;
 constexpr Duration kRerouteTime = 300ms;
 // If both callers moved, they would swap relays. So participant 1 waits for the news of its peer's move.
 constexpr Duration kSecondParticipantDelay = 400ms;
-// The caller's link may share the bottleneck. The caller then leaves it again, and does not retry for this long.
-constexpr Duration kAttemptInterval = 10s;
+// The caller's link may share the bottleneck, and is then left again. So the interval between attempts doubles from
+// the first of these to the second, and starts anew after a longer pause.
+constexpr Duration kMinAttemptInterval = 500ms;
+constexpr Duration kMaxAttemptInterval = 16s;
 
 }  // namespace
 
 RelayConnection* RouteBypass::find_replacement(const RelayConnection& primary) {
   const Instant now = context_.now;
-  if (!is_route_failing(primary.get_state())) return nullptr;
+  if (!is_route_failing(primary)) return nullptr;
   if (now - std::exchange(last_failure_time_, now) >= kRecoveryTime) failure_start_time_ = now;
-  if (!is_bypass_allowed(primary) || now < next_attempt_time_ || primary.get_contact().id == peer_.get_primary_relay())
+  if (!is_bypass_allowed(primary) || now < next_attempt_time_ ||
+      primary.get_contact().id == peer_.get_primary_relay()) {
+    last_ineligible_time_ = now;
     return nullptr;
+  }
   RelayConnection* standby = attachments_.find_standby(peer_.get_primary_relay());
   if (standby == nullptr) {
     attachments_.search_relays(peer_.get_relays());
     return nullptr;
   }
   const bool may_peer_move = context_.ticket.participant == 1 && (peer_.is_peer_silent() || peer_.is_audio_lossy()) &&
-                             now - failure_start_time_ < kSecondParticipantDelay;
-  if (may_peer_move || standby->get_quality().is_congested() || standby->is_impaired() ||
-      standby->get_state().service.draining || !standby->verify_forwarding()) {
+                             now - std::max(failure_start_time_, last_ineligible_time_) < kSecondParticipantDelay;
+  if (may_peer_move || attachments_.is_own_link_congested() || standby->get_quality().is_congested() ||
+      standby->is_impaired() || standby->get_state().service.draining || !standby->verify_forwarding()) {
     return nullptr;
   }
-  next_attempt_time_ = now + kAttemptInterval;
+  const bool is_repeated = now - next_attempt_time_ < kMaxAttemptInterval;
+  attempt_interval_ = is_repeated ? std::min(2 * attempt_interval_, kMaxAttemptInterval) : kMinAttemptInterval;
+  next_attempt_time_ = now + attempt_interval_;
   return standby;
 }
 
-bool RouteBypass::is_route_failing(const RelayNotice& notice) const {
+bool RouteBypass::is_route_failing(const RelayConnection& primary) const {
+  const RelayNotice& notice = primary.get_state();
   if (peer_.get_report().closed) return false;
   if (notice.service.route_layer_count == 0 || peer_.is_sent_audio_lossy()) return true;
   if (peer_.is_report_fresh() && peer_.get_report().peer_silent) return true;
+  // The peer's relay may shed the audio on its way to a region that this caller need not be in.
+  if (!attachments_.is_home(primary) && notice.service.trunk_congested && peer_.has_heard_peer() &&
+      (peer_.is_peer_silent() || peer_.is_audio_lossy()))
+    return true;
   // A narrow trunk that holds the audio has no room for its repair.
   return notice.allows_bypass.value_or(false) &&
          (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded);

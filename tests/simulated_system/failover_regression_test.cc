@@ -67,6 +67,8 @@ TEST(FailoverRegression, CallerBypassesANarrowTrunkThroughThePeersRelay) { expec
 
 TEST(FailoverRegression, OnlyOneCallerBypassesATrunkThatIsNarrowInBothDirections) { expect_no_breach(59273); }
 
+TEST(FailoverRegression, NewCallAwayFromHomeSearchesWhenItsRouteIsSuspect) { expect_no_breach(302619); }
+
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
   const Scenario scenario = parse_scenario(R"(duration_s = 10
 regions = [{ name = "a", relays = 1 }, { name = "b", relays = 2 }]
