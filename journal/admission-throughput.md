@@ -86,5 +86,7 @@ The requests over 25 ms come in five stalls, with none between them. So it is no
 | etcd with `--experimental-compaction-batch-limit=100` | 5.7 | 22 | 201 | 0.9% |
 | Also both maps reserved at the start | 6.7 | 18 | 47 | 0.25% |
 
-Neither change is in the product yet. With the smaller batches a compaction takes 0.6 to 0.8 s instead of 0.12. The flag's name
-in etcd 3.6, and the effect on the burst and on 5 nodes, were not checked.
+Both changes are in the product. With the smaller batches a compaction takes 0.6 to 1.0 s instead of 0.12, and keeps up: in 75 s
+with 100,000 calls, the database levelled off after 30 s, between 82 and 104 MB in use. That run's p99 was 28 ms, with slow requests
+spread over the periods in which other programs were busy. etcd 3.4.23, 3.5.16 and 3.5.30 list the flag, and 3.6's source accepts it as
+deprecated. Five nodes were not measured.

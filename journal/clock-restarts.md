@@ -62,8 +62,5 @@ run, 11 have no reboot. In the first run, the 18 such seeds delivered the same a
 wall clocks. Which seeds are late moves with unrelated changes: a later run of seeds 30001 to 31000 had one more, of the
 same kind.
 
-**What remains.** Late packets need a reboot with a wrong clock while no relay with a baseline answers, or mimicking routes.
-The first could be shortened by naming the time scale in each notice to callers and holding a trunk back until its clocks
-are compared, but not removed. Most audio gaps are local calls on a rebooted relay whose only neighbours are over 350 ms
-of round trip away: the relay's width is charged even when both callers use that relay. Avoiding that needs the stamp to
-name the relay it came from.
+Late packets were left after a reboot with a wrong clock while no running relay answered. Most audio gaps were calls on a rebooted
+relay whose only neighbours were over 350 ms of round trip away. [Time scales](time-scales.md) addresses both.
