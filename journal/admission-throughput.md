@@ -90,3 +90,17 @@ Both changes are in the product. With the smaller batches a compaction takes 0.6
 with 100,000 calls, the database levelled off after 30 s, between 82 and 104 MB in use. That run's p99 was 28 ms, with slow requests
 spread over the periods in which other programs were busy. etcd 3.4.23, 3.5.16 and 3.5.30 list the flag, and 3.6's source accepts it as
 deprecated. Five nodes were not measured.
+
+## The allocator in the burst
+
+In a profile of the leader, no thread used over 42% of a core, and `malloc` and `free` took about a fifth of the CPU time. Real
+processes, 3 nodes, 100,000 calls, 5 s of burst, three alternating runs. The load average was 30 to 50, so the rates (31,000 to
+49,000 a second in every variant) say nothing.
+
+| Control nodes' allocator | Leader's CPU time per admission, µs |
+|---|---|
+| glibc | 60, 69, 69 |
+| glibc with `mxfast=0` and `tcache_count=1024` | 69, 71, 72 |
+| jemalloc 5.3, preloaded | 51, 51, 50 |
+
+jemalloc is not linked: the relays are the same program, and neither their speed nor the nodes' memory was measured with it.

@@ -47,7 +47,7 @@ Simulated. The 87 failing seeds were replayed after each step.
 |---|---|---|---|
 | Seeds 30001 to 34000, before | 87 | 5 | 81 |
 | The same, after | 25 | 0 | 18 |
-| New seeds 50001 to 54000, after | FRESH |
+| New seeds 50001 to 54000, after | 28 | 0 | 25 |
 
 `extra/reboot_while_cut_off.toml` had 56 late packets and has none. `extra/calls_on_wide_clock.toml` delivered 5% of its audio and
 delivers 100% (three seeds each).
