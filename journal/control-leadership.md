@@ -84,4 +84,4 @@ Three survivors of five need every vote, so two candidates within one link delay
 Split votes remain possible, and etcd has no call with which a supervisor could choose the candidate.
 
 `control_regions.toml` itself then had a p99 of 2,002 and 1,786 ms in two valid runs, and 1,277 in one that the lab could not keep up with.
-Before, four valid runs on the same day had 1,668 to 2,666.
+Before, five runs on the same day, two of them valid, had 1,668 to 2,938.
