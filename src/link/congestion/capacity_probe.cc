@@ -14,6 +14,7 @@ constexpr double kMaxGrowth = 1.5;
 constexpr double kSuspectedGrowth = 0.06;
 constexpr double kSlowDistance = 0.08;  // Natural logarithm of the ratio to the known capacity.
 constexpr double kGrowthPerDistance = 5;
+constexpr double kValidatedDistanceWeight = 2;  // The validated rate lags about as far behind the rate as it has come.
 // The rate overshoots by the growth during one round trip and the detection time.
 constexpr double kMaxOvershoot = 0.25;
 constexpr Duration kDetectionTime = 80ms;
@@ -58,8 +59,9 @@ void CapacityProbe::update_rate(Instant now) {
   if (elapsed < 5ms) return;
   update_time_ = now;
   // Above the known capacity, only feedback can show that it is out of date.
-  const double distance = rate_ < known_capacity_ ? std::log(known_capacity_ / rate_)
-                                                  : std::log(std::max(validated_rate_ / known_capacity_, 1.0));
+  const double distance = rate_ < known_capacity_
+                              ? std::log(known_capacity_ / rate_)
+                              : std::log(std::max(validated_rate_ / known_capacity_, 1.0)) * kValidatedDistanceWeight;
   const double growth =
       is_congestion_suspected_
           ? kSuspectedGrowth
@@ -94,6 +96,8 @@ void CapacityProbe::track_loss(const DeliverySpan& span, double random_loss_frac
   has_excess_loss_ =
       lossy_feedback_count_ >= kMinLossyFeedbackCount && lossy_span_.has_more_loss_than(random_loss_fraction);
 }
+
+bool CapacityProbe::has_found_capacity() const { return validated_rate_ > known_capacity_ * std::exp(kSlowDistance); }
 
 bool CapacityProbe::has_timed_out(Instant now) const { return now - progress_time_ > kProgressTimeout; }
 

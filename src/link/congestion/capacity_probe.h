@@ -22,6 +22,8 @@ class CapacityProbe {
   DataRate get_validated_rate() const { return validated_rate_; }
   // The latest datagrams if they had more than the random loss, or null.
   const DeliverySpan* get_lossy_span() const { return has_excess_loss_ ? &lossy_span_ : nullptr; }
+  // Clearly more than the known capacity has arrived.
+  bool has_found_capacity() const;
   bool has_timed_out(Instant now) const;
 
  private:

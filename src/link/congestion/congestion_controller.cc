@@ -124,6 +124,7 @@ void CongestionController::Implementation::update_rates(Instant now) {
   if (reporter_.is_limited()) return update_limits(now);
   if (is_trunk_) {
     adopt_shared_bottleneck(now);
+    yield_to_lower_layer(now);
     yield_to_congested_trunk(now);
   }
   if (capacity_ && !backoff_) update_probing(now);

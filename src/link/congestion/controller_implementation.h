@@ -116,6 +116,9 @@ class CongestionController::Implementation {
   void adopt_shared_bottleneck(Instant now);
   // Another trunk's backoff has not ended the congestion, so this one may have accepted its loss as random.
   void yield_to_congested_trunk(Instant now);
+  // The tolerances order the trunks' layers only slowly, so a trunk also gives up what a lower layer elsewhere lacks.
+  void yield_to_lower_layer(Instant now);
+  void measure_layers();
   void update_audio_report(Instant now);
   // Under an audio limit the trunk runs no backoff or probe, which would measure only its share of the overload.
   void follow_audio_allowance(Instant now, bool was_limited);
@@ -138,6 +141,8 @@ class CongestionController::Implementation {
   AudioReporter reporter_;
   // capacity_ as of the last rate update, so that a summary does not change with each acknowledgement.
   DataRate summary_capacity_;
+  // The rates of video in this trunk's summary.
+  BottleneckSummary layers_;
   BottleneckSummary shared_;
   Instant shared_time_ = kDistantPast;
 
@@ -164,6 +169,7 @@ class CongestionController::Implementation {
   Instant next_probe_time_ = kNever;
   Instant backoff_end_time_ = kDistantPast;
   Instant probe_end_time_ = kDistantPast;
+  Instant layer_yield_time_ = kDistantPast;
   Instant suspicion_time_ = kDistantPast;
   Instant policer_time_ = kDistantPast;
 };
