@@ -42,6 +42,8 @@ constexpr double kMaxLosslessQueueShare = 0.6;
 // Jitter can deliver this much of a draining queue at once, which looks like the end of a host's stall.
 constexpr double kMinReleasedBytes = 5000;
 
+constexpr Duration kMinLosslessDuration = 25ms;  // Of the usual rate: most of a video frame.
+
 // Datagrams that are reordered at the onset of jitter count as lost.
 constexpr double kReorderedFraction = 0.02;
 constexpr double kMinLossFall = 0.03;
@@ -89,8 +91,12 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   const bool is_release =
       delay_.is_stall_end() && (!has_seen_busy_period_ || span.delivered_bytes >= kMinReleasedBytes);
   if (is_release && !has_excess_loss(signal_span_)) {
-    has_seen_release_ = span.delivered_bytes >= kMinReleasedBytes;
+    is_rate_cleared_ = span.delivered_bytes >= kMinReleasedBytes;
     is_confirmed_ = has_lossy_queue_ = false;
+    return Outcome::kTransient;
+  }
+  if (is_collapse_refuted(send_time, span)) {
+    is_rate_cleared_ = true;
     return Outcome::kTransient;
   }
   has_seen_queue_ = has_seen_queue_ || delay_.is_elevated();
@@ -109,6 +115,13 @@ Backoff::Outcome Backoff::add_sample(Instant now, Instant send_time, const Deliv
   test_span_ += span;
   check_lossy_queue(test_span_);
   return is_test_complete() ? evaluate_test(now, audio_rate) : Outcome::kPending;
+}
+
+// For one round trip, feedback still describes the old rate. A bottleneck goes on dropping it, and outages end.
+bool Backoff::is_collapse_refuted(Instant send_time, const DeliverySpan& span) {
+  if (!context_.is_collapse || is_probable() || round_count_ > 1 || send_time > round_start_time_) return false;
+  lossless_bytes_ = span.lost_count > 0 ? 0 : lossless_bytes_ + span.delivered_bytes;
+  return lossless_bytes_ >= std::max(kMinReleasedBytes, context_.usual_rate.get_bytes_in(kMinLosslessDuration));
 }
 
 void Backoff::record_busy_period(Instant now, const DeliverySpan& span) {

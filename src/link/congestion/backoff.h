@@ -56,8 +56,8 @@ class Backoff {
   bool is_congested() const { return is_congested_; }
   // The queue may make audio late, so repair would only delay its draining.
   bool has_long_queue() const;
-  // The held datagrams arrived at once, so the signal was a stalled host's.
-  bool has_seen_release() const { return has_seen_release_; }
+  // The signal was a stalled host's or an outage's, as datagrams sent at the old rate have shown.
+  bool is_rate_cleared() const { return is_rate_cleared_; }
   // The datagrams that met a queue far from full, if they are enough to measure the random loss; otherwise null.
   const DeliverySpan* get_random_span() const;
   bool is_collapse() const { return context_.is_collapse; }
@@ -70,6 +70,7 @@ class Backoff {
  private:
   void start_round(Instant now, const DeliverySpan& signal_span);
   Outcome add_signal_sample(const DeliverySpan& span);
+  bool is_collapse_refuted(Instant send_time, const DeliverySpan& span);
   void evaluate_signal();
   void measure_random_loss(const DeliverySpan& span);
   bool is_test_complete() const;
@@ -90,7 +91,9 @@ class Backoff {
   bool is_confirmed_ = false;
   bool has_lossy_queue_ = false;
   bool has_seen_queue_ = false;
-  bool has_seen_release_ = false;
+  bool is_rate_cleared_ = false;
+  // Delivered since the last loss.
+  double lossless_bytes_ = 0;
   bool has_seen_busy_period_ = false;
   // The delivered rate at which more traffic was only dropped.
   std::optional<DataRate> saturation_rate_;

@@ -97,7 +97,7 @@ void CongestionController::Implementation::continue_backoff(Instant now, Backoff
   // A backoff shows nothing about higher rates than its own, unless the usual rate has proved not to cause the signal.
   const bool is_rate_harmless = outcome == Backoff::Outcome::kIndependent && !has_load_jumped();
   if (!capacity_ && !is_rate_harmless)
-    start_resumption(now, backoff_->has_seen_release() ? std::nullopt : std::optional(backoff_->get_pacing_rate()));
+    start_resumption(now, backoff_->is_rate_cleared() ? std::nullopt : std::optional(backoff_->get_pacing_rate()));
   backoff_.reset();
   delay_.restart_period();
   backoff_end_time_ = now;
