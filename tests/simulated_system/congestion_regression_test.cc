@@ -1,0 +1,73 @@
+// Audio must outlast the onset of a bottleneck; see journal/congestion-onset.md.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+// The mean of one report field, given as a JSON pointer, over seeds 1 to seed_count.
+double simulate_mean(const std::string& text, const std::string& field, int seed_count) {
+  double sum = 0;
+  for (int seed = 1; seed <= seed_count; ++seed) {
+    const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + "\nwarmup_s = 4\n" + text, "test.toml");
+    const auto report = Simulation(scenario, 1).finish_run();
+    sum += report.flatten().at(field).get<double>();
+  }
+  return sum / seed_count;
+}
+
+constexpr const char* kRegions = R"(regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+)";
+
+TEST(CongestionRegression, BackoffDoesNotRefillALongAccessQueue) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 7
+links = [{ between = ["a", "b"], delay_ms = 40 }]
+calls = [{ name = "main", count = 30, from = "a", to = "b", video_kbit_s = [300, 500, 800], access = { delay_ms = 20, jitter_ms = 5 } }]
+events = [{ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.7, queue_ms = 400 }]
+)";
+  // The flows whose key frame meets the fall remain, about one in twenty.
+  EXPECT_LE(simulate_mean(text, "/audio/bad_window_percent", 3), 10);
+}
+
+TEST(CongestionRegression, AudioOutlastsTheOnsetOfAShortQueueOnAMobileLink) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 7
+links = [{ between = ["a", "b"], delay_ms = 10 }]
+calls = [{ name = "main", count = 8, from = "a", to = "b", video_kbit_s = [300, 500, 800], access = { delay_ms = 40, jitter_ms = 10, loss_percent = 3, burst_ms = 20 } }]
+events = [{ at_s = 1, action = "set_access", group = "main", percent = 50, capacity_mbit_s = 0.3, queue_ms = 30 }]
+)";
+  EXPECT_LE(simulate_mean(text, "/audio/bad_window_percent", 8), 12);
+}
+
+TEST(CongestionRegression, AudioOutlastsAFallOnAPathWithoutTimeForARetransmission) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 12
+links = [{ between = ["a", "b"], delay_ms = 100, jitter_ms = 2 }]
+calls = [{ name = "main", count = 20, from = "a", to = "b", video_kbit_s = [300, 500, 800] }]
+events = [{ at_s = 1, action = "set_link", between = ["a", "b"], capacity_mbit_s = 8, loss_percent = 15 }]
+)";
+  EXPECT_LE(simulate_mean(text, "/audio/bad_window_percent", 4), 2);
+}
+
+TEST(CongestionRegression, PathThatGainsJitterAndLossKeepsItsAudioCopies) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 12
+links = [{ between = ["a", "b"], delay_ms = 22, jitter_ms = 3 }]
+calls = [{ name = "main", count = 11, from = "a", to = "b", video_kbit_s = [] }]
+events = [{ at_s = 1, action = "set_link", between = ["a", "b"], loss_percent = 25, jitter_ms = 40, delay_ms = 52 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/audio/on_time_percent", 8), 99.3);
+}
+
+TEST(CongestionRegression, TrunkYieldsVideo1ToAnotherTrunksVideo0) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 15.5
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "main", count = 30, from = "a", to = "b", video_kbit_s = [300, 500, 800], access = { delay_ms = 20, jitter_ms = 5 } }]
+events = [{ at_s = 0, until_s = 4, action = "set_link", between = ["a", "b"], capacity_mbit_s = 39, queue_ms = 300 },
+  { at_s = 4, action = "set_link", between = ["a", "b"], capacity_mbit_s = 21, loss_percent = 10 }]
+windows = [{ name = "lossy", from_s = 7, until_s = 14 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/windows/lossy/video0/complete_frame_percent", 4), 95);
+}
+
+}  // namespace
+}  // namespace wovenline
