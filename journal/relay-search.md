@@ -156,3 +156,69 @@ With mobile access links the longest gap fell from 1.21 s to 0.95 s.
 | 59273, 70415 | One pair of relays is capped below its audio. That looks like an overloaded link between regions, which callers must not bypass. |
 | 56493, 70382, 71437 | Gaps of 1.0 to 1.8 s under overlapping faults, where loss first delays the search and the move then waits for the peer's reports |
 | 59251 | 236 of 250 packets with 15% burst loss on both access links, after a black hole |
+
+## Choosing by the caller's own links
+
+**Problem.** 16 known seeds had gaps of 1.0 to 4.8 s or bad windows where the caller had to act. To get more, a generator
+(not in the repository) made 13 s scenarios with 1 to 6 faults, two thirds of them at a caller's region; 36 of 9,000 failed.
+The *hard set* is the 60 scenarios of both kinds that failed or came within 100 ms of it, each on 5 seeds. Its figures are
+biased by that selection, and other parts of the mesh changed meanwhile, so compare only within a row. Differences under about 5
+failing runs are noise.
+
+| Change | Failing of 300, without | With | Gaps over 1 s, without | With |
+|---|---|---|---|---|
+| Silence by audio and reports, muting by send times, 14 connections, leaving an impaired remote primary | 170 | 113 | 67 | 44 |
+| No probes to the region of a congested primary | 99 | 92 | 31 | 29 |
+| One probed standby per remote region | 96 | 92 | 32 | 29 |
+| A search when a new primary's route is suspect | 97 | 92 | 34 | 29 |
+| The relay reports its downlink's loss | 92 | 88 | 29 | 29 |
+| A draining relay is no candidate for the return home | 80 | 71 | 25 | 14 |
+| Bypass through the peer's relay | 71 | 58 | 14 | 5 |
+| Bypass also when a narrow route is only suspect or degraded | 50 | 43 | 2 | 2 |
+| A drain waits for the replacement's echo | 42 | 43 | 4 | 2 |
+| Copies name their own relay first on every other attempt, or when the peer's relay is impaired | 40 | 32 | 3 | 2 |
+| A caller away from home bypasses when its reception fails | 33 | 29 | 4 | 2 |
+
+The draining relay was the largest plain bug. A caller whose region had no other relay returned to it and left it again at
+every maintenance. The new relay policed the flood of heartbeats, took the caller for a standby, and shed its audio as
+copies. The trace showed one primary throughout, because it was printed after both moves.
+
+On 3,000 scenarios that were not used for tuning the gain is smaller: 9 failed before and 8 after, gaps over 700 ms fell from
+21 to 10, and missed packets per flow from 2.13 to 1.97.
+
+`black_hole_slow_neighbour` needed both the copies that name their own relay and a search on a suspect remote primary. Its
+longest gap on 24 seeds was 1,178 ms with neither, 1,106 and 1,058 ms with one, and 841 ms with both.
+
+### Telling a narrow pair from a narrow region
+
+A bypass of a shared bottleneck takes the capacity of the calls that shedding kept. While shedding works, the caller's link
+shows neither queue nor loss, so no passive measurement tells the two cases apart. A packet train would, but only below the
+caller's own access rate, and it costs 100 ms of a 0.4 Mbit/s link per caller; it was not built. Instead the harm is bounded: a
+relay allows the attempt only when the whole region pair carries about five flows. On 12 generated audio overloads the old calls
+missed 2.2% with the bypass and 2.8% without.
+
+### What failed
+
+| Tried | Result |
+|---|---|
+| Ignoring every congestion flag | 39 against 41 of 313 failing, and 0.90 against 0.56 missed packets per flow on 60 capacity falls. The flags were not the limit, which was the first guess. |
+| Pausing video while the peer reports lost audio | 92 against 92 |
+| No audio copies over a congested remote link | 92 against 91 |
+| Searching after 350 ms instead of 600 ms on a congested path | 43 against 43 |
+| Bypassing any lossy route that reports no congestion | 61 against 58 |
+| Counting late packets as silence | 43 against 43 |
+| Failing over to the home standby only, whenever a trunk sheds | 0.24 against 0.17 missed packets per flow on 60 crashes. Kept only while the route sheds audio. |
+| Ignoring video entirely when judging silence | When an access link narrowed, copies kept its queue full: 6,092 missed packets against 2,010. Video now delays the alarm to 450 ms. |
+| Moving on a remote link's loss alone | Behind its own policer a caller moved to each newly dialled relay (seed 200007): 11 of 12 seeds failed, against 5 once loss to two regions counted as the caller's own. |
+| A fixed 10 s between bypasses | Callers that had swapped relays stayed so, and swapped again in step. |
+
+The oracle was wrong a second time (seed 302563). A paused relay handles the signal to drain when it resumes, so it refuses
+callers until its timeout after that.
+
+### What remains
+
+| Cases | Cause |
+|---|---|
+| 106164, 300599, and most of the hard set's 30 | A caller leaves its region over a link that is capped near its audio. That shows only under load, and the second move, or the draining of the queue that the first one filled, ends after the second that the oracle allows. |
+| A few runs of the hard set | A relay on the route sheds audio at a later hop, or for seconds after the cap has ended, and a caller at home may not bypass it. |
+| 200007 | A caller away from home behind its own 0.4 Mbit/s policer, whose links each take the others' traffic for random loss. |

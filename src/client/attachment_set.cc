@@ -354,6 +354,7 @@ void AttachmentSet::promote_standby(RelayConnection& standby) {
   }
   end_outage();
   connections_.front()->set_primary(false);
+  connections_.front()->demotion_time = context_.now;
   standby.set_primary(true);
   std::iter_swap(connections_.begin(), std::find_if(connections_.begin(), connections_.end(),
                                                     [&](const auto& entry) { return entry.get() == &standby; }));

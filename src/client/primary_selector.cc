@@ -13,6 +13,8 @@ constexpr Duration kMinPrimaryTime = 1s;
 constexpr Duration kMinPathCostGain = 50ms;
 // A congested link is left for one that saves this much, which exceeds the noise of the estimates.
 constexpr Duration kMinLinkCostGain = 100ms;
+// A relay that the caller has left may have a good link and no route, so its link alone does not bring the caller back.
+constexpr Duration kDemotionHoldTime = 5s;
 
 // The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
 Duration get_path_cost(const RelayConnection& connection) {
@@ -28,7 +30,7 @@ void PrimarySelector::run_maintenance(bool is_degraded, bool is_suspended) {
   RelayConnection* carrying = is_suspended ? nullptr : find_carrying_standby(*primary);
   bypassed_since_ = carrying != nullptr ? std::min(bypassed_since_, context_.now) : kNever;
   RelayConnection* better = context_.now - bypassed_since_ >= kEvidenceTime ? carrying : find_routing_standby(*primary);
-  if (better == nullptr) better = find_standby_with_better_link(*primary, is_degraded);
+  if (better == nullptr) better = find_standby_with_better_link(*primary);
   if (better == nullptr) better = bypass_.find_replacement(*primary);
   if (better == nullptr) better = find_closer_standby(*primary);
   if (better != nullptr) return attachments_.replace_primary(*better);
@@ -68,12 +70,12 @@ RelayConnection* PrimarySelector::find_routing_standby(const RelayConnection& pr
 }
 
 // The caller's own measurement needs no report of the peer. The relays of one region are reached over the same path.
-RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConnection& primary,
-                                                                bool is_degraded) const {
+RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConnection& primary) const {
   if (!primary.is_remote() || !(primary.is_impaired() || primary.get_quality().is_congested())) return nullptr;
   // An idle standby shows a loss on the caller's own access link late, so loss counts only while it harms the call.
-  const bool counts_loss =
-      peer_.has_heard_peer() && (is_degraded || peer_.is_either_flow_lossy()) && !attachments_.is_own_link_congested();
+  const bool counts_loss = peer_.has_heard_peer() &&
+                           (peer_.is_either_caller_silent() || peer_.is_either_flow_lossy()) &&
+                           !attachments_.is_own_link_congested();
   // Even a black hole is no worse than such a primary, so the move does not wait for an echo.
   const bool is_useless = primary.get_quality().get_round_trip_time() > kDeliveryDeadline;
   const auto get_cost = [&](const RelayConnection& connection) {
@@ -84,6 +86,7 @@ RelayConnection* PrimarySelector::find_standby_with_better_link(const RelayConne
       get_cost(primary) - primary.get_quality().get_lowest_round_trip_time() < kMinLinkCostGain)
     return nullptr;
   for (RelayConnection* standby : attachments_.list_standbys()) {
+    if (context_.now - standby->demotion_time < kDemotionHoldTime) continue;
     if (standby->can_serve() && standby->get_contact().region != primary.get_contact().region &&
         get_cost(*standby) + kMinLinkCostGain < get_cost(primary) && (is_useless || standby->verify_forwarding())) {
       return standby;

@@ -19,7 +19,7 @@ class PrimarySelector {
   // Whether the primary is in another region, and so slow or lossy a way to the peer that few packets can be on time.
   bool is_primary_too_distant(const RelayConnection& primary) const;
   RelayConnection* find_routing_standby(const RelayConnection& primary) const;
-  RelayConnection* find_standby_with_better_link(const RelayConnection& primary, bool is_degraded) const;
+  RelayConnection* find_standby_with_better_link(const RelayConnection& primary) const;
   RelayConnection* find_closer_standby(const RelayConnection& primary) const;
   RelayConnection* find_carrying_standby(const RelayConnection& primary) const;
   bool is_confirmed(const RelayConnection& connection) const;

@@ -74,6 +74,8 @@ class RelayConnection final : private MessageHandler {
   // mesh.
   Instant last_delivery_time = kDistantPast;
   RelayId last_ingress = kNoRelay;
+  // When the relay last stopped being the primary.
+  Instant demotion_time = kDistantPast;
   // Set when the connection is being left; it carries what is under way until then.
   Instant close_time = kNever;
 

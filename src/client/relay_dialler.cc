@@ -93,7 +93,9 @@ bool RelayDialler::has_healthy_relay() const {
 }
 
 void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
-  if (context_.now < next_list_request_time_) return;
+  // A caller without a relay in its own region depends on links between regions from the start.
+  const bool is_urgent = !has_requested_list_ && !connections_.empty() && connections_.front()->is_remote();
+  if (context_.now < next_list_request_time_ && !is_urgent) return;
   for (const auto& connection : connections_) {
     if (!connection->is_answering()) continue;
     connection->send_message(RelayListRequest{home_region_, peer_relays});

@@ -69,6 +69,10 @@ TEST(FailoverRegression, OnlyOneCallerBypassesATrunkThatIsNarrowInBothDirections
 
 TEST(FailoverRegression, NewCallAwayFromHomeSearchesWhenItsRouteIsSuspect) { expect_no_breach(302619); }
 
+TEST(FailoverRegression, NewCallWithoutARelayInItsRegionKnowsFurtherRelaysAtOnce) { expect_no_breach(203206); }
+
+TEST(FailoverRegression, OracleStartsTheDrainOfAPausedRelayWhenItResumes) { expect_no_breach(302563); }
+
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
   const Scenario scenario = parse_scenario(R"(duration_s = 10
 regions = [{ name = "a", relays = 1 }, { name = "b", relays = 2 }]

@@ -18,6 +18,19 @@ bool meets_requirement(const LinkConditions& conditions, const PathRequirement& 
          conditions.mtu >= kMinSupportedMtu && conditions.capacity.value_or(needed_rate) >= needed_rate;
 }
 
+// A paused relay handles the signal to drain when it resumes.
+Duration find_drain_deadline(const Scenario& scenario, const Event& drain, RelayIndex relay) {
+  Duration start_time = drain.start_time;
+  for (const Event& event : scenario.events) {
+    if (event.action != EventAction::kPause) continue;
+    const TimeSpan pause{event.start_time, event.end_time.value_or(scenario.duration)};
+    const std::vector<RelayIndex> relays = scenario.list_relays(event.target);
+    if (pause.contains_time(drain.start_time) && std::count(relays.begin(), relays.end(), relay) > 0)
+      start_time = std::max(start_time, pause.end);
+  }
+  return start_time + RelayConfig{}.drain_timeout;
+}
+
 }  // namespace
 
 PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
@@ -26,7 +39,9 @@ PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
     change_times_.push_back(event.start_time);
     if (event.end_time) change_times_.push_back(*event.end_time);
     // A relay whose callers cannot leave carries them until its timeout, and then its exit is like a crash.
-    if (event.action == EventAction::kDrain) change_times_.push_back(event.start_time + RelayConfig{}.drain_timeout);
+    if (event.action != EventAction::kDrain) continue;
+    for (const RelayIndex relay : scenario.list_relays(event.target))
+      change_times_.push_back(find_drain_deadline(scenario, event, relay));
   }
   std::erase_if(change_times_, [&](Duration time) { return time >= scenario.duration; });
   change_times_.push_back(scenario.duration);
@@ -63,7 +78,7 @@ bool PathOracle::is_relay_working(RelayIndex relay, const TimeSpan& span) const 
     // A drained relay restarts only after it has exited.
     Duration end_time = event.end_time.value_or(scenario_.duration);
     if (event.action == EventAction::kDrain)
-      end_time = std::max(end_time, event.start_time + RelayConfig{}.drain_timeout);
+      end_time = std::max(end_time, find_drain_deadline(scenario_, event, relay));
     const std::vector<RelayIndex> relays = scenario_.list_relays(event.target);
     return span.overlaps_with({event.start_time, end_time}) && std::count(relays.begin(), relays.end(), relay) > 0;
   });
