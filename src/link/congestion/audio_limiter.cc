@@ -213,7 +213,10 @@ void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   const bool is_harmful =
       allowance_.limit < kOriginalAudioLimit ? has_loss(*period) : has_loss(*period) && period->has_deficit();
   if (is_harmful || (has_queue(*period) && period->queue_delay > kMaxHarmlessDelay)) {
-    if (++congested_period_count_ < kMinCongestedPeriodCount) return;
+    // Feedback from a long queue is old, so the first audio is shed only while the newest report lacks some too.
+    const bool is_current =
+        allowance_.limit < kOriginalAudioLimit || AudioSample(report, kAudioReportInterval).has_deficit();
+    if (++congested_period_count_ < (is_current ? 1 : 2) * kMinCongestedPeriodCount) return;
     congested_period_count_ = 0;
     return shed_audio(now, *period, report);
   }

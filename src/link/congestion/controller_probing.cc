@@ -20,9 +20,8 @@ void CongestionController::Implementation::start_probe(Instant now) {
   loss_.restart_run();
   delay_.accept_constant_delay();
   probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
-  probe_.emplace(
-      now, is_trunk_ ? get_carried_cost() : *capacity_ * kHoldPacingGain, *capacity_, stall_.get_round_trip_time(),
-      (is_policed_ && is_trunk_) || shedder_.get_limit() < kOriginalAudioLimit ? Pace::kCautious : queue_pace);
+  probe_.emplace(now, is_trunk_ ? get_carried_cost() : *capacity_ * kHoldPacingGain, *capacity_,
+                 stall_.get_round_trip_time(), is_policed_ && is_trunk_ ? Pace::kCautious : queue_pace);
 }
 
 void CongestionController::Implementation::cancel_probe() {
