@@ -66,8 +66,7 @@ struct CandidatePath {
   bool is_free() const { return choice.route.empty(); }
   bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
   bool is_shedding_audio() const { return priority_limit < kFirstCopyRank; }
-  // Twice the loss that repair is designed for. Such a path is worse for audio than one that sheds all video.
-  bool is_unrepairable() const { return metrics.max_loss_fraction >= 0.3F; }
+  bool is_unrepairable() const { return metrics.max_loss_fraction >= kUnrepairableLossFraction; }
   // The path has no video left to shed, and its audio still stands in a long queue.
   bool is_queueing_audio() const;
   // What counts for moving flows onto the path.

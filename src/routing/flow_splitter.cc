@@ -205,7 +205,7 @@ void FlowSplitter::undo_false_alarms(Instant now) {
     const CandidatePath& path = paths_[slot.evacuated_path];
     if (now - path.failure_start > kFalseAlarmWindow) {
       slot.evacuated_path = kNoPath;
-    } else if (path.is_healthy()) {
+    } else if (carries_audio_well(path)) {
       slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
       slot.move_time = kDistantPast;
     }
@@ -282,11 +282,12 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   start_hold_down(now, path, rate * std::max(0.0F, 1 - shed_fraction - kReliefMargin));
 }
 
-// The trunks of a region pair are taken to share a bottleneck, but a queue may also belong to one pair of relays.
-void FlowSplitter::leave_queue(Instant now, CandidatePath& path) {
+// The trunks of a region pair are taken to share a bottleneck, but one may also belong to a single pair of relays.
+void FlowSplitter::leave_own_bottleneck(Instant now, CandidatePath& path) {
   const SlotList slots = slots_.list_slots(path);
   const auto weights = choose_targets(now, get_spread_tolerance(), sum_rates(slots), [&](const CandidatePath& target) {
-    return target.is_healthy() && !target.is_shedding_audio() && bypasses_queue(target, path);
+    if (!target.is_healthy() || target.is_shedding_audio()) return false;
+    return path.metrics.crosses_collapsed_link ? !target.is_unrepairable() : bypasses_queue(target, path);
   });
   if (!weights) return;
   slots_.move_slots(now, slots, *weights);
@@ -305,7 +306,9 @@ void FlowSplitter::start_hold_down(Instant now, CandidatePath& path, DataRate ca
 
 void FlowSplitter::relieve_paths(Instant now) {
   for (CandidatePath& path : paths_) {
-    if (path.slot_count > 0 && path.is_queueing_audio()) leave_queue(now, path);
+    if (path.slot_count > 0 && (path.is_queueing_audio() || path.metrics.crosses_collapsed_link)) {
+      leave_own_bottleneck(now, path);
+    }
     if (path.slot_count == 0 || get_shed_fraction(path) == 0) {
       path.shedding_start = kNever;
       continue;

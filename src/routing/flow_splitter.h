@@ -46,7 +46,7 @@ class FlowSplitter {
   // Moves slots off a path that still carries their audio, and goes on doing so during a trial.
   void move_on_trial(Instant now, const CandidatePath& path, const SlotList& slots, const PathWeights& weights);
   void undo_false_alarms(Instant now);
-  void leave_queue(Instant now, CandidatePath& path);
+  void leave_own_bottleneck(Instant now, CandidatePath& path);
   void start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate);
   bool can_relieve(Instant now, const CandidatePath& path, const CandidatePath& target) const;
   void relieve_path(Instant now, CandidatePath& path);

@@ -58,6 +58,8 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     estimate.risk += std::max(0.0F, siblings.delay_sum_ms / siblings.usable_link_count - estimate.delay_ms - 1);
     // A link below its share of a full bottleneck does not shed yet.
     estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
+    estimate.has_own_collapse = siblings.has_clear_media_link && (loss_percent >= 100 * kUnrepairableLossFraction ||
+                                                                  estimate.priority_limit < kFirstCopyRank);
     if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
     if (siblings.media_link_count > 0 && !link.carries_media) {
       estimate.inherited_limit =
@@ -126,6 +128,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   for (const LinkEstimate& link : links) {
     metrics.cost += compute_link_cost(link, slack_ms);
     metrics.risk += link.risk;
+    metrics.crosses_collapsed_link |= link.has_own_collapse;
     metrics.max_loss_fraction = std::max(metrics.max_loss_fraction, link.loss_fraction);
     metrics.miss_probability += estimate_miss_probability(link, slack_ms);
     metrics.inherited_limit = std::min(metrics.inherited_limit, link.inherited_limit);

@@ -19,6 +19,9 @@ inline constexpr float kFailedRelayRisk = 100;
 // A link that sheds all video costs 150 ms more, so the search offers the ways around it.
 inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
 
+// Twice the loss that repair is designed for. Such a link is worse for audio than one that sheds all video.
+inline constexpr float kUnrepairableLossFraction = 0.3;
+
 // The regions at the two ends of a link.
 using RegionPair = uint16_t;
 constexpr RegionPair make_region_pair(RegionSlot from, RegionSlot to) { return from * kRegionIndexCount + to; }
@@ -41,6 +44,8 @@ struct LinkEstimate {
   // The cost of signs that the link may have failed unnoticed. It counts against moving flows onto a link, and is no
   // reason to move flows off it.
   float risk = 0;
+  // The link is unrepairable or sheds audio, while another link of its region pair carries media without trouble.
+  bool has_own_collapse = false;
 };
 
 // link is a usable link from one node to another. Its own state is combined with that of its region pair.
@@ -58,6 +63,8 @@ struct PathMetrics {
   bool usable = false;
   bool crosses_draining_relay = false;
   bool crosses_full_region_pair = false;
+  // See LinkEstimate::has_own_collapse.
+  bool crosses_collapsed_link = false;
   float delay_ms = 0;
   float round_trip_ms = 0;
   float longest_hop_ms = 0;

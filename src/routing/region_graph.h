@@ -28,6 +28,8 @@ struct RegionPairState {
   bool has_failed_link = false;
   // A link with media sheds or has almost no headroom. Failed links count, because a full queue makes links suspect.
   bool is_full = false;
+  // A usable link carries media with no sign of a bottleneck.
+  bool has_clear_media_link = false;
 };
 
 class RegionGraph {

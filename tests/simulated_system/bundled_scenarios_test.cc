@@ -40,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
 INSTANTIATE_TEST_SUITE_P(AudioOverload, BundledScenario, testing::Values("extra/oldest_calls_stay_whole"));
 
 INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
-                         testing::Values("extra/narrow_detour",
+                         testing::Values("extra/narrow_detour", "extra/relay_pair_policer",
                                          "../tests/independent/reproductions/thin_link_many_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
