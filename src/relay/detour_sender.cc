@@ -79,30 +79,6 @@ bool DetourSender::send_around_hop(const Packet& packet, const Link* link, Durat
     const Directory& directory = worker_.topology->get_directory();
     Packet copy = packet;
     copy.header.alternates = {};
-    if (header.stream != Stream::kRelay) {
-      Route crossed = header.route;
-      crossed.truncate(header.hop_index + 1);
-      RelayId near = egress;
-      for (RelayId standby : header.alternates) {
-        if (near == egress && directory.find_region(standby) == directory.find_region(egress)) near = standby;
-      }
-      const auto detour = worker_.paths.find_detour(worker_.now, crossed, near, next_hop, header.call_id);
-      for (RelayId standby : header.alternates) {
-        const auto region = directory.find_region(standby);
-        if (!detour || region == directory.find_region(egress) || region == directory.find_region(crossed.back()))
-          continue;
-        if (has_egress_survived({.suspect_egress = egress, .failure_time = worker_.now})) continue;
-        if (std::none_of(detour->route.begin() + crossed.size(), detour->route.end(),
-                         [&](RelayId relay) { return directory.find_region(relay) == region; }))
-          continue;
-        if (worker_.topology->crosses_full_region_pair({standby, egress}) || is_next_hop_full(header)) continue;
-        Packet single = packet;
-        single.header.alternates = {near};
-        if (send_to_relay(single, standby, next_hop,
-                          {.delay = delay, .unlisted_delay = worker_.topology->get_region_delay(standby, egress)}))
-          return true;
-      }
-    }
     for (RelayId standby : header.alternates) {
       if (substitute == kNoRelay && directory.find_region(standby) == directory.find_region(egress) &&
           send_to_relay(copy, standby, next_hop, replay)) {
