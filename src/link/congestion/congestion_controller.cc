@@ -24,6 +24,9 @@ constexpr Duration kResumeDoublingTime = 200ms;
 constexpr double kLagResumeShare = 0.5;  // Of the usual rate; one doubling restores it.
 constexpr double kMaxResumeDoublingCount = 10;
 
+// The noise margin covers most of a datagram's transmission time, and a probe's queue grows with its threshold.
+constexpr Duration kMaxProbeAllowance = 8ms;
+
 // One key frame, but between 30 and 120 ms of the capacity.
 double get_tolerated_backlog(DataRate capacity) {
   return std::clamp(30'000.0, capacity.get_bytes_in(30ms), capacity.get_bytes_in(120ms));
@@ -57,8 +60,7 @@ void CongestionController::Implementation::record_feedback(Instant now, const Li
   } else if (signal_span) {
     handle_signal(now, *signal_span);
   } else if (probe_) {
-    const Duration onset_delay =
-        probe_start_queue_delay_ + kQueueOnsetDelay + delay_.get_noise_margin() + get_transmission_allowance();
+    const Duration onset_delay = probe_start_queue_delay_ + kQueueOnsetDelay + delay_.get_noise_margin();
     const bool is_suspect = delay_.get_smoothed_queue_delay() > onset_delay || loss_.is_suspect();
     probe_->add_sample(now, feedback.send_time, *span, get_verified_loss(), is_suspect);
     capacity_ = std::max(*capacity_, probe_->get_validated_rate());
@@ -103,7 +105,9 @@ void CongestionController::Implementation::start_resumption(Instant now, std::op
 
 Duration CongestionController::Implementation::get_transmission_allowance() const {
   const bool applies = capacity_ && !is_trunk_ && shedder_.get_limit() > kAllAudioLimit;
-  return applies ? capacity_->get_time_for(kMaxPayloadSize) : 0us;
+  if (!applies) return 0us;
+  const Duration allowance = capacity_->get_time_for(kMaxPayloadSize);
+  return probe_ ? std::min(allowance, kMaxProbeAllowance) : allowance;
 }
 
 void CongestionController::Implementation::update_rates(Instant now) {

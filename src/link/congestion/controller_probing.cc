@@ -48,7 +48,7 @@ void CongestionController::Implementation::end_probe(Instant now) {
 void CongestionController::Implementation::update_probing(Instant now) {
   const DataRate goal = std::max(shedder_.get_cost(kNoPriorityLimit) * kProbeGoalHeadroom, former_rate_);
   // Padding would take the capacity from the media of other trunks.
-  if (shared_.has_bottleneck && shedder_.get_offered_rate(kNoPriorityLimit) < kMinTestedRate) return cancel_probe();
+  if (shared_.has_bottleneck && !has_media() && shedder_.get_limit() >= kOriginalAudioLimit) return cancel_probe();
   const bool is_due = probe_ || now >= next_probe_time_;
   if (is_due && *capacity_ >= goal && shedder_.get_limit() == kNoPriorityLimit) {
     cancel_probe();
