@@ -52,12 +52,14 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, Ack
       liveness_(now, detector_.get_round_trip().get_upper_bound(), config.idle_probe_interval, combine_hashes(seed, 1)),
       controller_(config, now, combine_hashes(seed, 2)),
       next_symbol_number_(session.first_number),
+      last_activity_time_(now),
       rate_interval_start_(now) {
   detector_.set_retransmits_media(tuning_.uses_retransmission && is_repairable());
   update_repair_conditions();
 }
 
 bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
+  record_activity(now);
   const size_t size = header.size() + body.size();
   if (size == 0 || size > kMaxMessageSize) return false;
   if (options.priority) {
@@ -108,7 +110,18 @@ void LinkSender::request_flush(Instant now) {
   flush_time_ = std::min(flush_time_, std::max(batch_time, get_backlog_ready_time()));
 }
 
+// While this process did not run, it read no acknowledgements, and a stalled host delays its network too. That time is
+// no evidence of a queue or a failure, and the response to either would add to the backlog.
+void LinkSender::detect_local_stall(Instant now) {
+  const Duration overdue_time = now - std::max(get_next_timeout(), last_activity_time_);
+  if (overdue_time < kMinLocalStall) return;
+  liveness_.postpone_timeouts(overdue_time);
+  detector_.record_local_stall(now);
+  controller_.record_local_stall(now, std::min(now - last_activity_time_, overdue_time + kMaxAckDelay));
+}
+
 void LinkSender::process_ack(Instant now, const AckFrame& frame) {
+  record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
   const bool is_progress = detector_.process_ack(now, frame, liveness_.is_suspect());
   if (detects_outage_losses()) detector_.detect_outage_losses(now, frame);
@@ -196,6 +209,7 @@ Instant LinkSender::get_next_timeout() const {
 }
 
 void LinkSender::poll(Instant now, DatagramSink& sink) {
+  record_activity(now);
   last_poll_time_ = now;
   const size_t queued_bytes = queue_.get_queued_bytes();
   detector_.run_timers(now);

@@ -36,6 +36,9 @@ class LinkSender {
   // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
   static constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 
+  // A timeout that is served this late shows that the process was stalled. Less delay raises no signal.
+  static constexpr Duration kMinLocalStall = 15ms;
+
   // A datagram in the sink's buffer. writer appends to its plaintext.
   struct OpenDatagram {
     MutableBytes buffer;
@@ -55,6 +58,11 @@ class LinkSender {
   // An access link whose policer has no room for video. Any extra datagram can cost the audio packet that follows it.
   bool is_policed_audio_link() const;
   bool can_wait_for_audio(Instant time) const;
+  void record_activity(Instant now) {
+    if (now - last_activity_time_ >= kMinLocalStall) detect_local_stall(now);
+    last_activity_time_ = now;
+  }
+  void detect_local_stall(Instant now);
   void request_flush(Instant now);
   void apply_feedback(Instant now);
   bool prefers_audio_parity() const;
@@ -113,6 +121,7 @@ class LinkSender {
   std::unique_ptr<ParityEncoder> audio_parity_;
   uint64_t next_symbol_number_;
 
+  Instant last_activity_time_;
   Instant flush_time_ = kNever;
   Instant last_flush_time_ = kDistantPast;
   Instant last_poll_time_ = kDistantPast;

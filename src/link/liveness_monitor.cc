@@ -108,6 +108,12 @@ bool LivenessMonitor::take_probe(Instant now) {
   return true;
 }
 
+void LivenessMonitor::postpone_timeouts(Duration duration) {
+  for (Instant* time : {&first_due_time_, &timeout_time_, &suspicion_time_}) {
+    if (*time != kNever) *time += duration;
+  }
+}
+
 void LivenessMonitor::reset_backoff(Instant now) {
   timeout_count_ = std::min<uint32_t>(timeout_count_, 1);
   if (timeout_count_ > 0) timeout_time_ = now + kMinRetryInterval;

@@ -26,6 +26,8 @@ class LivenessMonitor {
     requested_probe_time_ = std::min(requested_probe_time_, now);
     is_in_doubt_ = true;
   }
+  // For the time in which this process did not run.
+  void postpone_timeouts(Duration duration);
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
   void set_background(bool is_background) { is_background_ = is_background; }

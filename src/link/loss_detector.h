@@ -57,6 +57,7 @@ class LossDetector {
   // the audio of all of them, in every call.
   void repeat_overdue_fragments(Instant now, bool is_outage);
 
+  void record_local_stall(Instant now) { stall_end_time_ = now; }
   void set_retransmits_media(bool value) { retransmits_media_ = value; }
   Instant get_last_acknowledged_send_time() const { return feedback_.send_time; }
   Duration get_reorder_window() const { return std::max(reorder_window_, previous_reorder_window_); }

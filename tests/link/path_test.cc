@@ -39,6 +39,28 @@ TEST(LinkSuspicion, IdleLinkNoticesACutAndItsEnd) {
   EXPECT_LE(run_until_suspicion_is(chain, false, 5s), 270ms);
 }
 
+class DiscardingSink : public DatagramSink {
+ public:
+  MutableBytes begin_datagram() override { return buffer_; }
+  void commit_datagram(const NetworkPath& /*path*/, size_t /*size*/) override {}
+
+ private:
+  std::array<uint8_t, kMaxDatagramSize> buffer_{};
+};
+
+TEST(LinkSuspicion, OwnStallOnlyPostponesSuspicion) {
+  LinkChain chain({});
+  chain.add_calls(1, kThreeLayers);
+  chain.run_for(1s);
+  Link& link = chain.get_link();
+  DiscardingSink sink;
+  const Instant resume_time = chain.get_local_time() + 200ms;
+  link.poll(resume_time, sink);
+  EXPECT_FALSE(link.is_suspect());
+  for (Duration elapsed = 1ms; elapsed < 165ms; elapsed += 1ms) link.poll(resume_time + elapsed, sink);
+  EXPECT_TRUE(link.is_suspect());
+}
+
 TEST(LinkSuspicion, RandomLossRaisesNoSuspicion) {
   LinkChain busy_chain(make_single_hop("delay_ms = 30\nloss_percent = 15"));
   busy_chain.add_calls(1, kThreeLayers);

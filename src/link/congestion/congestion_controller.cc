@@ -170,6 +170,9 @@ void CongestionController::record_sent_datagram(Instant now, size_t size, size_t
 void CongestionController::record_feedback(Instant now, const LinkFeedback& feedback) {
   implementation_->record_feedback(now, feedback);
 }
+void CongestionController::record_local_stall(Instant now, Duration duration) {
+  implementation_->record_local_stall(now, duration);
+}
 void CongestionController::update_state(Instant now, size_t queued_bytes) {
   implementation_->update_state(now, queued_bytes);
 }

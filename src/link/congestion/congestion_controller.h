@@ -22,6 +22,8 @@ class CongestionController {
   // repair_size is the part of size spent on retransmission, parity and copies; padding_size the part spent on probing.
   void record_sent_datagram(Instant now, size_t size, size_t repair_size, size_t padding_size);
   void record_feedback(Instant now, const LinkFeedback& feedback);
+  // This process has not run for duration.
+  void record_local_stall(Instant now, Duration duration);
   // Called in every poll of the link, with the bytes that wait for the pacer.
   void update_state(Instant now, size_t queued_bytes);
 

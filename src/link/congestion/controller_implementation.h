@@ -36,6 +36,11 @@ class CongestionController::Implementation {
     stall_.record_send(now);
   }
 
+  void record_local_stall(Instant now, Duration duration) {
+    stall_.record_local_stall(now);
+    delay_.record_local_stall(duration);
+  }
+
   void record_feedback(Instant now, const LinkFeedback& feedback);
   void update_state(Instant now, size_t queued_bytes);
   std::optional<DataRate> get_pacing_rate() const;

@@ -26,6 +26,8 @@ constexpr double kMinReleaseRatio = 2;
 // Stalls raise the thresholds by at most this delay, which decays with this time constant.
 constexpr Duration kMaxStallDelay = 100ms;
 constexpr Duration kStallMemory = 4s;
+// A longer stall of this process is a single pause, not a sign of a host that is short of CPU.
+constexpr Duration kMaxLocalStall = 250ms;
 
 }  // namespace
 
@@ -78,6 +80,10 @@ void DelayMonitor::update_stall_delay(Duration delay, const DeliverySpan& span, 
                   span.delivered_bytes > kMinReleaseRatio * usual_rate.get_bytes_in(span.arrival_duration);
   const Duration height = std::min(get_queue_delay(), kMaxStallDelay);
   if (is_stall_end_ && height > stall_delay_) stall_delay_ += (height - stall_delay_) / 2;
+}
+
+void DelayMonitor::record_local_stall(Duration duration) {
+  if (duration < kMaxLocalStall) stall_delay_ = std::max(stall_delay_, duration);
 }
 
 void DelayMonitor::raise_base_delay() {

@@ -20,6 +20,8 @@ class DelayMonitor {
   // usual_rate is what the link has been sending.
   void add_sample(const LinkFeedback& feedback, const DeliverySpan& span, const DelayTolerance& tolerance,
                   DataRate usual_rate = {});
+  // Raises the thresholds by the time for which this process did not run.
+  void record_local_stall(Duration duration);
   // Accepts the present delay as the path's own.
   void raise_base_delay();
   // Does so if the delay has been constant, which a partly filled queue is not while this link sends below its

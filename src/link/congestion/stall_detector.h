@@ -19,6 +19,8 @@ class StallDetector {
     is_idle_ = false;
     send_time_ = now;
   }
+  // Acknowledgements are due one round trip after this process has run again.
+  void record_local_stall(Instant now) { progress_time_ = now; }
   void record_feedback(Instant now, const LinkFeedback& feedback);
   // Links that share a known bottleneck signal to each other with short queues, which must not count as stalls.
   void set_expects_queue(bool expects_queue) { expects_queue_ = expects_queue; }
