@@ -150,6 +150,13 @@ void LinkSender::apply_feedback(Instant now) {
   update_repair_conditions();
 }
 
+// A link may be taking over the audio of a failed one, with an unknown capacity, so the running interval counts too.
+bool LinkSender::is_audio_cheap() const {
+  const DataRate audio_rate = std::max(
+      statistics_.audio_rate, DataRate::from_bytes(static_cast<double>(rate_interval_audio_bytes_), kRateInterval));
+  return statistics_.audio_rate > DataRate() && audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
+}
+
 bool LinkSender::prefers_audio_parity() const {
   return is_trunk_ && tuning_.parity_mode == ParityMode::kBlock &&
          (is_trunk_behind_bottleneck() || budget_pacer_.is_active());
@@ -171,9 +178,7 @@ void LinkSender::update_repair_conditions() {
     // Behind a bottleneck, part of the loss may be this link's own doing. Copies of cheap audio only displace video.
     conditions.loss_fraction =
         std::min(observed_loss, controller_.get_random_loss_fraction() + (pacer_.is_active() ? 0 : kMaxUnverifiedLoss));
-    // A link without audio may be about to take over the audio of a failed one, with an unknown capacity.
-    conditions.is_audio_cheap =
-        statistics_.audio_rate > DataRate() && statistics_.audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
+    conditions.is_audio_cheap = is_audio_cheap();
     conditions.is_audio_constrained = budget_pacer_.is_active() && !conditions.is_audio_cheap;
     conditions.audio_loss_fraction = conditions.is_audio_cheap ? observed_loss : conditions.loss_fraction;
     if (prefers_audio_parity()) {

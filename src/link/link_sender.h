@@ -65,6 +65,7 @@ class LinkSender {
   void detect_local_stall(Instant now);
   void request_flush(Instant now);
   void apply_feedback(Instant now);
+  bool is_audio_cheap() const;
   bool prefers_audio_parity() const;
   void update_repair_conditions();
   bool detects_outage_losses() const;
