@@ -193,6 +193,48 @@ Eight copies gained little more. The cheaper table is a trade: at 30% loss behin
 0.6%, and under 20 ms bursts it raised some cases from 0.5% to 1.0%. Applying it whenever a capacity is known was worse
 (0.85%), because audio beside video can displace the video.
 
+## Parity for audio behind a bottleneck
+
+On a 100 ms hop with a cap and 15% loss, 0.4% of audio was missed without any queue drop. No retransmission fits, three
+copies (0.05%) take four times the audio, and a constrained trunk sent two. Audio now has a second parity encoder. Both
+reserve ranges of the same symbol numbers, so the wire format and the decoder are unchanged.
+
+Simulated, 12 to 16 seeds, missed audio in % at the onset (6 s) / afterwards. Each row adds to the one above. `far` is
+`far_lossy_bottleneck.toml`, `narrow` the same with 4.5 Mbit/s, and `short` is `short_queue_lossy_bottleneck.toml`.
+
+| Change | `far` | `narrow` | `short` |
+|---|---|---|---|
+| Copies | 1.92 / 0.40 | 4.79 / 1.96 | 10.6 / 7.6 |
+| Parity in the place of copies | 2.31 / 0.20 | 4.25 / 0.94 | 7.2 / 3.6 |
+| Sources of about one packet (parity had been twice the mean source) | 2.32 / 0.16 | 3.58 / 0.55 | 6.1 / 1.7 |
+| Paced like retransmissions (a backoff had discarded it) | 1.67 / 0.01 | 2.65 / 0.25 | 4.1 / 0.67 |
+| Sized for 17% beyond the accepted loss | 1.55 / 0.05 | 2.63 / 0.16 | 4.1 / 0.94 |
+| A copy on a clean trunk if the retransmission would not fit behind a queue | 0.75 / 0.01 | 3.09 / 0.10 | 4.0 / 0.74 |
+| Chosen by the share of original audio; at most 18% | 0.64 / 0.01 | 1.27 / 0.01 | 4.1 / 0.83 |
+
+- The share first included repair, so a trunk alternated between copies and parity every 250 ms.
+- Without the bound of 18%, stress seed 296 accepted 35% of its own overload as random, sized parity for it, and missed
+  7% of audio. With parity up to 1.5 rounds, the same scenario missed 3.5% against 0.9% at 1.2 rounds.
+- Parity for unaccepted loss feeds a bottleneck without random loss. With audio at 70% of such a cap, bad windows were
+  3.0% before, 4.5% with 5% beyond the accepted loss and 6.3% without a limit; `far` had 1.8% and 0.5%. It is 8%.
+- The blind copy also doubled audio that a failover replayed onto a narrow detour (stress seed 130: 0.60% to 0.96%). A link
+  without audio, or whose audio has just jumped, no longer counts it as cheap: 0.18%.
+
+## False falls of the MTU
+
+A short queue or a policer drops large datagrams first, so the MTU fell, and the loss of larger datagrams was then kept from
+the controller for a round trip. Simulated, 12 seeds:
+
+| Rule | `policed_mobile_access`, bad windows | `short`, missed at the onset |
+|---|---|---|
+| Before | 2.6% | 4.2% |
+| The MTU never falls (a bound, not an option) | 0.8% | 2.7% |
+| A delivered larger packet corrects the fall | 1.3% | 3.9% |
+| Also no fall while small packets are lost more than usual | 0.9% | 2.9% |
+
+The first version counted every packet up to the largest delivered one as small. A real fall under 10% loss then never took
+effect on some trunks (5% of video0 missed), since sizes just above the new MTU had been delivered before it.
+
 ## What remains
 
 - Outages of 40 ms that cover 15% of four hops miss about 1.5% of audio. A sender that always had a copy in flight would
