@@ -1,7 +1,7 @@
 # When a call counts as degraded
 
 **Problem.** Three invalid real-process runs of `control_faults`, with the emulator 0.8 to 2.1 s late, each had 4 to 12
-`silent_starvation` violations. Their records were not kept, so the SDK was checked case by case. All figures are simulated.
+`silent_starvation` violations. Their records were not at hand, so the SDK was checked case by case. All figures are simulated.
 
 | Suspected cause | Finding |
 |---|---|
@@ -19,7 +19,7 @@ That the real runs had the first cause is likely, since they start 100 calls a s
 starts over 500 ms later has a set-up of its own. Only audio and reports end a silence, and the timer runs from the newest one's send time.
 
 **Statistics.** The packets before a late first contact are estimated from the rates of the second after it. Exact counts need
-the sender's first sequence numbers, and a field for them would exceed the 64 bytes that released relays allow a report. The
+the sender's first sequence numbers, and a new field of the report can only follow `audio_loss`, which is usually absent. The
 peer's uptime saturates at 2.55 s, so a longer wait is undercounted.
 
 **Not diagnosed:** the one falsely degraded call on some seeds of `world_320`. One candidate is the checker's definition: it drops a

@@ -159,7 +159,7 @@ With mobile access links the longest gap fell from 1.21 s to 0.95 s.
 
 ## Choosing by the caller's own links
 
-**Problem.** 16 known seeds had gaps of 1.0 to 4.8 s or bad windows where the caller had to act. To get more, a generator
+**Problem.** About 15 known seeds had gaps of 1.0 to 4.8 s or bad windows where the caller had to act. To get more, a generator
 (not in the repository) made 13 s scenarios with 1 to 6 faults, two thirds of them at a caller's region; 36 of 9,000 failed.
 The *hard set* is the 60 scenarios of both kinds that failed or came within 100 ms of it, each on 5 seeds. Its figures are
 biased by that selection, and other parts of the mesh changed meanwhile, so compare only within a row. Differences under about 5
@@ -187,7 +187,8 @@ On 3,000 scenarios that were not used for tuning the gain is smaller: 9 failed b
 21 to 10, and missed packets per flow from 2.13 to 1.97.
 
 `black_hole_slow_neighbour` needed both the copies that name their own relay and a search on a suspect remote primary. Its
-longest gap on 24 seeds was 1,178 ms with neither, 1,106 and 1,058 ms with one, and 841 ms with both.
+longest gap on 24 seeds was 1,178 ms with neither, 1,106 and 1,058 ms with one, 971 ms with both, and 841 ms when an impaired relay of the peer
+also puts the copy's own relay first.
 
 ### Telling a narrow pair from a narrow region
 
@@ -195,7 +196,9 @@ A bypass of a shared bottleneck takes the capacity of the calls that shedding ke
 shows neither queue nor loss, so no passive measurement tells the two cases apart. A packet train would, but only below the
 caller's own access rate, and it costs 100 ms of a 0.4 Mbit/s link per caller; it was not built. Instead the harm is bounded: a
 relay allows the attempt only when the whole region pair carries about five flows. On 12 generated audio overloads the old calls
-missed 2.2% with the bypass and 2.8% without.
+missed 2.2% with the bypass and 2.8% without. One limit for all cases did not work. At 500 kbit/s, callers tried in vain on a
+shared 0.8 Mbit/s link with 10% loss, whose capacity is underestimated (109202: 20 of 40 seeds failed, against 12 with no bypass). At 300
+kbit/s, a pair capped at 0.4 Mbit/s left gaps of seconds (70415, 104622: 7 of 16). So the higher limit applies only once audio is shed.
 
 ### What failed
 
@@ -219,6 +222,7 @@ callers until its timeout after that.
 
 | Cases | Cause |
 |---|---|
-| 106164, 300599, and most of the hard set's 30 | A caller leaves its region over a link that is capped near its audio. That shows only under load, and the second move, or the draining of the queue that the first one filled, ends after the second that the oracle allows. |
+| 106164, 300599, and most of the hard set's 25 | A caller leaves its region over a link that is capped near its audio. That shows only under load, and the second move, or the draining of the queue that the first one filled, ends after the second that the oracle allows. |
 | A few runs of the hard set | A relay on the route sheds audio at a later hop, or for seconds after the cap has ended, and a caller at home may not bypass it. |
+| 303674 | One relay pair is delayed so that audio is late and reports are not. Copies end the loss, and then stop. The bypass comes about 2 s late. |
 | 200007 | A caller away from home behind its own 0.4 Mbit/s policer, whose links each take the others' traffic for random loss. |

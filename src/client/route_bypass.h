@@ -16,6 +16,7 @@ class RouteBypass {
   RelayConnection* find_replacement(const RelayConnection& primary);
 
  private:
+  bool is_sent_audio_failing(const RelayConnection& primary) const;
   bool is_route_failing(const RelayConnection& primary) const;
   bool is_bypass_allowed(const RelayConnection& primary) const;
 
@@ -25,6 +26,7 @@ class RouteBypass {
   // The first and the last time at which the route failed, without a pause of kRecoveryTime between them.
   Instant failure_start_time_ = kNever;
   Instant last_failure_time_ = kDistantPast;
+  Instant shared_congestion_time_ = kDistantPast;
   Instant last_ineligible_time_ = kDistantPast;
   Instant next_attempt_time_ = kDistantPast;
   Duration attempt_interval_{};

@@ -19,6 +19,9 @@ constexpr Duration kRenewalMargin = 30min;
 constexpr double kMaxControlMessagesPerSecond = 30;
 // A caller sends at most one echo probe per audio interval.
 constexpr double kMaxEchoesPerSecond = 50;
+// The audio of about three flows, or five if some is shed already. A useless bypass of such a link harms few calls.
+constexpr DataRate kMaxBypassRate = DataRate::from_kbit_s(300);
+constexpr DataRate kMaxOverloadedBypassRate = DataRate::from_kbit_s(500);
 
 }  // namespace
 
@@ -222,7 +225,8 @@ void CallerSession::send_grant() {
 }
 
 void CallerSession::update_service(const ServiceState& service) {
-  const bool allows_bypass = worker_.callers.has_only_narrow_bottlenecks();
+  const bool allows_bypass =
+      worker_.callers.has_only_bottlenecks_below(service.route_overloaded ? kMaxOverloadedBypassRate : kMaxBypassRate);
   if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);

@@ -14,8 +14,6 @@ constexpr size_t kSessionsPerCapacityCaller = 4;
 constexpr size_t kExtraSessions = 16'384;
 // No caller receives this many packets between two heartbeats; a larger step is a false report.
 constexpr uint32_t kMaxPacketCountStep = 100'000;
-// The audio of about five flows. Callers that bypass so narrow a bottleneck in vain harm few others.
-constexpr DataRate kMaxNarrowRate = DataRate::from_kbit_s(500);
 // Several measurements of a busy trunk.
 constexpr Duration kBottleneckMemory = 1s;
 
@@ -74,12 +72,14 @@ InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) 
 }
 
 void CallerTable::record_bottleneck(DataRate rate) {
-  (rate <= kMaxNarrowRate ? narrow_bottleneck_time_ : wide_bottleneck_time_) = worker_.now;
+  bottleneck_time_ = worker_.now;
+  if (rate < widest_bottleneck_rate_ && worker_.now - widest_bottleneck_time_ < kBottleneckMemory) return;
+  widest_bottleneck_rate_ = rate;
+  widest_bottleneck_time_ = worker_.now;
 }
 
-bool CallerTable::has_only_narrow_bottlenecks() const {
-  return worker_.now - narrow_bottleneck_time_ < kBottleneckMemory &&
-         worker_.now - wide_bottleneck_time_ >= kBottleneckMemory;
+bool CallerTable::has_only_bottlenecks_below(DataRate max_rate) const {
+  return worker_.now - bottleneck_time_ < kBottleneckMemory && widest_bottleneck_rate_ <= max_rate;
 }
 
 void CallerTable::revoke_call(CallId call_id) {

@@ -26,9 +26,8 @@ class CallerTable {
 
   // A trunk sheds, and the trunks between its two regions carry rate.
   void record_bottleneck(DataRate rate);
-  // Whether each trunk of this worker that sheds carries only a few flows' audio, all trunks of its region pair
-  // together.
-  bool has_only_narrow_bottlenecks() const;
+  // Whether a trunk of this worker sheds, and no region pair of such a trunk carries over max_rate.
+  bool has_only_bottlenecks_below(DataRate max_rate) const;
 
   void revoke_call(CallId call_id);
   void announce_drain();
@@ -41,8 +40,9 @@ class CallerTable {
   Worker& worker_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
   ExpiringTable<CallId, bool> revoked_calls_;
-  Instant narrow_bottleneck_time_ = kDistantPast;
-  Instant wide_bottleneck_time_ = kDistantPast;
+  Instant bottleneck_time_ = kDistantPast;
+  DataRate widest_bottleneck_rate_;
+  Instant widest_bottleneck_time_ = kDistantPast;
   std::array<uint64_t, kLayerCount> expected_packets_{};
   std::array<uint64_t, kLayerCount> on_time_packets_{};
 };

@@ -71,6 +71,8 @@ TEST(FailoverRegression, NewCallAwayFromHomeSearchesWhenItsRouteIsSuspect) { exp
 
 TEST(FailoverRegression, NewCallWithoutARelayInItsRegionKnowsFurtherRelaysAtOnce) { expect_no_breach(203206); }
 
+TEST(FailoverRegression, CallersOfAMerelySuspectNarrowTrunkDoNotSwapRelays) { expect_no_breach(104007); }
+
 TEST(FailoverRegression, OracleStartsTheDrainOfAPausedRelayWhenItResumes) { expect_no_breach(302563); }
 
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
