@@ -122,6 +122,29 @@ TEST_F(AudioLimiterTest, AudioReturnsWhenSheddingLeavesTheLossUnchanged) {
   EXPECT_EQ(get_limit(), kNoPriorityLimit);
 }
 
+TEST_F(AudioLimiterTest, NextFlowsReturnAtOnceWhenTheCarriedOnesEnd) {
+  add_flows(10, 100);
+  capacity_kbit_s_ = 3000;
+  run_for(3s);
+  const Priority limit = get_limit();
+  std::erase_if(offered_.offered_rates, [limit](const RankRate& entry) { return entry.rank < limit; });
+  run_for(200ms);
+  EXPECT_GT(get_limit(), limit);
+  run_for(1500ms);
+  EXPECT_GT(get_utilization(), 0.7);
+}
+
+TEST_F(AudioLimiterTest, LongerPathShedsNoFurtherAudio) {
+  add_flows(10, 100);
+  capacity_kbit_s_ = 5000;
+  run_for(5s);
+  lowest_limit_ = get_limit();
+  const Priority limit = get_limit();
+  offered_.queue_delay = 150ms;
+  run_for(5s);
+  EXPECT_EQ(lowest_limit_, limit);
+}
+
 TEST_F(AudioLimiterTest, NeverShedsTheOldestRank) {
   add_flows(10, 3);
   offered_.capacity_kbit_s = capacity_kbit_s_ = 20;

@@ -23,7 +23,7 @@ constexpr double kMaxUtilization = 0.92;
 constexpr double kPacingGain = 0.97;
 // The bytes that arrive per byte of audio, in full datagrams and in those of one packet.
 constexpr double kMinCostFactor = 1.04;
-constexpr double kMaxCostFactor = 1.8;
+constexpr double kMaxCostFactor = 1.5;
 // Established audio that exceeds the capacity is shed after this time, for which a flow that has moved counts twice.
 constexpr Duration kMaxExcessTime = 250ms;
 // Beyond a round trip: the age of a report, and the repair of what was sent before.
@@ -32,7 +32,7 @@ constexpr Duration kSettlingTime = 150ms;
 constexpr Duration kHoldingPeriod = 150ms;
 constexpr Duration kProbePeriod = 100ms;
 constexpr double kMinPeriodDatagramCount = 30;
-constexpr int kMaxPeriodRatio = 4;
+constexpr int kMaxPeriodRatio = 2;
 // The time from a failed probe to the next grows to this many holding periods.
 constexpr int kMaxHoldingPeriodCount = 4;
 // One period can hold an outage or a host's stall.
@@ -48,9 +48,7 @@ constexpr Duration kHoldingDelayTolerance = 20ms;
 constexpr Duration kProbeDelayTolerance = 10ms;
 // A longer queue leaves too little time for repair.
 constexpr Duration kMaxHarmlessDelay = 70ms;
-// It is the path's own delay if it remains at this share of the capacity.
-constexpr double kMaxDelayTestShare = 0.5;
-// The least fall per period of a queue that drains.
+// Per period, of a queue that drains.
 constexpr Duration kMinQueueFall = 3ms;
 // Loss is the path's own if this share of it remains, although less than this share of the earlier rate arrives.
 constexpr double kMinRemainingLossShare = 0.7;
@@ -62,6 +60,7 @@ constexpr double kMaxTrustedLoss = 0.22;
 // Loss that remained while all audio returned is for this long no sign of an overload.
 constexpr Duration kPathLossLifetime = 10s;
 // A probe's relative growth per second, near the known capacity and far above it, and its base on slower links.
+// Their periods are long, so they probe without a pause and with kRecoveryGrowth.
 constexpr double kMinProbeGrowth = 0.17;
 constexpr double kMaxProbeGrowth = 2;
 constexpr double kGrowthPerCapacityRise = 10;
@@ -99,6 +98,7 @@ void AudioLimiter::update_allowance(Instant now, const AudioReport& report) {
       break;
   }
   if (phase_ != Phase::kUnlimited) shed_excess(now, report);
+  if (!report.offered_rates.empty()) allowance_.limit = std::max(allowance_.limit, report.find_limit(DataRate()));
   allowance_.audio_kbit_s = allowance_.is_limited() ? report.get_offered_rate(allowance_.limit).to_kbit_s() : 0;
 }
 
@@ -206,13 +206,14 @@ void AudioLimiter::continue_settling() {
 void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   const std::optional<AudioSample> period = take_period(kHoldingPeriod, kMinPeriodDatagramCount);
   if (!period) return;
-  const bool is_draining = period->queue_delay < std::exchange(previous_period_, *period).queue_delay - kMinQueueFall;
+  const Duration queue_change = period->queue_delay - std::exchange(previous_period_, *period).queue_delay;
   learn_path(*period);
-  if (has_queue(*period) && is_draining && !has_loss(*period)) return;
+  if (has_queue(*period) && queue_change < -kMinQueueFall && !has_loss(*period)) return;
   // While all audio is carried, congestion that it survives is no reason to shed some.
   const bool is_harmful =
       allowance_.limit < kOriginalAudioLimit ? has_loss(*period) : has_loss(*period) && period->has_deficit();
-  if (is_harmful || (has_queue(*period) && period->queue_delay > kMaxHarmlessDelay)) {
+  // A constant delay without loss is a longer path.
+  if (is_harmful || (period->queue_delay > kMaxHarmlessDelay && queue_change > kProbeDelayTolerance)) {
     // Feedback from a long queue is old, so the first audio is shed only while the newest report lacks some too.
     const bool is_current =
         allowance_.limit < kOriginalAudioLimit || AudioSample(report, kAudioReportInterval).has_deficit();
@@ -231,7 +232,9 @@ void AudioLimiter::continue_holding(Instant now, const AudioReport& report) {
   // A probe into a queue that stands would show nothing but loss.
   const int period_count =
       has_queue(*period) ? kMaxHoldingPeriodCount : std::min(failed_probe_count_, kMaxHoldingPeriodCount);
-  if (now - phase_start_time_ < kHoldingPeriod * period_count) return;
+  if (now - phase_start_time_ < kHoldingPeriod * period_count && get_capacity() >= kMinGrowthBase) return;
+  // Calls end, and the first measurement of the capacity may have been too low.
+  allowance_.limit = std::max(allowance_.limit, report.find_limit(get_capacity() * (kKeptShare / cost_factor_)));
   enter_phase(now, Phase::kProbing);
   probe_start_capacity_ = get_capacity();
 }
@@ -251,10 +254,7 @@ void AudioLimiter::learn_path(const AudioSample& period) {
     path_loss_fraction_ = loss;
     baseline_ = {};
   }
-  // A long queue still grows for a round trip, and then drains slowly.
-  const bool is_tested =
-      period.queue_delay <= kMaxHarmlessDelay || period.get_delivered_rate() < former_capacity_ * kMaxDelayTestShare;
-  if (has_rate_fallen && is_tested && period.queue_delay > overload_->queue_delay - kProbeDelayTolerance) {
+  if (has_rate_fallen && std::chrono::abs(period.queue_delay - overload_->queue_delay) < kProbeDelayTolerance) {
     path_delay_ = period.queue_delay;
   }
 }
@@ -288,7 +288,8 @@ void AudioLimiter::continue_probing(Instant now, const AudioReport& report) {
 void AudioLimiter::raise_probe_rate(Instant now) {
   const DataRate rate = DataRate::from_kbit_s(allowance_.send_kbit_s);
   const double rise = get_capacity() / std::max(probe_start_capacity_, DataRate::from_kbit_s(1)) - 1;
-  const bool is_recovering = failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare;
+  const bool is_recovering = get_capacity() < kMinGrowthBase ||
+                             (failed_probe_count_ == 0 && get_capacity() < former_capacity_ * kRecoveredShare);
   const double late_seconds = std::max(to_seconds(now - phase_start_time_ - kMaxSlowProbeTime), 0.0);
   const double growth =
       std::min(kMinProbeGrowth + kGrowthPerCapacityRise * rise + kRecoveryGrowth * (is_recovering ? 1 : late_seconds),

@@ -4,6 +4,12 @@
 #include <array>
 
 namespace wovenline {
+namespace {
+
+// Half an audio flow. A muted caller's reports take less.
+constexpr DataRate kMinAdmittedRate = DataRate::from_kbit_s(30);
+
+}  // namespace
 
 void AudioReport::merge_with(const AudioReport& other) {
   audio_kbit_s += other.audio_kbit_s;
@@ -37,7 +43,8 @@ DataRate AudioReport::get_offered_rate(Priority limit) const {
 Priority AudioReport::find_limit(DataRate rate) const {
   double sum = 0;
   for (const RankRate& entry : offered_rates) {
-    if (sum > 0 && sum + entry.bytes_per_second > rate.to_bytes_per_second()) return entry.rank;
+    if (sum > kMinAdmittedRate.to_bytes_per_second() && sum + entry.bytes_per_second > rate.to_bytes_per_second())
+      return entry.rank;
     sum += entry.bytes_per_second;
   }
   return kOriginalAudioLimit;

@@ -57,7 +57,7 @@ struct AudioReport {
 
   void merge_with(const AudioReport& other);
   DataRate get_offered_rate(Priority limit) const;
-  // The highest limit, at most kOriginalAudioLimit, that admits no more than rate or else only one rank.
+  // The highest limit, at most kOriginalAudioLimit, that admits no more than rate or else only the oldest flow.
   Priority find_limit(DataRate rate) const;
 };
 
