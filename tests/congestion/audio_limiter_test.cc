@@ -130,8 +130,8 @@ TEST_F(AudioLimiterTest, NextFlowsReturnAtOnceWhenTheCarriedOnesEnd) {
   std::erase_if(offered_.offered_rates, [limit](const RankRate& entry) { return entry.rank < limit; });
   run_for(200ms);
   EXPECT_GT(get_limit(), limit);
-  run_for(1500ms);
-  EXPECT_GT(get_utilization(), 0.7);
+  run_for(3s);
+  EXPECT_GT(get_utilization(), 0.8);
 }
 
 TEST_F(AudioLimiterTest, LongerPathShedsNoFurtherAudio) {
@@ -143,6 +143,20 @@ TEST_F(AudioLimiterTest, LongerPathShedsNoFurtherAudio) {
   offered_.queue_delay = 150ms;
   run_for(5s);
   EXPECT_EQ(lowest_limit_, limit);
+}
+
+TEST_F(AudioLimiterTest, QueueThatOverflowsAlthoughTheAudioFitsIsPacedWithoutShedding) {
+  add_flows(10, 100);
+  AudioReport report = offered_;
+  report.audio_kbit_s = 7000;
+  report.sent_kbit_s = 12'000;
+  report.delivered_kbit_s = 9000;
+  report.lost_kbit_s = 3000;
+  report.datagrams_per_second = 5000;
+  report.queue_delay = 90ms;
+  for (int index = 0; index < 10; ++index) limiter_.update_allowance(now_ += kAudioReportInterval, report);
+  EXPECT_EQ(get_limit(), kOriginalAudioLimit);
+  EXPECT_LT(limiter_.get_allowance().send_kbit_s, report.delivered_kbit_s);
 }
 
 TEST_F(AudioLimiterTest, NeverShedsTheOldestRank) {

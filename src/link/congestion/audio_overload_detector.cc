@@ -24,6 +24,11 @@ constexpr double kMaxSteadyRatio = 1.3;
 // Of the audio. A higher send rate is repair or failover, which moves calls to a trunk without adding any.
 constexpr double kMinBurstShare = 0.25;
 constexpr double kMaxBurstSendRatio = 2;
+// The audio fits a queue that its own repair and small datagrams keep overflowing, with this much loss, in this many
+// more samples than not. That is longer than a backoff takes.
+constexpr Duration kMinOverflowDelay = 30ms;
+constexpr double kMinOverflowLoss = 0.2;
+constexpr int kMaxOverflowScore = 8;
 // With a burst of new audio, this much loss makes a bottleneck likely.
 constexpr double kMinLikelyLoss = 0.35;
 // The less of the audio arrives, the less evidence is needed, since no flow is whole anyway and a probe undoes a wrong
@@ -45,6 +50,13 @@ std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
   const size_t count = samples_.size();
   const AudioSample recent = sum_samples(count - std::min(count, kMeanSampleCount), kMeanSampleCount);
+  const bool is_overflow = sample.queue_delay >= kMinOverflowDelay && recent.get_loss_fraction() > kMinOverflowLoss &&
+                           recent.delivered_bytes < recent.audio_bytes * kNearlyFullFactor;
+  overflow_score_ = is_overflow ? overflow_score_ + 1 : std::max(overflow_score_ - 1, 0);
+  if (overflow_score_ >= kMaxOverflowScore) {
+    overflow_score_ = 0;
+    return Overload{recent, false};
+  }
   if (!recent.has_deficit()) {
     samples_.clear();
     return std::nullopt;

@@ -31,6 +31,7 @@ class AudioOverloadDetector {
 
   // The newest of the consecutive samples in which too little arrived.
   std::deque<AudioSample> samples_;
+  int overflow_score_ = 0;
 };
 
 }  // namespace wovenline

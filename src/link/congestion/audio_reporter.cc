@@ -82,7 +82,7 @@ void AudioReporter::update_participation(Instant now, const Conditions& conditio
   const bool has_queue = conditions.queue_delay >= kMinReportedQueueDelay;
   const bool is_congested = has_queue || recent_span_.has_more_loss_than(0);
   const DataRate throughput = recent_span_.get_throughput(0);
-  if (is_congested && throughput < audio_rate * kAudioHeaderFactor &&
+  if (is_congested && throughput < audio_rate * (has_queue ? kNearlyFullFactor : kAudioHeaderFactor) &&
       recent_span_.get_send_rate() > throughput * kMinSendMargin) {
     deficit_time_ = now;
   }

@@ -8,6 +8,8 @@ namespace wovenline {
 
 // Audio fits only if this multiple of its rate arrives, which covers headers and control messages.
 inline constexpr double kAudioHeaderFactor = 1.1;
+// Below this multiple, a link has no room for video, nor for much repair.
+inline constexpr double kNearlyFullFactor = 1.5;
 
 // The summed reports of a region pair over a period.
 struct AudioSample {
