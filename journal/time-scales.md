@@ -61,9 +61,20 @@ started while their relay was wide, on links with round trips of 350 ms or more.
 |---|---|---|
 | Offers are needed only when the primary is wide | Local callers stayed on a precise relay 470 ms of round trip away, because packets through their own wide relay looked late (seed 33408). | Any wide relay starts offers. |
 | The wait for baselines can count from the start | Found by reading. A relay whose network came up late believed its wall clock as soon as one seed without a baseline answered. | The wait starts again when it joins. |
+| A relay that joins a scale without an ID can name it at random | Real processes, three regions in a line, the middle one of release 0.1.0. The outer ones never learned each other's ID, and 14 of 14 new calls between them had no audio. | Such a scale has a fixed ID, the lowest. |
 
 ## What remains
 
 A relay that no answering neighbour has a baseline of sees what a new relay sees, and must trust its wall clock or give up long
 calls. If a neighbour with a baseline answers after the wait, the error could be found, but is not. Relays that took their time
 from it would confirm it again, so the withdrawal would have to spread. The search has not produced this case.
+
+By then the neighbours have also recorded baselines of the wrong clock, which would confirm it again. Two remedies were worked
+through on paper, and neither was built:
+
+| Option | Verdict |
+|---|---|
+| The relay claims no precision for some time after it assumes its wall clock, so that no baseline is recorded | A new relay that reboots with a wrong clock during that time has no baseline. It exchanges one undetected case for another. |
+| The relay keeps each neighbour's first baseline, and ignores later ones | Nothing refreshes that baseline, so its error passes 5 ms after 50 s and can no longer confirm a repaired clock. A correct relay whose route changed during the outage would stay wide. |
+
+A sound remedy needs probes to state which start of a relay a baseline was measured in, and which intervals depend on an assumed wall clock.

@@ -25,6 +25,8 @@ class MeshClockTest : public testing::Test {
     std::optional<Duration> ntp_error_bound;
     // Without NTP, the wall clock drifts with the monotonic clock.
     bool has_drifting_wall_clock = false;
+    // As in the first release.
+    bool omits_time_scale_id = false;
     std::unique_ptr<MeshClock> clock;
   };
 
@@ -148,7 +150,7 @@ class MeshClockTest : public testing::Test {
     ByteWriter writer(probe.bytes);
     nodes_[sender].clock->write_probe(get_local_time(nodes_[sender]), receiver + 1, writer);
     ASSERT_TRUE(writer.is_valid());
-    probe.size = writer.get_size();
+    probe.size = writer.get_size() - (nodes_[sender].omits_time_scale_id ? sizeof(TimeScaleId) : 0);
     const Duration delay =
         distance == 0 ? 250us : (distance > 0 ? eastward_delay_ : westward_delay_) + random_.draw_duration(0ms, 5ms);
     if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay, probe);

@@ -56,6 +56,21 @@ TEST_F(MeshClockTest, TimeScaleIdIsSharedOnlyByRelaysThatHaveComparedClocks) {
   for (size_t index : {0, 1, 2}) EXPECT_EQ(get_scale(index), scale);
 }
 
+TEST_F(MeshClockTest, RelaysConnectedOnlyThroughTheFirstReleaseShareATimeScaleId) {
+  const auto get_scale = [&](size_t index) { return nodes_[index].clock->get_time_scale(); };
+  start_mesh({{0ms}, {0ms}, {0ms}});
+  nodes_[1].omits_time_scale_id = true;
+  run_for(10s);
+  EXPECT_EQ(get_scale(0), get_scale(2));
+  reboot_node(0);
+  run_for(3s);
+  EXPECT_EQ(get_scale(0), get_scale(2));
+  are_regions_connected_ = false;
+  reboot_node(0);
+  run_for(3s);
+  EXPECT_NE(get_scale(0), get_scale(2));
+}
+
 TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
   cut_links_ = {{0, 2}};
   start_mesh({{0ms, 0ms}, {0ms}});

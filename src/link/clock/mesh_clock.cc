@@ -36,6 +36,13 @@ constexpr Duration kMaxTransitionDistance = 2s;
 constexpr Duration kMaxStateAge = 10min;
 constexpr uint8_t kStateVersion = 2;
 constexpr uint8_t kFirstVersionWithScale = 2;
+// The ID of a scale that is shared with a relay of the first release. Such a relay passes no ID on, so the relays on
+// either side of it can agree only on a constant. It is the lowest ID, and so replaces every other one of its scale.
+constexpr TimeScaleId kFirstReleaseScale = kUnnamedTimeScale + 1;
+
+TimeScaleId get_claimed_scale(const ClockClaim& claim) {
+  return claim.scale != kUnnamedTimeScale ? claim.scale : kFirstReleaseScale;
+}
 
 bool is_newer_generation(uint16_t first, uint16_t second) { return static_cast<int16_t>(first - second) > 0; }
 
@@ -205,15 +212,14 @@ class MeshClock::Implementation {
         join_generation(now, *claim);
       }
       if (claim->generation != generation_) continue;
-      if (claim->scale != kUnnamedTimeScale) scale_ = std::min(scale_, claim->scale);
+      scale_ = std::min(scale_, get_claimed_scale(*claim));
       if (claim->scale_age > 0us) scale_start_time_ = std::min(scale_start_time_, now - claim->scale_age);
       claims_.push_back(*claim);
     }
   }
 
   void join_older_scale(const ClockClaim& claim) {
-    // Callers must not mix the samples of the two scales, even if the older one has no ID.
-    scale_ = claim.scale != kUnnamedTimeScale ? claim.scale : to_time_scale_id(combine_hashes(scale_, scale_));
+    scale_ = get_claimed_scale(claim);
     set_generation(claim.generation);
     local_.adopt_claim(claim, true);
     join_duration_ = running_duration_;
