@@ -222,7 +222,7 @@ callers until its timeout after that.
 
 | Cases | Cause |
 |---|---|
-| 106164, 300599, and most of the hard set's 25 | A caller leaves its region over a link that is capped near its audio. That shows only under load, and the second move, or the draining of the queue that the first one filled, ends after the second that the oracle allows. |
+| 300599, other random seeds of 106164, and most of the hard set's 28 | A caller leaves its region over a link that is capped near its audio. That shows only under load, and the second move, or the draining of the queue that the first one filled, ends after the second that the oracle allows. |
 | A few runs of the hard set | A relay on the route sheds audio at a later hop, or for seconds after the cap has ended, and a caller at home may not bypass it. |
 | 303674 | One relay pair is delayed so that audio is late and reports are not. Copies end the loss, and then stop. The bypass comes about 2 s late. |
 | 200007 | A caller away from home behind its own 0.4 Mbit/s policer, whose links each take the others' traffic for random loss. |
