@@ -57,6 +57,9 @@ constexpr double kMaxRemainingRateShare = 0.9;
 constexpr double kMaxPathLoss = 0.6;
 // More loss than this is attributed to the bottleneck again if a probe raises it.
 constexpr double kMaxTrustedLoss = 0.22;
+// More loss for this long, without a queue, ends the limit, and no other begins for kSevereLossPause.
+constexpr Duration kMaxSevereLossTime = 800ms;
+constexpr Duration kSevereLossPause = 5s;
 // Loss that remained while all audio returned is for this long no sign of an overload.
 constexpr Duration kPathLossLifetime = 10s;
 // A probe's relative growth per second, near the known capacity and far above it, and its base on slower links.
@@ -97,6 +100,7 @@ void AudioLimiter::update_allowance(Instant now, const AudioReport& report) {
       continue_probing(now, report);
       break;
   }
+  if (phase_ != Phase::kUnlimited) check_severe_loss(now, report);
   if (phase_ != Phase::kUnlimited) shed_excess(now, report);
   if (!report.offered_rates.empty()) allowance_.limit = std::max(allowance_.limit, report.find_limit(DataRate()));
   allowance_.audio_kbit_s = allowance_.is_limited() ? report.get_offered_rate(allowance_.limit).to_kbit_s() : 0;
@@ -114,8 +118,8 @@ void AudioLimiter::adopt_allowance(Instant now, const AudioAllowance& allowance)
     path_loss_fraction_ =
         std::clamp(1 - kPacingGain * allowance.capacity_kbit_s / (allowance.send_kbit_s + 1), 0.0, kMaxPathLoss);
   }
-  period_ = {};
-  phase_start_time_ = now;
+  period_ = recent_ = {};
+  phase_start_time_ = severe_loss_start_time_ = now;
   phase_ = allowance.is_limited() ? Phase::kSettling : Phase::kUnlimited;
 }
 
@@ -159,7 +163,7 @@ void AudioLimiter::detect_overload(Instant now, const AudioReport& report) {
   if (now - phase_start_time_ > kPathLossLifetime) path_loss_fraction_ = 0;
   if (path_loss_fraction_ > 0 && !has_queue(*sample) && !has_loss(*sample)) return detector_.clear_samples();
   const auto overload = detector_.add_sample(*sample, report);
-  if (!overload) return;
+  if (!overload || (now < next_trial_time_ && overload->sample.queue_delay < kMinReportedQueueDelay)) return;
   const DataRate audio_rate = report.get_offered_rate(kOriginalAudioLimit);
   const bool is_certain = overload->is_steady && overload->sample.get_delivered_rate() < audio_rate;
   if (allowance_.is_limited() && !is_certain) return;
@@ -297,6 +301,20 @@ void AudioLimiter::raise_probe_rate(Instant now) {
   const DataRate increase = std::max(rate, kMinGrowthBase) * (growth * to_seconds(kAudioReportInterval));
   const DataRate max_rate = std::max(get_capacity(), kMinGrowthBase) * (kMaxProbeLead / (1 - path_loss_fraction_));
   allowance_.send_kbit_s = std::min(rate + increase, max_rate).to_kbit_s();
+}
+
+// A bottleneck drops little once most audio is shed, so this loss is the path's own.
+void AudioLimiter::check_severe_loss(Instant now, const AudioReport& report) {
+  recent_.scale_by(kBaselineMemory);
+  recent_ += AudioSample(report, kAudioReportInterval);
+  if (recent_.get_loss_fraction() < kMaxPathLoss || recent_.queue_delay >= kMinReportedQueueDelay) {
+    severe_loss_start_time_ = now;
+  }
+  if (now - severe_loss_start_time_ < kMaxSevereLossTime) return;
+  allowance_.limit = kNoPriorityLimit;
+  enter_phase(now, Phase::kUnlimited);
+  path_loss_fraction_ = kMaxPathLoss;
+  next_trial_time_ = now + kSevereLossPause;
 }
 
 // Calls begin, unmute and change their ranks under the limit.

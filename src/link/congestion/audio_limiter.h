@@ -44,6 +44,7 @@ class AudioLimiter {
   void learn_path(const AudioSample& period);
   void continue_probing(Instant now, const AudioReport& report);
   void raise_probe_rate(Instant now);
+  void check_severe_loss(Instant now, const AudioReport& report);
   void shed_excess(Instant now, const AudioReport& report);
 
   AudioAllowance allowance_;
@@ -67,6 +68,10 @@ class AudioLimiter {
   DataRate probe_start_capacity_;
   int failed_probe_count_ = 0;
   int congested_period_count_ = 0;
+  // Decaying sums over the last reports, in any phase.
+  AudioSample recent_;
+  Instant severe_loss_start_time_ = kDistantPast;
+  Instant next_trial_time_ = kDistantPast;
   Instant excess_start_time_ = kNever;
 };
 
