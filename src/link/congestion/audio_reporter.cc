@@ -41,8 +41,6 @@ void AudioReporter::update_report(Instant now, const Conditions& conditions) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   const DeliverySpan span = std::exchange(span_, {});
   if (std::exchange(is_starting_, false)) {
-    // Flows and copies that move to an idle trunk must not bypass the limit.
-    is_reporting_ = allowance_.is_limited();
     audio_time_ = now;
     recent_span_ = {};
     usual_rate_ = {};
@@ -86,7 +84,8 @@ void AudioReporter::update_participation(Instant now, const Conditions& conditio
       recent_span_.get_send_rate() > throughput * kMinSendMargin) {
     deficit_time_ = now;
   }
-  if (is_congested || conditions.capacity) congestion_time_ = now;
+  if (is_congested) congestion_time_ = now;
+  // A trunk without congestion of its own may not cross the bottleneck, which can belong to one pair of relays.
   const bool is_requested = now - allowance_time_ <= kAllowanceLifetime && now - congestion_time_ <= kReportingTime;
   is_reporting_ = is_limited() || now - deficit_time_ <= kReportingTime || is_requested;
   if (now - audio_time_ < kIdleTime) return;
