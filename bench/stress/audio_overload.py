@@ -22,7 +22,9 @@ CONTROL_MBIT_S = 0.1
 CONTROL_MBIT_S_PER_RELAY = 0.04
 # The old calls are then in an older tier of ranks than the young ones.
 EVENT_START_S = 7
+STEADY_START_S = 12
 EVENT_END_S = 18
+PACKETS_PER_CALL_S = 100
 KINDS = ['fall', 'fall', 'fall_loss', 'fall_kill', 'burst', 'burst', 'churn', 'near', 'random']
 
 
@@ -79,7 +81,7 @@ class ScenarioGenerator:
 
     def format_scenario(self) -> str:
         regions: list[Table] = [{'name': name, 'relays': count} for name, count in self.relay_counts.items()]
-        windows: list[Table] = [{'name': 'steady', 'from_s': EVENT_START_S + 5, 'until_s': EVENT_END_S},
+        windows: list[Table] = [{'name': 'steady', 'from_s': STEADY_START_S, 'until_s': EVENT_END_S},
                                 {'name': 'after', 'from_s': EVENT_END_S + 1, 'until_s': EVENT_END_S + 3}]
         lines = ['duration_s = 22.5', f'seed = {self.seed}']
         sections = {'regions': regions, 'links': [self.link], 'calls': self.calls, 'events': self.events,
@@ -101,9 +103,12 @@ def simulate_seed(program: pathlib.Path, output_directory: pathlib.Path, seed: i
     report = json.loads((report_directory / 'report.json').read_text())
     old_audio = report['groups']['old']['audio']
     steady_audio = report['windows']['steady']['audio']
-    fitting_packet_count = min(steady_audio['offered'], generator.fitting_count * 100 * (EVENT_END_S - EVENT_START_S - 5))
+    steady_duration_s = EVENT_END_S - STEADY_START_S
+    fitting_packet_count = min(steady_audio['offered'],
+                               generator.fitting_count * PACKETS_PER_CALL_S * steady_duration_s)
+    utilization_percent = 100 * steady_audio['delivered'] / fitting_packet_count
     return generator.kind, [old_audio['bad_window_percent'], 100 - old_audio['on_time_percent'],
-                            report['audio']['bad_window_percent'], 100 * steady_audio['delivered'] / fitting_packet_count,
+                            report['audio']['bad_window_percent'], utilization_percent,
                             report['windows']['after']['audio']['on_time_percent']]
 
 

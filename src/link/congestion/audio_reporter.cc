@@ -21,6 +21,8 @@ constexpr double kMinSendMargin = 1.15;
 constexpr Duration kAveragingTime = 120ms;
 constexpr Duration kUsualAveragingTime = 1s;  // Longer than a burst takes to be detected.
 constexpr float kMinBytesPerSecond = 200;     // A fortieth of an audio flow; less counts as none.
+// Control messages, and the headers and repair of a few flows in datagrams of one packet each.
+constexpr DataRate kMinPacingMargin = DataRate::from_kbit_s(120);
 // A trunk without audio for this long frees its counters.
 constexpr Duration kIdleTime = 1s;
 
@@ -115,7 +117,7 @@ std::vector<RankRate> AudioReporter::list_offered_rates() const {
   return rates;
 }
 
-DataRate AudioReporter::get_min_pacing_rate() const { return carried_rate_ * kAudioHeaderFactor + kTrunkControlRate; }
+DataRate AudioReporter::get_min_pacing_rate() const { return carried_rate_ * kAudioHeaderFactor + kMinPacingMargin; }
 
 void AudioReporter::set_allowance(Instant now, const AudioAllowance& allowance) {
   allowance_ = allowance;
