@@ -71,3 +71,70 @@ The promise outranks the target. The quicker estimate without the new rule for m
 The second route of a long path preferred to share the region pair, so it covered a crash but not a cut, and whether a
 path needed it assumed a detour of 20 ms. It now uses the real backup's delay, and avoids the region pair if the packet
 has time for that. On 60 generated meshes with uneven regions, missed audio fell from 0.007% to 0.005%.
+
+## Copies and probes on a full link
+
+**Problem.** Behind a bottleneck, a failover's own traffic kept the link full. With three calls, path probes and their replies
+rose from 66 to over 200 a second, because each standby became an ingress for a few reports and probed like any other. A
+crash sent each audio packet up to four times across the same cap. The stress figures below are bad windows on seeds of
+`bench/stress/stress.py`. Congestion control and shedding changed in the same hours, so each row compares one build with and without its change.
+
+| Change | Measured on | Without | With |
+|---|---|---|---|
+| A transit relay no longer takes its own load for that of detoured video | Missed audio, stress seed 112 | 1.67% | 0.87% |
+| The egress's advert of the cut cancels the standby copies | 92 cuts and one-way losses | 2.17% | 1.55% |
+| Probes follow the audio, and backups across a full pair share one a second | Probe payload in `short_queue_lossy_bottleneck` | 150 kbit/s | 70 kbit/s |
+| Probes every 200 ms across a full pair | The same | 70 kbit/s | 40 kbit/s |
+| A replay across a full pair keeps its rank | `crash_behind_bottleneck`, 32 seeds | 2.04% | 1.24% |
+| The packet goes to the standby in place of a copy | Longest gap there | 441 ms | 263 ms |
+| No standby copy across a full pair | Longest gap, fault seed 57970 on 16 seeds | 1,146 ms | 705 ms |
+| No copy on the suspect hop of a full pair | Four thin-link scenarios, 16 seeds | | Within the noise |
+
+The probe budget did not change the audio of the thin-link scenarios measurably either: link state and acknowledgements had just been
+reduced. It is kept for the bound.
+
+| Tried and dropped | Result |
+|---|---|
+| No standby copies from the ingress | Cuts 2.17% to 1.85%, but when both callers' relays die, up to 44% of a scenario's windows were bad. |
+| Standby copies wait a fixed 150 ms, and 30 ms further into their deadline | Cuts 1.55% to 1.17%; 300 crashes and cuts, half with caps, 3.1% to 4.2%. |
+| One detour through the outside standby, which survives a cut and a region's loss alike (commit a8c9360) | Cuts 1.60% to 0.92%, but one got a gap of 1.2 s and another scenario went from 0% to 25%. Delivery over an access link costs about twice a trunk's bytes. |
+| The ingress ranks a caller's resent audio as a copy | `crash_behind_bottleneck` 1.81% to 1.40%; crashes, pauses and black holes of the stress set 0.99% to 1.40%. After a black hole the resent packet is the only one. |
+| Probes wait to share a datagram with media | No measurable gain. |
+
+**What remains.** A replay at the original spacing doubles the audio for the 170 ms that detection took, and a cap under twice the
+audio drops part of it. Holding new packets behind the replay would need only about 1.25 times the audio. It was not built: it spends the
+slack that a second failover needs, and after a cut the first move is usually to a sibling trunk that is dead too.
+
+## Moves onto a path that does not work
+
+| Fault seed | Cause | Change | Result |
+|---|---|---|---|
+| 107893 | Flows left 15% loss for an idle link of 0.1 Mbit/s, which probes pass. | The old path carries the audio during a trial of 600 ms. | 3.6% to 0.9% bad windows on 16 seeds |
+| 108027 | After a partition, flows tried more than ten dead idle paths in turn, although the copy's path was answering. | A path that has not answered since the failure costs more, and is evicted first. | Gap 1,130 ms; now at most 818 ms on 16 seeds |
+| 59251 | A new flow started through a black hole that had been forgotten with its idle egress. | The first audio is copied until a probe is answered. | 237 of 250 packets; now no breach |
+| 205494 | A new flow starts on an idle link that has fallen to 0.1 Mbit/s and shows 2% loss. | None. A trial for new flows on links with 5% loss gained nothing. | 243 of 250 packets |
+
+## A collapse of one relay pair
+
+Seed 204555 showed that a cap on one pair of relays was treated as one on their regions, so flows stayed until the trunk shed their
+audio. A sibling trunk that carries media with no limit and no loss disproves a shared bottleneck. The figures are the worst flow's audio, as the mean
+of 8 seeds, for ten calls between two regions of two relays.
+
+| Cap, queue, delay | Before | Relief to a sibling after 350 ms | **All flows at once, on a clear sibling's evidence** |
+|---|---|---|---|
+| 0.1 Mbit/s, policer, 45 ms | 95.1% | 96.6% | 98.1% |
+| 0.1 Mbit/s, 30 ms, 45 ms | 91.6% | 91.7% | 93.9% |
+| 0.3 Mbit/s, policer, 9 ms (`extra/relay_pair_policer`) | 95.1% | 95.1% | 99.3% |
+| 0.3 Mbit/s, policer, 45 ms | 94.0% | No gain | 98.5% |
+
+The stress set, whose caps are all shared, stayed at 0.4%. In the second row the region pair's shared audio limit reaches the healthy
+trunks before the flows do.
+
+## Severe loss from one estimator
+
+`OverloadDetector` kept its own decayed loss counts for the quick estimate above. `LossEstimator`'s fast average now supplies it. On 34
+lossy stress scenarios the bad windows were 0.99% before and 1.05% after, and `probe_storm` peaked at 1,193 and 1,111 kbit/s before and at 1,129 and
+1,110 after (seeds 1 and 2).
+
+That peak is on a relay with two audio flows out of the lossy region. In a trace, repair made one flow cost 530 to 790 kbit/s on a trunk of 85 ms and the other 310 to 360 on one
+of 26 ms, beside about 250 of the relay's own traffic. Even with both flows on short trunks, the sum would be at the target of 1,000.

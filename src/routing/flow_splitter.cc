@@ -67,7 +67,7 @@ constexpr Duration kConfirmationAge = 2s;
 constexpr Duration kTrialDuration = 600ms;
 constexpr Duration kTrialRetryDelay = 10s;
 
-bool carries_audio_well(const CandidatePath& path) {
+bool can_carry_audio(const CandidatePath& path) {
   return path.is_healthy() && !path.is_shedding_audio() && !path.is_unrepairable() &&
          path.probes.get_queue_start() == kNever;
 }
@@ -187,7 +187,7 @@ void FlowSplitter::finish_trials(Instant now) {
     if (slot.fallback_path == kNoPath) continue;
     CandidatePath& path = paths_[slot.path];
     CandidatePath& fallback = paths_[slot.fallback_path];
-    if (!carries_audio_well(path) && carries_audio_well(fallback)) {
+    if (!can_carry_audio(path) && can_carry_audio(fallback)) {
       path.next_trial_time = now + kTrialRetryDelay;
       slots_.assign_slot(slot, slot.fallback_path);
     } else if (!fallback.is_healthy() || path.probes.get_answered_send_time() >= slot.move_time + kTrialDuration) {
@@ -205,7 +205,7 @@ void FlowSplitter::undo_false_alarms(Instant now) {
     const CandidatePath& path = paths_[slot.evacuated_path];
     if (now - path.failure_start > kFalseAlarmWindow) {
       slot.evacuated_path = kNoPath;
-    } else if (carries_audio_well(path)) {
+    } else if (can_carry_audio(path)) {
       slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
       slot.move_time = kDistantPast;
     }
