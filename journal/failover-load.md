@@ -91,7 +91,8 @@ crash sent each audio packet up to four times across the same cap. The stress fi
 | No copy on the suspect hop of a full pair | Four thin-link scenarios, 16 seeds | | Within the noise |
 
 The probe budget did not change the audio of the thin-link scenarios measurably either: link state and acknowledgements had just been
-reduced. It is kept for the bound.
+reduced. It is kept for the bound. Its first version had one bucket, which the routine probes of nine backups kept empty. A flow
+then waited 0.7 s on a silent path for any backup to be probed (fault seed 305988, a gap of 1.05 s), so failures now have a bucket of their own.
 
 | Tried and dropped | Result |
 |---|---|

@@ -19,9 +19,11 @@ constexpr Duration kQueueComparisonTime = 1200ms;
 // lasting alert would fill the link with probes and so sustain itself.
 constexpr double kExtraProbesPerSecond = 4;
 constexpr double kMaxExtraProbeCount = 24;
-// Bounds all probes of the backups that cross a full region pair, routine ones included.
+// Bounds the routine probes of all backups that cross a full region pair. A second bucket of the same rate is kept for
+// failures, in which flows move only to a path that answers. It holds one probe for each path.
 constexpr double kFullLinkProbesPerSecond = 1;
-constexpr double kMaxFullLinkProbeCount = 6;
+constexpr double kMaxFullLinkProbeCount = 3;
+constexpr double kMaxFailureProbeCount = kMaxPathCount;
 // An interruption makes every standby an ingress for a few reports. Such an ingress gets a third of those budgets.
 constexpr double kTokensWithoutAudio = 3;
 
@@ -47,10 +49,12 @@ bool is_probe_due(Instant now, const CandidatePath& path, const CandidatePaths& 
 
 }  // namespace
 
-bool ProbeScheduler::take_backup_tokens(Instant now, const CandidatePath& path, bool has_audio) {
+bool ProbeScheduler::take_backup_tokens(Instant now, const CandidatePath& path, bool has_audio, bool is_failing) {
   const double token_count = has_audio ? 1 : kTokensWithoutAudio;
   if (path.metrics.crosses_full_region_pair) {
-    return full_link_probe_bucket_.take_tokens(now, token_count, kFullLinkProbesPerSecond, kMaxFullLinkProbeCount);
+    return full_link_probe_bucket_.take_tokens(now, token_count, kFullLinkProbesPerSecond, kMaxFullLinkProbeCount) ||
+           (is_failing &&
+            failure_probe_bucket_.take_tokens(now, token_count, kFullLinkProbesPerSecond, kMaxFailureProbeCount));
   }
   return now - path.probes.get_last_send_time() >= kBackupProbeInterval ||
          extra_probe_bucket_.take_tokens(now, token_count, kExtraProbesPerSecond, kMaxExtraProbeCount);
@@ -68,7 +72,7 @@ ProbedPathList ProbeScheduler::take_due_probes(Instant now, CandidatePaths& cand
   const bool has_audio = candidates.has_path([](const CandidatePath& path) { return path.carries_audio; });
   ProbedPathList probed_paths;
   for (CandidatePath* path : due_paths) {
-    if (!path->carries_audio && !take_backup_tokens(now, *path, has_audio)) continue;
+    if (!path->carries_audio && !take_backup_tokens(now, *path, has_audio, candidates.is_failing())) continue;
     path->probes.record_sent_probe(now);
     probed_paths.push_back(path);
   }

@@ -15,10 +15,11 @@ class ProbeScheduler {
   ProbedPathList take_due_probes(Instant now, CandidatePaths& candidates);
 
  private:
-  bool take_backup_tokens(Instant now, const CandidatePath& path, bool has_audio);
+  bool take_backup_tokens(Instant now, const CandidatePath& path, bool has_audio, bool is_failing);
 
   TokenBucket extra_probe_bucket_;
   TokenBucket full_link_probe_bucket_;
+  TokenBucket failure_probe_bucket_;
 };
 
 }  // namespace wovenline

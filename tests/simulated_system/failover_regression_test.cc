@@ -33,6 +33,8 @@ TEST(FailoverRegression, FlowsTakeAPathThatAnswersAfterAPartition) { expect_no_b
 
 TEST(FailoverRegression, NewFlowDoesNotDependOnAnUntestedTransitRelay) { expect_no_breach(59251); }
 
+TEST(FailoverRegression, BackupsBehindAFullLinkAreProbedAtOnceAfterAFailure) { expect_no_breach(305988); }
+
 TEST(FailoverRegression, SearchDialsASecondHomeRelay) { expect_no_breach(24629); }
 
 TEST(FailoverRegression, CallThatStartsOnABlackHoleSearches) { expect_no_breach(25077); }
