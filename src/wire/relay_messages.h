@@ -12,10 +12,10 @@ enum class TrunkMessageType : uint8_t {
   kRouting,
   // Followed by a byte that is 1 if the sender requests the trunk, then a probe of the mesh clock.
   kHeartbeat,
+  // Followed by an AudioLimitMessage. Type 2 is reserved.
+  kAudioLimit = 3,
   // Followed by a BottleneckMessage.
   kBottleneck,
-  // Followed by an AudioLimitMessage.
-  kAudioLimit,
 };
 
 // Each relay on the route lowers priority_limit to that of its outgoing trunk.
