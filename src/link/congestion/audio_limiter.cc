@@ -248,9 +248,11 @@ void AudioLimiter::learn_path(const AudioSample& period) {
   const double loss = std::min(period.get_loss_fraction(), kMaxPathLoss);
   if (loss < path_loss_fraction_) path_loss_fraction_ += (loss - path_loss_fraction_) * (1 - kPathLossMemory);
   path_delay_ = std::min(path_delay_, period.queue_delay + kProbeDelayTolerance);
+  // A queue that stands may be what drops.
+  if (has_queue(period) && !overload_) path_loss_fraction_ = 0;
   if (!overload_) return;
   const bool has_drained = period.queue_delay + kProbeDelayTolerance < overload_->queue_delay &&
-                           2 * period.queue_delay < overload_->queue_delay;
+                           period.queue_delay < path_delay_ + kMinReportedQueueDelay;
   const bool has_rate_fallen = period.get_delivered_rate() < overload_->get_delivered_rate() * kMaxRemainingRateShare;
   const bool is_loss_unchanged = loss > overload_->get_loss_fraction() * kMinRemainingLossShare;
   if (has_loss(period)) {

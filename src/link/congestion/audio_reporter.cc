@@ -22,7 +22,9 @@ constexpr Duration kAveragingTime = 120ms;
 constexpr Duration kUsualAveragingTime = 1s;  // Longer than a burst takes to be detected.
 constexpr float kMinBytesPerSecond = 200;     // A fortieth of an audio flow; less counts as none.
 // Control messages, and the headers and repair of a few flows in datagrams of one packet each.
-constexpr DataRate kMinPacingMargin = DataRate::from_kbit_s(120);
+constexpr DataRate kMinPacingMargin = DataRate::from_kbit_s(80);
+// Up to this share of the link, a trunk may drain its backlog without overloading it.
+constexpr double kSmallShare = 0.15;
 // A trunk without audio for this long frees its counters.
 constexpr Duration kIdleTime = 1s;
 
@@ -117,7 +119,11 @@ std::vector<RankRate> AudioReporter::list_offered_rates() const {
   return rates;
 }
 
-DataRate AudioReporter::get_min_pacing_rate() const { return carried_rate_ * kAudioHeaderFactor + kMinPacingMargin; }
+// Control messages precede audio, and on a trunk with few flows they can exceed its share.
+DataRate AudioReporter::get_min_pacing_rate(DataRate drain_rate) const {
+  const DataRate max_drain_rate = DataRate::from_kbit_s(allowance_.send_kbit_s) * std::max(kSmallShare - share_, 0.0);
+  return carried_rate_ * kAudioHeaderFactor + kMinPacingMargin + std::min(drain_rate, max_drain_rate);
+}
 
 void AudioReporter::set_allowance(Instant now, const AudioAllowance& allowance) {
   allowance_ = allowance;

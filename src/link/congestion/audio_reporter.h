@@ -37,8 +37,8 @@ class AudioReporter {
   // This trunk's shares of the allowance's rates.
   DataRate get_capacity() const { return DataRate::from_kbit_s(allowance_.capacity_kbit_s) * share_; }
   DataRate get_send_rate() const { return DataRate::from_kbit_s(allowance_.send_kbit_s) * share_; }
-  // A trunk that has just taken over flows has too small a share.
-  DataRate get_min_pacing_rate() const;
+  // A trunk that has just taken over flows has too small a share. drain_rate would empty its backlog in time.
+  DataRate get_min_pacing_rate(DataRate drain_rate) const;
   bool is_probing() const { return is_limited() && allowance_.is_probing; }
 
  private:

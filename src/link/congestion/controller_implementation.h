@@ -83,7 +83,8 @@ class CongestionController::Implementation {
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }
   DataRate get_min_pacing_rate() const {
-    if (reporter_.is_limited()) return reporter_.get_min_pacing_rate();
+    if (reporter_.is_limited())
+      return reporter_.get_min_pacing_rate(DataRate::from_bytes(queued_bytes_, kAudioReportInterval));
     return audio_.get_min_pacing_rate(get_random_loss_fraction(), get_backoff());
   }
 
