@@ -39,7 +39,7 @@ shed beside video stayed, since they exclude the lasting outage.
 
 ## Shedding audio by sums
 
-When audio alone exceeded the link, each trunk waited 1.5 s and then judged by its own share. Bad windows of
+[audio-shedding.md](audio-shedding.md) replaced this design. When audio alone exceeded the link, each trunk waited 1.5 s and then judged by its own share. Bad windows of
 `extra/audio_overload.toml`, seed 1 unless stated; about 52% are unavoidable, since the link holds 60% of the calls:
 
 | Change, cumulative | Bad windows |
