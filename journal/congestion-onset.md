@@ -58,6 +58,8 @@ one point of what it was.
 - **That every backoff should end in a ramp.** After a longer path it cost half a second of video (94% and 91% of video2).
 - **That donors should stop probing whenever another trunk lacks a layer.** Recovery fell from 93% to 87% of frames. The lack now
   counts only after a failed probe.
+- A lower start and slower growth for the probes of idle trunks: the queue drops of `herding_small.toml` were the same on three seeds.
+  Stopping those probes at 5 ms of queue had already taken seed 72 from 25% to 9%.
 - A lower threshold for the collapse (4.5 against 6): no gain.
 - A caller's links share their bottleneck, as trunks do: 12.9% became 22.6% on fault seed 200007.
 - Repair for 17% unverified loss behind a queue: 0.56% to 0 on one set, and 0 to 0.30% on the next.
