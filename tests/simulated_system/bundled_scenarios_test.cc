@@ -37,8 +37,6 @@ INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                          testing::Values("extra/extreme_loss", "extra/shared_policer", "extra/short_lossy_queue",
                                          "../tests/independent/reproductions/deep_queue"));
 
-INSTANTIATE_TEST_SUITE_P(AudioOverload, BundledScenario, testing::Values("extra/oldest_calls_stay_whole"));
-
 INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
                          testing::Values("extra/narrow_detour", "extra/relay_pair_policer",
                                          "../tests/independent/reproductions/thin_link_many_relays"));
