@@ -227,9 +227,9 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     const bool is_untested = path.choice.route.size() > 2 && path.probes.get_answered_send_time() == kDistantPast &&
                              last_failure_time_ == kDistantPast;
     // The relay in front of a hop that sheds audio makes its own copies.
-    const bool needs_copy =
-        !path.is_shedding_audio() && (!path.is_healthy() || is_untested || path.metrics.miss_probability > kCopyMissProbability ||
-                                      path.metrics.max_loss_fraction >= kSevereLossFraction);
+    const bool needs_copy = !path.is_shedding_audio() && (!path.is_healthy() || is_untested ||
+                                                          path.metrics.miss_probability > kCopyMissProbability ||
+                                                          path.metrics.max_loss_fraction >= kSevereLossFraction);
     const bool uses_copy = copy_mode == TwoPathCopyMode::kAdaptive ? needs_copy : copy_mode == TwoPathCopyMode::kAlways;
     const CandidatePath* copy = uses_copy ? choose_copy_path(path) : nullptr;
     PathChoice& choice = path.choice;
