@@ -66,6 +66,9 @@ constexpr Duration kConfirmationAge = 2s;
 // Probes cannot show that a path holds the audio. Under that load, a narrow or lossy link shows within this time.
 constexpr Duration kTrialDuration = 600ms;
 constexpr Duration kTrialRetryDelay = 10s;
+// A trial that meets the same bottleneck overloads it for a round trip, so it is rare.
+constexpr Duration kSiblingTrialInterval = 60s;
+constexpr Duration kMaxSiblingProbeAge = 1s;
 
 bool can_carry_audio(const CandidatePath& path) {
   return path.is_healthy() && !path.is_shedding_audio() && !path.is_unrepairable() &&
@@ -256,7 +259,7 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
   const DataRate rate = sum_rates(slots);
   const auto weights = choose_targets(now, kSpreadTolerance, rate * shed_fraction,
                                       [&](const CandidatePath& target) { return can_relieve(now, path, target); });
-  if (!weights) return;
+  if (!weights) return try_sibling_trunk(now, path);
 
   float extra_cost = kInfiniteCost;
   float target_shed_fraction = 0;
@@ -292,6 +295,20 @@ void FlowSplitter::leave_own_bottleneck(Instant now, CandidatePath& path) {
   if (!weights) return;
   slots_.move_slots(now, slots, *weights);
   start_hold_down(now, path, DataRate());
+}
+
+// Idle trunks give no evidence on whether they share a collapse, so only the audio itself can test them.
+void FlowSplitter::try_sibling_trunk(Instant now, CandidatePath& path) {
+  if (path.metrics.priority_limit >= kEstablishedAudioLimit || now < next_sibling_trial_time_) return;
+  const SlotList slots = slots_.list_slots(path);
+  const auto weights = choose_targets(now, 0, sum_rates(slots), [&](const CandidatePath& target) {
+    return target.is_healthy() && target.metrics.priority_limit == kNoPriorityLimit &&
+           target.probes.get_answered_send_time() >= path.shedding_start - kMaxSiblingProbeAge;
+  });
+  if (!weights) return;
+  slots_.move_slots(now, slots, *weights);
+  start_hold_down(now, path, DataRate());
+  next_sibling_trial_time_ = now + kSiblingTrialInterval;
 }
 
 void FlowSplitter::start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate) {

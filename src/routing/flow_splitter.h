@@ -47,6 +47,7 @@ class FlowSplitter {
   void move_on_trial(Instant now, const CandidatePath& path, const SlotList& slots, const PathWeights& weights);
   void undo_false_alarms(Instant now);
   void leave_own_bottleneck(Instant now, CandidatePath& path);
+  void try_sibling_trunk(Instant now, CandidatePath& path);
   void start_hold_down(Instant now, CandidatePath& path, DataRate carried_rate);
   bool can_relieve(Instant now, const CandidatePath& path, const CandidatePath& target) const;
   void relieve_path(Instant now, CandidatePath& path);
@@ -58,6 +59,7 @@ class FlowSplitter {
   DataRate ingress_rate_;
   bool has_trials_ = false;
   Instant last_evacuation_time_ = kDistantPast;
+  Instant next_sibling_trial_time_ = kDistantPast;
   Instant last_forced_move_time_ = kDistantPast;
 };
 
