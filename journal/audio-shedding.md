@@ -80,3 +80,14 @@ So it is a matter of repair, not of shedding or admission. A packet may wait abo
 the cut's end from its peer, after 40 ms and a probe interval, loses about 2 packets a cut, and a window tolerates 5. Only windows
 with three cuts, about a sixth of all, would be bad; the backlog of 1.3 Mbit drains faster than it expires. Today the repair starts
 after 100 ms and on all four trunks at once, so nearly all 15 packets are lost. That is not fixed.
+
+## Small datagrams under a limit
+
+`extra/oldest_calls_stay_whole.toml` failed on 4 of 4 seeds, with 2,000 datagrams of 240 bytes a second in a standing queue. The batch delay
+was suspected, wrongly. The trunks had switched to audio parity, whose source datagrams hold one packet, although no parity fitted the link.
+
+| Audio parity | Old calls' missed audio in 45 generated overloads | Delivered of what fits | Failing seeds of that scenario | Worst flow of `short_queue_lossy_bottleneck` |
+|---|---|---|---|---|
+| Always | 2.57% | 87.4% | 4 of 4 | Not measured |
+| **Not while original audio is shed** | 2.11% | 91.4% | 0 of 5 | 96.5% |
+| Not under any limit | 2.11% | 91.4% | 0 of 5 | 93.5% |

@@ -131,6 +131,10 @@ of 8 seeds, for ten calls between two regions of two relays.
 The stress set, whose caps are all shared, stayed at 0.4%. In the second row the region pair's shared audio limit reaches the healthy
 trunks before the flows do.
 
+An independent check then capped the only trunk that carried media, so no sibling gave evidence, and flows stayed shed for up to 1.7 s. They now try
+an idle sibling once a minute when established audio is shed. On 8 seeds of that scenario the longest gap fell from 1,326 to 381 ms. Where the
+bottleneck is shared the trial costs a little: the old calls' bad windows in 45 generated overloads rose from 17.9% to 18.5%.
+
 ## Severe loss from one estimator
 
 `OverloadDetector` kept its own decayed loss counts for the quick estimate above. `LossEstimator`'s fast average now supplies it. On 34

@@ -157,8 +157,10 @@ bool LinkSender::is_audio_cheap() const {
   return statistics_.audio_rate > DataRate() && audio_rate < statistics_.send_rate * kMaxCheapAudioShare;
 }
 
+// Parity needs small datagrams, whose headers would displace a fifth of the calls on a link that sheds audio.
 bool LinkSender::prefers_audio_parity() const {
   return is_trunk_ && tuning_.parity_mode == ParityMode::kBlock &&
+         controller_.get_priority_limit() >= kOriginalAudioLimit &&
          (is_trunk_behind_bottleneck() || budget_pacer_.is_active());
 }
 
