@@ -65,7 +65,7 @@ now completes on 3 and on 5 nodes.
 
 ## The sustained p99
 
-It is about 10 ms for 5 s with 100,000 calls, but 34 to 67 ms for 30 s with 1.5 million, at nearly the same p50. A temporary
+It was about 10 ms for 5 s with 100,000 calls, but 34 to 67 ms for 30 s with 1.5 million, at nearly the same p50. A temporary
 patch recorded every request and the wall and CPU time of each step of the leader, and etcd's metrics were read before and
 after. Real processes, 3 nodes, 1.5 million calls, 30 s, one run each, at raised priority beside a load average of 24 to 36.
 
@@ -89,7 +89,29 @@ The requests over 25 ms come in five stalls, with none between them. So it is no
 Both changes are in the product. With the smaller batches a compaction takes 0.6 to 1.0 s instead of 0.12, and keeps up: in 75 s
 with 100,000 calls, the database levelled off after 30 s, between 82 and 104 MB in use. That run's p99 was 28 ms, with slow requests
 spread over the periods in which other programs were busy. etcd 3.4.23, 3.5.16 and 3.5.30 list the flag, and 3.6's source accepts it as
-deprecated. Five nodes were not measured.
+deprecated.
+
+### Before and after, on an idle machine
+
+Real processes on an otherwise idle 32-core VM, `bench/admission/run.sh build --sustained_seconds 30`, 1.5 million calls.
+Old is cbad47d and new is 2ac0301, 43 commits later. Of those, only cb49ea7, which has both changes, touches `src/control`.
+The rows are in the order of the runs, and a cell with two figures has 3 nodes, then 5.
+
+| Run | Sustained p99, ms | Slowest sustained request, ms | Burst, admissions a second | Leader failover, ms | CPU time withheld by the host, s |
+|---|---|---|---|---|---|
+| Old 1 | 45.4; 120.5 | 194; 309 | 51,419; 48,139 | 383; 349 | 256 |
+| New 1 | 11.8; 11.7 | 22; 23 | 51,295; 54,722 | 422; 342 | 74 |
+| Old 2 | 35.4; 68.3 | 176; 207 | 54,880; 44,381 | 405; 367 | 162 |
+| New 2 | 18.9; 12.4 | 37; 22 | 49,074; 50,352 | 446; 405 | 76 |
+| Old 3 | 41.9; 58.4 | 195; 199 | 50,592; 49,925 | 510; 493 | 118 |
+| New 3 | 9.2; 11.9 | 17; 22 | 54,939; 53,049 | 467; 371 | 23 |
+
+No run lost an admission or a release, and no request failed.
+
+- The median p99 fell from 42 to 12 ms on 3 nodes and from 68 to 12 ms on 5. Every old run missed 25 ms and every new run met it.
+- The host withheld more CPU time in every old run than in any new one, for an unknown reason. So these runs may overstate the gain.
+- The burst's median is unchanged on 3 nodes, 51,419 against 51,295. On 5 it rose from 48,139 to 53,049, but neither change aimed at
+  the burst, and the withheld CPU time may explain that. An earlier set of three runs with the stalls ranged from 38,312 to 54,720.
 
 ## The allocator in the burst
 
