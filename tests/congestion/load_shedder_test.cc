@@ -38,6 +38,15 @@ TEST_F(LoadShedderTest, ShedsFromTheTopAndRemembersWhatSendersWithhold) {
   EXPECT_NEAR(shedder_.get_offered_rate(kNoPriorityLimit).to_mbit_s(), 25.6, 1.5);
 }
 
+TEST_F(LoadShedderTest, AdmittedRateExcludesRememberedTraffic) {
+  run_for(2s, std::nullopt);
+  EXPECT_NEAR(shedder_.get_admitted_rate().to_mbit_s(), 25.6, 0.1);
+  run_for(1s, 17);
+  shedder_.update_rates(now_ + 100ms, 0, false, {});
+  EXPECT_EQ(shedder_.get_admitted_rate(), DataRate());
+  EXPECT_GT(shedder_.get_offered_rate(kNoPriorityLimit).to_mbit_s(), 5);
+}
+
 TEST_F(LoadShedderTest, IgnoresSmallChangesOfBudget) {
   run_for(2s, std::nullopt);
   run_for(1s, 17);

@@ -151,7 +151,7 @@ void CongestionController::Implementation::update_limits(Instant now) {
 
 Tolerance CongestionController::Implementation::get_tolerance() const {
   // A trunk without media has no traffic for which others should yield.
-  if (probe_) return get_probe_tolerance(shedder_.get_limit(), is_trunk_ && has_media(), is_policed_);
+  if (probe_) return get_probe_tolerance(shedder_.get_limit(), is_trunk_ && is_sending_media(), is_policed_);
   if (!capacity_) return get_unlimited_tolerance(shedder_.get_marginal_priority());
   // A link that carries all its audio has copies to give up.
   const Priority copy_priority = std::min(shedder_.get_limit(), kOriginalAudioLimit);

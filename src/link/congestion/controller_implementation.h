@@ -79,6 +79,8 @@ class CongestionController::Implementation {
   static constexpr double kProbeGoalHeadroom = 1.4;
 
   bool has_media() const { return shedder_.get_offered_rate(shedder_.get_limit()) >= kMinTestedRate; }
+  // has_media also counts the remembered rates of shed video, which outlast the flows that routing has moved away.
+  bool is_sending_media() const { return has_media() && shedder_.get_admitted_rate() >= kMinTestedRate; }
   const Backoff* get_backoff() const { return backoff_ ? &*backoff_ : nullptr; }
   double get_verified_loss() const { return loss_.get_verified_loss_fraction(); }
   DataRate get_carried_cost() const { return shedder_.get_cost(shedder_.get_limit()); }

@@ -20,8 +20,10 @@ void CongestionController::Implementation::start_probe(Instant now) {
   loss_.restart_run();
   delay_.accept_constant_delay();
   probe_start_queue_delay_ = delay_.get_smoothed_queue_delay();
-  probe_.emplace(now, is_trunk_ ? get_carried_cost() : *capacity_ * kHoldPacingGain, *capacity_,
-                 stall_.get_round_trip_time(), is_policed_ && is_trunk_ ? Pace::kCautious : queue_pace);
+  // Idle trunks may each hold the capacity of their whole shared link, so they start at the probe's minimum rate.
+  const DataRate trunk_rate = is_sending_media() ? get_carried_cost() : DataRate();
+  probe_.emplace(now, is_trunk_ ? trunk_rate : *capacity_ * kHoldPacingGain, *capacity_, stall_.get_round_trip_time(),
+                 is_policed_ && is_trunk_ ? Pace::kCautious : queue_pace);
 }
 
 void CongestionController::Implementation::cancel_probe() {

@@ -57,6 +57,7 @@ void LoadShedder::update_rates(Instant now, double random_loss_fraction, bool is
       offered_load_.get_rate_below(std::min(limit_, kAllAudioLimit)) * kMaxOverheadPerAudioByte +
       offered_load_.get_rate_below(limit_) * kMaxOverheadPerByte;
   overhead_ = std::clamp(overhead_, DataRate(), max_overhead);
+  if (elapsed > 0us) admitted_rate_ = DataRate::from_bytes(admitted_bytes_, elapsed);
   admitted_bytes_ = sent_bytes_ = 0;
   update_time_ = now;
 }

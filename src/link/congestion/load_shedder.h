@@ -29,6 +29,8 @@ class LoadShedder {
   DataRate get_cost(Priority limit) const;
   // Without repair.
   DataRate get_offered_rate(Priority limit) const { return offered_load_.get_rate_below(limit); }
+  // Measured in the last update interval. Unlike get_offered_rate, it includes no remembered traffic.
+  DataRate get_admitted_rate() const { return admitted_rate_; }
   // The smallest budget under which the present limit stays.
   DataRate get_required_budget() const;
 
@@ -48,6 +50,7 @@ class LoadShedder {
   // cost = offered rate * cost_factor_ + overhead_
   double cost_factor_ = 1;
   DataRate overhead_;
+  DataRate admitted_rate_;
 };
 
 }  // namespace wovenline
