@@ -143,3 +143,20 @@ lossy stress scenarios the bad windows were 0.99% before and 1.05% after, and `p
 
 That peak is on a relay with two audio flows out of the lossy region. In a trace, repair made one flow cost 530 to 790 kbit/s on a trunk of 85 ms and the other 310 to 360 on one
 of 26 ms, beside about 250 of the relay's own traffic. Even with both flows on short trunks, the sum would be at the target of 1,000.
+
+## Herds after a collapse
+
+`herding_small` missed its 5% bound on queue drops on 6 of seeds 71 to 82, and its 4 moves on 3. Traces of a copy cut to 9 s showed four causes.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| One ingress put all 150 flows on the shortest detour, which dropped up to 9.5% in second 4. | The move off a collapsed trunk ran before the wide search, with one backup known. | That state triggers the wide search. |
+| The same, on seed 78 | Relief came 98 ms after a false alarm, when only the shortest path had answered. The others cost 150 more. | That cost waits until the answer is due, unless a path with flows is failing. |
+| The abandoned link dropped up to 22% in seconds 5 to 8. | Its trunks counted the remembered rate of shed video as media, so they probed from their full capacity and tolerated a queue. | A probe's start rate and tolerance use the measured rate. |
+| Up to 5 moves | A shared collapse looks like a trunk's own until the siblings' adverts arrive, so siblings were among the targets. | A spread that includes other region pairs uses only those. |
+
+With all four, the full scenario meets every target on seeds 71 to 82, with queue drops of at most 0.8%. The second and fourth changes
+were measured only together. Stress seeds 1 to 150 had 0.54% bad windows before and 0.48% after; two unrelated protocol changes lie between those builds.
+In a copy with 24 calls, the recovered link's capacity estimate was dropped at 28 and 32 s, against 27 and 30 s before.
+
+Delaying the cost of an unanswered path during a failure too was dropped: a second failure then moved flows onto a dead path.

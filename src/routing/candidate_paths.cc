@@ -174,7 +174,12 @@ bool CandidatePaths::update_health(Instant now) {
   }
   const bool has_recent_failure = now - last_failure_time_ <= kFailureDuration;
   for (CandidatePath& path : paths_) {
-    path.is_unconfirmed = has_recent_failure && path.probes.get_answered_send_time() < first_failure_time_;
+    // Only a failure in progress penalizes a path whose answer is not due yet. Otherwise the path with the shortest
+    // round trip would get all flows that move for relief.
+    const bool is_answer_due =
+        now >= first_failure_time_ + from_milliseconds(path.metrics.round_trip_ms) + kAnswerMargin;
+    path.is_unconfirmed = has_recent_failure && (is_answer_due || is_failing()) &&
+                          path.probes.get_answered_send_time() < first_failure_time_;
   }
   return has_new_failure;
 }

@@ -69,6 +69,8 @@ struct CandidatePath {
   bool is_unrepairable() const { return metrics.max_loss_fraction >= kUnrepairableLossFraction; }
   // The path has no video left to shed, and its audio still stands in a long queue.
   bool is_queueing_audio() const;
+  // The bottleneck may belong to one pair of relays, so all flows may leave at once, even for a sibling trunk.
+  bool may_have_own_bottleneck() const { return is_queueing_audio() || metrics.crosses_collapsed_link; }
   // What counts for moving flows onto the path.
   float get_target_cost() const { return metrics.cost + metrics.risk; }
   Duration get_overdue_time(Instant now) const;

@@ -288,11 +288,19 @@ void FlowSplitter::relieve_path(Instant now, CandidatePath& path) {
 // The trunks of a region pair are taken to share a bottleneck, but one may also belong to a single pair of relays.
 void FlowSplitter::leave_own_bottleneck(Instant now, CandidatePath& path) {
   const SlotList slots = slots_.list_slots(path);
-  const auto weights = choose_targets(now, get_spread_tolerance(), sum_rates(slots), [&](const CandidatePath& target) {
+  const auto choose_among = [&](const PathFilter& is_eligible) {
+    return choose_targets(now, get_spread_tolerance(), sum_rates(slots), is_eligible);
+  };
+  auto weights = choose_among([&](const CandidatePath& target) {
     if (!target.is_healthy() || target.is_shedding_audio()) return false;
     return path.metrics.crosses_collapsed_link ? !target.is_unrepairable() : bypasses_queue(target, path);
   });
   if (!weights) return;
+  // A sibling's advert may predate a shared collapse, so a spread that includes other region pairs uses only those.
+  const auto is_disjoint_target = [&](const CandidatePath& target) {
+    return (*weights)[&target - paths_.data()] > 0 && !share_region_pair(target, path);
+  };
+  if (path.metrics.crosses_collapsed_link) weights = choose_among(is_disjoint_target).value_or(*weights);
   slots_.move_slots(now, slots, *weights);
   start_hold_down(now, path, DataRate());
 }
@@ -323,7 +331,7 @@ void FlowSplitter::start_hold_down(Instant now, CandidatePath& path, DataRate ca
 
 void FlowSplitter::relieve_paths(Instant now) {
   for (CandidatePath& path : paths_) {
-    if (path.slot_count > 0 && (path.is_queueing_audio() || path.metrics.crosses_collapsed_link)) {
+    if (path.slot_count > 0 && path.may_have_own_bottleneck()) {
       leave_own_bottleneck(now, path);
     }
     if (path.slot_count == 0 || get_shed_fraction(path) == 0) {

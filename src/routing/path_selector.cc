@@ -66,7 +66,7 @@ struct SentProbe {
 bool is_in_trouble(const Egress& egress) {
   return egress.candidates.is_failing() || egress.candidates.has_path([](const CandidatePath& path) {
     return path.slot_count > 0 && (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
-                                   path.inferior_start != kNever);
+                                   path.may_have_own_bottleneck() || path.inferior_start != kNever);
   });
 }
 

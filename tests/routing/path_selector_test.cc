@@ -17,7 +17,9 @@ constexpr Duration kStep = 20ms;
 // relays 3, 4 and 5. A first hop with a capacity sheds video in proportion to its excess.
 class PathSelectorTest : public testing::Test {
  protected:
-  PathSelectorTest() {
+  PathSelectorTest() { add_links(); }
+
+  void add_links() {
     builder_.add_link(kIngress, kEgress, 35ms);
     for (auto [transit, delay] : {std::pair(3, 20ms), std::pair(4, 26ms), std::pair(5, 33ms)}) {
       builder_.add_link(kIngress, transit, delay);
@@ -67,7 +69,8 @@ class PathSelectorTest : public testing::Test {
     for (const PathProbe& probe : probes) {
       const auto is_black_hole = [&](RelayId relay) { return probe.route.contains(relay); };
       if (std::any_of(black_holes_.begin(), black_holes_.end(), is_black_hole)) continue;
-      answers_.emplace(now_ + probe_round_trip_, PathProbeResult{probe.probe_id, true});
+      const Duration round_trip = probe_round_trip_ + extra_round_trips_[probe.route[1]];
+      answers_.emplace(now_ + round_trip, PathProbeResult{probe.probe_id, true});
     }
   }
 
@@ -91,6 +94,8 @@ class PathSelectorTest : public testing::Test {
   std::array<RelayId, kFlowCount> next_hops_{};
   std::array<RelayId, kFlowCount> video_next_hops_{};
   Duration probe_round_trip_ = 100ms;
+  // By first hop.
+  std::map<RelayId, Duration> extra_round_trips_;
   std::array<int, kFlowCount> move_counts_{};
   std::optional<PathChoice> last_choice_;
   size_t probe_count_ = 0;
@@ -121,6 +126,34 @@ TEST_F(PathSelectorTest, DeadPathIsEvacuatedAtOnceOverAllBackupsAndReturnIsSlow)
   run_for(60s);
   EXPECT_GT(count_flows(kEgress), kFlowCount * 0.6);
   EXPECT_EQ(get_max_move_count(), 2);
+}
+
+TEST_F(PathSelectorTest, FlowsFromACollapsedTrunkAreSpreadOverAllBackups) {
+  // Relay 6 is in the egress's region. Its loss-free trunk makes the collapse look like that of one relay pair.
+  std::vector<RelayContact> contacts = make_contacts({1, 1, 1, 1, 1, 1});
+  contacts[5].region = contacts[kEgress - 1].region;
+  builder_ = TopologyBuilder(contacts);
+  add_links();
+  builder_.add_link(kIngress, 6, 35ms);
+  for (RelayId neighbour : {2, 6}) builder_.get_link(kIngress, neighbour).carries_media = true;
+  run_for(1s);
+  builder_.get_link(kIngress, kEgress).loss_percent = 40;
+  run_for(kStep);
+  for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
+}
+
+TEST_F(PathSelectorTest, MoveSoonAfterAFalseAlarmIsNotLimitedToTheFirstPathThatAnswers) {
+  probe_round_trip_ = 80ms;
+  extra_round_trips_ = {{kEgress, 60ms}, {4, 60ms}, {5, 60ms}};
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(kStep);
+  selector_->set_neighbour_usable(now_, kEgress, true);
+  run_for(4 * kStep);
+  ASSERT_EQ(count_flows(kEgress), kFlowCount);
+  builder_.get_link(kIngress, kEgress).limit_code = 1;
+  run_for(kStep);
+  for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
 }
 
 TEST_F(PathSelectorTest, VideoFollowsAudioGraduallyOntoUntriedPaths) {
