@@ -34,6 +34,44 @@ Costs and limits:
 - At 30% loss a backoff is still due. Accepting the loss of both its samples, not only the last, lowered missed video0 from
   0.67% to 0.43%; 2 of 300 runs still end with a false capacity.
 
+## Severe loss that begins with jitter
+
+Jitter keeps the order of datagrams, so on a busy trunk 40 ms of it is a nearly constant 13 to 30 ms of delay. Together with loss,
+and before repair has raised the send rate, that met the audio limiter's tests for a full queue, and the limiter shed original audio.
+In the 17 traced runs the first false decision was the limiter's in 10, and a trunk's backoff or `BusyPeriod` in the rest.
+
+Changes:
+
+- A deficit needs 35 ms of queue, and an overflow without a deficit needs 70 ms unless a trunk has a capacity.
+- Inelastic delivery needs five samples, and a steady delivered rate.
+- A backoff ignores changes of delay below 44 ms on a path with jitter, while over 20% loss remains.
+
+Simulated. Each cell is missed audio / bad windows, in %. A row of the grid has 32 scenarios with 9 s of loss: independent or in
+bursts of 20 ms, 0 or 40 ms of jitter, 30 or 100 ms of delay, 3 or 30 calls, with or without video. The changes were chosen on these sets.
+
+| Set | Before the audio limiter | With it | With these changes |
+|---|---|---|---|
+| 20 `random` scenarios of `audio_overload.py`, from seed 107 | 0.44 / 5.6 | 1.78 / 8.3 | 0.66 / 4.2 |
+| `extreme_loss.toml` at 45% loss, seeds 1 to 16 | 0.02 / 0.3 | 0.52 / 8.4 | 0.05 / 0.3 |
+| Grid, 15% loss | 0.22 / 3.0 | 0.16 / 1.3 | 0.16 / 1.3 |
+| Grid, 25% | 0.28 / 6.4 | 0.76 / 10.6 | 0.32 / 7.1 |
+| Grid, 35% | 1.09 / 15.7 | 1.15 / 15.9 | 1.04 / 14.7 |
+| Grid, 45% | 1.45 / 19.4 | 6.36 / 30.1 | 2.74 / 25.2 |
+
+Over all 90 scenarios of `audio_overload.py --first-seed 101`, the old calls' bad windows went from 17.0% to 15.3% and their missed
+audio from 2.08% to 2.14%. The latter rose for churn (1.2% to 1.6%) and for a fall with loss (2.1% to 2.8%).
+
+Not adopted:
+
+- `BusyPeriod` requires significantly more than 45% loss for an overflow below 44 ms of delay. The two worst cases of the grid (30 calls
+  with video, 100 ms, jitter) fell from 26% to 3% missed audio at 45% loss, and from 12% to under 3% at 35%. On 150 stress seeds, bad
+  windows rose from 0.54% to 0.55%. It deserves a trial on more seeds.
+- `BusyPeriod` ignores every overflow below 40 ms: the same gain, and 0.025% against 0.019% missed audio in falls with loss.
+- Omitting the first sample from the test of elasticity: a deep policer is then missed, since repair saturates within that sample.
+- Raising the delay thresholds when reordering begins: no result changed, since the emulated jitter does not reorder.
+
+Three calls with 45% loss and 40 ms of jitter can still miss 8 to 10% of their audio, against 2% before the limiter.
+
 ## A stalled host
 
 600 audio calls delivered 8% to 81% while a hypervisor withheld a third of the CPU.

@@ -34,7 +34,8 @@ INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                          testing::Values("extra/churn_behind_bottleneck", "extra/region_without_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
-                         testing::Values("extra/extreme_loss", "extra/oldest_calls_stay_whole", "extra/shared_policer",
+                         testing::Values("extra/extreme_loss", "extra/severe_loss_with_jitter",
+                                         "extra/oldest_calls_stay_whole", "extra/shared_policer",
                                          "extra/short_lossy_queue", "../tests/independent/reproductions/deep_queue"));
 
 INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,

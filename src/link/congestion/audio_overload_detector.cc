@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "link/congestion/delay_monitor.h"
+
 namespace wovenline {
 namespace {
 
@@ -13,14 +15,16 @@ constexpr size_t kMeanSampleCount = 2;
 // Under random loss, delivery follows the send rate with an elasticity of 1, and behind a bottleneck with 0.
 constexpr double kMinSendRatio = 1.3;
 constexpr double kMaxElasticity = 0.3;
-// Above the 40 ms of jitter that a path may have, which on a busy link is a nearly constant delay.
-constexpr Duration kMinGrowingDelay = 44ms;
 constexpr Duration kMinGrowthPerSample = 4ms;
+// The onset of 40 ms of jitter is reported as up to 30 ms of queue, so a deficit with less delay may be random loss.
+constexpr Duration kMinConclusiveDelay = 35ms;
 // A full queue delivers rates within this ratio in this many consecutive samples, and random loss seldom does.
 constexpr double kMaxConstantRatio = 1.12;
 constexpr size_t kSteadySampleCount = 3;
 // The same with the noise of a policer or of thin trunks.
 constexpr double kMaxSteadyRatio = 1.3;
+// Bursts of random loss can hide the elasticity of two means, but seldom keep this many samples steady.
+constexpr size_t kInelasticSampleCount = 6;
 // Of the audio. A higher send rate is repair or failover, which moves calls to a trunk without adding any.
 constexpr double kMinBurstShare = 0.25;
 constexpr double kMaxBurstSendRatio = 2;
@@ -29,11 +33,13 @@ constexpr double kMaxBurstSendRatio = 2;
 constexpr Duration kMinOverflowDelay = 30ms;
 constexpr double kMinOverflowLoss = 0.2;
 constexpr int kMaxOverflowScore = 8;
+// While no trunk has measured a capacity, less delay may be a lossy path that gained 30 ms and 40 ms of jitter.
+constexpr Duration kMinUnconfirmedOverflowDelay = 70ms;
 // With a burst of new audio, this much loss makes a bottleneck likely.
 constexpr double kMinLikelyLoss = 0.35;
 // The less of the audio arrives, the less evidence is needed, since no flow is whole anyway and a probe undoes a wrong
 // decision. These shares suffice: for kMaxSampleCount samples; at a steady rate behind a queue; if only new flows need
-// to yield; and behind any queue. 15% random loss leaves 0.95.
+// to yield; and at any rate behind a queue. 15% random loss leaves 0.95.
 constexpr double kLastingDeliveredShare = 0.9;
 constexpr double kSteadyDeliveredShare = 0.85;
 constexpr double kBurstDeliveredShare = 0.8;
@@ -50,7 +56,8 @@ std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
   const size_t count = samples_.size();
   const AudioSample recent = sum_samples(count - std::min(count, kMeanSampleCount), kMeanSampleCount);
-  const bool is_overflow = sample.queue_delay >= kMinOverflowDelay && recent.get_loss_fraction() > kMinOverflowLoss &&
+  const Duration min_overflow_delay = report.capacity_kbit_s > 0 ? kMinOverflowDelay : kMinUnconfirmedOverflowDelay;
+  const bool is_overflow = sample.queue_delay >= min_overflow_delay && recent.get_loss_fraction() > kMinOverflowLoss &&
                            recent.delivered_bytes < recent.audio_bytes * kNearlyFullFactor;
   overflow_score_ = is_overflow ? overflow_score_ + 1 : std::max(overflow_score_ - 1, 0);
   if (overflow_score_ >= kMaxOverflowScore) {
@@ -75,7 +82,8 @@ std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample
   }
   if (count < kSteadySampleCount) return std::nullopt;
   const double delivery_ratio = get_delivery_ratio(kSteadySampleCount);
-  if ((sample.is_congested || (has_queue && delivered_share < kSteadyDeliveredShare)) &&
+  const bool has_conclusive_queue = sample.queue_delay >= kMinConclusiveDelay;
+  if ((sample.is_congested || (has_conclusive_queue && delivered_share < kSteadyDeliveredShare)) &&
       delivery_ratio < kMaxConstantRatio) {
     return Overload{recent, true};
   }
@@ -83,7 +91,7 @@ std::optional<AudioOverloadDetector::Overload> AudioOverloadDetector::add_sample
   const bool is_lasting =
       count == kMaxSampleCount && report.capacity_kbit_s > 0 && delivered_share < kLastingDeliveredShare;
   const bool is_overloaded = sample.is_congested || is_queue_growing() ||
-                             (has_queue && delivered_share < kQueuedDeliveredShare) ||
+                             (has_conclusive_queue && delivered_share < kQueuedDeliveredShare) ||
                              (recent.get_audio_rate() > kMinTrialRate && (is_delivery_inelastic() || is_lasting));
   if (!is_overloaded) return std::nullopt;
   // The first sample may precede the overload in part.
@@ -100,6 +108,10 @@ AudioSample AudioOverloadDetector::sum_samples(size_t first_index, size_t count)
 
 // Retransmissions raise the send rate, and a backoff from video lowers it.
 bool AudioOverloadDetector::is_delivery_inelastic() const {
+  // The first sample may precede the overload in part, so the others must be steady.
+  const size_t count = samples_.size() - 1;
+  if (count < kMinSampleCount || get_delivery_ratio(std::min(count, kInelasticSampleCount)) > kMaxSteadyRatio)
+    return false;
   const AudioSample recent = sum_samples(samples_.size() - kMeanSampleCount, kMeanSampleCount);
   const AudioSample earlier = sum_samples(0, std::min(samples_.size() / 2, kMinSampleCount));
   const double send_change = std::abs(std::log(recent.get_send_rate() / earlier.get_send_rate()));
@@ -119,7 +131,7 @@ bool AudioOverloadDetector::is_queue_growing() const {
   const auto stops_growing = [](const AudioSample& earlier, const AudioSample& later) {
     return later.queue_delay < earlier.queue_delay + kMinGrowthPerSample;
   };
-  return samples_.back().queue_delay > kMinGrowingDelay &&
+  return samples_.back().queue_delay > kMaxJitterDelay &&
          std::adjacent_find(samples_.end() - kMinSampleCount, samples_.end(), stops_growing) == samples_.end();
 }
 

@@ -23,6 +23,9 @@ constexpr Duration kMaxTestDuration = 400ms;
 // Delay changes by 15% of the test's duration, which must stand out from jitter.
 constexpr int kTestDurationPerNoise = 10;
 constexpr Duration kMinDelayChange = 5ms;
+// With this much measured jitter and remaining loss, changes of delay below kMaxJitterDelay confirm no bottleneck.
+constexpr Duration kMinJitterMargin = 2ms;
+constexpr double kMinJitterLoss = 0.2;  // Above the 15% of random loss that may accompany a bottleneck.
 
 // If this much delay is a queue, sending at the usual rate for another round trip makes audio late.
 constexpr Duration kLongQueueDelay = 70ms;
@@ -231,6 +234,12 @@ bool Backoff::has_drained() const {
   return has_seen_queue_ && !delay_.is_elevated() && delay_.get_smoothed_queue_delay() < peak_delay_ / 4;
 }
 
+// The delay that jitter adds also changes with the rate, but a queue that shrinks stops dropping datagrams.
+bool Backoff::is_lossy_jitter_likely() const {
+  return !is_confirmed_ && peak_delay_ < kMaxJitterDelay && delay_.get_jitter_margin() > kMinJitterMargin &&
+         residual_span_.get_loss_fraction() > kMinJitterLoss;
+}
+
 bool Backoff::has_confirming_bias() const {
   return size_bias_.get_score() >
          (has_seen_queue_ || context_.expects_bottleneck ? kConfirmingScore : kUnsupportedScore);
@@ -270,10 +279,12 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
 
   const Duration queue_delay = delay_.get_smoothed_queue_delay();
   const Duration min_delay_change = kMinDelayChange + delay_.get_noise_margin();
+  const bool is_jitter = !has_loss_fallen && is_lossy_jitter_likely();
   // Delay also stops being elevated when the jitter estimate catches up, which is no fall.
-  const bool has_delay_fallen = has_seen_queue_ && (queue_delay < response_queue_delay_ - min_delay_change ||
-                                                    (!has_queue && queue_delay < response_queue_delay_ / 2));
-  const bool has_delay_risen = has_queue && queue_delay > response_queue_delay_ + min_delay_change;
+  const bool has_delay_fallen = !is_jitter && has_seen_queue_ &&
+                                (queue_delay < response_queue_delay_ - min_delay_change ||
+                                 (!has_queue && queue_delay < response_queue_delay_ / 2));
+  const bool has_delay_risen = !is_jitter && has_queue && queue_delay > response_queue_delay_ + min_delay_change;
 
   // Moderate loss that fell may have been a burst, and severe loss one of recurring outages.
   const bool is_fall_conclusive =
@@ -282,7 +293,7 @@ Backoff::Outcome Backoff::evaluate_test(Instant now, DataRate audio_rate) {
   is_confirmed_ =
       is_confirmed_ || has_size_bias || has_delay_fallen || has_delay_risen || (has_loss_fallen && is_fall_conclusive);
   // A pause can drain the queue before the first test, and leave random loss.
-  if (has_drained() && (has_lossy_queue_ || has_loss)) is_confirmed_ = true;
+  if (!is_jitter && has_drained() && (has_lossy_queue_ || has_loss)) is_confirmed_ = true;
   if (!has_queue && !has_loss) {
     is_confirmed_ = is_probable();
     return had_loss || is_confirmed_ ? Outcome::kRelieved : Outcome::kTransient;

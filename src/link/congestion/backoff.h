@@ -79,6 +79,7 @@ class Backoff {
   bool is_independent(Instant now) const;
   void check_lossy_queue(const DeliverySpan& span);
   bool has_drained() const;
+  bool is_lossy_jitter_likely() const;
   bool has_confirming_bias() const;
   bool has_excess_loss(const DeliverySpan& span) const;
 

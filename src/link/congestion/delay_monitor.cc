@@ -12,8 +12,6 @@ constexpr Duration kMinSignalDuration = 25ms;
 constexpr uint32_t kMinSignalSampleCount = 2;
 // More than the usual 50 ms of buffer, so the queue is a long one.
 constexpr Duration kHighDelay = 55ms;
-// Above the 40 ms of jitter that a path may have, which on a busy link is a nearly constant delay.
-constexpr Duration kMaxJitterDelay = 44ms;
 // Changes of delay, beyond jitter, that show a queue draining and growing.
 constexpr Duration kMinFall = 5ms;
 constexpr Duration kMinGrowth = 25ms;

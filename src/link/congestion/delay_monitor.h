@@ -6,6 +6,9 @@
 
 namespace wovenline {
 
+// Above the 40 ms of jitter that a path may have, which on a busy link is a nearly constant delay.
+inline constexpr Duration kMaxJitterDelay = 44ms;
+
 // When one-way delay above the base counts as a queue.
 struct DelayTolerance {
   // Raised by the measured jitter.
