@@ -72,6 +72,10 @@ Not adopted:
 
 Three calls with 45% loss and 40 ms of jitter can still miss 8 to 10% of their audio, against 2% before the limiter.
 
+After merging the cautious probes of trunks whose flows have moved, and the spreading of those flows, the first two rows measured
+0.80 / 5.4 and 0.21 / 2.2, and the grid stayed within 0.3. `extreme_loss.toml` then fails on seed 9 of 1 to 16, which was not traced.
+`severe_loss_with_jitter.toml` fails on seed 13.
+
 ## A stalled host
 
 600 audio calls delivered 8% to 81% while a hypervisor withheld a third of the CPU.
