@@ -61,11 +61,12 @@ bursts of 20 ms, 0 or 40 ms of jitter, 30 or 100 ms of delay, 3 or 30 calls, wit
 Over all 90 scenarios of `audio_overload.py --first-seed 101`, the old calls' bad windows went from 17.0% to 15.3% and their missed
 audio from 2.08% to 2.14%. The latter rose for churn (1.2% to 1.6%) and for a fall with loss (2.1% to 2.8%).
 
+`BusyPeriod` also requires significantly more than 45% loss for an overflow below 44 ms of delay. With 30 video calls, 100 ms, jitter and 45% loss,
+missed audio fell from 9.0% to 2.8% on 4 seeds; at 35% it stayed at 1.7%. Bad windows went from 0.54% to 0.55% on stress seeds 1 to 150, and from
+0.28% to 0.24% on seeds 151 to 450.
+
 Not adopted:
 
-- `BusyPeriod` requires significantly more than 45% loss for an overflow below 44 ms of delay. The two worst cases of the grid (30 calls
-  with video, 100 ms, jitter) fell from 26% to 3% missed audio at 45% loss, and from 12% to under 3% at 35%. On 150 stress seeds, bad
-  windows rose from 0.54% to 0.55%. It deserves a trial on more seeds.
 - `BusyPeriod` ignores every overflow below 40 ms: the same gain, and 0.025% against 0.019% missed audio in falls with loss.
 - Omitting the first sample from the test of elasticity: a deep policer is then missed, since repair saturates within that sample.
 - Raising the delay thresholds when reordering begins: no result changed, since the emulated jitter does not reorder.

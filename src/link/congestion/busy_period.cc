@@ -11,6 +11,8 @@ constexpr Duration kMinGrowth = 40ms;
 // An overflow has significantly more loss than a lossy path, and is reported by more acknowledgements than an outage.
 constexpr int kMinLossyFeedbackCount = 3;
 constexpr Duration kMinOverflowDuration = 40ms;  // Longer than a video frame.
+// A delay that jitter can explain is no evidence, so the loss alone must exceed what repair is sized for.
+constexpr double kMaxLossWithJitter = 0.45;
 
 Duration get_growth(const DeliverySpan& span) { return span.arrival_duration - span.send_duration; }
 
@@ -24,7 +26,7 @@ void BusyPeriod::add_sample(const DeliverySpan& span, const DelayMonitor& delay)
     return;
   }
   is_overflowing_ = false;
-  if (delay.is_elevated()) track_overflow(span);
+  if (delay.is_elevated()) track_overflow(span, delay.get_queue_delay());
   track_growth(span, delay);
 }
 
@@ -45,16 +47,17 @@ void BusyPeriod::track_growth(const DeliverySpan& span, const DelayMonitor& dela
   if (growth < max_growth_ / 2 - kQueueOnsetDelay) *this = {};
 }
 
-void BusyPeriod::track_overflow(const DeliverySpan& span) {
+void BusyPeriod::track_overflow(const DeliverySpan& span, Duration queue_delay) {
   overflow_span_ += span;
   lossy_feedback_count_ += span.lost_count > 0 ? 1 : 0;
   if (overflow_span_.lost_bytes < overflow_span_.get_byte_count() * kSevereLoss) {
     overflow_span_ = {};
     lossy_feedback_count_ = 0;
   }
-  is_overflowing_ = span.lost_count > 0 && lossy_feedback_count_ >= kMinLossyFeedbackCount &&
-                    overflow_span_.arrival_duration >= kMinOverflowDuration &&
-                    overflow_span_.has_more_loss_than(kMaxRandomLoss);
+  is_overflowing_ =
+      span.lost_count > 0 && lossy_feedback_count_ >= kMinLossyFeedbackCount &&
+      overflow_span_.arrival_duration >= kMinOverflowDuration &&
+      overflow_span_.has_more_loss_than(queue_delay < kMaxJitterDelay ? kMaxLossWithJitter : kMaxRandomLoss);
 }
 
 }  // namespace wovenline

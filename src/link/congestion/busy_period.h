@@ -17,7 +17,7 @@ class BusyPeriod {
 
  private:
   void track_growth(const DeliverySpan& span, const DelayMonitor& delay);
-  void track_overflow(const DeliverySpan& span);
+  void track_overflow(const DeliverySpan& span, Duration queue_delay);
 
   bool is_growing_ = false;
   bool is_overflowing_ = false;
