@@ -235,6 +235,40 @@ the controller for a round trip. Simulated, 12 seeds:
 The first version counted every packet up to the largest delivered one as small. A real fall under 10% loss then never took
 effect on some trunks (5% of video0 missed), since sizes just above the new MTU had been delivered before it.
 
+## The backlog after a short cut
+
+Two regions of two relays, 60 audio calls (4.2 Mbit/s), a 9.2 Mbit/s policer and four cuts of 300 ms. After the first
+cut, one trunk sent 160 Mbit/s. The outage's own losses were already kept out of the estimate. The traces showed another
+chain:
+
+1. The idle trunks that took the detour became suspect too, and each handover multiplied the duplicates: one trunk
+   received 1,366 in 40 ms, and held 260 KB when the cut ended.
+2. The first acknowledgement ended the stall, and with it all pacing. The backlog left at once, and the policer dropped
+   most of it.
+3. That loss was real, so retransmissions got up to six copies each, which the policer dropped too.
+
+`OutageRecovery` now bounds a trunk for 400 ms after its suspicion. Seeds 1 to 12:
+
+| Variant | Missed audio, % | Worst flow on time, % | Longest gap, mean and maximum, ms | Runs that refuse a call |
+|---|---|---|---|---|
+| Before | 4.59 | 70.0 | 1,411; 3,359 | 2 |
+| Bounded rate, oldest first, no copies or padding, stored duplicates released | 3.64 | 81.6 | 747; 2,803 | 1 |
+| Also no new duplicates or repeats, and their queue entries removed | 3.26 | 84.5 | 512; 567 | 0 |
+| Also at most one copy in the first 600 ms of media on a clean link | 3.18 | 85.9 | 517; 619 | 0 |
+| The same, and recovery on access links whose first media was lost | 3.34 | 85.0 | 535; 767 | 0 |
+| **The third row, except on trunks with 6% random loss or more** | 3.36 | 84.0 | 505; 567 | 0 |
+
+Without that exception, stress seeds 1 to 150 missed 0.044% of audio, against 0.040% before and 0.036% with it.
+
+The fourth and fifth rows are within the noise and could harm a failover onto a lossy link, so they are not kept. On seeds 1 to 4,
+gains of 1.3, 1.6 and 2 missed 3.76%, 3.23% and 3.19%, and originals first missed 3.93%. Without the exemption for
+recurring outages, four bursty hops delivered 99.18% of video2, below the 99.25% that their test expects.
+
+Bad windows hardly changed (44.3% to 43.9%). Two causes remain. A trunk resends only when a probe is answered, 80 to
+100 ms after the cut ends; a datagram from the peer would show the end 40 ms sooner. And the access links to standbys in
+the other region cross the same policer: in the 250 ms after the cut, the copies of those from relays and of those from
+callers each peaked at 12 to 13 Mbit/s.
+
 ## What remains
 
 - Outages of 40 ms that cover 15% of four hops miss about 1.5% of audio. A sender that always had a copy in flight would

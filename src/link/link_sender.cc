@@ -26,6 +26,8 @@ constexpr DataRate kMinBudgetRate = DataRate::from_kbit_s(1);
 constexpr Duration kPacingQuantum = 1ms;
 // Repair covers this much loss beyond what the congestion controller has accepted as random. More is likely overload.
 constexpr double kMaxUnverifiedLoss = 0.17;
+// From about this loss on, audio gets copies even with rounds to spare.
+constexpr double kMinLastingLoss = 0.06;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr uint32_t kMaxOutageRepeatCount = 12;
 // A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
@@ -55,7 +57,7 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, Ack
       last_activity_time_(now),
       rate_interval_start_(now) {
   detector_.set_retransmits_media(tuning_.uses_retransmission && is_repairable());
-  update_repair_conditions();
+  update_repair_conditions(now);
 }
 
 bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
@@ -67,7 +69,8 @@ bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const Messa
     const auto ip_size =
         static_cast<size_t>((static_cast<double>(size) + kMaxChunkHeaderSize / 2.0) * (1 + kHeaderShare));
     if (*options.priority < kNoPriorityLimit) controller_.record_offered_message(now, *options.priority, ip_size);
-    if (*options.priority >= queue_.get_priority_limit()) {
+    if (*options.priority >= queue_.get_priority_limit() ||
+        (is_duplicate_audio(*options.priority) && recovery_.is_active(now))) {
       ++statistics_.shed_messages;
       return false;
     }
@@ -76,6 +79,7 @@ bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const Messa
     ++statistics_.shed_messages;
     return false;
   }
+  if (is_trunk_ && !is_duplicate_audio(options.priority.value_or(0))) recovery_.record_offered_bytes(now, size);
   if (options.deferrable || (!options.priority && can_wait_for_audio(now))) {
     flush_time_ =
         std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
@@ -124,6 +128,10 @@ void LinkSender::process_ack(Instant now, const AckFrame& frame) {
   record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
   const bool is_progress = detector_.process_ack(now, frame, liveness_.is_suspect());
+  if (is_progress && is_trunk_ && liveness_.is_suspect() && !has_lasting_loss()) {
+    recovery_.start_recovery(now);
+    queue_.discard_duplicate_audio();
+  }
   if (detects_outage_losses()) detector_.detect_outage_losses(now, frame);
   apply_feedback(now);
   if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
@@ -138,6 +146,11 @@ void LinkSender::process_ack(Instant now, const AckFrame& frame) {
   }
 }
 
+// Such loss raises suspicion without a failure, and its repair needs copies and duplicates.
+bool LinkSender::has_lasting_loss() const {
+  return controller_.get_random_loss_fraction() >= kMinLastingLoss || (policy_.expects_outages() && is_audio_cheap());
+}
+
 // Behind a bottleneck, a silence can be the time that other traffic takes.
 bool LinkSender::detects_outage_losses() const { return policy_.expects_outages() && !controller_.get_capacity(); }
 
@@ -147,7 +160,7 @@ void LinkSender::apply_feedback(Instant now) {
   statistics_.lost_datagrams += feedback->lost_datagrams;
   if (feedback->delivered_datagrams + feedback->lost_datagrams > 0) controller_.record_feedback(now, *feedback);
   queue_.set_priority_limit(controller_.get_priority_limit());
-  update_repair_conditions();
+  update_repair_conditions(now);
 }
 
 // A link may be taking over the audio of a failed one, with an unknown capacity, so the running interval counts too.
@@ -164,7 +177,7 @@ bool LinkSender::prefers_audio_parity() const {
          (is_trunk_behind_bottleneck() || budget_pacer_.is_active());
 }
 
-void LinkSender::update_repair_conditions() {
+void LinkSender::update_repair_conditions(Instant now) {
   const LossEstimator& loss = detector_.get_loss();
   const RoundTripEstimator& round_trip = detector_.get_round_trip();
   // A loss is reported once its outage has ended, or else once an outage of the reverse direction has, if there is one.
@@ -189,6 +202,7 @@ void LinkSender::update_repair_conditions() {
     }
   }
   conditions.allows_control_copies = !is_trunk_behind_bottleneck();
+  conditions.allows_copies = !recovery_.is_active(now);
   policy_.set_conditions(conditions);
 }
 
@@ -197,7 +211,7 @@ void LinkSender::set_path(Instant now, const NetworkPath& path) {
   detector_.set_retransmits_media(tuning_.uses_retransmission && is_repairable());
   detector_.get_path_mtu().restart_search(now);
   liveness_.reset_backoff(now);
-  update_repair_conditions();
+  update_repair_conditions(now);
 }
 
 Instant LinkSender::get_next_timeout() const {
@@ -256,12 +270,14 @@ void LinkSender::update_pacing(Instant now) {
   if (is_trunk_) batch_delay_ = std::max(tuning_.trunk_batch_delay, controller_.get_min_batch_delay());
   // A stall is paced as a collapse of capacity, unless an outage explains it. Video waits either way.
   const bool is_in_outage = controller_.is_stalled() && !controller_.get_capacity() && is_outage_likely();
-  pacer_.set_rate(now, is_in_outage ? DataRate() : controller_.get_audio_pacing_rate().value_or(DataRate()),
-                  controller_.is_policed());
+  const DataRate audio_rate = is_in_outage ? DataRate() : controller_.get_audio_pacing_rate().value_or(DataRate());
+  pacer_.set_rate(now, recovery_.limit_rate(now, audio_rate), controller_.is_policed());
+  queue_.set_sends_oldest_first(recovery_.is_active(now));
   const std::optional<DataRate> budget = is_in_outage ? std::nullopt : controller_.get_pacing_rate();
   budget_pacer_.set_rate(now, budget ? std::max(*budget, kMinBudgetRate) : DataRate());
   budget_pacer_.limit_debt(2 * PathMtu::kMaxPacketSize + budget_pacer_.get_rate().get_bytes_in(kMaxBudgetDebt));
-  probe_pacer_.set_rate(now, liveness_.is_suspect() ? DataRate() : controller_.get_probe_rate());
+  const bool allows_padding = !liveness_.is_suspect() && !recovery_.is_active(now);
+  probe_pacer_.set_rate(now, allows_padding ? controller_.get_probe_rate() : DataRate());
 }
 
 void LinkSender::update_rates(Instant now) {
@@ -291,7 +307,8 @@ void LinkSender::run_probe_timers(Instant now) {
   if (liveness_.get_timeout_count() > timeout_count && is_repairable() && tuning_.uses_retransmission) {
     // Long outages are too rare to keep the loss estimate up, so an earlier one suffices unless the link is full.
     const bool is_outage = is_outage_likely() || (is_outage_possible() && !controller_.get_capacity());
-    if (is_outage || timeout_count == 0) detector_.repeat_overdue_fragments(now, is_outage);
+    if ((is_outage || timeout_count == 0) && !recovery_.is_active(now))
+      detector_.repeat_overdue_fragments(now, is_outage);
   }
   if (now >= tail_probe_time_) {
     if (!(is_policed_audio_link() && can_wait_for_audio(now)) && budget_pacer_.get_ready_time() <= now)

@@ -5,6 +5,7 @@
 #include "link/datagram_cipher.h"
 #include "link/liveness_monitor.h"
 #include "link/loss_detector.h"
+#include "link/outage_recovery.h"
 #include "link/pacer.h"
 #include "link/parity_encoder.h"
 
@@ -67,7 +68,8 @@ class LinkSender {
   void apply_feedback(Instant now);
   bool is_audio_cheap() const;
   bool prefers_audio_parity() const;
-  void update_repair_conditions();
+  void update_repair_conditions(Instant now);
+  bool has_lasting_loss() const;
   bool detects_outage_losses() const;
   bool is_outage_possible() const;
   bool is_outage_likely() const;
@@ -111,6 +113,7 @@ class LinkSender {
   LossDetector detector_;
   LivenessMonitor liveness_;
   CongestionController controller_;
+  OutageRecovery recovery_;
   Pacer pacer_;
   // Runs at the pacing rate, which audio may exceed. Other traffic waits for both pacers.
   Pacer budget_pacer_;

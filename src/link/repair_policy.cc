@@ -136,7 +136,7 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
     }
   }
   const bool is_blind = is_video(traffic_class) && !is_retransmission && conditions_.loss_fraction < kMinVideoCopyLoss;
-  if (!uses_copies_ || choice.copy_count == 0 || is_blind) return plan;
+  if (!uses_copies_ || !conditions_.allows_copies || choice.copy_count == 0 || is_blind) return plan;
 
   // The copies reveal a loss as well.
   plan.needs_tail_probe = false;

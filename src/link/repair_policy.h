@@ -26,6 +26,8 @@ struct RepairConditions {
   double audio_parity_loss_fraction = 0;
   // False behind a trunk's bottleneck, where the copies of probes and updates would displace audio.
   bool allows_control_copies = true;
+  // False while a trunk sends the backlog of an outage, which leaves no room for copies.
+  bool allows_copies = true;
 
   // Shorter bursts are within the noise of the estimate under independent loss.
   bool needs_interleaving() const { return burst_duration > 2ms; }

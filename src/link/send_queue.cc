@@ -75,10 +75,29 @@ void SendQueue::release_message(Message& message) {
   message.bytes.reset();
 }
 
+void SendQueue::discard_duplicate_audio() {
+  for (uint64_t index = messages_.get_begin_index(); index < messages_.get_end_index(); ++index) {
+    if (is_duplicate_audio(messages_[index].priority)) release_message(messages_[index]);
+  }
+  // The congestion controller would take their queue entries for a backlog, and raise the rate to drain it.
+  for (size_t queue_index = 0; queue_index < kQueueCount; ++queue_index) {
+    for (size_t count = queues_[queue_index].size(); count > 0; --count) {
+      if (const QueueEntry entry = queues_[queue_index].front(); find_message(entry.id) != nullptr) {
+        queues_[queue_index].push_back(entry);
+        queued_bytes_ += entry.size;
+      }
+      pop_entry(queue_index);
+    }
+  }
+}
+
 // While audio is shed, what remains fits the link, so a backlog is served oldest first and nothing expires in it.
 size_t SendQueue::choose_queue(QueueMask queues) const {
   const size_t index = std::countr_zero(queues);
-  const bool prefers_retransmission = priority_limit_ < kOriginalAudioLimit && index == kTransmissionKindCount;
+  const bool is_established_audio = index == kTransmissionKindCount;
+  const bool prefers_retransmission = sends_oldest_first_
+                                          ? is_established_audio || index == 2 * kTransmissionKindCount
+                                          : is_established_audio && priority_limit_ < kOriginalAudioLimit;
   return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
 }
 

@@ -36,6 +36,10 @@ inline constexpr QueueMask kControlAndAudioQueues = (1 << 3 * kTransmissionKindC
 // Those without the copies of audio.
 inline constexpr QueueMask kEssentialQueues = kControlAndAudioQueues >> 1;
 
+constexpr bool is_duplicate_audio(Priority priority) {
+  return priority >= kOriginalAudioLimit && priority < kAllAudioLimit;
+}
+
 // The transmission at the head of a queue.
 struct Transmission {
   QueueMask queue;
@@ -57,6 +61,10 @@ class SendQueue {
   // Media at or above the limit is dropped when it reaches the head of its queue.
   void set_priority_limit(Priority limit) { priority_limit_ = limit; }
   Priority get_priority_limit() const { return priority_limit_; }
+  // Whether retransmissions of audio precede its originals.
+  void set_sends_oldest_first(bool value) { sends_oldest_first_ = value; }
+  // Releases the stored messages that duplicate audio of another path.
+  void discard_duplicate_audio();
 
   // The first transmission in queues that is still useful. It stays valid until the next non-const call.
   std::optional<Transmission> peek_transmission(Instant now, QueueMask queues);
@@ -140,6 +148,7 @@ class SendQueue {
   size_t queued_bytes_ = 0;
   uint32_t next_message_number_;
   Priority priority_limit_ = kNoPriorityLimit;
+  bool sends_oldest_first_ = false;
   QueueMask occupied_queues_ = 0;
   // A heap with the earliest due copy first.
   std::vector<ScheduledCopy> copies_;

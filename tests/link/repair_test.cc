@@ -216,6 +216,27 @@ TEST(LinkRepair, SevenMegabitsIntoFiveProvokeNoRepairStorm) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kAudio), 98);
 }
 
+TEST(LinkRepair, TrunkSendsTheBacklogOfAnOutageOnceAtABoundedRate) {
+  constexpr Duration kInterval = 100ms;
+  LinkChain chain(make_single_hop("delay_ms = 20"));
+  const auto measure_sent_bytes = [&] {
+    const uint64_t start_bytes = chain.get_link().get_statistics().sent_bytes;
+    chain.run_for(kInterval);
+    return chain.get_link().get_statistics().sent_bytes - start_bytes;
+  };
+  chain.add_flows(30, {}, kForward);
+  chain.run_for(2s);
+  const uint64_t usual_bytes = measure_sent_bytes();
+  const Duration cut_time = chain.get_time();
+  chain.set_conditions("loss_percent = 100");
+  chain.run_for(250ms);
+  ASSERT_TRUE(chain.get_link().is_suspect());
+  chain.set_conditions("loss_percent = 0");
+  for (int index = 0; index < 8; ++index) EXPECT_LT(measure_sent_bytes(), 2 * usual_bytes) << "interval " << index;
+  run_and_drain(chain, 500ms);
+  EXPECT_EQ(get_on_time_percent(chain, Layer::kAudio, cut_time), 100);
+}
+
 TEST(LinkRepair, TlsPathRepairsOnlyControlMessages) {
   LinkChainConfig config = make_single_hop("delay_ms = 10\nloss_percent = 10", LinkKind::kAccess);
   config.transport = Transport::kTls;
