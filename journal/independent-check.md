@@ -1,9 +1,39 @@
 # Independent checks of the promises
 
-The lab's load generator and checker were written together with the product, so they can share its blind spots. Two
+The lab's load generator and checker were written together with the product, so they can share its blind spots. Three
 model-written checks were therefore made from the design, the manual and the public header, without reading the protocol
-code or the lab's checker. The first is `tests/independent/`. The second has its own client, checker and scenarios, and is
+code or the lab's checker. The first is `tests/independent/`. The others have their own clients, checkers and scenarios, and are
 not in the repository. The scenario files named here are in `tests/independent/reproductions/`, for `wovenline simulate`.
+
+## Verdict on `33bbad7`
+
+The third check: 44 scenarios on real processes, one valid run each, with at most 15 calls. Forty pass. Its checker detected each of 14 doctored records.
+
+| Promise | Verdict | Measured |
+|---|---|---|
+| 1 | Held | None in 2.9 million packets. The oldest was 367 ms. |
+| 2 | Held | At most 6 relays, by each packet's header. |
+| 3 | Held | 1,046 flows. The longest gap with an alternate path was 479 ms. |
+| 4, audio | **Broken** in two ways | 48 of 2,084 windows under a cap or loss were below 98%, all from B1 and B2. The worst other one had 98.8%. |
+| 4, layer order | Held | No inversion in 23,217 flow-seconds. |
+| 5 | Held | 4,450 calls, none lost. Both callers were told in each of 446 starved windows. |
+
+| | Fault | When found, `fd6ea9d` | On `33bbad7` |
+|---|---|---|---|
+| B1 | A cap below the audio rate ends (`cap_lifted_after_overload.toml`) | Audio stayed shed for 1.0 to 3.0 s more. | **Open.** 1.1 to 1.3 s, and 1.3 to 2.8 s in a variant that was withheld until then. In one run video0 returned 4 s later than before. |
+| B2 | One relay pair is capped below its audio (`single_trunk_cap.toml`) | Gaps of 1.3 to 1.5 s; worst window 65%. | **Open.** The gap is 287 ms and every flow has 98.6% over the run, but the worst window has 91.6%. |
+
+Untried: for B1, a steeper probe once more than the known capacity has arrived, which would overload a link that recovers only in part; for B2,
+a copy of the unacknowledged audio on a sibling trunk, which would double the audio on a link whose collapse is shared.
+
+An earlier pass had 29 of 30 runs invalid on a loaded machine. After it, the checker accepted `degraded` in place of `unreachable` where audio
+arrived late or was shed. Not covered: the TLS fallback, IPv6, the SDK's own thread and `PATCH`.
+
+The check's author also reviewed two changes to the test tools, and found both as strict: the lab backend's choice of a node for a retry, and the
+oracle's end of a drain that begins during a pause. The first can lower the admission p99 under faults without any change to the product.
+
+Of the earlier [findings](#findings), simulated at various commits before this one: A1 is fixed except at the onset of a short queue (worst flow 95 to 96.5%)
+and of a policer (3 to 6% bad windows), A2 has no bad window, A3's gaps are at most 0.94 s, A4 has 1% bad windows, and A5's gap is 0.65 s.
 
 ## Verdict on `2035e8e`
 

@@ -31,7 +31,7 @@ class AudioLimiterTest : public testing::Test {
     const AudioAllowance& allowance = limiter_.get_allowance();
     AudioReport report = offered_;
     report.audio_kbit_s = offered_.get_offered_rate(allowance.limit).to_kbit_s();
-    report.sent_kbit_s = report.audio_kbit_s * kWireFactor;
+    report.sent_kbit_s = report.audio_kbit_s * kWireFactor + (allowance.is_limited() ? 0 : video_kbit_s_);
     if (!pending_reports_.empty())
       report.sent_kbit_s += std::min(pending_reports_.front().lost_kbit_s, report.audio_kbit_s);
     if (allowance.is_limited() && (allowance.is_probing || report.sent_kbit_s > allowance.send_kbit_s)) {
@@ -52,6 +52,7 @@ class AudioLimiterTest : public testing::Test {
   Instant now_{1h};
   AudioReport offered_{.trunk_count = 2, .round_trip_time = 60ms};
   uint32_t capacity_kbit_s_ = 1'000'000;
+  uint32_t video_kbit_s_ = 0;
   double random_loss_fraction_ = 0;
   std::deque<AudioReport> pending_reports_;
   Priority lowest_limit_ = kNoPriorityLimit;
@@ -93,6 +94,14 @@ TEST_F(AudioLimiterTest, BurstOfNewFlowsShedsNoEstablishedFlow) {
   run_for(5s);
   EXPECT_GE(lowest_limit_, kEstablishedAudioLimit);
   EXPECT_NEAR(get_utilization(), 0.92, 0.07);
+}
+
+TEST_F(AudioLimiterTest, VideoThatOverloadsTheLinkShedsNoAudio) {
+  add_flows(10, 100);
+  video_kbit_s_ = 40'000;
+  capacity_kbit_s_ = 9000;
+  run_for(5s);
+  EXPECT_GE(lowest_limit_, kOriginalAudioLimit);
 }
 
 TEST_F(AudioLimiterTest, RandomLossThatRepairCoversShedsNothing) {
