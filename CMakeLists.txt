@@ -25,7 +25,7 @@ include(GNUInstallDirs)
 include(cmake/Layers.cmake)
 find_package(Threads REQUIRED)
 
-set(layers common wire link client net sdk)
+set(layers common wire clock link client net sdk)
 if(NOT WOVENLINE_SDK_ONLY)
   list(APPEND layers routing relay control runtime lab cli)
 endif()

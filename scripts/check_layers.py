@@ -6,14 +6,15 @@ import re
 import sys
 from pathlib import Path
 
-PROTOCOL_BASE = {"common", "wire", "link"}
+PROTOCOL_BASE = {"common", "wire", "clock", "link"}
 BELOW_RUNTIME = PROTOCOL_BASE | {"routing", "relay", "client", "control", "net", "sdk"}
 
 # The other layers that each layer may include.
 ALLOWED_LAYERS: dict[str, set[str]] = {
     "common": set(),
     "wire": {"common"},
-    "link": {"common", "wire"},
+    "clock": {"common", "wire"},
+    "link": {"common", "wire", "clock"},
     "routing": PROTOCOL_BASE,
     "relay": PROTOCOL_BASE | {"routing"},
     "client": PROTOCOL_BASE,

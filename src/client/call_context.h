@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/client_types.h"
-#include "link/clock/call_clock.h"
+#include "clock/call_clock.h"
 #include "wire/access_messages.h"
 
 namespace wovenline {

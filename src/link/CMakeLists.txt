@@ -1,4 +1,3 @@
-add_subdirectory(clock)
 add_subdirectory(congestion)
 
 find_library(ISAL_LIBRARY isal REQUIRED)

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "link/clock/mesh_clock.h"
+#include "clock/mesh_clock.h"
 #include "relay/audio_limit_exchange.h"
 #include "relay/bottleneck_exchange.h"
 #include "relay/relay_status.h"

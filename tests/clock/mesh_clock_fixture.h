@@ -6,9 +6,9 @@
 #include <map>
 #include <set>
 
+#include "clock/clock_probe.h"
+#include "clock/mesh_clock.h"
 #include "common/random.h"
-#include "link/clock/clock_probe.h"
-#include "link/clock/mesh_clock.h"
 
 namespace wovenline {
 

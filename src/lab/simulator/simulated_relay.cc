@@ -1,6 +1,6 @@
 #include "lab/simulator/simulated_relay.h"
 
-#include "link/clock/mesh_clock.h"
+#include "clock/mesh_clock.h"
 #include "wire/datagram_header.h"
 
 namespace wovenline {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "link/clock/mesh_clock.h"
+#include "clock/mesh_clock.h"
 #include "net/clocks.h"
 #include "runtime/support/files.h"
 #include "runtime/support/logging.h"

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "clock/neighbour_clock.h"
 #include "common/bytes.h"
-#include "link/clock/neighbour_clock.h"
 
 namespace wovenline {
 

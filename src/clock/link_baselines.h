@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "clock/neighbour_clock.h"
 #include "common/ids.h"
-#include "link/clock/neighbour_clock.h"
 
 namespace wovenline {
 

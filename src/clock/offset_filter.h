@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "link/clock/offset_interval.h"
+#include "clock/offset_interval.h"
 
 namespace wovenline {
 

@@ -1,4 +1,4 @@
-#include "link/clock/call_clock.h"
+#include "clock/call_clock.h"
 
 namespace wovenline {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <optional>
 
+#include "clock/offset_interval.h"
 #include "common/bytes.h"
 #include "common/ids.h"
-#include "link/clock/offset_interval.h"
 
 namespace wovenline {
 

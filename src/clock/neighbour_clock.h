@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "link/clock/clock_probe.h"
-#include "link/clock/offset_filter.h"
+#include "clock/clock_probe.h"
+#include "clock/offset_filter.h"
 
 namespace wovenline {
 

@@ -1,14 +1,14 @@
 // The deadline check needs only that all relays' intervals contain one common time scale. Taking over a neighbour's
 // interval and widening an interval both preserve that. docs/clocks.md states the rules and their assumptions.
-#include "link/clock/mesh_clock.h"
+#include "clock/mesh_clock.h"
 
 #include <map>
 #include <vector>
 
+#include "clock/clock_serialization.h"
+#include "clock/link_baselines.h"
+#include "clock/local_clock.h"
 #include "common/random.h"
-#include "link/clock/clock_serialization.h"
-#include "link/clock/link_baselines.h"
-#include "link/clock/local_clock.h"
 
 namespace wovenline {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/clock/neighbour_clock.h"
+#include "clock/neighbour_clock.h"
 
 namespace wovenline {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/clock/caller_clock.h"
+#include "clock/caller_clock.h"
 
 namespace wovenline {
 namespace {

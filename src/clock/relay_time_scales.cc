@@ -1,4 +1,4 @@
-#include "link/clock/relay_time_scales.h"
+#include "clock/relay_time_scales.h"
 
 #include <utility>
 

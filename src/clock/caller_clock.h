@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "link/clock/offset_filter.h"
-#include "link/clock/time_bounds.h"
+#include "clock/offset_filter.h"
+#include "clock/time_bounds.h"
 
 namespace wovenline {
 

@@ -1,6 +1,6 @@
-#include "link/clock/link_baselines.h"
+#include "clock/link_baselines.h"
 
-#include "link/clock/clock_serialization.h"
+#include "clock/clock_serialization.h"
 
 namespace wovenline {
 namespace {

@@ -5,9 +5,9 @@
 // which costs the peer the delay of the offer and depends on no wall clock. See docs/clocks.md.
 #pragma once
 
+#include "clock/relay_time_scales.h"
 #include "common/inline_vector.h"
 #include "common/random.h"
-#include "link/clock/relay_time_scales.h"
 #include "wire/clock_offer.h"
 
 namespace wovenline {

@@ -1,8 +1,8 @@
-#include "link/clock/local_clock.h"
+#include "clock/local_clock.h"
 
 #include <utility>
 
-#include "link/clock/clock_serialization.h"
+#include "clock/clock_serialization.h"
 
 namespace wovenline {
 namespace {

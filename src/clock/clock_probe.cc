@@ -1,4 +1,4 @@
-#include "link/clock/clock_probe.h"
+#include "clock/clock_probe.h"
 
 namespace wovenline {
 namespace {

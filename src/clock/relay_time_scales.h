@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "clock/caller_clock.h"
 #include "common/ids.h"
-#include "link/clock/caller_clock.h"
 
 namespace wovenline {
 

@@ -1,8 +1,8 @@
 // The fields of a saved clock state. A value that is out of range invalidates the reader.
 #pragma once
 
+#include "clock/offset_interval.h"
 #include "common/bytes.h"
-#include "link/clock/offset_interval.h"
 
 namespace wovenline {
 

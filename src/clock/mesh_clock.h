@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
+#include "clock/time_bounds.h"
 #include "common/bytes.h"
 #include "common/ids.h"
-#include "link/clock/time_bounds.h"
 
 namespace wovenline {
 

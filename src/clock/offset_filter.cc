@@ -1,4 +1,4 @@
-#include "link/clock/offset_filter.h"
+#include "clock/offset_filter.h"
 
 namespace wovenline {
 
