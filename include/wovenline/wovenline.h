@@ -23,7 +23,7 @@ enum {
 /* Negative results are errors, and wovenline_get_last_error describes them. */
 typedef enum wovenline_result {
   WOVENLINE_OK = 0,
-  /* Not sent: the layer is paused, not admitted or shed, or no relay is reachable. */
+  /* Not carried: the layer is paused, shed, not admitted or above its rate, or no relay is reachable. */
   WOVENLINE_DROPPED = 1,
   WOVENLINE_ERROR_INVALID_ARGUMENT = -1,
   WOVENLINE_ERROR_INVALID_TICKET = -2,
@@ -78,6 +78,10 @@ typedef struct wovenline_packet {
   /* The IDs of the relays that the packet crossed, from the sender's to the receiver's. */
   size_t route_length;
   uint16_t route[WOVENLINE_MAX_ROUTE_LENGTH];
+  /* Counts the packets of this layer from a random start, which changes when the sender restarts. It wraps. */
+  uint16_t sequence_number;
+  /* The earliest time at which the packet can have been sent, on this device's CLOCK_BOOTTIME or read_clock_us. */
+  int64_t send_time_us;
 } wovenline_packet;
 
 typedef struct wovenline_state {
@@ -169,7 +173,8 @@ WOVENLINE_API void wovenline_close_call(wovenline_call* call, wovenline_statisti
 WOVENLINE_API wovenline_result wovenline_send_packet(wovenline_call* call, wovenline_layer layer, const uint8_t* data,
                                                      size_t size);
 /* Sends the packets of one frame with one system call. If any has an invalid size, none is sent. The result is
- * WOVENLINE_DROPPED if any was dropped. */
+ * WOVENLINE_DROPPED if any was dropped. A video layer may burst by 1.8 s of its admitted rate, and a frame that exceeds
+ * what is left of that is dropped whole. */
 WOVENLINE_API wovenline_result wovenline_send_frame(wovenline_call* call, wovenline_layer layer,
                                                     const wovenline_buffer* packets, size_t packet_count);
 

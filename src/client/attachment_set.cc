@@ -50,13 +50,13 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
   return false;
 }
 
-void AttachmentSet::send_packet(Bytes header, Bytes body, const MessageOptions& options) {
+bool AttachmentSet::send_packet(const Packet& packet, const MessageOptions& options) {
   Link& link = *connections_.front()->get_link();
-  link.send_message(context_.now, header, body, options);
-  if (!link.is_suspect() || !is_audio_priority(options)) return;
-  if (has_received_from_primary() && !has_collected_) return;
-  for (RelayConnection* standby : list_failover_standbys())
-    standby->get_link()->send_message(context_.now, header, body, options);
+  const bool is_accepted = connections_.front()->send_packet(packet, options);
+  if (!link.is_suspect() || !is_audio_priority(options)) return is_accepted;
+  if (has_received_from_primary() && !has_collected_) return is_accepted;
+  for (RelayConnection* standby : list_failover_standbys()) standby->send_packet(packet, options);
+  return true;
 }
 
 bool AttachmentSet::has_received_from_primary() const {
@@ -329,11 +329,11 @@ void AttachmentSet::collect_unacknowledged(bool resends_audio) {
   Link* link = connections_.front()->get_link();
   if (link == nullptr || !link->is_suspect()) return;
   const ConnectionList standbys = list_failover_standbys();
-  link->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+  connections_.front()->hand_over_unacknowledged([&](const Packet& packet, const MessageOptions& options) {
     if (!is_audio_priority(options)) {
-      held_video_.push_back({ByteVector(message.begin(), message.end()), options});
+      held_video_.push_back({packet.header, ByteVector(packet.body.begin(), packet.body.end()), options});
     } else if (resends_audio) {
-      for (RelayConnection* standby : standbys) standby->get_link()->send_message(context_.now, message, {}, options);
+      for (RelayConnection* standby : standbys) standby->send_packet(packet, options);
     }
   });
 }
@@ -349,7 +349,7 @@ void AttachmentSet::promote_standby(RelayConnection& standby) {
   collect_unacknowledged(false);
   for (const HeldMessage& message : held_video_) {
     if (message.options.latest_departure > context_.now) {
-      standby.get_link()->send_message(context_.now, message.bytes, {}, message.options);
+      standby.send_packet({message.header, message.body}, message.options);
     }
   }
   end_outage();

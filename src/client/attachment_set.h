@@ -19,7 +19,8 @@ class AttachmentSet {
   Instant poll(DatagramSink& sink);
 
   // Sends a packet to the primary and, if it is audio and the primary is suspect, to the standbys too.
-  void send_packet(Bytes header, Bytes body, const MessageOptions& options);
+  // Returns false if the primary refuses the packet.
+  bool send_packet(const Packet& packet, const MessageOptions& options);
   void send_to_all(const UplinkMessage& message);
   void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_candidates(contacts); }
   void promote_standby(RelayConnection& standby);
@@ -67,7 +68,8 @@ class AttachmentSet {
 
  private:
   struct HeldMessage {
-    ByteVector bytes;
+    PacketHeader header;
+    ByteVector body;
     MessageOptions options;
   };
 

@@ -3,6 +3,7 @@
 #include "client/flow_sender.h"
 #include "client/location_publisher.h"
 #include "client/primary_selector.h"
+#include "wire/policer.h"
 
 namespace wovenline {
 namespace {
@@ -42,20 +43,28 @@ class Client::Implementation final : private RelayListener {
 
   void advance_time(Instant now) { context.now = std::max(context.now, now); }
 
-  SendResult send_packet(Layer layer, Bytes payload) {
-    if (payload.empty() || payload.size() > kMaxPayloadSize) return SendResult::kInvalidSize;
-    ++statistics.offered_packets[to_index(layer)];
+  SendResult send_frame(Layer layer, std::span<const Bytes> payloads) {
+    for (const Bytes payload : payloads) {
+      if (payload.empty() || payload.size() > kMaxPayloadSize) return SendResult::kInvalidSize;
+    }
+    statistics.offered_packets[to_index(layer)] += payloads.size();
     if (has_ended_ || !is_enabled(layer)) return SendResult::kDropped;
     // Audio is sent even when it is shed, so that it resumes at once. The uplink sheds for itself.
-    if (layer != Layer::kAudio && to_index(layer) >= remote_layer_count_) {
-      sender.skip_packet(layer);
+    const bool is_shed = layer != Layer::kAudio && to_index(layer) >= remote_layer_count_;
+    bool is_carried = !is_shed && policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
+    if (layer != Layer::kAudio && !is_carried) {
+      sender.skip_packets(layer, payloads.size());
       return SendResult::kDropped;
     }
     has_sent_since_poll_ = true;
     if (layer == Layer::kAudio) last_audio_time_ = context.now;
-    if (!sender.send_payload(to_stream(layer), payload)) return SendResult::kDropped;
-    ++statistics.sent_packets[to_index(layer)];
-    return SendResult::kAccepted;
+    if (!is_carried) sender.record_excess_audio();
+    for (const Bytes payload : payloads) {
+      const bool is_sent = sender.send_payload(to_stream(layer), payload);
+      statistics.sent_packets[to_index(layer)] += is_sent;
+      is_carried = is_carried && is_sent;
+    }
+    return is_carried ? SendResult::kAccepted : SendResult::kDropped;
   }
 
   Instant poll(DatagramSink& sink) {
@@ -259,6 +268,7 @@ class Client::Implementation final : private RelayListener {
 
   const Instant start_time_;
   Instant maintenance_time_;
+  Policer policer_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
   Reception reception_ = Reception::kGood;
@@ -278,9 +288,9 @@ Client::Client(const ClientConfig& config, const Ticket& ticket, Instant now, En
 
 Client::~Client() = default;
 
-SendResult Client::send_packet(Instant now, Layer layer, Bytes payload) {
+SendResult Client::send_frame(Instant now, Layer layer, std::span<const Bytes> payloads) {
   implementation_->advance_time(now);
-  return implementation_->send_packet(layer, payload);
+  return implementation_->send_frame(layer, payloads);
 }
 
 void Client::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram) {

@@ -39,7 +39,7 @@ struct ClientConfig {
 
 enum class SendResult : uint8_t {
   kAccepted,
-  // The layer is paused, not admitted or shed, or no relay has been reached for too long.
+  // The layer is paused, shed, not admitted or above its rate, or no relay has been reached for too long.
   kDropped,
   // The payload is empty or larger than kMaxPayloadSize.
   kInvalidSize,
@@ -51,6 +51,9 @@ struct ReceivedPacket {
   Bytes payload;
   // The relays that the packet crossed.
   Route route;
+  uint16_t sequence = 0;
+  // On the local clock, the earliest time at which the packet can have been sent.
+  Instant send_time;
 };
 
 struct ClientEvent {

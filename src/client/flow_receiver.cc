@@ -108,7 +108,8 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
     if (handoff_time && queued.send_time <= handoff_time->latest &&
         handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
       monitor_.record_delivered(context_.now, queued.layer, queued.sequence);
-      return ReceivedPacket{queued.layer, queued.payload, queued.route};
+      return ReceivedPacket{queued.layer, queued.payload, queued.route, queued.sequence,
+                            context_.now - (handoff_time->latest - queued.send_time)};
     }
     ++late_packets_;
     if (context_.config.observe_discarded_packet)

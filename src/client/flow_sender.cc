@@ -30,7 +30,8 @@ FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const P
 bool FlowSender::send_payload(Stream stream, Bytes payload) {
   const uint16_t sequence = ++last_sequences_[static_cast<size_t>(stream)];
   flush_pending();
-  if (seal_and_send(context_.now, stream, sequence, payload)) return true;
+  if (const auto result = seal_and_send(context_.now, stream, sequence, payload))
+    return result == SendResult::kAccepted;
   if (pending_.size() >= kMaxPendingPackets) return false;
   pending_.push_back({context_.now, stream, sequence, ByteVector(payload.begin(), payload.end())});
   return true;
@@ -83,10 +84,11 @@ void FlowSender::resend_audio_to_new_standbys() {
   }
 }
 
-bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload) {
+std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t sequence,
+                                                    Bytes payload) {
   const RelayConnection* primary = attachments_.get_primary();
   const std::optional<SendStamp> stamp = context_.clock.create_stamp(context_.now, offer_time);
-  if (primary == nullptr || !stamp) return false;
+  if (primary == nullptr || !stamp) return std::nullopt;
   const MeshTime send_time = stamp->time;
   const bool has_new_scale = std::exchange(time_scale_, stamp->scale).value_or(stamp->scale) != stamp->scale;
   if (has_new_scale || send_time < newest_send_time_ - kMaxSendTimeRegression) {
@@ -116,26 +118,23 @@ bool FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t seque
   const MessageOptions options{.priority = header.get_priority(),
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1)};
-  PacketHeaderBuffer header_buffer;
-  attachments_.send_packet(encode_packet_header(header, header_buffer), body, options);
-  if (is_video(stream)) return true;
+  const SendResult result =
+      attachments_.send_packet({header, body}, options) ? SendResult::kAccepted : SendResult::kDropped;
+  if (is_video(stream)) return result;
   if (stream == Stream::kAudio) {
-    if (!policer_.admit_packet(context_.now, {header, body}, context_.ticket.rates_kbit_s)) excess_time_ = context_.now;
-    // The ingress drops audio above the admitted rate, and copies through other relays would evade that.
-    if (context_.now - excess_time_ < kExcessHoldTime) return true;
+    if (context_.now - excess_time_ < kExcessHoldTime) return result;
     history_.add_packet(header, body, options);
   }
   for (const CopyRoute& route :
        stream == Stream::kAudio ? recovery_.list_audio_copies() : recovery_.list_report_copies(sequence)) {
     send_copy(route, header, body, options);
   }
-  return true;
+  return result;
 }
 
 void FlowSender::send_copy(const CopyRoute& route, PacketHeader header, Bytes body, const MessageOptions& options) {
   header.alternates = route.targets;
-  PacketHeaderBuffer header_buffer;
-  route.connection->get_link()->send_message(context_.now, encode_packet_header(header, header_buffer), body, options);
+  route.connection->send_packet({header, body}, options);
 }
 
 std::array<uint16_t, kLayerCount> FlowSender::get_last_sequences() const {

@@ -4,7 +4,6 @@
 #include "client/audio_history.h"
 #include "client/path_recovery.h"
 #include "wire/flow_cipher.h"
-#include "wire/policer.h"
 
 namespace wovenline {
 
@@ -14,8 +13,10 @@ class FlowSender {
 
   // Returns false if the packet can be neither sent nor kept.
   bool send_payload(Stream stream, Bytes payload);
-  // Uses a sequence number for a packet that is not sent, so that the receiver counts it as missed.
-  void skip_packet(Layer layer) { ++last_sequences_[to_index(layer)]; }
+  // Uses sequence numbers for packets that are not sent, so that the receiver counts them as missed.
+  void skip_packets(Layer layer, size_t count) { last_sequences_[to_index(layer)] += count; }
+  // Suspends copies of audio: the ingress drops audio above the admitted rate, and other relays would not.
+  void record_excess_audio() { excess_time_ = context_.now; }
   // Sends the packets that waited for a relay and for mesh time.
   void flush_pending();
   // Called every few tens of milliseconds, after the recovery's maintenance.
@@ -33,8 +34,8 @@ class FlowSender {
     ByteVector payload;
   };
 
-  // Returns false if there is no relay or no mesh time yet.
-  bool seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload);
+  // Returns nullopt if there is no relay or no mesh time yet.
+  std::optional<SendResult> seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload);
   void resend_audio_after_move();
   void resend_audio_to_new_standbys();
   void send_copy(const CopyRoute& route, PacketHeader header, Bytes body, const MessageOptions& options);
@@ -50,8 +51,6 @@ class FlowSender {
   MeshTime newest_send_time_;
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
   std::vector<PendingPacket> pending_;
-  // It mirrors the ingress's policer for audio.
-  Policer policer_;
   Instant excess_time_ = kDistantPast;
   AudioHistory history_;
   // As of the last maintenance.

@@ -55,11 +55,13 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   auto link = std::make_unique<Link>(LinkConfig{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning},
                                      session, context_.now, context_.random());
   if (link_) {
-    link_->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
-      link->send_message(context_.now, message, {}, options);
+    hand_over_unacknowledged([&](const Packet& packet, const MessageOptions& options) {
+      PacketHeaderBuffer buffer;
+      link->send_message(context_.now, encode_packet_header(packet.header, buffer), packet.body, options);
     });
   }
   link_ = std::move(link);
+  compressor_ = {};
   link_->set_background(background_);
   link_id_ = keys.local_id;
   link_start_time_ = next_heartbeat_time_ = context_.now;
@@ -75,7 +77,9 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
 
 void RelayConnection::handle_message(Bytes message) {
   if (is_packet(message)) {
-    const std::optional<Packet> packet = parse_packet(message);
+    const auto [packet, reply, is_malformed] = compressor_.receive_message(context_.now, message);
+    if (reply)
+      link_->send_message(context_.now, *reply, {}, {.latest_departure = context_.now + kControlMessageLifetime});
     if (!packet) return;
     echo_.record_forwarding(context_.now);
     if (packet->header.stream != Stream::kRelay) listener_.handle_packet(*this, *packet);
@@ -131,6 +135,18 @@ void RelayConnection::send_heartbeat() {
 // Without jitter, the connections of a burst of calls would stay in phase.
 Duration RelayConnection::draw_background_interval() {
   return context_.random.draw_duration(kBackgroundInterval * 3 / 5, kBackgroundInterval * 7 / 5);
+}
+
+bool RelayConnection::send_packet(const Packet& packet, const MessageOptions& options) const {
+  PacketHeaderBuffer buffer;
+  return link_->send_message(context_.now, compressor_.compress_header(context_.now, packet.header, buffer),
+                             packet.body, options);
+}
+
+void RelayConnection::hand_over_unacknowledged(const PacketVisitor& visitor) {
+  link_->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
+    if (const std::optional<Packet> packet = compressor_.expand_sent_packet(message)) visitor(*packet, options);
+  });
 }
 
 void RelayConnection::send_message(const UplinkMessage& message) {

@@ -5,11 +5,13 @@
 #include "client/link_quality.h"
 #include "link/link.h"
 #include "wire/handshake.h"
-#include "wire/packet.h"
+#include "wire/header_compression.h"
 
 namespace wovenline {
 
 class RelayConnection;
+
+using PacketVisitor = std::function<void(const Packet&, const MessageOptions&)>;
 
 class RelayListener {
  public:
@@ -37,6 +39,10 @@ class RelayConnection final : private MessageHandler {
   // Returns the next timeout. allow_tls is set while no relay answers over UDP.
   Instant poll(DatagramSink& sink, bool allow_tls);
 
+  // Needs a link. Returns false if the link refuses the packet.
+  bool send_packet(const Packet& packet, const MessageOptions& options) const;
+  // Needs a link. See Link::hand_over_unacknowledged.
+  void hand_over_unacknowledged(const PacketVisitor& visitor);
   void send_message(const UplinkMessage& message);
   // Checks that the relay forwards packets, unless it has done so within max_age.
   void check_forwarding(Duration max_age);
@@ -93,6 +99,8 @@ class RelayConnection final : private MessageHandler {
   const RelayContact contact_;
   RelayListener& listener_;
   std::unique_ptr<Link> link_;
+  // Part of the state of link_.
+  mutable HeaderCompressor compressor_;
   ConnectionId link_id_ = 0;
   std::optional<HandshakeInitiator> dial_;
   Instant next_hello_time_;

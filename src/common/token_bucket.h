@@ -10,7 +10,11 @@ namespace wovenline {
 class TokenBucket {
  public:
   bool take_tokens(Instant now, double amount, double rate, double min_depth = 0) {
-    tokens_ = std::min(std::max(rate, min_depth), tokens_ + rate * to_seconds(now - update_time_));
+    return take_tokens_with_depth(now, amount, rate, std::max(rate, min_depth));
+  }
+
+  bool take_tokens_with_depth(Instant now, double amount, double rate, double depth) {
+    tokens_ = std::min(depth, tokens_ + rate * to_seconds(now - update_time_));
     update_time_ = now;
     if (tokens_ < amount) return false;
     tokens_ -= amount;

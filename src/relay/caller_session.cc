@@ -43,6 +43,22 @@ void CallerSession::handle_close() {
   if (is_primary()) worker_.shared.board.add_quality_record({grant_.call_id, grant_.participant, heartbeat_.quality});
 }
 
+bool CallerSession::handle_packet_message(Bytes message) {
+  HeaderCompressor::Input input = compressor_.receive_message(worker_.now, message);
+  if (input.reply) send_control_message(*input.reply);
+  if (input.packet) handle_packet(*input.packet);
+  return !input.is_malformed;
+}
+
+bool CallerSession::send_compressed_packet(Packet& packet, const MessageOptions& options) {
+  // The caller does not read this field, and each change of it would start a context.
+  packet.header.delay_ahead = {};
+  PacketHeaderBuffer buffer;
+  worker_.connections.mark_connection(*this);
+  return link_.send_message(worker_.now, compressor_.compress_header(worker_.now, packet.header, buffer), packet.body,
+                            options);
+}
+
 void CallerSession::handle_packet(Packet& packet) {
   PacketHeader& header = packet.header;
   if (is_closed()) return;
@@ -100,8 +116,8 @@ bool CallerSession::deliver_packet(Packet& packet) {
   if (std::optional<MessageOptions> options = worker_.forwarder.get_message_options(header)) {
     options->hops_ahead = 0;
     options->deferrable = header.stream == Stream::kReport || (is_video(header.stream) && may_defer_video(*options));
-    worker_.increment_counter(send_packet(packet, *options) ? RelayCounter::kEgressPackets
-                                                            : RelayCounter::kShedPackets);
+    worker_.increment_counter(send_compressed_packet(packet, *options) ? RelayCounter::kEgressPackets
+                                                                       : RelayCounter::kShedPackets);
   }
   if (!is_video(header.stream)) {
     ServiceState service = service_;

@@ -5,6 +5,7 @@
 #include "relay/recent_audio.h"
 #include "relay/relay_status.h"
 #include "wire/access_messages.h"
+#include "wire/header_compression.h"
 #include "wire/policer.h"
 
 namespace wovenline {
@@ -34,6 +35,7 @@ class CallerSession final : public Connection {
  private:
   void handle_open() override;
   void handle_close() override;
+  bool handle_packet_message(Bytes message) override;
   void handle_packet(Packet& packet) override;
   bool handle_control_message(Bytes message) override;
   Instant run_maintenance() override;
@@ -44,6 +46,7 @@ class CallerSession final : public Connection {
   void handle_request(const CallerLocation& location);
   void handle_request(const Detach& detach);
 
+  bool send_compressed_packet(Packet& packet, const MessageOptions& options);
   void echo_probe(const Packet& packet);
   void mark_active();
   bool may_defer_video(const MessageOptions& options) const;
@@ -55,6 +58,7 @@ class CallerSession final : public Connection {
   Grant grant_;
   KeyId grant_key_id_;
   Policer policer_;
+  HeaderCompressor compressor_;
   TokenBucket control_message_bucket_;
   TokenBucket echo_bucket_;
   FlowRank rank_;

@@ -50,11 +50,15 @@ void Connection::handle_message(Bytes message) {
   open_connection();
   if (!is_packet(message)) {
     if (!handle_control_message(message)) worker_.increment_counter(RelayCounter::kMalformedMessages);
-  } else if (std::optional<Packet> packet = parse_packet(message); !packet) {
+  } else if (!worker_.shared.black_hole.load(std::memory_order_relaxed) && !handle_packet_message(message)) {
     worker_.increment_counter(RelayCounter::kMalformedMessages);
-  } else if (!worker_.shared.black_hole.load(std::memory_order_relaxed)) {
-    handle_packet(*packet);
   }
+}
+
+bool Connection::handle_packet_message(Bytes message) {
+  std::optional<Packet> packet = parse_packet(message);
+  if (packet) handle_packet(*packet);
+  return packet.has_value();
 }
 
 }  // namespace wovenline

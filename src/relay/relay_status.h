@@ -12,6 +12,7 @@ namespace wovenline {
 enum class RelayCounter : uint8_t {
   kReceivedDatagrams,
   kMalformedDatagrams,
+  kUnsupportedVersionHellos,
   kUnauthenticDatagrams,
   kDuplicateDatagrams,
   kUnknownConnectionDatagrams,
@@ -29,23 +30,26 @@ enum class RelayCounter : uint8_t {
   kMailboxOverflows,
 };
 
-inline constexpr std::array<std::string_view, 17> kRelayCounterNames{"received_datagrams",
-                                                                     "malformed_datagrams",
-                                                                     "unauthentic_datagrams",
-                                                                     "duplicate_datagrams",
-                                                                     "unknown_connection_datagrams",
-                                                                     "malformed_messages",
-                                                                     "rejected_handshakes",
-                                                                     "ingress_packets",
-                                                                     "transit_packets",
-                                                                     "egress_packets",
-                                                                     "policed_packets",
-                                                                     "shed_packets",
-                                                                     "expired_packets",
-                                                                     "detoured_packets",
-                                                                     "unroutable_packets",
-                                                                     "undeliverable_packets",
-                                                                     "mailbox_overflows"};
+inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
+    "received_datagrams",
+    "malformed_datagrams",
+    "unsupported_version_hellos",
+    "unauthentic_datagrams",
+    "duplicate_datagrams",
+    "unknown_connection_datagrams",
+    "malformed_messages",
+    "rejected_handshakes",
+    "ingress_packets",
+    "transit_packets",
+    "egress_packets",
+    "policed_packets",
+    "shed_packets",
+    "expired_packets",
+    "detoured_packets",
+    "unroutable_packets",
+    "undeliverable_packets",
+    "mailbox_overflows",
+});
 
 using RelayCounters = std::array<uint64_t, kRelayCounterNames.size()>;
 

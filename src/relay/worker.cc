@@ -44,6 +44,7 @@ void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBy
   increment_counter(RelayCounter::kReceivedDatagrams);
   ByteReader reader(datagram);
   const std::optional<DatagramHeader> header = read_datagram_header(reader);
+  if (!header && is_version_1_hello(datagram)) return increment_counter(RelayCounter::kUnsupportedVersionHellos);
   if (!header || datagram.size() > kMaxDatagramSize) return increment_counter(RelayCounter::kMalformedDatagrams);
   const size_t owner_index = shared.get_steered_worker(datagram[kSteeringByteOffset]);
   if (owner_index != index) return hand_off_datagram(owner_index, source, datagram);

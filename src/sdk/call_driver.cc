@@ -108,11 +108,9 @@ ClientConfig CallDriver::make_client_config() const {
 
 bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets) {
   const std::scoped_lock lock(mutex_);
-  const Instant now = read_clock();
-  bool is_complete = true;
-  for (const wovenline_buffer& packet : packets) {
-    is_complete &= client_.send_packet(now, layer, {packet.data, packet.size}) == SendResult::kAccepted;
-  }
+  frame_payloads_.clear();
+  for (const wovenline_buffer& packet : packets) frame_payloads_.emplace_back(packet.data, packet.size);
+  const bool is_complete = client_.send_frame(read_clock(), layer, frame_payloads_) == SendResult::kAccepted;
   poll_client();
   return is_complete;
 }
@@ -193,8 +191,9 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
     if (!received) return;
     if (options_.on_packet == nullptr) continue;
     std::copy(received->payload.begin(), received->payload.end(), buffer.begin());
-    const wovenline_packet packet =
-        make_packet(received->layer, {buffer.data(), received->payload.size()}, received->route);
+    wovenline_packet packet = make_packet(received->layer, {buffer.data(), received->payload.size()}, received->route);
+    packet.sequence_number = received->sequence;
+    packet.send_time_us = received->send_time.time_since_epoch().count();
     lock.unlock();
     options_.on_packet(options_.user_data, &packet);
     lock.lock();

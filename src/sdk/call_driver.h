@@ -53,6 +53,8 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   SystemEntropy entropy_;
   CallSockets sockets_;
   Client client_;
+  // Kept for its capacity.
+  std::vector<Bytes> frame_payloads_;
   std::deque<wovenline_event> pending_events_;
   Instant next_timeout_;
   // The thread that is inside process_io.

@@ -7,7 +7,7 @@
 
 namespace wovenline {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 
 enum class DatagramType : uint8_t { kData, kCallerHello, kTrunkHello, kAccept, kReject };
 
@@ -26,6 +26,11 @@ struct DatagramHeader {
 inline void write_datagram_header(ByteWriter& writer, const DatagramHeader& header) {
   writer.write<uint8_t>(kWireVersion << 4 | static_cast<uint8_t>(header.type));
   writer.write<ConnectionId>(header.connection_id);
+}
+
+// Whether datagram starts like a hello of wire version 1, which is refused.
+constexpr bool is_version_1_hello(Bytes datagram) {
+  return !datagram.empty() && (datagram[0] == 0x11 || datagram[0] == 0x12);
 }
 
 inline std::optional<DatagramHeader> read_datagram_header(ByteReader& reader) {

@@ -5,7 +5,7 @@
 namespace wovenline {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 constexpr std::string_view kReportLabel = "load report";
 constexpr std::string_view kUpdateLabel = "control update";
 // Fractions from 0 to 1 are stored in these steps.

@@ -1,21 +1,17 @@
 #include "wire/packet.h"
 
 namespace wovenline {
-namespace {
-
-constexpr Duration kDelayUnit = 2ms;
-
-}  // namespace
 
 Bytes encode_packet_header(const PacketHeader& header, PacketHeaderBuffer& buffer) {
   ByteWriter writer(buffer);
-  writer.write<uint8_t>(0x80 | header.sender << 3 | static_cast<uint8_t>(header.stream));
+  writer.write<uint8_t>(0x80 | encode_packet_flags(header));
   writer.write<CallId>(header.call_id);
   writer.write<uint32_t>(header.epoch);
   writer.write<uint16_t>(header.sequence);
   writer.write<uint16_t>(header.send_time_ms);
   writer.write<uint8_t>(header.rank);
-  writer.write<uint8_t>(std::clamp<int64_t>((header.delay_ahead + kDelayUnit / 2) / kDelayUnit, 0, UINT8_MAX));
+  writer.write<uint8_t>(
+      std::clamp<int64_t>((header.delay_ahead + kDelayAheadUnit / 2) / kDelayAheadUnit, 0, UINT8_MAX));
   writer.write<uint8_t>(header.route.size() | header.hop_index << 3 | header.alternates.size() << 6);
   for (RelayId relay : header.route) writer.write<RelayId>(relay);
   for (RelayId relay : header.alternates) writer.write<RelayId>(relay);
@@ -27,18 +23,16 @@ std::optional<Packet> parse_packet(Bytes message) {
   std::optional<Packet> packet(std::in_place);
   PacketHeader& header = packet->header;
   const auto first_byte = reader.read<uint8_t>();
-  header.stream = static_cast<Stream>(first_byte & 7);
-  header.sender = first_byte >> 3 & 1;
   header.call_id = reader.read<CallId>();
   header.epoch = reader.read<uint32_t>();
   header.sequence = reader.read<uint16_t>();
   header.send_time_ms = reader.read<uint16_t>();
   header.rank = reader.read<uint8_t>();
-  header.delay_ahead = reader.read<uint8_t>() * kDelayUnit;
+  header.delay_ahead = reader.read<uint8_t>() * kDelayAheadUnit;
   const auto counts = reader.read<uint8_t>();
   const size_t route_length = counts & 7;
   header.hop_index = counts >> 3 & 7;
-  if (first_byte >> 4 != 8 || header.stream > Stream::kRelay || route_length > kMaxRouteLength ||
+  if (first_byte >> 6 != 2 || !decode_packet_flags(first_byte, header) || route_length > kMaxRouteLength ||
       header.hop_index >= std::max<size_t>(route_length, 1)) {
     reader.invalidate();
   }

@@ -47,6 +47,10 @@ struct PacketHeader {
   uint16_t send_time_ms = 0;
 
   // Relays rewrite these fields.
+  // The packet is a copy on a second route. It may be retransmitted, and is never copied again.
+  bool is_duplicate = false;
+  // The packet is an original whose copy exists.
+  bool has_duplicate = false;
   uint8_t rank = 0;
   // The delay between the relay that receives the packet and the deadline check, without repair. At most 510 ms.
   Duration delay_ahead{};
@@ -65,11 +69,29 @@ struct Packet {
   Bytes body;
 };
 
+inline constexpr Duration kDelayAheadUnit = 2ms;
+
 inline constexpr size_t kMaxPacketHeaderSize = 38;
-using PacketHeaderBuffer = std::array<uint8_t, kMaxPacketHeaderSize>;
+// With room for the prefix of header_compression.h.
+using PacketHeaderBuffer = std::array<uint8_t, kMaxPacketHeaderSize + 2>;
 
 // Other link messages start with a byte below 0x80.
 constexpr bool is_packet(Bytes message) { return !message.empty() && message[0] >= 0x80; }
+
+// The low 6 bits of a packet's first byte.
+constexpr uint8_t encode_packet_flags(const PacketHeader& header) {
+  return header.has_duplicate << 5 | header.is_duplicate << 4 | header.sender << 3 |
+         static_cast<uint8_t>(header.stream);
+}
+
+// Returns false if first_byte names no stream.
+constexpr bool decode_packet_flags(uint8_t first_byte, PacketHeader& header) {
+  header.stream = static_cast<Stream>(first_byte & 7);
+  header.sender = first_byte >> 3 & 1;
+  header.is_duplicate = (first_byte & 0x10) != 0;
+  header.has_duplicate = (first_byte & 0x20) != 0;
+  return header.stream <= Stream::kRelay;
+}
 
 Bytes encode_packet_header(const PacketHeader& header, PacketHeaderBuffer& buffer);
 // Refuses a route that repeats a relay. The body refers to message.

@@ -1,4 +1,5 @@
-// Holds a caller to the rates of its ticket.
+// Holds a caller to the rates of its ticket. The SDK applies it to whole frames, and tells the application of those
+// that it refuses. The ingress applies it to packets, with room for all that the SDK's admits.
 #pragma once
 
 #include <algorithm>
@@ -11,27 +12,50 @@ namespace wovenline {
 
 class Policer {
  public:
+  // Admits all of payloads or none.
+  bool admit_frame(Instant now, Layer layer, std::span<const Bytes> payloads, const LayerRates& rates_kbit_s) {
+    return charge_payloads(now, layer, payloads, rates_kbit_s, 0s);
+  }
+
   bool admit_packet(Instant now, const Packet& packet, const LayerRates& rates_kbit_s) {
     const Stream stream = packet.header.stream;
     if (stream > Stream::kReport || packet.body.size() <= kSealTagSize) return false;
-    const size_t size = packet.body.size() - kSealTagSize;
-    TokenBucket& bucket = buckets_[static_cast<size_t>(stream)];
-    if (stream == Stream::kReport) return size <= kMaxReportSize && bucket.take_tokens(now, 1, kMaxReportsPerSecond);
-    const double rate = DataRate::from_kbit_s(rates_kbit_s[static_cast<size_t>(stream)]).to_bytes_per_second();
-    if (size > kMaxPayloadSize || rate == 0) return false;
-    // A small packet is charged a minimum, which bounds the packet rate too.
-    const double min_charge = stream == Stream::kAudio ? rate / kMaxAudioPacketsPerSecond : kMinVideoCharge;
-    return bucket.take_tokens(now, std::max<double>(size, min_charge), rate * kRateTolerance, 2 * kMaxPayloadSize);
+    const Bytes payload = packet.body.subspan(kSealTagSize);
+    if (stream == Stream::kReport) {
+      return payload.size() <= kMaxReportSize && buckets_.back().take_tokens(now, 1, kMaxReportsPerSecond);
+    }
+    // The uplink can bunch the packets of one deadline.
+    return payload.size() <= kMaxPayloadSize &&
+           charge_payloads(now, get_stream_layer(stream), {&payload, 1}, rates_kbit_s, kDeliveryDeadline);
   }
 
  private:
   // Encoders overshoot their target, and RTP headers count as payload.
   static constexpr double kRateTolerance = 1.25;
+  // Bursts, as times at the tolerated rate. The key frame of a shared screen holds up to 1.6 s of its layer's rate.
+  static constexpr Duration kAudioBurst = 600ms;
+  static constexpr Duration kVideoBurst = 1440ms;
   // About the bytes that a packet costs on a link besides its payload.
   static constexpr double kMinVideoCharge = 64;
   // The SDK leaves 30 ms between reports.
   static constexpr double kMaxReportsPerSecond = 35;
   static constexpr size_t kMaxReportSize = 64;
+
+  bool charge_payloads(Instant now, Layer layer, std::span<const Bytes> payloads, const LayerRates& rates_kbit_s,
+                       Duration extra_burst) {
+    const double rate = DataRate::from_kbit_s(rates_kbit_s[to_index(layer)]).to_bytes_per_second();
+    if (rate == 0) return false;
+    const bool is_audio = layer == Layer::kAudio;
+    // A small packet is charged a minimum, which bounds the packet rate too.
+    const double min_charge = is_audio ? rate / kMaxAudioPacketsPerSecond : kMinVideoCharge;
+    double charge = 0;
+    for (const Bytes payload : payloads) charge += std::max<double>(payload.size(), min_charge);
+    const double tolerated_rate = rate * kRateTolerance;
+    const double burst_size =
+        std::max<double>(tolerated_rate * to_seconds(is_audio ? kAudioBurst : kVideoBurst), 2 * kMaxPayloadSize);
+    return buckets_[to_index(layer)].take_tokens_with_depth(now, charge, tolerated_rate,
+                                                            burst_size + tolerated_rate * to_seconds(extra_burst));
+  }
 
   std::array<TokenBucket, kSealedStreamCount> buckets_;
 };

@@ -17,8 +17,8 @@ constexpr size_t kGrantContentSize = sizeof(CallId) + sizeof(ParticipantIndex) +
 constexpr size_t kSealedGrantSize = kGrantHeaderSize + sizeof(AeadNonce) + kGrantContentSize + kGrantTagSize;
 static_assert(kSealedGrantSize <= kMaxSealedGrantSize);
 
-// The digit is the format version.
-constexpr std::string_view kTicketPrefix = "wvl1.";
+// The digit is the wire version, so an SDK refuses the ticket of a mesh that it cannot talk to.
+constexpr std::string_view kTicketPrefix = "wvl2.";
 // Above the largest ticket, whose contacts all have two IPv6 addresses and names of kMaxNameSize.
 constexpr size_t kMaxTicketSize = 1536;
 
@@ -161,6 +161,10 @@ std::string encode_ticket(const Ticket& ticket) {
 Ticket decode_ticket(std::string_view text) {
   text = trim_whitespace(text);
   if (text.empty()) throw InputError("ticket is empty");
+  if (text.starts_with("wvl1.")) {
+    throw InputError(
+        "ticket is for wire version 1, but this SDK needs version 2: upgrade the mesh, then GET the call again");
+  }
   if (!text.starts_with(kTicketPrefix)) {
     throw InputError("ticket does not start with \"" + std::string(kTicketPrefix) +
                      "\": it is not a ticket, or has an unsupported version");

@@ -84,7 +84,8 @@ TEST_P(TicketPropertyTest, TruncatedOrMistypedTicketIsRejectedWithItsCause) {
     ASSERT_THROW(decode_ticket(text.substr(0, offset)), InputError) << offset;
   }
   EXPECT_THAT([] { decode_ticket(" \n"); }, ThrowsMessage<InputError>(HasSubstr("empty")));
-  EXPECT_THAT([&] { decode_ticket("wvl2" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("version")));
+  EXPECT_THAT([&] { decode_ticket("wvl1" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("upgrade")));
+  EXPECT_THAT([&] { decode_ticket("wvl3" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("version")));
   EXPECT_THAT([&] { decode_ticket(text.substr(0, 105)); }, ThrowsMessage<InputError>(HasSubstr("truncated")));
   EXPECT_THAT([&] { decode_ticket(text + std::string(5000, 'A')); }, ThrowsMessage<InputError>(HasSubstr("longer")));
 }

@@ -25,6 +25,10 @@ inline ReleasedLedger load_released_ledger() {
   const auto file = nlohmann::json::parse(read_file(WOVENLINE_SOURCE_DIR "/tests/control/ledger_version_1.json"));
   ReleasedLedger ledger{file.at("first_sequence"), {}, file.at("tickets")};
   for (const std::string text : file.at("batches")) absl::Base64Unescape(text, &ledger.batches.emplace_back());
+  // A ticket is issued anew from the ledger, and differs only in the wire version of its prefix.
+  for (auto& [name, tickets] : ledger.tickets) {
+    for (std::string& ticket : tickets) ticket.replace(0, 4, "wvl2");
+  }
   return ledger;
 }
 

@@ -102,13 +102,17 @@ void MemoryMesh::deliver_datagram(Datagram& datagram) {
   }
 }
 
+SendResult MemoryMesh::send_frame(Caller& caller, Layer layer, size_t packet_count, size_t payload_size) {
+  std::vector<ByteVector> payloads(packet_count, ByteVector(payload_size));
+  for (ByteVector& payload : payloads) ByteWriter(payload).write<uint32_t>(caller.offered_counts[to_index(layer)]++);
+  return caller.client->send_frame(now_, layer, std::vector<Bytes>(payloads.begin(), payloads.end()));
+}
+
 void MemoryMesh::run_caller(Caller& caller) {
   for (Layer layer : kAllLayers) {
     const size_t size = caller.payload_sizes[to_index(layer)];
     if (size == 0 || now_.time_since_epoch() % 20ms != 0s) continue;
-    ByteVector payload(size);
-    ByteWriter(payload).write<uint32_t>(caller.offered_counts[to_index(layer)]++);
-    caller.client->send_packet(now_, layer, payload);
+    send_frame(caller, layer, 1, size);
   }
   while (const std::optional<ReceivedPacket> packet = caller.client->pop_packet(now_)) {
     ++caller.deliveries[to_index(packet->layer)][ByteReader(packet->payload).read<uint32_t>()];

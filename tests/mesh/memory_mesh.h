@@ -41,6 +41,7 @@ class MemoryMesh {
   Caller& add_caller(const Ticket& ticket);
   // A call between relay 1 and relay 2.
   std::pair<Caller&, Caller&> add_call(CallId call_id, const LayerRates& rates = kDefaultRates);
+  SendResult send_frame(Caller& caller, Layer layer, size_t packet_count, size_t payload_size);
   void run_for(Duration duration);
   // Runs for duration and returns the share of sender's packets in that time that receiver got.
   std::array<double, kLayerCount> measure_delivery(const Caller& sender, const Caller& receiver, Duration duration);

@@ -91,7 +91,10 @@ TEST_F(TicketEnforcementTest, RevokedCallEndsAndCannotAttachAgain) {
 }
 
 TEST_F(TicketEnforcementTest, AudioAndVideoArePolicedToTheGrant) {
-  auto [first, second] = mesh.add_call(5);
+  Ticket overstated_ticket = mesh.issue_ticket(5, 0, {1}, {2});
+  overstated_ticket.rates_kbit_s[1] = 5000;
+  MemoryMesh::Caller& first = mesh.add_caller(overstated_ticket);
+  const MemoryMesh::Caller& second = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
   // 400 kbit/s in each layer, against 64, 300, 500 and 800 with a tolerance of a quarter.
   first.payload_sizes = {1000, 1500, 1000, 1000};
   mesh.run_for(4s);
@@ -100,6 +103,34 @@ TEST_F(TicketEnforcementTest, AudioAndVideoArePolicedToTheGrant) {
   EXPECT_NEAR(shares[1], 375.0 / 600, 0.02);
   EXPECT_EQ(shares[2], 1);
   EXPECT_EQ(first.client->get_status_reason(), StatusReason::kSendLoss);
+}
+
+TEST_F(TicketEnforcementTest, LargeKeyFramesArriveWhole) {
+  auto [first, second] = mesh.add_call(5, {64, 1000});
+  mesh.run_for(1s);
+  for (int frame_index = 0; frame_index < 7; ++frame_index) {
+    EXPECT_EQ(mesh.send_frame(first, Layer::kVideo0, 200, 1000), SendResult::kAccepted);
+    mesh.run_for(5s);
+  }
+  EXPECT_EQ(second.deliveries[1].size(), 7 * 200);
+}
+
+TEST_F(TicketEnforcementTest, AFrameAboveTheBurstIsDroppedWholeAndReported) {
+  auto [first, second] = mesh.add_call(5, {64, 1000});
+  mesh.run_for(1s);
+  EXPECT_EQ(mesh.send_frame(first, Layer::kVideo0, 226, 1000), SendResult::kDropped);
+  EXPECT_EQ(mesh.send_frame(first, Layer::kVideo0, 225, 1000), SendResult::kAccepted);
+  EXPECT_EQ(mesh.send_frame(first, Layer::kVideo0, 1, 1000), SendResult::kDropped);
+  mesh.run_for(1s);
+  EXPECT_EQ(second.deliveries[1].size(), 225);
+  EXPECT_EQ(mesh.get_counter(1, RelayCounter::kPolicedPackets), 0);
+}
+
+TEST_F(TicketEnforcementTest, HellosOfWireVersion1AreCounted) {
+  const SocketAddress source = mesh.add_call(5).first.address;
+  mesh.inject_datagram(source, mesh.get_address(1), ByteVector(120, 0x11));
+  mesh.run_for(1s);
+  EXPECT_EQ(mesh.get_counter(1, RelayCounter::kUnsupportedVersionHellos), 1);
 }
 
 TEST_F(TicketEnforcementTest, RateUpdateTurnsVideoOnInMidCall) {

@@ -84,7 +84,9 @@ void MediaWorker::start_new_calls() {
   }
   for (const AdmittedCall& call : calls) {
     for (size_t participant = 0; participant < call.tickets.size(); ++participant) {
-      start_caller(get_caller_index(call.call_index, participant), call.tickets[participant]);
+      const CallerIndex caller_index = get_caller_index(call.call_index, participant);
+      const Ticket ticket = make_caller_ticket(context_.plan, caller_index, decode_ticket(call.tickets[participant]));
+      start_caller(caller_index, encode_ticket(ticket));
     }
     // A burst of admissions must not delay the frames of running calls.
     run_due_timers();

@@ -26,7 +26,8 @@ SimulatedCaller::~SimulatedCaller() = default;
 
 void SimulatedCaller::join_call(const Ticket& ticket) {
   // NOLINTNEXTLINE(modernize-make-unique): clang 14 cannot initialize an aggregate from parentheses.
-  call_.reset(new Call{TestCaller(plan_, caller_index_, get_time(), &record_), ticket});
+  call_.reset(new Call{TestCaller(plan_, caller_index_, get_time(), &record_),
+                       make_caller_ticket(plan_, caller_index_, ticket)});
   set_stopped(is_stopped_);
 }
 

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-wovenline_add_library(workload wovenline_common nlohmann_json::nlohmann_json)
+wovenline_add_library(workload wovenline_wire nlohmann_json::nlohmann_json)

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "lab/network/endpoint.h"
+#include "wire/ticket.h"
 
 namespace wovenline {
 
@@ -84,5 +85,8 @@ Endpoint get_caller_endpoint(const CallPlan& plan, CallerIndex caller_index);
 // The call_id and the JSON body of the call's PUT. The participants are "p0" and "p1".
 std::string format_call_id(size_t call_index);
 std::string format_admission_request(const CallPlan& plan, size_t call_index);
+
+// A misbehaving caller raises the video rates in its own part of the ticket, so that only the ingress polices them.
+Ticket make_caller_ticket(const CallPlan& plan, CallerIndex caller_index, Ticket ticket);
 
 }  // namespace wovenline

@@ -56,6 +56,7 @@ class RelayProcess {
       if (reading.now >= next_report_time) {
         reporter_->send_report();
         log_stalls();
+        log_unsupported_versions();
         next_report_time = reading.now + kLoadReportInterval;
       }
       const Duration timeout = is_draining ? kDrainCheckInterval : kClockObservationInterval;
@@ -128,6 +129,14 @@ class RelayProcess {
     }
   }
 
+  // Logs the first such hello, and then whenever their count has doubled.
+  void log_unsupported_versions() {
+    const uint64_t count = relay_->get_status().counters[static_cast<size_t>(RelayCounter::kUnsupportedVersionHellos)];
+    if (count <= 2 * logged_version_hello_count_) return;
+    logged_version_hello_count_ = count;
+    log_warning("refused hellos of wire version 1; upgrade all relays and SDKs to 0.2.0 or later", {{"count", count}});
+  }
+
   void reload_keys() {
     try {
       const MeshKeys keys = load_key_file(config_.key_file);
@@ -146,6 +155,7 @@ class RelayProcess {
   std::unique_ptr<TlsListener> tls_listener_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
   std::vector<uint64_t> logged_stall_counts_;
+  uint64_t logged_version_hello_count_ = 0;
   std::optional<Relay> relay_;
   std::optional<LoadReporter> reporter_;
   std::optional<HttpServer> admin_server_;
