@@ -34,6 +34,32 @@ TEST(ReportTest, CountsOnlyMeasuredTimeAndLeavesUnmeasuredFieldsNull) {
   EXPECT_TRUE(report["cpu"]["calls_per_core"].is_null());
 }
 
+TEST(ReportTest, CallIsWholeOnlyIfBothFlowsAre) {
+  const Json report = ScriptedRun(format_window("after", 10, 20) + format_window("short", 15, 18))
+                          .play_media(make_audio_outage(6s, 7s));
+  EXPECT_EQ(report["audio"]["whole_call_percent"], 50);
+  EXPECT_EQ(report["windows"]["after"]["audio"]["whole_call_percent"], 100);
+  EXPECT_TRUE(report["windows"]["short"]["audio"]["whole_call_percent"].is_null());
+}
+
+TEST(ReportTest, IncompleteKeyFrameLeavesItsPeriodUndecodableAndIsRequestedOnceASecond) {
+  ScriptedRun run(
+      "[[calls]]\nname = 'third'\ncount = 1\nfrom = 'a'\nto = 'b'\nvideo_kbit_s = [300]\nkey_frames_on_demand = "
+      "true\n");
+  int request_count = 0;
+  const Json report = run.play_media([&](ScriptedPacket& packet) {
+    request_count += run.callers[packet.receiver_index].pop_key_frame_request() == Layer::kVideo0;
+    const bool starts_key_frame =
+        verify_payload(run.plan.seed, packet.payload).value_or(PacketIdentity{}).starts_key_frame;
+    if (packet.sender_index == 4 && starts_key_frame && packet.send_time >= 6s && packet.send_time < 9s)
+      packet.copy_count = 0;
+  });
+  const Json& video = report["groups"]["third"]["video0"];
+  EXPECT_NEAR(video["complete_frame_percent"], 100.0 * 1229 / 1230, 0.01);
+  EXPECT_NEAR(video["decodable_frame_percent"], 100.0 * 1140 / 1230, 0.01);
+  EXPECT_EQ(request_count, 3);
+}
+
 TEST(ReportTest, OutageShowsInItsGroupAndWindowOnly) {
   const Json report = ScriptedRun(format_window("during", 4, 14) + format_window("short", 15, 18))
                           .play_media(make_audio_outage(6s, 7s));

@@ -38,7 +38,7 @@ Outcome offer_rates(const std::vector<int>& offered_mbit_s) {
       if (time % (Duration{8 * kDatagramSize} / offered_mbit_s[index]) != 0us) continue;
       const double fraction = machines[index].offer_datagram(0, kDatagramSize, capacity);
       const std::optional<Duration> delay =
-          limiters[index].admit_packet(time, kDatagramSize, capacity * fraction, 50ms);
+          limiters[index].admit_packet(time, kDatagramSize, {LinkConditions{}, capacity * fraction});
       if (!delay || time <= 500ms) continue;
       outcome.passed_mbit_s[index] += 8 * kDatagramSize / 1e6;
       outcome.max_delay = std::max(outcome.max_delay, *delay);

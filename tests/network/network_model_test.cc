@@ -137,6 +137,73 @@ TEST(NetworkModel, RelayPairsAndRemoteCallersShareOneCap) {
   EXPECT_EQ(network.measure_delay(10s, kB0, kA0), 30100us);
 }
 
+TEST(NetworkModel, PacketQueueDropsSmallDatagramsLikeLargeOnes) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 1", R"(events = [
+  { at_s = 1, action = "set_link", between = ["a", "b"], queue_packets = 10 },
+  { at_s = 2, action = "set_link", between = ["a", "b"], queue_ms = 20 }])");
+  for (int index = 0; index < 10; ++index) ASSERT_EQ(network.send_datagram(1s).copy_count, 1);
+  EXPECT_EQ(network.measure_delay(1s, kA0, kB0), std::nullopt);
+  EXPECT_EQ(network.measure_delay(1001ms, kA0, kB0), 39100us);
+  int delivered_count = 0;
+  for (int index = 0; index < 30; ++index) delivered_count += network.send_datagram(2s).copy_count;
+  EXPECT_EQ(delivered_count, 20);
+}
+
+TEST(NetworkModel, VaryingCapacityIsUniformAndKeepsTheQueueSizeInBytes) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 50, capacity_variation_percent = 60");
+  std::deque<Duration> departure_times;
+  size_t max_queued_count = 0;
+  double delivered_count = 0;
+  Duration longest_delay{};
+  for (Duration now{}; now < 100s; now += 500us) {
+    const Transit transit = network.send_datagram(now);
+    if (transit.copy_count == 0) continue;
+    ++delivered_count;
+    longest_delay = std::max(longest_delay, transit.arrival_time - 30ms - now);
+    departure_times.push_back(transit.arrival_time - 30ms);
+    while (departure_times.front() <= now) departure_times.pop_front();
+    max_queued_count = std::max(max_queued_count, departure_times.size());
+  }
+  EXPECT_NEAR(delivered_count / 100'000, 0.7, 0.025);
+  EXPECT_NEAR(max_queued_count, 50, 1);
+  EXPECT_NEAR(to_milliseconds(longest_delay), 50 / 0.4, 3);
+}
+
+// Sends datagram_size bytes every millisecond for 100 s, and returns the competing flows' share of their fair share.
+double measure_competing_share(TestNetwork& network, size_t datagram_size, Duration* mean_delay = nullptr) {
+  Duration delay_sum{};
+  int delivered_count = 0;
+  for (Duration now{}; now < 100s; now += 1ms) {
+    const Transit transit = network.send_datagram(now, kA0, kB0, datagram_size);
+    delivered_count += transit.copy_count;
+    delay_sum += (transit.arrival_time - now) * transit.copy_count;
+  }
+  if (mean_delay != nullptr) *mean_delay = delay_sum / delivered_count;
+  WireCounters counters(network.scenario);
+  counters.merge_json(network.shard.get_counters().to_json());
+  const CompetingBytes bytes = counters.get_total_summary().competing_bytes;
+  return static_cast<double>(bytes.delivered) / static_cast<double>(bytes.fair_share);
+}
+
+TEST(NetworkModel, CompetingFlowsTakeTheSpareCapacityAndFillTheQueue) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 100, competing_flows = 3");
+  Duration mean_delay{};
+  EXPECT_NEAR(measure_competing_share(network, 100, &mean_delay), 0.9 / 0.75, 0.01);
+  EXPECT_GT(mean_delay, 30ms + 70ms);
+}
+
+TEST(NetworkModel, CompetingFlowYieldsToAnUnresponsiveSender) {
+  TestNetwork network("capacity_mbit_s = 8, queue_ms = 100, competing_flows = 1");
+  EXPECT_NEAR(measure_competing_share(network, 900), 0.1 / 0.5, 0.03);
+}
+
+// In CUBIC's Reno-friendly region the mean window is 1.22 / sqrt(loss) packets.
+TEST(NetworkModel, CompetingFlowFollowsTheResponseFunctionUnderRandomLoss) {
+  TestNetwork network("capacity_mbit_s = 100, loss_percent = 1, competing_flows = 1");
+  const double expected_mbit_s = 12.2 * 1500 * 8 / 0.08 / 1e6;
+  EXPECT_NEAR(measure_competing_share(network, 100) * 50, expected_mbit_s, 0.2 * expected_mbit_s);
+}
+
 TEST(NetworkModel, PolicerPassesItsBucketWithoutDelay) {
   TestNetwork network("capacity_mbit_s = 8, queue_ms = 0");
   for (int index = 0; index < 5; ++index) EXPECT_EQ(network.send_datagram(0s).arrival_time, 30ms);

@@ -42,7 +42,7 @@ TEST(ScenarioParser, AppliesDefaults) {
   EXPECT_EQ(scenario.links[0].forward, LinkConditions{.delay = 30ms});
   EXPECT_EQ(scenario.links[0].reverse, LinkConditions{.delay = 12500us});
   EXPECT_EQ(scenario.groups[0].downlink.delay, 10ms);
-  EXPECT_THAT(scenario.groups[0].video_kbit_s, ElementsAre(300, 500.5));
+  EXPECT_THAT(scenario.groups[0].media.video_kbit_s, ElementsAre(300, 500.5));
   EXPECT_EQ(parse_scenario(kBase, "base.toml", 7).seed, 7);
 }
 

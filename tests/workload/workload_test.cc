@@ -130,9 +130,48 @@ TEST(MediaSourceTest, RateMultiplierScalesAudioAndVideo) {
   EXPECT_NEAR(DataRate::from_bytes(totals[Layer::kVideo0].byte_count, 60s).to_kbit_s(), 1500, 20);
 }
 
+TEST(MediaSourceTest, AudioFrameLengthKeepsTheByteRate) {
+  auto totals = generate_media({.audio_frame_duration = 120ms}, 60s);
+  EXPECT_EQ(totals[Layer::kAudio].packet_count, 500);
+  EXPECT_EQ(totals[Layer::kAudio].byte_count, 6000 * 60);
+}
+
+MediaFrame pop_video_frame(MediaSource& source) {
+  for (;;) {
+    if (const MediaFrame frame = source.pop_frame(); frame.layer != Layer::kAudio) return frame;
+  }
+}
+
+TEST(MediaSourceTest, LayerStartsResumesAndAnswersWithAKeyFrameOnlyOnDemand) {
+  for (const bool is_on_demand : {false, true}) {
+    const MediaProfile profile{.video_kbit_s = {300}, .has_key_frames_on_demand = is_on_demand};
+    MediaSource source(profile, 7, 0s);
+    EXPECT_EQ(pop_video_frame(source).is_key_frame, is_on_demand);
+    EXPECT_FALSE(pop_video_frame(source).is_key_frame);
+    source.request_key_frame(Layer::kVideo0);
+    EXPECT_EQ(pop_video_frame(source).is_key_frame, is_on_demand);
+    source.set_active_layers(0b01);
+    EXPECT_EQ(pop_video_frame(source).is_stopped, is_on_demand);
+    source.set_active_layers(0b11);
+    EXPECT_EQ(pop_video_frame(source).is_key_frame, is_on_demand);
+  }
+}
+
+TEST(MediaSourceTest, RequestedKeyFramesKeepTheLongRunRate) {
+  const MediaProfile profile{.video_kbit_s = {300}, .key_frame_multiple = 12, .has_key_frames_on_demand = true};
+  MediaSource source(profile, 7, 0s);
+  size_t byte_count = 0;
+  for (int index = 0; index < 30 * 600; ++index) {
+    if (index % 30 == 0) source.request_key_frame(Layer::kVideo0);
+    const MediaFrame frame = pop_video_frame(source);
+    byte_count += (frame.packet_count - 1) * kMaxVideoPacketSize + frame.last_packet_size;
+  }
+  EXPECT_NEAR(DataRate::from_bytes(byte_count, 600s).to_kbit_s(), 300, 1.5);
+}
+
 TEST(PayloadTest, DetectsEveryFlippedBitAndEveryOtherSize) {
-  const PacketIdentity identity{3'999'999, Layer::kVideo2, UINT32_MAX};
-  for (size_t size : {kMinTestPayloadSize, kAudioPacketSize, kMaxVideoPacketSize}) {
+  const PacketIdentity identity{3'999'999, Layer::kVideo2, UINT32_MAX, true};
+  for (size_t size : {kMinTestPayloadSize, size_t{120}, kMaxVideoPacketSize}) {
     ByteVector payload(size);
     fill_payload(5, identity, payload);
     EXPECT_EQ(verify_payload(5, payload), identity);

@@ -6,8 +6,6 @@
 
 namespace wovenline {
 
-using CallTraces = std::array<FlowTrace, 2>;
-
 struct CallMetrics {
   void add_request(const AdmissionRecord& call);
   void add_admitted_call(const PlannedCall& planned_call, const AdmissionRecord& call, const CallTraces& flows);

@@ -67,6 +67,8 @@ void match_arrivals(FlowTrace& trace, Layer layer, const CallerRecord& sender, R
       route_bytes.add_packet(outcome.send_time, arrival);
     }
     trace.late_packet_count += outcome.delivered_count - outcome.on_time_count;
+    outcome.is_decodable = outcome.on_time_count == outcome.packet_count &&
+                           (frame.is_key_frame != 0 || (!outcomes.empty() && outcomes.back().is_decodable));
     outcomes.push_back(outcome);
   }
   for (; sequence < arrivals.size(); ++sequence) trace.unsent_packet_count += arrivals[sequence].size != 0;

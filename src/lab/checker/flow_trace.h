@@ -51,6 +51,8 @@ struct FrameOutcome {
   // For audio: the delay of the shortest uncut path at send_time, if there was one.
   std::optional<Duration> shortest_delay;
   bool discarded_in_time = false;
+  // This frame and every one back to the last key frame were complete on time.
+  bool is_decodable = false;
 };
 
 // The route that delivered most of the flow's bytes from a 250 ms interval on.
@@ -91,5 +93,7 @@ struct FlowTrace {
   // The first entry is the initial route; each later one is a move.
   std::vector<RouteChange> route_changes;
 };
+
+using CallTraces = std::array<FlowTrace, 2>;
 
 }  // namespace wovenline

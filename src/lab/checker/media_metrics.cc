@@ -33,6 +33,18 @@ void add_audio(MediaMetrics& metrics, const FlowTrace& flow, const TimeSpan& spa
 
 }  // namespace
 
+void MediaMetrics::add_call(const CallTraces& flows, const TimeSpan& span) {
+  bool is_counted = true;
+  bool is_whole = true;
+  for (const FlowTrace& flow : flows) {
+    add_flow(flow, span);
+    const TimeSpan counted_span = span.intersect_with(flow.counted_span);
+    is_counted &= counted_span.get_length() >= kQualityWindow;
+    is_whole &= !flow.get_on_time_share(Layer::kAudio, counted_span).is_below_percent(kMinAudioOnTimePercent);
+  }
+  if (is_counted) whole_calls.add_sample(is_whole);
+}
+
 void MediaMetrics::add_flow(const FlowTrace& flow, const TimeSpan& span) {
   const TimeSpan counted_span = span.intersect_with(flow.counted_span);
   for (Layer layer : kAllLayers) {
@@ -44,6 +56,7 @@ void MediaMetrics::add_flow(const FlowTrace& flow, const TimeSpan& span) {
       metrics.on_time_packets += {frame.on_time_count, frame.packet_count};
       metrics.delivered_count += frame.delivered_count;
       metrics.complete_frames.add_sample(frame.on_time_count == frame.packet_count);
+      metrics.decodable_frames.add_sample(frame.is_decodable);
     }
   }
   if (counted_span.is_empty()) return;
@@ -64,7 +77,9 @@ void MediaMetrics::merge_metrics(const MediaMetrics& other) {
     layers[index].on_time_packets += other.layers[index].on_time_packets;
     layers[index].delivered_count += other.layers[index].delivered_count;
     layers[index].complete_frames += other.layers[index].complete_frames;
+    layers[index].decodable_frames += other.layers[index].decodable_frames;
   }
+  whole_calls += other.whole_calls;
   bad_windows += other.bad_windows;
   flow_on_time_percents.insert(flow_on_time_percents.end(), other.flow_on_time_percents.begin(),
                                other.flow_on_time_percents.end());

@@ -10,14 +10,17 @@ struct LayerMetrics {
   Share on_time_packets;
   uint64_t delivered_count = 0;
   Share complete_frames;
+  Share decodable_frames;
 };
 
 struct MediaMetrics {
-  void add_flow(const FlowTrace& flow, const TimeSpan& span);
+  void add_call(const CallTraces& flows, const TimeSpan& span);
   void merge_metrics(const MediaMetrics& other);
 
   std::array<LayerMetrics, kLayerCount> layers;
   Share bad_windows;
+  // Of the calls whose flows both last kQualityWindow.
+  Share whole_calls;
   // The audio share of each flow of at least kQualityWindow.
   std::vector<double> flow_on_time_percents;
   std::optional<Duration> max_gap;
@@ -31,6 +34,9 @@ struct MediaMetrics {
   // The denominators of the wire fields. Like the wire bytes, they include each flow's first second.
   uint64_t delivered_bytes = 0;
   uint64_t hop_bytes = 0;
+
+ private:
+  void add_flow(const FlowTrace& flow, const TimeSpan& span);
 };
 
 }  // namespace wovenline

@@ -7,8 +7,8 @@
 namespace wovenline {
 namespace {
 
-// "WVLNRUN" and the format version, 2.
-constexpr uint64_t kSignature = 0x02'4e55524e4c5657;
+// "WVLNRUN" and the format version, 3.
+constexpr uint64_t kSignature = 0x03'4e55524e4c5657;
 
 [[noreturn]] void reject_record(const std::string& cause) { throw InputError("the run record " + cause); }
 

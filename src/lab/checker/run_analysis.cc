@@ -28,7 +28,7 @@ void add_call(const Scenario& scenario, const PlannedCall& planned_call, const A
     if (is_requested_in_span) metrics.calls.add_request(call);
     if (flows == nullptr) continue;
     if (is_requested_in_span) metrics.calls.add_admitted_call(planned_call, call, *flows);
-    for (const FlowTrace& flow : *flows) metrics.media.add_flow(flow, span);
+    metrics.media.add_call(*flows, span);
   }
 }
 

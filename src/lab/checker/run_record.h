@@ -13,7 +13,8 @@ namespace wovenline {
 
 struct OfferedFrame {
   int64_t time_us : 44;
-  uint64_t packet_count : 20;
+  uint64_t packet_count : 19;
+  uint64_t is_key_frame : 1;
 };
 
 // The first delivery of a packet. size is 0 if there was none.

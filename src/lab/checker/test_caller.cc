@@ -1,6 +1,7 @@
 #include "lab/checker/test_caller.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace wovenline {
 namespace {
@@ -21,7 +22,7 @@ bool has_repeated_relay(std::span<const RelayId> route) {
 // Growing by doubling would leave a third of the memory of a large run unused.
 void reserve_logs(CallerRecord& record, const MediaProfile& profile, Duration send_duration) {
   const double seconds = std::max(0.0, to_seconds(send_duration)) * kReserveFactor;
-  const auto audio_count = static_cast<size_t>(seconds * kAudioPacketsPerSecond * profile.rate_multiplier);
+  const auto audio_count = static_cast<size_t>(seconds * profile.get_audio_packets_per_second());
   record.offered_frames[0].reserve(audio_count);
   record.arrivals[0].reserve(audio_count);
   for (size_t index = 0; index < profile.video_kbit_s.size(); ++index) {
@@ -44,7 +45,9 @@ TestCaller::TestCaller(const CallPlan& plan, CallerIndex caller_index, Duration 
       record_(record) {
   if (record != nullptr) {
     record->is_played = true;
-    reserve_logs(*record, plan.profiles[plan.get_call(caller_index).group_index], stop_time_ - start_time);
+    const MediaProfile& profile = plan.profiles[plan.get_call(caller_index).group_index];
+    reserve_logs(*record, profile, stop_time_ - start_time);
+    if (profile.has_key_frames_on_demand) key_frame_requesters_.resize(kLayerCount - 1);
   }
 }
 
@@ -55,7 +58,8 @@ std::optional<Duration> TestCaller::get_next_frame_time() const {
 
 MediaFrame TestCaller::pop_frame(Duration now) {
   const MediaFrame frame = source_.pop_frame();
-  if (record_ != nullptr) record_->offered_frames[to_index(frame.layer)].push_back({now.count(), frame.packet_count});
+  if (record_ != nullptr)
+    record_->offered_frames[to_index(frame.layer)].push_back({now.count(), frame.packet_count, frame.is_key_frame});
   return frame;
 }
 
@@ -82,6 +86,24 @@ void TestCaller::record_delivery(Duration now, Layer layer, Bytes payload, std::
     return;
   }
   arrival = {now.count(), payload.size(), get_route_index(route)};
+  if (layer != Layer::kAudio && !key_frame_requesters_.empty() &&
+      key_frame_requesters_[to_index(layer) - 1].handle_packet(now, *identity, arrivals)) {
+    requested_layer_mask_ |= 1U << to_index(layer);
+  }
+}
+
+std::optional<Layer> TestCaller::pop_key_frame_request() {
+  if (requested_layer_mask_ == 0) return std::nullopt;
+  const Layer layer = kAllLayers[std::countr_zero(requested_layer_mask_)];
+  requested_layer_mask_ &= requested_layer_mask_ - 1;
+  return layer;
+}
+
+void TestCaller::handle_event(Duration now, const ClientEvent& event, CallStatus status, StatusReason reason,
+                              uint32_t active_layer_mask) {
+  record_status(now, status, reason);
+  if (event.type == ClientEvent::Type::kTargetChanged) source_.set_active_layers(active_layer_mask);
+  if (event.type == ClientEvent::Type::kKeyFrameRequested) source_.request_key_frame(event.layer);
 }
 
 size_t TestCaller::get_route_index(std::span<const RelayId> route) {

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "lab/checker/run_record.h"
+#include "lab/checker/key_frame_requester.h"
 #include "lab/workload/media_source.h"
 #include "lab/workload/payload.h"
 
@@ -23,9 +23,10 @@ class TestCaller {
   void send_next_frame(Duration now, SendPacket&& send_packet) {
     const MediaFrame frame = pop_frame(now);
     std::array<uint8_t, kMaxVideoPacketSize> buffer;
-    for (uint32_t index = 0; index < frame.packet_count; ++index) {
+    for (uint32_t index = 0; index < frame.packet_count && !frame.is_stopped; ++index) {
       const MutableBytes payload(buffer.data(), frame.get_packet_size(index));
-      fill_payload(seed_, {caller_index_, frame.layer, frame.first_sequence + index}, payload);
+      fill_payload(seed_, {caller_index_, frame.layer, frame.first_sequence + index, frame.is_key_frame && index == 0},
+                   payload);
       send_packet(frame.layer, Bytes(payload));
     }
   }
@@ -36,6 +37,11 @@ class TestCaller {
   void record_discard(Duration now, Layer layer, Bytes payload);
   // A call that repeats the last status is ignored.
   void record_status(Duration now, CallStatus status, StatusReason reason);
+  // status, reason and active_layer_mask are the SDK's state at event.
+  void handle_event(Duration now, const ClientEvent& event, CallStatus status, StatusReason reason,
+                    uint32_t active_layer_mask);
+  // Returns a layer for which the driver must request a key frame from the SDK.
+  std::optional<Layer> pop_key_frame_request();
 
  private:
   MediaFrame pop_frame(Duration now);
@@ -47,6 +53,9 @@ class TestCaller {
   MediaSource source_;
   CallerRecord* record_;
   size_t last_route_index_ = 0;
+  // Per video layer; empty without key_frames_on_demand.
+  std::vector<KeyFrameRequester> key_frame_requesters_;
+  uint32_t requested_layer_mask_ = 0;
 };
 
 }  // namespace wovenline

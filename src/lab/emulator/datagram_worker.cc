@@ -268,9 +268,11 @@ void DatagramWorker::cross_mesh(Channel& channel, Transit transit, Bytes payload
   const MachineLayout& machines = context_.config.machines;
   double cap_fraction = 1;
   if (machines.is_distributed() && transit.copy_count > 0) {
-    const std::optional<DataRate> capacity =
-        shard_.get_state(transit.send_time).get_region_link(source.region, destination.region).conditions.capacity;
-    if (capacity && *capacity >= kMinSharedCapacity) {
+    const LinkConditions& conditions =
+        shard_.get_state(transit.send_time).get_region_link(source.region, destination.region).conditions;
+    const std::optional<DataRate> capacity = conditions.capacity;
+    const bool is_divisible = !conditions.queue_packet_count && conditions.competing_flow_count == 0;
+    if (capacity && *capacity >= kMinSharedCapacity && is_divisible) {
       const size_t link = source.region * context_.scenario.regions.size() + destination.region;
       cap_fraction = context_.shared_caps.offer_datagram(link, transit.ip_size, *capacity);
     } else if (capacity) {

@@ -64,14 +64,15 @@ size_t choose_worker_count(const Scenario& scenario, size_t machine_count, size_
   double message_rate =
       kMessagesPerTrunk * scenario.relays.size() * std::min(scenario.relays.size(), kTypicalTrunkCount);
   for (const CallGroup& group : scenario.groups) {
-    const double video_kbit_s = std::accumulate(group.video_kbit_s.begin(), group.video_kbit_s.end(), 0.0);
+    const double video_kbit_s = std::accumulate(group.media.video_kbit_s.begin(), group.media.video_kbit_s.end(), 0.0);
     const double access_loss =
         std::max({find_max_event_loss(scenario, true), group.uplink.loss_fraction, group.downlink.loss_fraction});
     const double access_rate =
         (kAccessMessagesPerFlow + kAccessMessagesPerVideoKbit * video_kbit_s) * get_repair_factor(access_loss);
     const double hop_rate =
         (kTrunkMessagesPerFlow + kTrunkMessagesPerVideoKbit * video_kbit_s) * get_repair_factor(trunk_loss);
-    message_rate += 2 * group.count * group.rate_multiplier * (access_rate + count_hops(scenario, group) * hop_rate);
+    message_rate +=
+        2 * group.count * group.media.rate_multiplier * (access_rate + count_hops(scenario, group) * hop_rate);
   }
   return std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1,
                             std::max<size_t>(core_count / 2, 2));

@@ -26,7 +26,7 @@ size_t choose_thread_count(const CallPlan& plan, const LoadConfig& config) {
   for (size_t group = 0; group < plan.profiles.size(); ++group) {
     const MediaProfile& profile = plan.profiles[group];
     frames_per_second += 2.0 * slot_counts[group] * profile.rate_multiplier *
-                         (kAudioPacketsPerSecond + kVideoFramesPerSecond * profile.video_kbit_s.size());
+                         (profile.get_audio_packets_per_second() + kVideoFramesPerSecond * profile.video_kbit_s.size());
   }
   const auto max_thread_count =
       static_cast<size_t>(std::max(1.0, config.max_core_share * std::thread::hardware_concurrency()));

@@ -36,12 +36,16 @@ Duration MultiplexedCaller::process_events(bool) {
   while (const std::optional<ReceivedPacket> packet = client_.pop_packet(read_local_time())) {
     record_delivery(context_.read_time(), packet->layer, packet->payload, {packet->route.begin(), packet->route.end()});
   }
+  while (const std::optional<Layer> layer = application_.pop_key_frame_request()) {
+    client_.request_key_frame(read_local_time(), *layer);
+  }
   const Duration frame_time = send_due_frames(
       [this](Layer layer, Bytes payload) { client_.send_packet(read_local_time(), layer, payload); }, [](Layer) {});
   const Instant now = read_local_time();
   const Instant timeout = std::clamp(client_.poll(now, *this), now, now + kMaxTimeout);
   while (const std::optional<ClientEvent> event = client_.pop_event()) {
-    application_.record_status(context_.read_time(), client_.get_status(), client_.get_status_reason());
+    application_.handle_event(context_.read_time(), *event, client_.get_status(), client_.get_status_reason(),
+                              client_.get_send_target().active_layer_mask);
   }
   return std::min(frame_time, clock_.to_true_time(timeout));
 }

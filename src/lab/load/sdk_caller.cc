@@ -30,9 +30,7 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
   options.on_packet = [](void* user_data, const wovenline_packet* packet) {
     to_caller(user_data).handle_packet(*packet);
   };
-  options.on_event = [](void* user_data, const wovenline_event* event) {
-    to_caller(user_data).handle_state(event->state);
-  };
+  options.on_event = [](void* user_data, const wovenline_event* event) { to_caller(user_data).handle_event(*event); };
   options.on_discarded_packet = [](void* user_data, const wovenline_packet* packet) {
     SdkCaller& caller = to_caller(user_data);
     caller.application_.record_discard(caller.context_.read_time(), static_cast<Layer>(packet->layer),
@@ -69,6 +67,10 @@ Duration SdkCaller::process_events(bool is_readable) {
   Duration timeout{is_readable ? 0 : wovenline_get_timeout_us(call_)};
   if (timeout == 0us) {
     check_result(wovenline_process_io(call_), "wovenline_process_io");
+    while (const std::optional<Layer> layer = application_.pop_key_frame_request()) {
+      check_result(wovenline_request_key_frame(call_, static_cast<wovenline_layer>(*layer)),
+                   "wovenline_request_key_frame");
+    }
     timeout = Duration{wovenline_get_timeout_us(call_)};
   }
   return std::min(frame_time, context_.read_time() + timeout);
@@ -79,9 +81,11 @@ void SdkCaller::handle_packet(const wovenline_packet& packet) {
                   {packet.route, packet.route_length});
 }
 
-void SdkCaller::handle_state(const wovenline_state& state) {
-  application_.record_status(context_.read_time(), static_cast<CallStatus>(state.status),
-                             static_cast<StatusReason>(state.reason));
+void SdkCaller::handle_event(const wovenline_event& event) {
+  application_.handle_event(context_.read_time(),
+                            {static_cast<ClientEvent::Type>(event.type), static_cast<Layer>(event.layer)},
+                            static_cast<CallStatus>(event.state.status), static_cast<StatusReason>(event.state.reason),
+                            event.state.active_layer_mask);
 }
 
 }  // namespace wovenline

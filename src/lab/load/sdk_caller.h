@@ -19,7 +19,7 @@ class SdkCaller final : public LoadCaller {
 
  private:
   void handle_packet(const wovenline_packet& packet);
-  void handle_state(const wovenline_state& state);
+  void handle_event(const wovenline_event& event);
 
   wovenline_call* call_ = nullptr;
 };

@@ -1,47 +1,19 @@
 #include "lab/network/network_model.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "lab/network/link_loss.h"
 
 namespace wovenline {
 namespace {
 
-// Both are defined by the scenario format.
+// Defined by the scenario format.
 constexpr Duration kReorderDelay = 10ms;
-constexpr Duration kPolicerBucket = 5ms;
-// A slot of the outage process draws a new state with a chance of 1 in this. More gives outage lengths that are
-// closer to exponential, and costs that many hashes per datagram.
-constexpr uint64_t kSlotsPerDraw = 16;
-
-int64_t to_nanoseconds(Duration duration) { return std::chrono::nanoseconds(duration).count(); }
-
-// A two-state Markov chain in time, evaluated without state so that all senders on all threads see the same outages.
-// The state at a time is the one drawn in the latest slot that drew one. An outage ends in a slot with the chance
-// (1 - loss_fraction) / kSlotsPerDraw, which gives the slot length for a mean outage of burst_duration.
-bool is_in_outage(const LinkConditions& conditions, uint64_t outage_seed, Duration time) {
-  const double slot_us = conditions.burst_duration.count() * (1 - conditions.loss_fraction) / kSlotsPerDraw;
-  if (slot_us <= 0) return true;
-  for (auto slot = static_cast<int64_t>(std::floor(time.count() / std::max(slot_us, 1e-3)));; --slot) {
-    const uint64_t hash = mix_bits(outage_seed + static_cast<uint64_t>(slot) * 0x9e3779b97f4a7c15);
-    if (hash % kSlotsPerDraw == 0) return static_cast<double>(hash >> 11) * 0x1p-53 < conditions.loss_fraction;
-  }
-}
-
-// Returns false if the cap drops the datagram.
-bool apply_cap(Transit& transit, const LinkConditions& conditions, RateLimiter& limiter, double cap_fraction = 1) {
-  if (!conditions.capacity) return true;
-  const std::optional<Duration> delay = limiter.admit_packet(
-      transit.send_time, transit.ip_size, *conditions.capacity * cap_fraction, conditions.queue_duration);
-  if (delay) transit.arrival_time += *delay;
-  return delay.has_value();
-}
 
 // Everything that follows the cap.
 void apply_conditions(Transit& transit, const LinkConditions& conditions, uint64_t outage_seed, Random& random) {
   const auto draw_chance = [&](double fraction) { return fraction > 0 && random.draw_chance(fraction); };
-  const bool has_bursts = conditions.burst_duration > 0us && conditions.loss_fraction > 0;
-  if (has_bursts ? is_in_outage(conditions, outage_seed, transit.arrival_time)
-                 : draw_chance(conditions.loss_fraction)) {
+  if (draw_loss(conditions, outage_seed, transit.arrival_time, random)) {
     transit.copy_count = 0;
     return;
   }
@@ -53,23 +25,6 @@ void apply_conditions(Transit& transit, const LinkConditions& conditions, uint64
 }
 
 }  // namespace
-
-// The generic cell rate algorithm. A queue delays a packet by its backlog; a policer forwards it at once.
-std::optional<Duration> RateLimiter::admit_packet(Duration now, size_t ip_size, DataRate capacity,
-                                                  Duration queue_duration) {
-  const bool is_policer = queue_duration == 0us;
-  const int64_t now_ns = to_nanoseconds(now);
-  const int64_t limit_ns = to_nanoseconds(is_policer ? kPolicerBucket : queue_duration);
-  const int64_t transmission_ns = std::llround(ip_size * 1e9 / capacity.to_bytes_per_second());
-  int64_t busy_until_ns = busy_until_ns_.load(std::memory_order_relaxed);
-  int64_t finish_ns = 0;
-  do {
-    finish_ns = std::max(busy_until_ns, now_ns) + transmission_ns;
-    // An idle link takes one packet, even if that alone exceeds the limit.
-    if (busy_until_ns > now_ns && finish_ns - now_ns > limit_ns) return std::nullopt;
-  } while (!busy_until_ns_.compare_exchange_weak(busy_until_ns, finish_ns, std::memory_order_relaxed));
-  return is_policer ? 0us : Duration{(finish_ns - now_ns) / 1000};
-}
 
 void flip_random_bit(MutableBytes datagram, Random& random) {
   if (datagram.empty()) return;
@@ -103,14 +58,33 @@ Transit NetworkShard::transmit_datagram(Duration now, const Terminal& source, co
 void NetworkShard::cross_access_link(Transit& transit, AccessLink& link, LinkDirection direction, Random& random) {
   if (transit.copy_count == 0) return;
   counters_.record_access_datagram(transit.send_time, transit.ip_size);
-  const LinkConditions& conditions = get_state(transit.send_time).get_access_conditions(link.caller, direction);
-  RateLimiter& limiter = direction == LinkDirection::kForward ? link.uplink_limiter : link.downlink_limiter;
-  if (transit.ip_size > conditions.mtu || !apply_cap(transit, conditions, limiter)) {
-    transit.copy_count = 0;
-    return;
-  }
+  const NetworkState& state = get_state(transit.send_time);
+  const LinkConditions& conditions = state.get_access_conditions(link.caller, direction);
   const uint64_t link_key = uint64_t{link.caller.group} << 32 | link.caller.index << 1 | static_cast<int>(direction);
-  apply_conditions(transit, conditions, combine_hashes(~scenario_->seed, link_key), random);
+  const uint64_t link_seed = combine_hashes(~scenario_->seed, link_key);
+  bool passed = transit.ip_size <= conditions.mtu;
+  if (passed && conditions.capacity) {
+    const bool is_uplink = direction == LinkDirection::kForward;
+    const Duration return_delay =
+        state.get_access_conditions(link.caller, is_uplink ? LinkDirection::kReverse : LinkDirection::kForward).delay;
+    passed = apply_cap(transit, {conditions, *conditions.capacity, link_seed, conditions.delay + return_delay},
+                       is_uplink ? link.uplink_limiter : link.downlink_limiter, random);
+  }
+  if (passed) {
+    apply_conditions(transit, conditions, link_seed, random);
+  } else {
+    transit.copy_count = 0;
+  }
+}
+
+bool NetworkShard::apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random) {
+  if (cap.conditions.competing_flow_count > 0) {
+    counters_.record_competing_bytes(transit.send_time,
+                                     limiter.advance_competing_flows(transit.send_time, cap, random));
+  }
+  const std::optional<Duration> delay = limiter.admit_packet(transit.send_time, transit.ip_size, cap);
+  if (delay) transit.arrival_time += *delay;
+  return delay.has_value();
 }
 
 void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination,
@@ -132,12 +106,16 @@ void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, con
       link.connected && transit.ip_size <= link.conditions.mtu && !state.is_partitioned(source, destination);
   bool queue_dropped = false;
   if (passed && &link != &region_link && link.conditions.capacity) {
-    queue_dropped =
-        !apply_cap(transit, link.conditions, model_->get_relay_pair_limiter(source.index, destination.index));
+    const LinkCap cap{link.conditions, *link.conditions.capacity, link.outage_seed,
+                      link.conditions.delay + state.get_mesh_link(destination, source).conditions.delay};
+    queue_dropped = !apply_cap(transit, cap, model_->get_relay_pair_limiter(source.index, destination.index), random);
   }
-  if (passed && !queue_dropped && (is_trunk || crosses_regions)) {
+  if (passed && !queue_dropped && (is_trunk || crosses_regions) && region_link.conditions.capacity) {
+    const LinkCap cap{
+        region_link.conditions, *region_link.conditions.capacity * cap_fraction, region_link.outage_seed,
+        region_link.conditions.delay + state.get_region_link(destination.region, source.region).conditions.delay};
     RateLimiter& limiter = model_->region_limiters_[source.region * scenario_->regions.size() + destination.region];
-    queue_dropped = !apply_cap(transit, region_link.conditions, limiter, cap_fraction);
+    queue_dropped = !apply_cap(transit, cap, limiter, random);
   }
   if (crosses_regions && has_link) {
     counters_.record_link_datagram(transit.send_time, source.region, destination.region, transit.ip_size,

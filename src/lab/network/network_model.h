@@ -3,20 +3,10 @@
 
 #include "common/random.h"
 #include "lab/network/network_timeline.h"
+#include "lab/network/rate_limiter.h"
 #include "lab/network/wire_counters.h"
 
 namespace wovenline {
-
-// The tail-drop queue or policer of one direction of a link. Lock-free and thread-safe.
-class RateLimiter {
- public:
-  // Returns the queueing and transmission delay, or nullopt if the packet is dropped.
-  std::optional<Duration> admit_packet(Duration now, size_t ip_size, DataRate capacity, Duration queue_duration);
-
- private:
-  // When the last admitted packet has been transmitted.
-  std::atomic<int64_t> busy_until_ns_{INT64_MIN};
-};
 
 // A caller's own link. The driver keeps one per caller, also across a rebind. Thread-safe.
 struct AccessLink {
@@ -98,6 +88,9 @@ class NetworkShard {
   const WireCounters& get_counters() const { return counters_; }
 
  private:
+  // Returns false if the cap drops the datagram.
+  bool apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random);
+
   NetworkModel* model_;
   const Scenario* scenario_;
   NetworkCursor cursor_;

@@ -7,6 +7,7 @@
 
 namespace wovenline {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompetingBytes, delivered, fair_share)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSecond, offered_bytes, queue_dropped_bytes)
 
 namespace {
@@ -36,6 +37,12 @@ WireCounters::WireCounters(const Scenario& scenario)
 
 void WireCounters::record_access_datagram(Duration time, size_t ip_size) {
   for (Span& span : spans_) span.access_bytes += span.contains_time(time) ? ip_size : 0;
+}
+
+void WireCounters::record_competing_bytes(Duration time, const CompetingBytes& bytes) {
+  for (Span& span : spans_) {
+    if (span.contains_time(time)) span.competing_bytes += bytes;
+  }
 }
 
 void WireCounters::record_relay_datagram(Duration time, RelayIndex source, RelayIndex destination, size_t ip_size) {
@@ -70,6 +77,7 @@ void WireCounters::merge_counters(const WireCounters& other) {
     const Span& added = other.spans_[index];
     span.relay_bytes += added.relay_bytes;
     span.access_bytes += added.access_bytes;
+    span.competing_bytes += added.competing_bytes;
     std::transform(span.pair_bits.begin(), span.pair_bits.end(), added.pair_bits.begin(), span.pair_bits.begin(),
                    std::bit_or());
   }
@@ -90,8 +98,10 @@ void WireCounters::merge_counters(const WireCounters& other) {
 nlohmann::json WireCounters::to_json() const {
   nlohmann::json json{{"link_seconds", link_seconds_}, {"relay_second_bytes", relay_second_bytes_}};
   for (const Span& span : spans_) {
-    json["spans"].push_back(
-        {{"relay_bytes", span.relay_bytes}, {"access_bytes", span.access_bytes}, {"pair_bits", span.pair_bits}});
+    json["spans"].push_back({{"relay_bytes", span.relay_bytes},
+                             {"access_bytes", span.access_bytes},
+                             {"competing_bytes", span.competing_bytes},
+                             {"pair_bits", span.pair_bits}});
   }
   return json;
 }
@@ -111,6 +121,7 @@ void WireCounters::merge_json(const nlohmann::json& json) {
       const nlohmann::json& span = json.at("spans").at(index);
       span.at("relay_bytes").get_to(other.spans_[index].relay_bytes);
       span.at("access_bytes").get_to(other.spans_[index].access_bytes);
+      span.at("competing_bytes").get_to(other.spans_[index].competing_bytes);
       read_array(span, "pair_bits", other.spans_[index].pair_bits);
     }
   } catch (const nlohmann::json::exception& error) {
@@ -126,7 +137,8 @@ bool WireCounters::has_pair(const Span& span, RelayIndex source, RelayIndex dest
 
 // The per-second maxima cover every second that overlaps the span.
 WireSummary WireCounters::summarize_span(const Span& span) const {
-  WireSummary summary{.relay_bytes = span.relay_bytes, .access_bytes = span.access_bytes};
+  WireSummary summary{
+      .relay_bytes = span.relay_bytes, .access_bytes = span.access_bytes, .competing_bytes = span.competing_bytes};
   for (RelayIndex first = 0; first < scenario_->relays.size(); ++first) {
     for (RelayIndex second = 0; second < first; ++second) {
       summary.relay_pair_count += has_pair(span, first, second) || has_pair(span, second, first) ? 1 : 0;

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "lab/network/endpoint.h"
+#include "lab/network/rate_limiter.h"
 
 namespace wovenline {
 
@@ -11,6 +12,7 @@ namespace wovenline {
 struct WireSummary {
   uint64_t relay_bytes = 0;
   uint64_t access_bytes = 0;
+  CompetingBytes competing_bytes;
   uint64_t relay_pair_count = 0;
   // nullopt if no link between regions was offered anything.
   std::optional<double> max_queue_drop_percent;
@@ -30,6 +32,7 @@ class WireCounters {
   explicit WireCounters(const Scenario& scenario);
 
   void record_access_datagram(Duration time, size_t ip_size);
+  void record_competing_bytes(Duration time, const CompetingBytes& bytes);
   void record_relay_datagram(Duration time, RelayIndex source, RelayIndex destination, size_t ip_size);
   // A datagram to a relay of a region without a link. It counts as sent, but no link is offered it.
   void record_unlinked_datagram(Duration time, RelayIndex source, size_t ip_size);
@@ -55,6 +58,7 @@ class WireCounters {
     Duration end_time{};
     uint64_t relay_bytes = 0;
     uint64_t access_bytes = 0;
+    CompetingBytes competing_bytes;
     // One bit per ordered relay pair.
     std::vector<uint64_t> pair_bits;
 

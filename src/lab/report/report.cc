@@ -33,6 +33,7 @@ Json describe_audio_quality(const MediaMetrics& media) {
   const Share discarded{media.discarded_in_time_count, media.layers[to_index(Layer::kAudio)].on_time_packets.total};
   return {
       {"bad_window_percent", to_nullable(media.bad_windows.get_percent())},
+      {"whole_call_percent", to_nullable(media.whole_calls.get_percent())},
       {"p1_flow_on_time_percent", percents.empty() ? Json() : Json(percents[get_percentile_index(percents.size(), 1)])},
       {"min_flow_on_time_percent", percents.empty() ? Json() : Json(percents.front())},
       {"max_gap_ms", media.max_gap ? Json(to_milliseconds(*media.max_gap)) : Json()},
@@ -52,8 +53,9 @@ Json describe_metrics(const SpanMetrics& span) {
     layer_fields = {{"offered", metrics.on_time_packets.total},
                     {"delivered", metrics.delivered_count},
                     {"on_time_percent", to_nullable(metrics.on_time_packets.get_percent())}};
-    if (layer != Layer::kAudio)
-      layer_fields["complete_frame_percent"] = to_nullable(metrics.complete_frames.get_percent());
+    if (layer == Layer::kAudio) continue;
+    layer_fields["complete_frame_percent"] = to_nullable(metrics.complete_frames.get_percent());
+    layer_fields["decodable_frame_percent"] = to_nullable(metrics.decodable_frames.get_percent());
   }
   fields["audio"].update(describe_audio_quality(media));
   fields["shedding"]["inversion_percent"] = to_nullable(media.inverted_seconds.get_percent());
@@ -67,6 +69,8 @@ Json describe_wire(const std::optional<WireSummary>& summary, const MediaMetrics
   Json fields = {{"bytes_per_payload_byte", divide_or_null(wire.relay_bytes, media.hop_bytes)},
                  {"access_bytes_per_payload_byte", divide_or_null(wire.access_bytes, 2 * media.delivered_bytes)},
                  {"max_queue_drop_percent", to_nullable(wire.max_queue_drop_percent)},
+                 {"competing_share_percent",
+                  divide_or_null(100 * wire.competing_bytes.delivered, wire.competing_bytes.fair_share)},
                  {"relay_pairs", wire.relay_pair_count},
                  {"max_relay_kbit_s", wire.max_relay_kbit_s}};
   if (!summary) std::fill(fields.begin(), fields.end(), nullptr);

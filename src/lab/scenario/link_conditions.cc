@@ -20,6 +20,9 @@ void LinkSettings::apply_to(LinkConditions& conditions, LinkDirection direction)
   assign_if_set(corrupt_fraction, conditions.corrupt_fraction);
   assign_if_set(capacity, conditions.capacity);
   assign_if_set(queue_duration, conditions.queue_duration);
+  if (queue_duration || queue_packet_count) conditions.queue_packet_count = queue_packet_count;
+  assign_if_set(capacity_variation_fraction, conditions.capacity_variation_fraction);
+  assign_if_set(competing_flow_count, conditions.competing_flow_count);
   assign_if_set(mtu, conditions.mtu);
   if (direction == LinkDirection::kReverse) {
     assign_if_set(reverse_delay, conditions.delay);

@@ -19,8 +19,14 @@ struct LinkConditions {
   double corrupt_fraction = 0;
   // In IP bytes; nullopt means no cap.
   std::optional<DataRate> capacity;
+  // The largest part of capacity that is missing at a time.
+  double capacity_variation_fraction = 0;
   // Zero means a policer.
   Duration queue_duration = 50ms;
+  // If set, it replaces queue_duration.
+  std::optional<uint32_t> queue_packet_count;
+  // Bulk TCP transfers that share the cap.
+  uint32_t competing_flow_count = 0;
   // The largest IP packet that passes.
   uint32_t mtu = 1500;
 
@@ -42,7 +48,10 @@ struct LinkSettings {
   std::optional<double> corrupt_fraction;
   std::optional<DataRate> capacity;
   std::optional<DataRate> reverse_capacity;
+  std::optional<double> capacity_variation_fraction;
   std::optional<Duration> queue_duration;
+  std::optional<uint32_t> queue_packet_count;
+  std::optional<uint32_t> competing_flow_count;
   std::optional<uint32_t> mtu;
 
   // Overwrites the named conditions and keeps the others.

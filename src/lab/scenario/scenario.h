@@ -48,19 +48,30 @@ struct RegionChoice {
   RegionIndex region = 0;
 };
 
+// What each caller of a group sends.
+struct MediaProfile {
+  // The admitted rates of video0 and up; at most three layers.
+  std::vector<double> video_kbit_s;
+  double rate_multiplier = 1;
+  Duration audio_frame_duration = 20ms;
+  // The size of a key frame over the mean size of the other frames.
+  double key_frame_multiple = 4;
+  bool has_key_frames_on_demand = false;
+
+  double get_audio_packets_per_second() const { return rate_multiplier * (1.0s / audio_frame_duration); }
+};
+
 struct CallGroup {
   std::string name;
   uint32_t count = 0;
   RegionChoice from;
   RegionChoice to;
   double zipf_exponent = 1;
-  // At most three layers.
-  std::vector<double> video_kbit_s;
+  MediaProfile media;
   // Zero means that the calls start with the warm-up.
   Duration start_time{};
   Duration ramp_duration{};
   std::optional<Duration> mean_duration;
-  double rate_multiplier = 1;
   LinkConditions uplink{.delay = kDefaultAccessDelay};
   LinkConditions downlink{.delay = kDefaultAccessDelay};
 };

@@ -19,6 +19,11 @@ constexpr int64_t kMaxCallCount = 2'000'000;
 // Beyond this, the first region gets nearly every caller.
 constexpr double kMaxZipfExponent = 10;
 constexpr double kMaxRateMultiplier = 100;
+// The frame lengths of Opus that calls use.
+constexpr Duration kMinAudioFrameDuration = 10ms;
+constexpr Duration kMaxAudioFrameDuration = 120ms;
+// Key frames are then over half of a layer's bytes.
+constexpr double kMaxKeyFrameMultiple = 100;
 // Bounds the rate at which ended calls are replaced.
 constexpr double kMinMeanDurationSeconds = 0.1;
 
@@ -45,6 +50,23 @@ RegionChoice read_region_choice(const TomlTable& table, std::string_view key, co
   return choice;
 }
 
+MediaProfile read_media_profile(const TomlTable& table) {
+  MediaProfile media;
+  media.video_kbit_s = table.get_numbers("video_kbit_s", 1, kMaxVideoKbitS);
+  if (media.video_kbit_s.size() >= kLayerCount) {
+    table.reject_value("video_kbit_s",
+                       fmt::format("lists {} layers, but the limit is {}", media.video_kbit_s.size(), kLayerCount - 1));
+  }
+  media.rate_multiplier = table.get_number("rate_multiplier", 1 / kMaxRateMultiplier, kMaxRateMultiplier, 1);
+  if (table.has_key("audio_frame_ms")) {
+    media.audio_frame_duration =
+        table.get_milliseconds("audio_frame_ms", kMinAudioFrameDuration, kMaxAudioFrameDuration);
+  }
+  media.key_frame_multiple = table.get_number("key_frame_multiple", 1, kMaxKeyFrameMultiple, media.key_frame_multiple);
+  media.has_key_frames_on_demand = table.get_boolean("key_frames_on_demand", false);
+  return media;
+}
+
 CallGroup read_group(const TomlTable& table, const Scenario& scenario) {
   CallGroup group;
   group.name = table.get_string("name");
@@ -54,18 +76,13 @@ CallGroup read_group(const TomlTable& table, const Scenario& scenario) {
   group.from = read_region_choice(table, "from", scenario);
   group.to = read_region_choice(table, "to", scenario);
   group.zipf_exponent = table.get_number("zipf_exponent", 0, kMaxZipfExponent, group.zipf_exponent);
-  group.video_kbit_s = table.get_numbers("video_kbit_s", 1, kMaxVideoKbitS);
-  if (group.video_kbit_s.size() >= kLayerCount) {
-    table.reject_value("video_kbit_s",
-                       fmt::format("lists {} layers, but the limit is {}", group.video_kbit_s.size(), kLayerCount - 1));
-  }
+  group.media = read_media_profile(table);
   group.start_time = read_seconds(table, "start_s", 0);
   group.ramp_duration = read_seconds(table, "ramp_s", 0);
   if (table.has_key("mean_duration_s")) {
     group.mean_duration =
         from_seconds(table.get_number("mean_duration_s", kMinMeanDurationSeconds, kMaxScenarioSeconds));
   }
-  group.rate_multiplier = table.get_number("rate_multiplier", 1 / kMaxRateMultiplier, kMaxRateMultiplier, 1);
   if (table.has_key("access")) {
     const LinkSettings settings = read_link_settings(table.get_table("access"));
     settings.apply_to(group.uplink, LinkDirection::kForward);

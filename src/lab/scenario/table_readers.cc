@@ -14,6 +14,9 @@ constexpr Duration kMaxLinkDuration = 10s;
 // From 1 kbit/s to 10 Tbit/s.
 constexpr double kMinCapacityMbitS = 0.001;
 constexpr double kMaxCapacityMbitS = 1e7;
+// These two bound the memory of one cap.
+constexpr int64_t kMaxQueuePacketCount = 100'000;
+constexpr int64_t kMaxCompetingFlowCount = 100;
 // The least MTU of IPv4, and the largest IP packet.
 constexpr int64_t kMinMtu = 68;
 constexpr int64_t kMaxMtu = 65535;
@@ -76,6 +79,10 @@ LinkSettings read_link_settings(const TomlTable& table) {
   const auto read_rate = [&](std::string_view key, std::optional<DataRate>& rate) {
     if (table.has_key(key)) rate = DataRate::from_mbit_s(table.get_number(key, kMinCapacityMbitS, kMaxCapacityMbitS));
   };
+  const auto read_integer = [&](std::string_view key, int64_t minimum, int64_t maximum,
+                                std::optional<uint32_t>& value) {
+    if (table.has_key(key)) value = table.get_integer(key, minimum, maximum);
+  };
   LinkSettings settings;
   read_duration("delay_ms", settings.delay);
   read_duration("reverse_delay_ms", settings.reverse_delay);
@@ -88,7 +95,13 @@ LinkSettings read_link_settings(const TomlTable& table) {
   read_rate("capacity_mbit_s", settings.capacity);
   read_rate("reverse_capacity_mbit_s", settings.reverse_capacity);
   read_duration("queue_ms", settings.queue_duration);
-  if (table.has_key("mtu")) settings.mtu = table.get_integer("mtu", kMinMtu, kMaxMtu);
+  read_integer("queue_packets", 1, kMaxQueuePacketCount, settings.queue_packet_count);
+  if (settings.queue_duration && settings.queue_packet_count) {
+    table.reject_value("queue_packets", "replaces queue_ms, so a table may have only one of them");
+  }
+  read_percent("capacity_variation_percent", settings.capacity_variation_fraction);
+  read_integer("competing_flows", 0, kMaxCompetingFlowCount, settings.competing_flow_count);
+  read_integer("mtu", kMinMtu, kMaxMtu, settings.mtu);
   return settings;
 }
 

@@ -85,8 +85,8 @@ size_t suggest_thread_count(const Scenario& scenario) {
   for (const CallGroup& group : scenario.groups) {
     // Audio is 50 packets/s, and video about one packet per 7 kbit. Each of 2 flows crosses at least 3 links.
     double packet_rate = 50;
-    for (const double rate_kbit_s : group.video_kbit_s) packet_rate += rate_kbit_s / 7;
-    datagram_rate += 2 * 3 * packet_rate * group.rate_multiplier * group.count;
+    for (const double rate_kbit_s : group.media.video_kbit_s) packet_rate += rate_kbit_s / 7;
+    datagram_rate += 2 * 3 * packet_rate * group.media.rate_multiplier * group.count;
   }
   const size_t limit = std::clamp<size_t>(std::thread::hardware_concurrency(), 1, kMaxSuggestedThreadCount);
   return std::clamp<size_t>(std::lround(datagram_rate / kDatagramsPerThread), 1, limit);

@@ -76,14 +76,18 @@ void SimulatedCaller::poll_client() {
   if (call_->client) {
     Client& client = *call_->client;
     const Instant now = get_local_time();
-    const Instant timeout = client.poll(now, *this);
+    Instant timeout = client.poll(now, *this);
     while (const std::optional<ReceivedPacket> packet = client.pop_packet(now)) {
       application.record_delivery(get_time(), packet->layer, packet->payload,
                                   {packet->route.begin(), packet->route.end()});
     }
     while (const std::optional<ClientEvent> event = client.pop_event()) {
-      if (event->type != ClientEvent::Type::kStatusChanged) continue;
-      application.record_status(get_time(), client.get_status(), client.get_status_reason());
+      application.handle_event(get_time(), *event, client.get_status(), client.get_status_reason(),
+                               client.get_send_target().active_layer_mask);
+    }
+    while (const std::optional<Layer> layer = application.pop_key_frame_request()) {
+      client.request_key_frame(now, *layer);
+      timeout = now;
     }
     timer_time = std::min(timer_time, std::max(to_true_time(timeout), get_time() + kMinTimeout));
   }

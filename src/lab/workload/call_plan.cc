@@ -97,7 +97,7 @@ CallPlan make_call_plan(const Scenario& scenario, uint64_t seed) {
   for (const Region& region : scenario.regions) plan.region_names.push_back(region.name);
   for (GroupIndex group_index = 0; group_index < scenario.groups.size(); ++group_index) {
     const CallGroup& group = scenario.groups[group_index];
-    plan.profiles.push_back({group.video_kbit_s, group.rate_multiplier});
+    plan.profiles.push_back(group.media);
     add_group_calls(scenario, group_index, plan);
   }
   std::stable_sort(plan.calls.begin(), plan.calls.end(), [](const PlannedCall& first, const PlannedCall& second) {

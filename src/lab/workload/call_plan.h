@@ -51,13 +51,6 @@ struct PlannedCall {
   Duration end_time{};
 };
 
-// What each caller of a group sends.
-struct MediaProfile {
-  // The admitted rates of video0 and up.
-  std::vector<double> video_kbit_s;
-  double rate_multiplier = 1;
-};
-
 struct CallPlan {
   uint64_t seed = 0;
   // The measured time. A call that lasts to the end of the run has this end_time.

@@ -6,9 +6,7 @@
 
 namespace wovenline {
 
-inline constexpr size_t kAudioPacketSize = 120;
 inline constexpr size_t kMaxVideoPacketSize = 1150;
-inline constexpr double kAudioPacketsPerSecond = 50;
 inline constexpr double kVideoFramesPerSecond = 30;
 
 // Packets that are handed over together. An audio frame is one packet.
@@ -18,6 +16,9 @@ struct MediaFrame {
   uint32_t packet_count = 0;
   // The other packets have kMaxVideoPacketSize bytes.
   uint32_t last_packet_size = 0;
+  bool is_key_frame = false;
+  // The encoder has stopped the layer: the frame counts as offered, and is not sent.
+  bool is_stopped = false;
 
   size_t get_packet_size(size_t index) const {
     return index + 1 == packet_count ? last_packet_size : kMaxVideoPacketSize;
@@ -33,9 +34,16 @@ class MediaSource {
   // Returns the frame that is due at get_next_frame_time().
   MediaFrame pop_frame();
 
+  // These two have an effect only with key_frames_on_demand. Bit to_index(layer) of layer_mask is set for each layer
+  // that runs; a layer that resumes does so with a key frame.
+  void set_active_layers(uint32_t layer_mask);
+  void request_key_frame(Layer layer);
+
  private:
   MediaFrame pop_audio_frame();
   MediaFrame pop_video_frame();
+  // Sets frame.is_key_frame, and returns the size of frame over the mean size of an ordinary one.
+  double draw_size_factor(MediaFrame& frame);
 
   const MediaProfile* profile_;
   Random random_;
@@ -47,6 +55,11 @@ class MediaSource {
   uint32_t video_frame_index_ = 0;
   uint32_t next_video_layer_ = 0;
   std::array<uint32_t, kLayerCount> next_sequences_{};
+  uint32_t active_layer_mask_ = UINT32_MAX;
+  // The layers whose next frame is a key frame.
+  uint32_t key_frame_layer_mask_;
+  // Per layer, what key frames on demand took beyond its rate, in mean frames. The next frames are that much smaller.
+  std::array<double, kLayerCount> excess_frames_{};
 };
 
 }  // namespace wovenline

@@ -27,8 +27,8 @@ uint64_t hash_packet(uint64_t seed, uint64_t identity_bits, size_t size) {
 }  // namespace
 
 void fill_payload(uint64_t seed, const PacketIdentity& identity, MutableBytes payload) {
-  const uint64_t identity_bits =
-      uint64_t{identity.sender_index} << 34 | uint64_t{to_index(identity.layer)} << 32 | identity.sequence;
+  const uint64_t identity_bits = uint64_t{identity.sender_index} << 35 | uint64_t{identity.starts_key_frame} << 34 |
+                                 uint64_t{to_index(identity.layer)} << 32 | identity.sequence;
   const uint64_t packet_hash = hash_packet(seed, identity_bits, payload.size());
   ByteWriter writer(payload);
   writer.write<uint64_t>(identity_bits);
@@ -46,8 +46,8 @@ std::optional<PacketIdentity> verify_payload(uint64_t seed, Bytes payload) {
       std::memcmp(body.data(), get_body(packet_hash), body.size()) != 0) {
     return std::nullopt;
   }
-  return PacketIdentity{static_cast<CallerIndex>(identity_bits >> 34), kAllLayers[identity_bits >> 32 & 3],
-                        static_cast<uint32_t>(identity_bits)};
+  return PacketIdentity{static_cast<CallerIndex>(identity_bits >> 35), kAllLayers[identity_bits >> 32 & 3],
+                        static_cast<uint32_t>(identity_bits), (identity_bits >> 34 & 1) != 0};
 }
 
 }  // namespace wovenline

@@ -16,6 +16,7 @@ struct PacketIdentity {
   Layer layer = Layer::kAudio;
   // Counts the packets of one layer of one flow from 0.
   uint32_t sequence = 0;
+  bool starts_key_frame = false;
 
   bool operator==(const PacketIdentity&) const = default;
 };
