@@ -38,12 +38,14 @@ def main() -> None:
     parser.add_argument("cluster_file", help="JSON with control_urls and api_token, as `wovenline up` writes")
     parser.add_argument("call_id")
     parser.add_argument("regions", nargs=2, help="the regions of p1 and p2")
+    parser.add_argument("--audio-kbit-s", type=int, default=64)
     parser.add_argument("--video-kbit-s", nargs="*", type=int, default=[300, 500, 800])
     arguments = parser.parse_args()
     with open(arguments.cluster_file) as file:
         cluster = json.load(file)
     participants = [
-        {"id": participant_id, "region": region, "video_kbit_s": arguments.video_kbit_s}
+        {"id": participant_id, "region": region, "audio_kbit_s": arguments.audio_kbit_s,
+         "video_kbit_s": arguments.video_kbit_s}
         for participant_id, region in zip(["p1", "p2"], arguments.regions)
     ]
     call = admit_call(cluster["control_urls"], cluster["api_token"], arguments.call_id, participants)

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "common/input_error.h"
 #include "runtime/gateway/gateway.h"
 #include "runtime/support/files.h"
 
@@ -13,9 +14,12 @@ void register_gateway_command(Command root) {
     std::string bind_ip;
     std::vector<std::string> send_addresses;
     std::vector<std::string> receive_addresses;
+    std::string webrtc_address;
+    std::string audio_payload_types;
   };
   auto arguments = std::make_shared<Arguments>();
-  Command command = root.add_subcommand("gateway", "Join a call on behalf of RTP tools such as ffmpeg");
+  Command command =
+      root.add_subcommand("gateway", "Join a call on behalf of RTP tools such as ffmpeg, or of a browser");
   command.add_required_option("--ticket-file", arguments->ticket_file, "A file that holds this participant's ticket");
   command.add_option("--bind", arguments->bind_ip, "The local IP address used toward relays");
   command.add_option("--send", arguments->send_addresses,
@@ -23,10 +27,28 @@ void register_gateway_command(Command root) {
                      "video0 to video2");
   command.add_option("--receive", arguments->receive_addresses,
                      "LAYER=IP:PORT: the other participant's datagrams of that layer are sent here");
+  command.add_option(
+      "--webrtc", arguments->webrtc_address,
+      "IP:PORT: in place of --send and --receive, carry the WebRTC bundle that has this remote candidate");
+  command.add_option("--audio-payload-types", arguments->audio_payload_types,
+                     "With --webrtc, the RTP payload types of audio, such as 111,63. All others travel as video0");
   command.set_action([arguments] {
-    const GatewayConfig config{read_trimmed_file(arguments->ticket_file), arguments->bind_ip,
-                               parse_layer_addresses("--send", arguments->send_addresses),
-                               parse_layer_addresses("--receive", arguments->receive_addresses)};
+    GatewayConfig config{read_trimmed_file(arguments->ticket_file), arguments->bind_ip,
+                         parse_layer_addresses("--send", arguments->send_addresses),
+                         parse_layer_addresses("--receive", arguments->receive_addresses)};
+    if (arguments->webrtc_address.empty() != arguments->audio_payload_types.empty()) {
+      throw InputError("--webrtc and --audio-payload-types must be given together");
+    }
+    if (!arguments->webrtc_address.empty()) {
+      if (!arguments->send_addresses.empty() || !arguments->receive_addresses.empty()) {
+        throw InputError("--webrtc cannot be combined with --send or --receive");
+      }
+      config.webrtc_address = parse_option_address("--webrtc " + arguments->webrtc_address, arguments->webrtc_address);
+      if (config.webrtc_address->ip.is_unspecified()) {
+        throw InputError("--webrtc needs a specific IP address, because ICE checks the source of each reply");
+      }
+      config.audio_payload_types = parse_payload_types(arguments->audio_payload_types);
+    }
     std::cout << run_gateway(config) << '\n';
     return 0;
   });

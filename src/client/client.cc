@@ -132,6 +132,12 @@ class Client::Implementation final : private RelayListener {
       connection.last_delivery_time = context.now;
       connection.last_ingress = packet.header.route.empty() ? connection.get_contact().id : packet.header.route.front();
     }
+    // A peer that has just joined or restarted cannot decode the video that is already running.
+    if (arrival->report && std::exchange(peer_epoch_, packet.header.epoch) != packet.header.epoch) {
+      for (size_t index = 1; index < kLayerCount; ++index) {
+        if (statistics.offered_packets[index] > 0) key_frame_event_mask_ |= target.active_layer_mask & 1U << index;
+      }
+    }
     const PeerReport previous = peer.get_report();
     if (!peer.record_arrival(packet.header, *arrival)) return;
     const PeerReport& report = peer.get_report();
@@ -269,6 +275,7 @@ class Client::Implementation final : private RelayListener {
   const Instant start_time_;
   Instant maintenance_time_;
   Policer policer_;
+  std::optional<uint32_t> peer_epoch_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
   Reception reception_ = Reception::kGood;

@@ -230,5 +230,20 @@ TEST(CallTest, ClosingTellsThePeerAndLeavesAQualityRecord) {
   EXPECT_EQ(report.ended_calls[0].counts.on_time_packets[0], delivered_count);
 }
 
+TEST(LateJoinTest, TheSenderIsAskedForOneKeyFrameOfEachRunningLayer) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  MemoryMesh::Caller& first = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  first.payload_sizes = {120, 700};
+  mesh.run_for(2s);
+  first.events.clear();
+  mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.run_for(2s);
+  std::erase_if(first.events,
+                [](const ClientEvent& event) { return event.type != ClientEvent::Type::kKeyFrameRequested; });
+  ASSERT_EQ(first.events.size(), 1);
+  EXPECT_EQ(first.events.front().layer, Layer::kVideo0);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -14,9 +14,10 @@
 namespace wovenline {
 namespace {
 
-// Tokens below kLayerCount are the layers' input sockets.
-constexpr uint64_t kCallToken = kLayerCount;
-constexpr uint64_t kSignalToken = kLayerCount + 1;
+// An input socket's token is its index: a layer's, or this one.
+constexpr size_t kWebRtcSocketIndex = kLayerCount;
+constexpr uint64_t kCallToken = kWebRtcSocketIndex + 1;
+constexpr uint64_t kSignalToken = kWebRtcSocketIndex + 2;
 
 void log_event(const wovenline_event& event) {
   const wovenline_state& state = event.state;
@@ -35,7 +36,8 @@ bool count_fault(uint64_t& fault_count) { return std::has_single_bit(++fault_cou
 
 class Gateway {
  public:
-  explicit Gateway(const GatewayConfig& config) : config_(config) {
+  explicit Gateway(const GatewayConfig& config) : config_(config), bundle_(config.audio_payload_types) {
+    if (config.webrtc_address) open_input_socket(kWebRtcSocketIndex, *config.webrtc_address);
     for (size_t index = 0; index < kLayerCount; ++index) {
       if (const auto& address = config.send_addresses[index]) open_input_socket(index, *address);
       if (const auto& address = config.receive_addresses[index]) {
@@ -60,7 +62,7 @@ class Gateway {
         if (token == kCallToken) {
           is_call_readable = true;
         } else {
-          forward_to_call(kAllLayers[token]);
+          forward_to_call(token);
         }
       }
       if (is_call_readable || call_->get_timeout() == Duration::zero()) call_->process_io();
@@ -91,14 +93,14 @@ class Gateway {
   }
 
  private:
-  void open_input_socket(size_t layer_index, const SocketAddress& address) {
+  void open_input_socket(size_t socket_index, const SocketAddress& address) {
     if (!address.ip.is_loopback()) {
-      log_warning("a --send address is not on loopback, so other hosts can send into the call",
+      log_warning("an input address is not on loopback, so other hosts can send into the call",
                   {{"address", address.to_string()}});
     }
-    const int fd = input_sockets_[layer_index].emplace(UdpSocketOptions{.address = address}).get_fd();
+    const int fd = input_sockets_[socket_index].emplace(UdpSocketOptions{.address = address}).get_fd();
     set_socket_option(fd, SOL_SOCKET, SO_TIMESTAMP, 1);
-    poller_.add_fd(fd, layer_index);
+    poller_.add_fd(fd, socket_index);
   }
 
   // Returns false for a datagram that must be dropped.
@@ -120,22 +122,46 @@ class Gateway {
     return age <= kDeliveryDeadline;
   }
 
-  void forward_to_call(Layer layer) {
-    frame_.clear();
-    const std::span<const ReceivedDatagram> datagrams = batch_.receive_datagrams(*input_sockets_[to_index(layer)]);
+  std::optional<Layer> find_input_layer(size_t socket_index, const ReceivedDatagram& datagram) {
+    if (socket_index != kWebRtcSocketIndex) return kAllLayers[socket_index];
+    const std::optional<Layer> layer =
+        bundle_.classify_datagram(read_monotonic_clock(), datagram.source.remote, datagram.payload);
+    if (!layer && count_fault(foreign_count_)) {
+      log_info("ignoring a datagram that is not from the WebRTC endpoint, or not STUN, DTLS, RTP or RTCP",
+               {{"source", datagram.source.remote.to_string()}, {"count", foreign_count_}});
+    }
+    return layer;
+  }
+
+  void forward_to_call(size_t socket_index) {
+    const std::span<const ReceivedDatagram> datagrams = batch_.receive_datagrams(*input_sockets_[socket_index]);
     const MeshTime now = read_wall_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      if (check_input(layer, datagram, now)) frame_.push_back({datagram.payload.data(), datagram.payload.size()});
+      const std::optional<Layer> layer = find_input_layer(socket_index, datagram);
+      if (layer && check_input(*layer, datagram, now)) {
+        frames_[to_index(*layer)].push_back({datagram.payload.data(), datagram.payload.size()});
+      }
     }
-    if (!call_->send_frame(static_cast<wovenline_layer>(layer), frame_) &&
+    for (const Layer layer : kAllLayers) flush_frame(layer);
+  }
+
+  void flush_frame(Layer layer) {
+    std::vector<wovenline_buffer>& frame = frames_[to_index(layer)];
+    if (!frame.empty() && !call_->send_frame(static_cast<wovenline_layer>(layer), frame) &&
         count_fault(dropped_counts_[to_index(layer)])) {
-      log_warning("dropping media: the layer is not admitted or is shed, or no relay is reachable",
+      log_warning("dropping media: the layer is shed, not admitted or above its rate, or no relay is reachable",
                   {{"layer", get_layer_name(layer)}, {"count", dropped_counts_[to_index(layer)]}});
     }
+    frame.clear();
   }
 
   // Sends at once and not in a batch, because the deadline has just been checked.
   void forward_from_call(const wovenline_packet& packet) {
+    if (config_.webrtc_address) {
+      if (const auto& endpoint = bundle_.get_endpoint())
+        send_output(input_sockets_[kWebRtcSocketIndex]->get_fd(), *endpoint, packet);
+      return;
+    }
     const std::optional<SocketAddress>& target = config_.receive_addresses[packet.layer];
     if (!target) {
       if (!std::exchange(has_logged_missing_target_[packet.layer], true)) {
@@ -144,12 +170,15 @@ class Gateway {
       }
       return;
     }
-    const KernelAddress address = to_kernel_address(*target, get_family(target->ip));
-    const int fd = output_sockets_[packet.layer].get();
+    send_output(output_sockets_[packet.layer].get(), *target, packet);
+  }
+
+  void send_output(int fd, const SocketAddress& target, const wovenline_packet& packet) {
+    const KernelAddress address = to_kernel_address(target, get_family(target.ip));
     if (sendto(fd, packet.data, packet.size, 0, &address.generic, address.get_size()) < 0 &&
         count_fault(undelivered_count_)) {
       const std::string error = std::generic_category().message(errno);
-      log_warning("cannot send to a --receive address", {{"address", target->to_string()}, {"error", error}});
+      log_warning("cannot deliver a packet of the call", {{"address", target.to_string()}, {"error", error}});
     }
   }
 
@@ -157,18 +186,28 @@ class Gateway {
   SignalReceiver signals_{SIGINT, SIGTERM};
   Poller poller_;
   ReceiveBatch batch_;
-  std::vector<wovenline_buffer> frame_;
-  std::array<std::optional<UdpSocket>, kLayerCount> input_sockets_;
+  WebRtcBundle bundle_;
+  std::array<std::vector<wovenline_buffer>, kLayerCount> frames_;
+  std::array<std::optional<UdpSocket>, kWebRtcSocketIndex + 1> input_sockets_;
   std::array<FileDescriptor, kLayerCount> output_sockets_;
   std::array<uint64_t, kLayerCount> dropped_counts_{};
   std::array<bool, kLayerCount> has_logged_missing_target_{};
   uint64_t invalid_size_count_ = 0;
+  uint64_t foreign_count_ = 0;
   uint64_t expired_count_ = 0;
   uint64_t undelivered_count_ = 0;
   std::optional<Call> call_;
 };
 
 }  // namespace
+
+SocketAddress parse_option_address(std::string_view option_text, std::string_view value) {
+  const std::optional<SocketAddress> address = SocketAddress::parse_text(value);
+  if (!address || address->port == 0) {
+    throw InputError(fmt::format("{}: the address must be of the form 127.0.0.1:5004 or [::1]:5004", option_text));
+  }
+  return *address;
+}
 
 LayerAddresses parse_layer_addresses(std::string_view option_name, const std::vector<std::string>& values) {
   LayerAddresses addresses;
@@ -180,9 +219,8 @@ LayerAddresses parse_layer_addresses(std::string_view option_name, const std::ve
     if (separator_index == std::string_view::npos) throw make_error("expected LAYER=IP:PORT");
     const std::optional<Layer> layer = parse_layer(value.substr(0, separator_index));
     if (!layer) throw make_error("the layer must be audio, video0, video1 or video2");
-    const std::optional<SocketAddress> address = SocketAddress::parse_text(value.substr(separator_index + 1));
-    if (!address || address->port == 0)
-      throw make_error("the address must be of the form 127.0.0.1:5004 or [::1]:5004");
+    const SocketAddress address =
+        parse_option_address(fmt::format("{} {}", option_name, value), value.substr(separator_index + 1));
     if (addresses[to_index(*layer)]) throw make_error("the layer already has an address");
     addresses[to_index(*layer)] = address;
   }

@@ -8,6 +8,7 @@
 
 #include "common/address.h"
 #include "common/ids.h"
+#include "runtime/gateway/webrtc_bundle.h"
 
 namespace wovenline {
 
@@ -21,8 +22,13 @@ struct GatewayConfig {
   LayerAddresses send_addresses;
   // Packets from the call are sent here.
   LayerAddresses receive_addresses;
+  // In place of those addresses, the port of one WebRTC bundle.
+  std::optional<SocketAddress> webrtc_address;
+  PayloadTypeSet audio_payload_types;
 };
 
+// Parses IP:PORT. Throws InputError, naming option_text.
+SocketAddress parse_option_address(std::string_view option_text, std::string_view value);
 // Parses LAYER=IP:PORT values. Throws InputError, naming option_name and the value.
 LayerAddresses parse_layer_addresses(std::string_view option_name, const std::vector<std::string>& values);
 

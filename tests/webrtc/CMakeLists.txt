@@ -1,0 +1,2 @@
+wovenline_add_tests(webrtc unit wovenline_gateway)
+wovenline_add_python_tests(BrowserCallTest browser_call_test.py PROCESSORS 2)

@@ -1,0 +1,43 @@
+#include "runtime/gateway/webrtc_bundle.h"
+
+#include <gtest/gtest.h>
+
+#include "common/input_error.h"
+
+namespace wovenline {
+namespace {
+
+const ByteVector kStunMessage{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42};
+const SocketAddress kFirstSource{IpAddress::from_ipv4(0x7f000001), 1};
+const SocketAddress kSecondSource{IpAddress::from_ipv4(0x7f000001), 2};
+constexpr Instant kStart{100s};
+
+TEST(WebRtcBundle, OnlyRtpOfOtherPayloadTypesIsVideo) {
+  WebRtcBundle bundle(parse_payload_types("111, 63"));
+  const auto classify_prefix = [&](uint8_t first_byte, uint8_t second_byte) {
+    return bundle.classify_datagram(kStart, kFirstSource, ByteVector{first_byte, second_byte, 0, 0, 0, 0, 0, 0});
+  };
+  EXPECT_EQ(classify_prefix(0x80, 111), std::nullopt);
+  EXPECT_EQ(bundle.classify_datagram(kStart, kFirstSource, kStunMessage), Layer::kAudio);
+  EXPECT_EQ(classify_prefix(22, 0xfe), Layer::kAudio);
+  EXPECT_EQ(classify_prefix(0x81, 200), Layer::kAudio);
+  EXPECT_EQ(classify_prefix(0x90, 0x80 | 111), Layer::kAudio);
+  EXPECT_EQ(classify_prefix(0x90, 0x80 | 96), Layer::kVideo0);
+  EXPECT_EQ(classify_prefix(0x40, 0), std::nullopt);
+}
+
+TEST(WebRtcBundle, AnotherSourceReplacesOnlyASilentEndpoint) {
+  WebRtcBundle bundle({});
+  bundle.classify_datagram(kStart, kFirstSource, kStunMessage);
+  EXPECT_EQ(bundle.classify_datagram(kStart + 2s, kSecondSource, kStunMessage), std::nullopt);
+  EXPECT_EQ(bundle.get_endpoint(), kFirstSource);
+  bundle.classify_datagram(kStart + 4s, kSecondSource, kStunMessage);
+  EXPECT_EQ(bundle.get_endpoint(), kSecondSource);
+}
+
+TEST(WebRtcBundle, InvalidPayloadTypesAreRefused) {
+  for (const char* list : {"111,", "128", "72", "-1", "opus"}) EXPECT_THROW(parse_payload_types(list), InputError);
+}
+
+}  // namespace
+}  // namespace wovenline
