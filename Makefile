@@ -37,7 +37,7 @@ bench: build-all
 	status=0; for script in bench/*/run.sh; do "$$script" $(BUILD_DIRECTORY) || status=1; done; exit $$status
 
 format:
-	git ls-files '*.h' '*.c' '*.cc' '*.hpp' | xargs clang-format -i
+	git ls-files '*.h' '*.c' '*.cc' '*.hpp' ':!experiments/' | xargs clang-format -i
 
 clean:
 	rm -rf $(BUILD_DIRECTORY)
