@@ -49,6 +49,7 @@ class RunMeasurement:
     # Without the relays that an event has stopped.
     relays: dict[str, RelayMeasurement]
     load_generator_cores: float
+    softirq_cores: float
 
     def keeps_quality(self) -> bool:
         """A cost per call is meaningful only if this holds."""
@@ -74,6 +75,11 @@ class ClusterRunner:
     output_directory: Path
     seconds: int
     seed: int
+    # The thread that runs the relays' receive softirq; None on loopback.
+    softirq_pid: int | None = None
+
+    def read_softirq_seconds(self) -> float:
+        return read_cpu_seconds(self.softirq_pid) if self.softirq_pid else 0
 
     def write_scenario(self, name: str, scenario: str) -> Path:
         """Returns the run's directory, which then holds scenario.toml and no earlier result."""
@@ -121,9 +127,11 @@ class ClusterRunner:
             idle_samples = sample_running_relays(relays)
             time.sleep(max(start_time - time.monotonic(), 0))
             start_cpu_seconds = read_cpu_seconds(process.pid)
+            start_softirq_seconds = self.read_softirq_seconds()
             first_samples = sample_running_relays(relays)
             time.sleep(max(start_time + interval_s - time.monotonic(), 0))
             load_generator_cores = (read_cpu_seconds(process.pid) - start_cpu_seconds) / interval_s
+            softirq_cores = (self.read_softirq_seconds() - start_softirq_seconds) / interval_s
             last_samples = sample_running_relays(relays)
             process.wait()
             self.wait_for_text(process, directory / "report.json", "valid")
@@ -131,4 +139,4 @@ class ClusterRunner:
             json.loads((directory / "report.json").read_text()),
             {name: RelayMeasurement(idle_samples[name], first_samples[name], last_samples[name])
              for name in sorted(idle_samples.keys() & first_samples.keys() & last_samples.keys())},
-            load_generator_cores)
+            load_generator_cores, softirq_cores)

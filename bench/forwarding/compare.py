@@ -11,10 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from cluster_runner import MIN_DELIVERED_FRACTION, MIN_SECONDS, ClusterRunner, LabError
-from scenario_text import ACCESS_DELAY_MS, LAYERS, LOSS_PERCENT, TRUNK_DELAY_MS, format_calls, format_chain
+from scenario_text import (ACCESS_DELAY_MS, LAYERS, LOSS_PERCENT, TRUNK_DELAY_MS, ZIPF_TRUNK_COUNT, format_calls,
+                           format_chain, format_star)
+from veth_network import enter_veth_network
 
 CONTENDERS = ["wovenline", "coturn", "bare"]
-TOPOLOGIES = {"two_relay": 2, "one_relay": 1}
+# The mesh, the destination of the calls from region a, and the relays on a call's path.
+TOPOLOGIES = {"two_relay": (format_chain("ab"), "b", 2), "one_relay": (format_chain("a"), "a", 1),
+              "zipf_trunks": (format_star(ZIPF_TRUNK_COUNT), "*", 2)}
 # Queueing that a call would notice.
 MAX_ADDED_MEDIAN_LATENCY_MS = 20
 FIRST_CALL_COUNT = 60
@@ -35,8 +39,6 @@ class Run:
     seed: int
     calls: int
     calls_per_core: float
-    # From report.json. For Wovenline it includes the last 1.5 s of the run, in which no call sends.
-    whole_run_calls_per_core: float
     packets_per_cpu_second: float
     cpu_load: float
     on_time_percent: dict[str, float]
@@ -45,43 +47,52 @@ class Run:
     keeps_quality: bool
 
 
+def count_cores(relay_cores: dict[str, float], softirq_cores: float) -> float:
+    """The leaves of a star are nearly idle, so its calls count as if both ends were hubs."""
+    return softirq_cores + (2 * relay_cores["a-0"] if len(relay_cores) > 2 else sum(relay_cores.values()))
+
+
 def play_calls(runner: ClusterRunner, name: str, contender: str, scenario: str) -> tuple[Any, float]:
-    """Returns the report and the calls per core, which every contender measures only while all its calls send."""
+    """Returns the report and the relays' cores, which every contender measures only while all its calls send."""
     if contender == "wovenline":
         run = runner.measure_run(name, scenario)
-        return run.report, run.get_calls_per_core()
+        return run.report, count_cores({name: relay.get_cores() for name, relay in run.relays.items()},
+                                       run.softirq_cores)
     directory = runner.write_scenario(name, scenario)
     result = subprocess.run([runner.program.parent / "bench/forwarding/forwarding_peers", contender,
-                             directory / "scenario.toml", directory], capture_output=True, text=True)
+                             directory / "scenario.toml", directory, str(runner.softirq_pid or 0)],
+                            capture_output=True, text=True)
     if result.returncode != 0:
         raise LabError(result.stderr)
     report = json.loads((directory / "report.json").read_text())
-    return report, report["cpu"]["calls_per_core"]
+    return report, count_cores(report["relay_cores"], report["softirq_cores"])
 
 
 class Comparison:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
+        self.softirq_pid = enter_veth_network() if arguments.veth else None
         self.runs: list[Run] = []
         self.call_counts: dict[str, dict[str, int]] = (
             json.loads(arguments.calls_from.read_text())["call_counts"] if arguments.calls_from else {})
 
     def measure_run(self, topology: str, contender: str, phase: str, call_count: int, seed: int) -> Run:
         build_directory: Path = self.arguments.build_directory.resolve()
-        relay_count = TOPOLOGIES[topology]
+        mesh, destination, relay_count = TOPOLOGIES[topology]
         seconds = self.arguments.seconds if phase == "final" else max(self.arguments.seconds // 2, MIN_SECONDS)
-        runner = ClusterRunner(build_directory / "wovenline", build_directory / "bench/forwarding_runs", seconds, seed)
+        runner = ClusterRunner(build_directory / "wovenline", build_directory / "bench/forwarding_runs", seconds, seed,
+                               self.softirq_pid)
         # One worker per relay, so that a relay saturates at one core.
-        regions = "ab"[:relay_count]
+        scenario = mesh + format_calls(call_count, "a", destination, access_mbit_s=self.arguments.access_mbit_s)
         try:
-            report, calls_per_core = play_calls(runner, f"{topology}-{contender}", contender,
-                                                format_chain(regions) + format_calls(call_count, "a", regions[-1]))
+            report, core_count = play_calls(runner, f"{topology}-{contender}", contender, scenario)
         except LabError as error:
             # Under overload a contender can fail to start its calls.
             print(f"{topology} {contender} wrote no report for {call_count} calls: {error}", flush=True)
-            self.runs.append(Run(topology, contender, phase, seed, call_count, 0, 0, 0, 0, {}, 0, False, False))
+            self.runs.append(Run(topology, contender, phase, seed, call_count, 0, 0, 0, {}, 0, False, False))
             return self.runs[-1]
 
+        calls_per_core = call_count / core_count
         # Wovenline must repair the links' loss. The others need only pass what the links deliver.
         possible_percent = 100 * (1 if contender == "wovenline" else (1 - LOSS_PERCENT / 100) ** (relay_count + 1))
         on_time_percent = {layer: report[layer]["on_time_percent"] or 0.0 for layer in LAYERS}
@@ -89,7 +100,7 @@ class Comparison:
         added_latency_ms = (report["audio"]["latency_p50_ms"] or 400) - link_delay_ms
         packets_per_call_second = 2 * 50 * sum(report[layer]["offered"] for layer in LAYERS) / max(
             report["audio"]["offered"], 1)
-        run = Run(topology, contender, phase, seed, call_count, calls_per_core, report["cpu"]["calls_per_core"],
+        run = Run(topology, contender, phase, seed, call_count, calls_per_core,
                   calls_per_core * packets_per_call_second * relay_count, call_count / calls_per_core / relay_count,
                   on_time_percent, added_latency_ms, report["valid"],
                   added_latency_ms <= MAX_ADDED_MEDIAN_LATENCY_MS
@@ -153,6 +164,8 @@ def main() -> int:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=CONTENDERS)
     parser.add_argument("--topologies", nargs="+", choices=TOPOLOGIES, default=list(TOPOLOGIES))
+    parser.add_argument("--veth", action="store_true", help="count the relays' receive softirq on veth; needs root")
+    parser.add_argument("--access-mbit-s", type=float, help="cap callers' links, so that they serialize a frame")
     parser.add_argument("--calls", type=int, help="run this number of calls instead of searching")
     parser.add_argument("--calls-from", type=Path, help="use an earlier result's call counts instead of searching")
     parser.add_argument("--first-seed", type=int, default=2, help="of the final runs; the search uses seed 1")
@@ -160,7 +173,8 @@ def main() -> int:
     if arguments.seconds < MIN_SECONDS:
         parser.error(f"--seconds must be at least {MIN_SECONDS}, but is {arguments.seconds}")
     comparison = Comparison(arguments)
-    result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count()}
+    result: dict[str, object] = {"label": "measured on real processes", "core_count": os.cpu_count(),
+                                 "veth": arguments.veth, "access_mbit_s": arguments.access_mbit_s}
     is_complete = True
     for topology in arguments.topologies:
         medians = comparison.compare_contenders(topology)
@@ -171,7 +185,8 @@ def main() -> int:
     print(json.dumps(result))
     result["call_counts"] = comparison.call_counts
     result["runs"] = [asdict(run) for run in comparison.runs]
-    (arguments.build_directory / "bench/forwarding.json").write_text(json.dumps(result, indent=2) + "\n")
+    file_name = "forwarding_veth.json" if arguments.veth else "forwarding.json"
+    (arguments.build_directory / "bench" / file_name).write_text(json.dumps(result, indent=2) + "\n")
     return 0 if is_complete else 1
 
 

@@ -1,6 +1,7 @@
-// Usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY
+// Usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID
 // Plays the scenario's calls through a peer's relays and the link emulator, and writes report.json with those fields
-// of `wovenline run` that compare.py reads. Each caller uses the first relay of its region.
+// of `wovenline run` that compare.py reads. Each caller uses the first relay of its region. SOFTIRQ_PID is 0 on
+// loopback.
 #include <csignal>
 #include <future>
 #include <iostream>
@@ -27,18 +28,19 @@ namespace {
 // Without handshakes or rate estimates, the peers need only their ports opened.
 constexpr Duration kWarmup = 1s;
 
-Duration read_cpu_time_at(Instant time, const std::list<ChildProcess>& processes) {
+std::vector<Duration> read_cpu_times_at(Instant time, const std::vector<pid_t>& pids) {
   std::this_thread::sleep_for(time - read_monotonic_clock());
-  Duration total{};
-  for (const ChildProcess& process : processes) {
+  std::vector<Duration> cpu_times;
+  for (const pid_t pid : pids) {
     clockid_t clock_id{};
-    if (clock_getcpuclockid(process.get_pid(), &clock_id) != 0) throw std::runtime_error("a peer's relay has exited");
-    total += read_clock(clock_id);
+    if (clock_getcpuclockid(pid, &clock_id) != 0) throw std::runtime_error("a peer's relay has exited");
+    cpu_times.push_back(read_clock(clock_id));
   }
-  return total;
+  return cpu_times;
 }
 
-nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const std::filesystem::path& directory) {
+nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const std::filesystem::path& directory,
+                             pid_t softirq_pid) {
   const BlockReservation reservation;
   const AddressPlan& addresses = reservation.get_plan();
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
@@ -71,14 +73,20 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
   const Instant end_time = start_time + scenario.duration;
   emulator.get_context().clock.set_start_time(start_time.time_since_epoch());
   auto playback = std::async(std::launch::async, [&] { return play_media(plan, callers, start_time, end_time); });
-  const Duration start_cpu_time = read_cpu_time_at(start_time, relays);
-  const double cpu_seconds = to_seconds(read_cpu_time_at(end_time, relays) - start_cpu_time);
+  std::vector<pid_t> pids(relays.size());
+  std::transform(relays.begin(), relays.end(), pids.begin(), [](const ChildProcess& relay) { return relay.get_pid(); });
+  if (softirq_pid != 0) pids.push_back(softirq_pid);
+  const std::vector<Duration> start_cpu_times = read_cpu_times_at(start_time, pids);
+  const std::vector<Duration> end_cpu_times = read_cpu_times_at(end_time, pids);
+  const auto get_cores = [&](size_t index) {
+    return to_seconds(end_cpu_times[index] - start_cpu_times[index]) / to_seconds(scenario.duration);
+  };
   const PlaybackCounts counts = playback.get();
 
   nlohmann::json report{{"valid", counts.health.is_valid() && emulator.stop_workers().health.is_valid()},
-                        {"cpu",
-                         {{"relay_seconds", cpu_seconds},
-                          {"calls_per_core", plan.calls.size() * to_seconds(scenario.duration) / cpu_seconds}}}};
+                        {"softirq_cores", softirq_pid != 0 ? get_cores(relays.size()) : 0}};
+  for (size_t index = 0; index < relays.size(); ++index)
+    report["relay_cores"][scenario.relays[index].name] = get_cores(index);
   for (const Layer layer : kAllLayers) {
     const uint64_t offered = counts.offered[to_index(layer)];
     report[std::string(get_layer_name(layer))] = {
@@ -96,14 +104,15 @@ int main(int argument_count, char** arguments) try {
   using namespace wovenline;
   const std::string mode = argument_count > 1 ? arguments[1] : "";
   if (mode == "bare-relay" && argument_count == 3) run_bare_relay(SocketAddress::parse_text(arguments[2]).value());
-  if ((mode != "coturn" && mode != "bare") || argument_count != 4) {
-    throw InputError("usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY");
+  if ((mode != "coturn" && mode != "bare") || argument_count != 5) {
+    throw InputError("usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID");
   }
   raise_open_file_limit();
   const std::filesystem::path directory = std::filesystem::absolute(arguments[3]);
   std::filesystem::create_directories(directory);
-  write_file_atomically(directory / "report.json",
-                        play_scenario(mode == "coturn", load_scenario(arguments[2]), directory).dump(2));
+  write_file_atomically(
+      directory / "report.json",
+      play_scenario(mode == "coturn", load_scenario(arguments[2]), directory, std::stoi(arguments[4])).dump(2));
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "error: " << error.what() << '\n';

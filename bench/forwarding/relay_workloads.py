@@ -4,7 +4,8 @@ from collections.abc import Callable
 from itertools import combinations
 
 from cluster_runner import ClusterRunner, LabError, RelayMeasurement, RunMeasurement
-from scenario_text import ACCESS_DELAY_MS, TRUNK_DELAY_MS, format_calls, format_chain, format_link, format_regions
+from scenario_text import (ACCESS_DELAY_MS, TRUNK_DELAY_MS, ZIPF_TRUNK_COUNT, format_calls, format_chain, format_link,
+                           format_regions, format_star)
 
 Figures = dict[str, object]
 
@@ -21,7 +22,6 @@ SCALING_CALLS_PER_WORKER = 100
 SCALING_WORKER_COUNTS = [2, 4, 8]
 # Three pairs of edge relays at about 45% load take the transit relay to about half a core.
 TRANSIT_CALLS_PER_PAIR = 170
-ZIPF_TRUNK_COUNT = 46
 
 
 def summarize_run(run: RunMeasurement) -> Figures:
@@ -98,11 +98,7 @@ def measure_transit(runner: ClusterRunner) -> Figures:
 
 
 def measure_zipf_trunks(runner: ClusterRunner) -> Figures:
-    """Relay a-0 is the hub of a star. It is the last region, so that it has the lowest Zipf rank as a destination."""
-    leaves = [f"leaf{index}" for index in range(ZIPF_TRUNK_COUNT)]
-    scenario = (format_regions([*leaves, "a"]) + "".join(format_link("a", leaf) for leaf in leaves)
-                + format_calls(120, "a", "*"))
-    run = runner.measure_run("zipf_trunks", scenario)
+    run = runner.measure_run("zipf_trunks", format_star(ZIPF_TRUNK_COUNT) + format_calls(120, "a", "*"))
     hub = run.relays["a-0"]
     return summarize_run(run) | summarize_caller_cost(hub) | {"trunks": len(hub.last.status["links"])}
 

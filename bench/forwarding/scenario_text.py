@@ -9,6 +9,7 @@ VIDEO_KBIT_S = [300, 500, 800]
 ACCESS_DELAY_MS = 20
 TRUNK_DELAY_MS = 30
 LOSS_PERCENT = 1
+ZIPF_TRUNK_COUNT = 46
 # Calls start in the first half of the warm-up, so that the measured time holds no handshake.
 WARMUP_S = 6
 
@@ -29,10 +30,17 @@ def format_chain(regions: str, worker_count: int = 1, relay_count: int = 1, loss
         format_link(first, second, loss_percent) for first, second in pairwise(regions))
 
 
+def format_star(leaf_count: int) -> str:
+    """Region a is the hub. It is the last region, so that it has the lowest Zipf rank as a destination."""
+    leaves = [f"leaf{index}" for index in range(leaf_count)]
+    return format_regions([*leaves, "a"]) + "".join(format_link("a", leaf) for leaf in leaves)
+
+
 def format_calls(count: int, source: str, destination: str, has_video: bool = True,
-                 loss_percent: float = LOSS_PERCENT) -> str:
+                 loss_percent: float = LOSS_PERCENT, access_mbit_s: float | None = None) -> str:
     """Returns a call group named SOURCE_DESTINATION. Further keys of the group may follow it."""
+    capacity = f", capacity_mbit_s = {access_mbit_s}" if access_mbit_s else ""
     return (f"[[calls]]\nname = '{source}_{destination.replace('*', 'any')}'\ncount = {count}\n"
             f"from = '{source}'\nto = '{destination}'\nramp_s = {WARMUP_S / 2}\n"
             f"video_kbit_s = {VIDEO_KBIT_S if has_video else []}\n"
-            f"access = {{ delay_ms = {ACCESS_DELAY_MS}, loss_percent = {loss_percent} }}\n")
+            f"access = {{ delay_ms = {ACCESS_DELAY_MS}, loss_percent = {loss_percent}{capacity} }}\n")
