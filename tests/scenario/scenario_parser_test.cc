@@ -66,6 +66,12 @@ links = [{ between = ["Brazil South", "Australia East"], loss_percent = 5, rever
   EXPECT_FALSE(scenario.find_link(0, 2)->reverse.capacity);
 }
 
+TEST(ScenarioParser, WildcardTargetSelectsAllRelays) {
+  const Scenario scenario =
+      parse_scenario(kBase + R"(events = [{ at_s = 1, action = "pause", target = "*" }])", "base.toml");
+  EXPECT_THAT(scenario.list_relays(scenario.events.at(0).target), ElementsAre(0, 1, 2, 3));
+}
+
 TEST(ScenarioParser, ReadsQuotedAndDottedBoundKeysAlike) {
   const Scenario scenario = parse_scenario(
       kBase + "[expect]\naudio.max_gap_ms = { max = 9 }\n[target]\n\"audio.max_gap_ms\" = { max = 9 }", "base.toml");

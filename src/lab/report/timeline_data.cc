@@ -17,6 +17,8 @@ Json list_event_regions(const Scenario& scenario, const Event& event) {
   std::vector<NodeSelector> nodes;
   if (event.action == EventAction::kSetLink || event.action == EventAction::kCutLink) {
     nodes.assign(event.between.begin(), event.between.end());
+  } else if (event.target.kind == NodeSelector::Kind::kAllRelays) {
+    for (RegionIndex region = 0; region < scenario.regions.size(); ++region) nodes.push_back({.index = region});
   } else if (event.action != EventAction::kPartition && event.action != EventAction::kSetAccess &&
              event.action != EventAction::kRebind && !event.target.is_control()) {
     nodes.push_back(event.target);

@@ -16,9 +16,9 @@ using GroupIndex = uint32_t;
 
 // A name in an event.
 struct NodeSelector {
-  enum class Kind : uint8_t { kRegion, kRelay, kControl, kControlLeader, kControlFollower };
+  enum class Kind : uint8_t { kRegion, kRelay, kAllRelays, kControl, kControlLeader, kControlFollower };
   Kind kind = Kind::kRegion;
-  // Of the region, relay or control node; 0 for the leader and a follower.
+  // Of the region, relay or control node; 0 for the other kinds.
   uint32_t index = 0;
 
   bool is_control() const { return kind >= Kind::kControl; }
@@ -41,9 +41,9 @@ enum class EventAction : uint8_t {
   kBlackHole,
 };
 
-inline constexpr std::array<std::string_view, 11> kEventActionNames{
-    "set_link", "cut_link", "brownout", "partition",  "set_access", "rebind",
-    "kill",     "pause",    "drain",    "step_clock", "black_hole"};
+inline constexpr auto kEventActionNames =
+    std::to_array<std::string_view>({"set_link", "cut_link", "brownout", "partition", "set_access", "rebind", "kill",
+                                     "pause", "drain", "step_clock", "black_hole"});
 
 enum class DiskState : uint8_t { kKeep, kEmpty, kOld };
 
@@ -69,7 +69,7 @@ struct Event {
   bool one_way = false;
   // set_link, brownout and set_access.
   LinkSettings settings;
-  // kill, pause, drain, step_clock and black_hole; for brownout, the region.
+  // kill and the actions after it; for brownout, the region.
   NodeSelector target;
   // partition.
   std::vector<std::vector<NodeSelector>> sides;

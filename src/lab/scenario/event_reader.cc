@@ -91,9 +91,10 @@ std::string read_callers(const TomlTable& table, const Scenario& scenario, uint6
 
 std::string read_target(const TomlTable& table, const Scenario& scenario, Event& event) {
   std::string name = table.get_string("target");
-  event.target = resolve_node(table, "target", name, scenario);
+  event.target = name == "*" ? NodeSelector{Kind::kAllRelays} : resolve_node(table, "target", name, scenario);
   if (event.target.is_control() && event.action != EventAction::kKill && event.action != EventAction::kPause) {
-    table.reject_value("target", fmt::format("must be a relay or a region for this action, but is '{}'", name));
+    table.reject_value("target",
+                       fmt::format("must be a relay or a region, or '*', for this action, but is '{}'", name));
   }
   if (event.action == EventAction::kKill && table.has_key("disk")) {
     constexpr std::array<std::string_view, 3> kDiskStateNames{"keep", "empty", "old"};

@@ -42,6 +42,8 @@ std::string Scenario::get_node_name(const NodeSelector& node) const {
       return regions[node.index].name;
     case NodeSelector::Kind::kRelay:
       return relays[node.index].name;
+    case NodeSelector::Kind::kAllRelays:
+      return "*";
     case NodeSelector::Kind::kControl:
       return format_control_node_name(node.index);
     case NodeSelector::Kind::kControlLeader:
@@ -59,8 +61,9 @@ std::string Scenario::get_relay_name(RelayId id) const {
 std::vector<RelayIndex> Scenario::list_relays(const NodeSelector& node) const {
   if (node.kind == NodeSelector::Kind::kRelay) return {node.index};
   if (node.is_control()) return {};
-  std::vector<RelayIndex> indexes(regions[node.index].relay_count);
-  std::iota(indexes.begin(), indexes.end(), regions[node.index].first_relay);
+  const bool is_region = node.kind == NodeSelector::Kind::kRegion;
+  std::vector<RelayIndex> indexes(is_region ? regions[node.index].relay_count : relays.size());
+  std::iota(indexes.begin(), indexes.end(), is_region ? regions[node.index].first_relay : 0);
   return indexes;
 }
 
