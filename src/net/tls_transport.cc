@@ -1,5 +1,7 @@
 #include "net/tls_transport.h"
 
+#include <map>
+
 #include "net/socket_calls.h"
 
 namespace wovenline {
@@ -7,6 +9,12 @@ namespace {
 
 // How often idle and failed streams are removed, and so how often a client redials an address that refuses it.
 constexpr Duration kSweepInterval = 250ms;
+
+// One IPv6 host can use all addresses of a /64.
+IpAddress get_source_prefix(IpAddress ip) {
+  if (!ip.is_ipv4()) std::fill(ip.bytes.begin() + 8, ip.bytes.end(), 0);
+  return ip;
+}
 
 }  // namespace
 
@@ -41,6 +49,10 @@ bool TlsTransport::queue_datagram(Instant now, const SocketAddress& remote, Byte
   return peer.stream->queue_datagram(datagram);
 }
 
+void TlsTransport::mark_authenticated(const SocketAddress& remote) {
+  if (const auto entry = peers_.find(remote); entry != peers_.end()) entry->second.is_authenticated = true;
+}
+
 void TlsTransport::flush_streams(Instant now) {
   for (Peer* peer : peers_to_flush_) {
     peer->needs_flush = false;
@@ -58,12 +70,36 @@ void TlsTransport::accept_stream(Instant now, int listener_fd) {
   socklen_t address_size = sizeof address;
   FileDescriptor socket(accept4(listener_fd, &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_open()) {
-    if (peers_.size() < config_.max_stream_count) add_stream(now, from_kernel_address(address), std::move(socket));
+    if (remotes_by_token_.size() < config_.max_stream_count || evict_stream()) {
+      add_stream(now, from_kernel_address(address), std::move(socket));
+    }
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
     // The connection stays in the backlog, so a level-triggered poller would report it again at once.
     poller_.remove_fd(listener_fd);
     paused_listener_fds_.push_back(listener_fd);
   }
+}
+
+// The source with the most unauthenticated streams loses its oldest. A caller authenticates within a few round trips,
+// so even one that shares that source is never the oldest.
+bool TlsTransport::evict_stream() {
+  struct Source {
+    size_t stream_count = 0;
+    Peer* oldest = nullptr;
+  };
+  std::map<IpAddress, Source> sources;
+  Source largest;
+  for (auto& [remote, peer] : peers_) {
+    if (!peer.stream || peer.is_authenticated) continue;
+    Source& source = sources[get_source_prefix(remote.ip)];
+    if (source.stream_count++ == 0 || peer.open_time < source.oldest->open_time) source.oldest = &peer;
+    if (largest.oldest == nullptr || std::pair(source.stream_count, largest.oldest->open_time) >
+                                         std::pair(largest.stream_count, source.oldest->open_time)) {
+      largest = source;
+    }
+  }
+  if (largest.oldest != nullptr) close_stream(*largest.oldest);
+  return largest.oldest != nullptr;
 }
 
 void TlsTransport::dial_stream(Instant now, const SocketAddress& remote) {
@@ -86,7 +122,8 @@ void TlsTransport::add_stream(Instant now, const SocketAddress& remote, FileDesc
   Peer& peer = peers_[remote];
   if (peer.stream) close_stream(peer);
   peer.stream.emplace(std::move(socket), config_.endpoint);
-  peer.last_receive_time = peer.last_send_time = now;
+  peer.last_receive_time = peer.last_send_time = peer.open_time = now;
+  peer.is_authenticated = false;
   remotes_by_token_[fd] = remote;
   poller_.add_fd(fd, fd);
 }

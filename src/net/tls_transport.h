@@ -17,6 +17,7 @@ struct TlsTransportConfig {
   std::optional<IpAddress> bind_ip;
   // A stream is closed when either direction has carried no datagram for this long.
   Duration idle_timeout = 3s;
+  // At this count, a server evicts an unauthenticated stream for each new one.
   size_t max_stream_count = 16;
 };
 
@@ -33,6 +34,8 @@ class TlsTransport {
   void handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram);
   // Returns false if the datagram is dropped.
   bool queue_datagram(Instant now, const SocketAddress& remote, Bytes datagram);
+  // Exempts the stream from eviction.
+  void mark_authenticated(const SocketAddress& remote);
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
 
@@ -45,11 +48,15 @@ class TlsTransport {
     std::optional<TlsStream> stream;
     Instant last_receive_time;
     Instant last_send_time;
+    Instant open_time;
+    bool is_authenticated = false;
     bool needs_flush = false;
     bool watches_output = false;
   };
 
   void accept_stream(Instant now, int listener_fd);
+  // Returns false if all streams are authenticated.
+  bool evict_stream();
   void dial_stream(Instant now, const SocketAddress& remote);
   void add_stream(Instant now, const SocketAddress& remote, FileDescriptor socket);
   void flush_stream(Peer& peer);

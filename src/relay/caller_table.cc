@@ -27,6 +27,7 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
       worker_.shared.get_steered_worker(get_steering_byte(grant->call_id)) != worker_.index) {
     return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
   }
+  worker_.hello_limiter.record_answer(worker_.now, hello);
   if (const std::optional<RejectReason> reason = check_grant(*grant)) {
     worker_.increment_counter(RelayCounter::kRejectedHandshakes);
     return worker_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));

@@ -74,6 +74,7 @@ void TrunkTable::receive_hello(const NetworkPath& source, const Hello& hello) {
                             credential->initiator};
   const size_t owner_index = shared.get_lane_worker(session.key.neighbour, session.key.lane_index);
   if (owner_index != worker_.index) return worker_.hand_off_datagram(owner_index, source, hello.datagram);
+  worker_.hello_limiter.record_answer(worker_.now, hello);
   worker_.connections.accept_connection(
       hello, source, mesh_key->secret,
       [this, session](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {

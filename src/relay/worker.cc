@@ -60,6 +60,7 @@ void Worker::dispatch_datagram(const NetworkPath& source, MutableBytes datagram)
   }
   const std::optional<Hello> hello = parse_hello(datagram);
   if (!hello) return increment_counter(RelayCounter::kMalformedDatagrams);
+  if (hello_limiter.is_over_limit(now, *hello)) return increment_counter(RelayCounter::kRejectedHandshakes);
   if (type == DatagramType::kCallerHello) return callers.receive_hello(source, *hello);
   trunks.receive_hello(source, *hello);
 }

@@ -8,6 +8,7 @@
 #include "relay/cpu_limit.h"
 #include "relay/detour_sender.h"
 #include "relay/forwarder.h"
+#include "relay/hello_limiter.h"
 #include "relay/relay_message_handler.h"
 #include "relay/shared_state.h"
 #include "relay/trunk_table.h"
@@ -55,6 +56,7 @@ struct Worker {
   std::optional<MeshClockReading> clock;
   std::shared_ptr<const Topology> topology;
   CpuLimit cpu_limit;
+  HelloLimiter hello_limiter;
   PathSelector paths;
   ConnectionTable connections{*this};
   CallerTable callers{*this};

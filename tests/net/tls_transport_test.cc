@@ -10,7 +10,7 @@ namespace wovenline {
 namespace {
 
 struct Endpoint {
-  explicit Endpoint(TlsEndpoint role) : transport({.endpoint = role, .max_stream_count = 2}, poller) {}
+  explicit Endpoint(TlsEndpoint role) : transport({.endpoint = role, .max_stream_count = 3}, poller) {}
 
   void process_events(Instant now) {
     transport.flush_streams(now);
@@ -43,6 +43,18 @@ class TlsTransportTest : public testing::Test {
     const size_t count = server.datagrams.size();
     ASSERT_TRUE(client.transport.queue_datagram(now, address, to_bytes("hello")));
     ASSERT_TRUE(process_until([&] { return server.datagrams.size() > count; }));
+  }
+
+  // Returns once the server has accepted or refused the connection.
+  FileDescriptor open_idle_connection(uint32_t source_ip) {
+    now += 1ms;
+    FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    bind_socket(connection.get(), {IpAddress::from_ipv4(source_ip)});
+    const KernelAddress target = to_kernel_address(address, AF_INET);
+    EXPECT_EQ(connect(connection.get(), &target.generic, target.get_size()), 0);
+    EXPECT_TRUE(wait_until_readable(server.poller.get_fd(), 20s));
+    server.process_events(now);
+    return connection;
   }
 
   Instant now;
@@ -104,10 +116,32 @@ TEST_F(TlsTransportTest, StopsPollingTheListenerWhileOutOfFileDescriptors) {
   EXPECT_TRUE(process_until([&] { return !server.datagrams.empty(); }));
 }
 
+TEST_F(TlsTransportTest, IdleConnectionsDoNotLockOutAClientOfTheSameAddress) {
+  const std::array idle{open_idle_connection(INADDR_LOOPBACK), open_idle_connection(INADDR_LOOPBACK),
+                        open_idle_connection(INADDR_LOOPBACK)};
+  connect_client();
+  EXPECT_TRUE(wait_until_readable(idle[0].get(), 20s));
+  EXPECT_FALSE(wait_until_readable(idle[1].get(), 0ms));
+}
+
+TEST_F(TlsTransportTest, EvictsFromTheAddressWithTheMostUnauthenticatedStreams) {
+  connect_client();
+  std::array<FileDescriptor, 6> idle;
+  for (FileDescriptor& connection : idle) connection = open_idle_connection(INADDR_LOOPBACK + 1);
+  EXPECT_TRUE(wait_until_readable(idle[0].get(), 20s));
+  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source.remote, to_bytes("reply")));
+}
+
+TEST_F(TlsTransportTest, NeverEvictsAnAuthenticatedStream) {
+  connect_client();
+  server.transport.mark_authenticated(server.last_source.remote);
+  std::array<FileDescriptor, 6> idle;
+  for (FileDescriptor& connection : idle) connection = open_idle_connection(INADDR_LOOPBACK);
+  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source.remote, to_bytes("reply")));
+}
+
 TEST_F(TlsTransportTest, ClosesAStreamThatIsNotTlsAndServesTheNext) {
-  const FileDescriptor plain(socket(AF_INET, SOCK_STREAM, 0));
-  const KernelAddress target = to_kernel_address(address, AF_INET);
-  ASSERT_EQ(connect(plain.get(), &target.generic, target.get_size()), 0);
+  const FileDescriptor plain = open_idle_connection(INADDR_LOOPBACK);
   ASSERT_GT(send(plain.get(), "GET / HTTP/1.1\r\n\r\n", 18, 0), 0);
   ASSERT_TRUE(process_until([&] { return wait_until_readable(plain.get(), 0ms); }));
   EXPECT_THAT(server.datagrams, testing::IsEmpty());

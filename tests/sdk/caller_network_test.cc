@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include "net/socket_calls.h"
+#include "runtime/support/process_limits.h"
 #include "sdk/middlebox.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
@@ -110,6 +111,22 @@ TEST_F(MiddleboxTest, ConnectsOverTlsIfUdpIsBlockedFromTheStart) {
   EXPECT_TRUE(caller.exchange_audio(peer));
   EXPECT_TRUE(peer.transfer_packet(caller, WOVENLINE_LAYER_VIDEO0, kMaxPayloadSize));
   EXPECT_TRUE(caller.call.get_statistics().uses_tls);
+}
+
+TEST_F(MiddleboxTest, IdleTcpConnectionsDoNotLockOutATlsCaller) {
+  raise_open_file_limit();
+  std::vector<FileDescriptor> connections(4200);
+  const KernelAddress target = to_kernel_address(listen_address, AF_INET);
+  for (FileDescriptor& connection : connections) {
+    connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    check_system_call(connect(connection.get(), &target.generic, target.get_size()), "connect");
+  }
+  // The relay closes the oldest once it is full, long before its idle timeout of 10 s.
+  EXPECT_TRUE(wait_until_readable(connections.front().get(), 8s));
+  middlebox.max_datagram_size = 0;
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  EXPECT_FALSE(wait_until_readable(connections.back().get(), 0ms));
 }
 
 TEST_F(MiddleboxTest, MovesToTlsWhenUdpIsDegradedThenBlockedAndReturnsAfterwards) {

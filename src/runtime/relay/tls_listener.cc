@@ -1,6 +1,7 @@
 #include "runtime/relay/tls_listener.h"
 
 #include "net/clocks.h"
+#include "wire/datagram_header.h"
 
 namespace wovenline {
 namespace {
@@ -9,6 +10,13 @@ namespace {
 constexpr Duration kIdleTimeout = 10s;
 // More than one thread can serve with video; it bounds the memory of unauthenticated streams to about 200 MiB.
 constexpr size_t kMaxStreamCount = 4096;
+
+// A relay answers a replayed hello too, but sends data only to a peer that has proved its link keys.
+bool is_data_datagram(Bytes datagram) {
+  ByteReader reader(datagram);
+  const std::optional<DatagramHeader> header = read_datagram_header(reader);
+  return header && header->type == DatagramType::kData;
+}
 
 }  // namespace
 
@@ -43,6 +51,7 @@ void TlsListener::run_loop(const std::stop_token& stop_token, const TlsTransport
       transport_.handle_event(now, token, handle_datagram);
     }
     outgoing_datagrams_.drain_datagrams([&](const NetworkPath& path, Bytes datagram) {
+      if (is_data_datagram(datagram)) transport_.mark_authenticated(path.remote);
       if (!transport_.queue_datagram(now, path.remote, datagram)) ++drop_count_;
     });
     transport_.flush_streams(now);
