@@ -60,7 +60,9 @@ typedef enum wovenline_reason {
   WOVENLINE_REASON_NO_ROUTE = 5,
   WOVENLINE_REASON_PEER_SILENT = 6,
   WOVENLINE_REASON_TICKET_EXPIRED = 7,
-  WOVENLINE_REASON_CALL_ENDED = 8
+  WOVENLINE_REASON_CALL_ENDED = 8,
+  /* In one direction, the delay plus the clock uncertainty exceeds WOVENLINE_DEADLINE_MS. */
+  WOVENLINE_REASON_PATH_TOO_SLOW = 9
 } wovenline_reason;
 
 typedef struct wovenline_call wovenline_call;

@@ -3,6 +3,7 @@
 #include "client/flow_sender.h"
 #include "client/location_publisher.h"
 #include "client/primary_selector.h"
+#include "client/status_monitor.h"
 #include "wire/policer.h"
 
 namespace wovenline {
@@ -16,15 +17,6 @@ constexpr Duration kReportInterval = 250ms;
 constexpr Duration kMinReportInterval = 30ms;
 // A report this long after the last audio packet tells the peer that the silence is intended.
 constexpr Duration kMuteTime = 70ms;
-// Over three report intervals, and under the second within which the application is told.
-constexpr Duration kUnreachableTime = 800ms;
-// That second counts from a send time, which on a long path is well before the silence. Maintenance takes up to 50 ms
-// of it.
-constexpr Duration kMaxNewestPacketAge = 950ms;
-// A call that has not connected after this long has missed over 2% of the five seconds after its first.
-constexpr Duration kConnectTime = 1120ms;
-
-using StatusWithReason = std::pair<CallStatus, StatusReason>;
 
 }  // namespace
 
@@ -118,7 +110,7 @@ class Client::Implementation final : private RelayListener {
   LocationPublisher location_publisher{context, attachments, peer};
   FlowSender sender{context, attachments, peer, recovery};
   FlowReceiver receiver{context};
-  StatusWithReason status{CallStatus::kConnecting, StatusReason::kNone};
+  StatusMonitor status{receiver.get_monitor()};
   SendTarget target;
   ClientStatistics statistics;
   std::array<bool, kLayerCount> paused{};
@@ -166,7 +158,8 @@ class Client::Implementation final : private RelayListener {
   void run_maintenance() {
     maintenance_time_ = context.now + kMaintenanceInterval;
     recovery.run_maintenance();
-    selector.run_maintenance(status.first >= CallStatus::kDegraded, recovery.get_state() == RecoveryState::kSuspended);
+    selector.run_maintenance(status.get_status() >= CallStatus::kDegraded,
+                             recovery.get_state() == RecoveryState::kSuspended);
     location_publisher.run_maintenance();
     sender.run_maintenance();
     update_status();
@@ -190,7 +183,8 @@ class Client::Implementation final : private RelayListener {
     remote_layer_count_ = std::min(get_service().route_layer_count, peer.get_report().downlink_layer_count);
     const RelayConnection* primary = attachments.get_primary();
     const Priority uplink_limit = primary != nullptr ? primary->get_link()->get_priority_limit() : kNoPriorityLimit;
-    const size_t layer_count = std::min(remote_layer_count_, count_carried_layers(uplink_limit));
+    context.heartbeat.uplink_layer_count = count_carried_layers(uplink_limit);
+    const size_t layer_count = std::min(remote_layer_count_, context.heartbeat.uplink_layer_count);
     SendTarget new_target;
     for (Layer layer : kAllLayers) {
       if (!is_enabled(layer) || (layer != Layer::kAudio && to_index(layer) >= layer_count)) continue;
@@ -201,36 +195,25 @@ class Client::Implementation final : private RelayListener {
   }
 
   void update_status() {
-    if (peer.get_silence_duration() >= (peer.has_heard_peer() ? kUnreachableTime : kConnectTime) ||
-        peer.get_newest_packet_age() >= kMaxNewestPacketAge) {
-      reception_ = Reception::kUnreachable;
-    } else {
-      reception_ = receiver.get_monitor().is_audio_degraded(context.now) ? Reception::kDegraded : Reception::kGood;
-    }
-    const StatusWithReason new_status = compute_status();
-    has_status_event_ = has_status_event_ || new_status != status;
-    status = new_status;
-  }
-
-  StatusWithReason compute_status() const {
-    if (has_ended_ || peer.get_report().closed) return {CallStatus::kUnreachable, StatusReason::kCallEnded};
-    if (attachments.get_ticket_rejection()) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
-    const Reception worst = std::max(reception_, peer.get_peer_reception());
-    if (worst == Reception::kGood) {
-      return {peer.has_heard_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
-    }
-    const CallStatus bad_status = worst == Reception::kDegraded ? CallStatus::kDegraded : CallStatus::kUnreachable;
-    if (!attachments.has_healthy_relay()) return {bad_status, StatusReason::kNoRelay};
-    if (get_service().route_layer_count == 0) return {bad_status, StatusReason::kCongestion};
-    if (!get_service().has_route) return {bad_status, StatusReason::kNoRoute};
-    if (reception_ != worst) return {bad_status, StatusReason::kSendLoss};
-    return {bad_status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};
+    const RelayConnection* primary = attachments.get_primary();
+    const CallObservation observation{.has_ended = has_ended_ || peer.get_report().closed,
+                                      .is_ticket_rejected = attachments.get_ticket_rejection().has_value(),
+                                      .has_healthy_relay = attachments.has_healthy_relay(),
+                                      .service = get_service(),
+                                      .send_delay = sender.get_access_round_trip_time() +
+                                                    (primary != nullptr ? primary->get_state().route_delay : 0s),
+                                      .has_heard_peer = peer.has_heard_peer(),
+                                      .silence_duration = peer.get_silence_duration(),
+                                      .newest_packet_age = peer.get_newest_packet_age(),
+                                      .peer_reception = peer.get_peer_reception(),
+                                      .is_send_path_too_slow = peer.get_report().path_too_slow};
+    has_status_event_ |= status.update_status(context.now, observation);
   }
 
   void update_heartbeat() {
-    context.heartbeat.degraded = status.first >= CallStatus::kDegraded;
+    context.heartbeat.reason = status.get_reason();
     context.heartbeat.audio_shed = get_service().route_layer_count == 0;
-    context.heartbeat.quality = receiver.get_monitor().get_counts();
+    context.heartbeat.quality = receiver.get_monitor().get_counts(context.now);
     context.heartbeat.quality.failover_count = attachments.get_failover_count();
   }
 
@@ -240,9 +223,10 @@ class Client::Implementation final : private RelayListener {
       audio_loss = {*window, attachments.get_black_hole(), recovery.is_locally_congested()};
     return {.relays = attachments.list_relays(),
             .heard_ingress_relays = peer.list_heard_ingress_relays(),
-            .reception = reception_,
+            .reception = status.get_reception(),
             .peer_silent = peer.is_peer_silent(),
             .closed = has_ended_,
+            .path_too_slow = status.is_receive_path_too_slow(),
             .downlink_layer_count = get_service().downlink_layer_count,
             .access_round_trip_time = sender.get_access_round_trip_time(),
             .last_sequences = sender.get_last_sequences(),
@@ -278,7 +262,6 @@ class Client::Implementation final : private RelayListener {
   std::optional<uint32_t> peer_epoch_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
-  Reception reception_ = Reception::kGood;
   // How many layers, counted from audio, the mesh and the peer's downlink carry.
   uint8_t remote_layer_count_ = kLayerCount;
   PeerReport last_report_;
@@ -333,9 +316,9 @@ void Client::close_call(Instant now, DatagramSink& sink) {
   implementation_->close_call(sink);
 }
 
-CallStatus Client::get_status() const { return implementation_->status.first; }
+CallStatus Client::get_status() const { return implementation_->status.get_status(); }
 
-StatusReason Client::get_status_reason() const { return implementation_->status.second; }
+StatusReason Client::get_status_reason() const { return implementation_->status.get_reason(); }
 
 SendTarget Client::get_send_target() const { return implementation_->target; }
 

@@ -6,25 +6,11 @@
 #include "common/bytes.h"
 #include "link/link_config.h"
 #include "wire/route.h"
+#include "wire/status_reason.h"
 
 namespace wovenline {
 
 enum class CallStatus : uint8_t { kConnecting, kConnected, kDegraded, kUnreachable };
-
-enum class StatusReason : uint8_t {
-  kNone,
-  // Over 2% of the other participant's recent audio was lost or late.
-  kReceiveLoss,
-  // The other participant reports the same of this caller's audio.
-  kSendLoss,
-  // The mesh sheds this caller's audio for lack of capacity.
-  kCongestion,
-  kNoRelay,
-  kNoRoute,
-  kPeerSilent,
-  kTicketExpired,
-  kCallEnded,
-};
 
 struct ClientConfig {
   // The IP families that the driver can send on.

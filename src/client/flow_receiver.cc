@@ -80,7 +80,7 @@ FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
     history_start_time_ = std::max(history_start_time_, epochs_.front().last_receive_time);
     epochs_.erase(epochs_.begin());
   }
-  monitor_.start_epoch();
+  monitor_.start_epoch(context_.now);
   return epochs_.emplace_back(Epoch{.id = id});
 }
 
@@ -119,7 +119,7 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
 }
 
 void FlowReceiver::fill_statistics(ClientStatistics& statistics) const {
-  const ReceptionCounts counts = monitor_.get_counts();
+  const ReceptionCounts counts = monitor_.get_counts(context_.now);
   statistics.expected_packets = widen_counts(counts.expected_packets);
   statistics.delivered_packets = widen_counts(counts.on_time_packets);
   statistics.longest_audio_gap = counts.longest_audio_gap_ms * 1ms;

@@ -1,7 +1,7 @@
 #include "client/reception_monitor.h"
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
 
 #include "wire/peer_report.h"
 #include "wire/ticket.h"
@@ -9,62 +9,90 @@
 namespace wovenline {
 namespace {
 
-// Five packets leave a 5 s window under 98% when the sender's timing puts only 249 in it. The window here is longer by
-// the time that a loss takes to be noticed and confirmed.
-constexpr int kDegradedLossCount = 5;
-constexpr Duration kLossWindow = 5s + 2 * kDeliveryDeadline;
+constexpr size_t kAudioIndex = to_index(Layer::kAudio);
+constexpr double kMaxLossFraction = 0.02;
+// 5 s, plus the variation of the clock bounds from which send times are derived.
+constexpr Duration kLossWindow = 5200ms;
+// A missing packet that may be this old counts as lost, even if it may also be young enough to arrive. The packets
+// that a loss is compared with are older than this too, so they all lie within the window that is being judged.
+constexpr Duration kMaxUndecidedAge = 850ms;
 // Above a deadline's worth of packets that may still arrive, plus those that decide the status.
 constexpr int kMaxMissingCount = 128;
 // Relays police audio to this, so each earlier packet was sent at least this much earlier.
 constexpr Duration kMinAudioInterval = Duration{1s} / kMaxAudioPacketsPerSecond;
+// Above the longest audio frame, 120 ms. A longer interval between consecutive packets is a pause of the sender.
+constexpr Duration kMaxAudioInterval = 150ms;
+// The usual interval of audio packets, assumed until the peer's is measured.
+constexpr Duration kAssumedAudioInterval = 20ms;
 // Audio that is lost while the handshakes finish says nothing about the call.
 constexpr Duration kSetUpTime = 1s;
 // A peer that starts later than this after this caller has a set-up time of its own.
 constexpr Duration kMaxStartSkew = 500ms;
-// The usual interval of audio packets, assumed until the first one arrives.
-constexpr Duration kAssumedAudioInterval = 20ms;
 // The packet rates of this long after the first contact stand for those before it.
 constexpr Duration kRateSampleTime = 1s;
+// If the fastest packets of a path take longer than this, ordinary jitter makes others late.
+constexpr Duration kMaxTimelyAge = kDeliveryDeadline - 20ms;
+// Two report intervals, so that one delayed packet does not describe the path.
+constexpr Duration kMinSlowDuration = 500ms;
 
 }  // namespace
 
+void ReceptionMonitor::start_epoch(Instant now) {
+  for (SentPacketCounter& counter : sent_) counter.start_epoch(end_time_);
+  // New sequence numbers cannot show that the time before them was an outage and not a pause.
+  counts_.longest_audio_gap_ms = get_counts(now).longest_audio_gap_ms;
+}
+
 void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
-  std::optional<uint16_t>& highest = highest_sequences_[to_index(layer)];
-  // A restarted peer draws its first sequence number at random, so it rarely appears to continue.
-  if (std::exchange(is_epoch_new_[to_index(layer)], false) && highest &&
-      static_cast<uint16_t>(sequence - *highest) > kMaxMissingCount) {
-    highest.reset();
-  }
   if (layer == Layer::kAudio && first_contact_time_ == kNever) record_first_contact(now, send_time, sequence);
   if (!has_estimated_ && now - first_contact_time_ >= kRateSampleTime) estimate_unheard_packets(now);
-  const int advance = static_cast<int16_t>(sequence - highest.value_or(sequence));
-  if (advance < 0) return;
-  highest = sequence;
-  counts_.expected_packets[to_index(layer)] += advance;
-  if (layer != Layer::kAudio || now - start_time_ < kSetUpTime) return;
-  for (int age = std::min(advance, kMaxMissingCount) - 1; age >= 0; --age) {
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time - age * kMinAudioInterval});
+  SentPacketCounter& counter = sent_[to_index(layer)];
+  const Instant previous_send_time = counter.get_update_time();
+  const std::optional<int> advance = counter.record_sequence(send_time, sequence);
+  if (layer != Layer::kAudio) return;
+  (now - send_time > kMaxTimelyAge ? slow_arrival_time_ : timely_arrival_time_) = now;
+  if (!advance) return;
+  exclude_pause_from_gap(now, send_time, *advance);
+  if (now - start_time_ < kSetUpTime) return;
+  for (int age = std::min(*advance, kMaxMissingCount) - 1; age >= 0; --age) {
+    missing_audio_.push_back(
+        {static_cast<uint16_t>(sequence - age), previous_send_time, send_time - age * kMinAudioInterval});
   }
   if (missing_audio_.size() > kMaxMissingCount) {
     missing_audio_.erase(missing_audio_.begin(), missing_audio_.end() - kMaxMissingCount);
   }
 }
 
+void ReceptionMonitor::exclude_pause_from_gap(Instant now, Instant send_time, int advance) {
+  if (send_time <= excluded_pause_end_time_) return;
+  if (advance <= 1 && send_time - audio_send_time_ > kMaxAudioInterval) {
+    gap_start_time_ = std::min(now, gap_start_time_ + (send_time - excluded_pause_end_time_));
+    excluded_pause_end_time_ = send_time;
+  }
+  if (advance > 0) audio_send_time_ = excluded_pause_end_time_ = send_time;
+}
+
 // No sequence number tells how much audio was lost before the first that is heard, so all since the set-up counts.
 void ReceptionMonitor::record_first_contact(Instant now, Instant send_time, uint16_t sequence) {
-  first_contact_time_ = now;
+  gap_start_time_ = first_contact_time_ = now;
+  audio_send_time_ = excluded_pause_end_time_ = send_time;
   const int64_t lost_count =
-      std::min<int64_t>((now - start_time_ - kSetUpTime) / kAssumedAudioInterval, kDegradedLossCount);
+      std::min<int64_t>((now - start_time_ - kSetUpTime) / kAssumedAudioInterval, kMaxMissingCount);
   for (int64_t age = lost_count; age > 0; --age)
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time});
+    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time});
 }
 
 void ReceptionMonitor::estimate_unheard_packets(Instant now) {
   has_estimated_ = true;
   if (latest_peer_start_time_ == kNever) return;
-  const Duration unheard_time = first_contact_time_ - std::max(start_time_, latest_peer_start_time_) - kSetUpTime;
+  const Duration unheard_time =
+      first_contact_time_ - std::max(start_time_, latest_peer_start_time_) - kSetUpTime - blocked_time_;
   const double ratio = std::max(0.0, to_seconds(unheard_time) / to_seconds(now - first_contact_time_));
-  for (uint32_t& count : counts_.expected_packets) count += static_cast<uint32_t>(count * ratio);
+  for (SentPacketCounter& counter : sent_) counter.add_estimated_packets(std::lround(counter.get_count() * ratio));
+}
+
+void ReceptionMonitor::record_blocked_time(Duration duration) {
+  if (first_contact_time_ == kNever) blocked_time_ += duration;
 }
 
 void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
@@ -80,26 +108,47 @@ void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t seque
   ++counts_.on_time_packets[to_index(layer)];
   if (layer != Layer::kAudio) return;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return packet.sequence == sequence; });
-  const auto gap_ms = static_cast<uint32_t>((now - last_audio_time_.value_or(now)) / 1ms);
+  const auto gap_ms = static_cast<uint32_t>((now - std::min(now, gap_start_time_)) / 1ms);
   counts_.longest_audio_gap_ms = std::max(counts_.longest_audio_gap_ms, gap_ms);
-  last_audio_time_ = now;
+  gap_start_time_ = now;
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
-    return now - packet.latest_send_time > kLossWindow ||
+    return now - packet.latest_send_time > kLossLifetime ||
            (packet.latest_send_time >= peer_start_time_ && packet.latest_send_time < set_up_end_time_);
   });
-  return missing_audio_.size() >= kDegradedLossCount &&
-         now - missing_audio_[kDegradedLossCount - 1].latest_send_time >= kDeliveryDeadline;
+  if (missing_audio_.empty()) return false;
+  const double rate = sent_[kAudioIndex].get_rate(now - kMaxUndecidedAge).value_or(1s / kAssumedAudioInterval);
+  const double max_loss_count = kMaxLossFraction * rate * to_seconds(SentPacketCounter::kRateWindow);
+  auto first = missing_audio_.begin();
+  for (auto last = first; last != missing_audio_.end(); ++last) {
+    if (now - last->latest_send_time < kDeliveryDeadline && now - last->earliest_send_time < kMaxUndecidedAge) break;
+    while (first != last && last->earliest_send_time - first->latest_send_time > kLossWindow) ++first;
+    if (static_cast<double>(last - first + 1) > max_loss_count) return true;
+  }
+  return false;
 }
 
-ReceptionCounts ReceptionMonitor::get_counts() const {
+bool ReceptionMonitor::is_path_too_slow(Instant now) const {
+  return now - slow_arrival_time_ < kMaxNewestPacketAge && slow_arrival_time_ - timely_arrival_time_ > kMinSlowDuration;
+}
+
+ReceptionCounts ReceptionMonitor::get_counts(Instant now) const {
+  const Instant end_time = std::min(now, end_time_);
   ReceptionCounts counts = counts_;
-  // Counting starts at the first sequence number seen, and earlier packets can still arrive.
+  counts.expected_packets[kAudioIndex] = blocked_time_ / kAssumedAudioInterval;
   for (size_t index = 0; index < kLayerCount; ++index) {
-    counts.expected_packets[index] = std::max(counts.expected_packets[index], counts.on_time_packets[index]);
+    const SentPacketCounter& counter = sent_[index];
+    // Counting starts at the first sequence number seen, and earlier packets can still arrive.
+    counts.expected_packets[index] += std::max(counter.get_count(), counts.on_time_packets[index]);
+    if (end_time - counter.get_update_time() >= kMaxNewestPacketAge)
+      counts.expected_packets[index] += counter.estimate_unreported_count(end_time - kDeliveryDeadline);
   }
+  Duration open_gap = end_time - std::min(end_time, gap_start_time_);
+  if (open_gap < kMaxNewestPacketAge || sent_[kAudioIndex].get_rate(end_time) == 0) open_gap = {};
+  counts.longest_audio_gap_ms =
+      std::max<uint32_t>(counts.longest_audio_gap_ms, std::max(open_gap, blocked_time_) / 1ms);
   return counts;
 }
 

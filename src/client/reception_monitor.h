@@ -1,52 +1,74 @@
 // Counts what the peer sent against what was delivered, and tells when too much audio is missing.
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "common/units.h"
+#include "client/sent_packet_counter.h"
 #include "wire/reception_counts.h"
 
 namespace wovenline {
+
+// The application is told of a loss within a second of the packet's send time. Maintenance takes up to 50 ms of that.
+inline constexpr Duration kMaxNewestPacketAge = 950ms;
+// A loss counts until the last packet of any 5 s window that contains it has been judged.
+inline constexpr Duration kLossLifetime = 6s;
 
 class ReceptionMonitor {
  public:
   explicit ReceptionMonitor(Instant start_time) : start_time_(start_time) {}
 
-  // The peer has restarted, so its sequence numbers start anew, or its mesh time has stepped back, and they continue.
-  void start_epoch() { is_epoch_new_.fill(true); }
+  void start_epoch(Instant now);
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
   // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
   void record_peer_uptime(Instant send_time, uint8_t uptime);
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
+  // The mesh could not carry the call for duration. Before the first contact, only this tells an outage from a peer
+  // that has not joined.
+  void record_blocked_time(Duration duration);
+  // Nothing is expected while the call has ended. A peer that has closed the call may open it again.
+  void set_call_ended(Instant now, bool has_ended) { end_time_ = has_ended ? std::min(end_time_, now) : kNever; }
 
+  // Whether over 2% of the audio of some recent 5 s was not delivered.
   bool is_audio_degraded(Instant now);
-  ReceptionCounts get_counts() const;
+  // Whether the peer's audio and reports arrive, but none of them clearly within the deadline.
+  bool is_path_too_slow(Instant now) const;
+  // An outage counts while it lasts, at the peer's previous packet rates. The next sequence numbers correct that
+  // estimate, so the expected counts can decrease.
+  ReceptionCounts get_counts(Instant now) const;
 
  private:
   struct MissingPacket {
     uint16_t sequence;
+    Instant earliest_send_time;
     Instant latest_send_time;
   };
 
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
   void estimate_unheard_packets(Instant now);
+  void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
 
   Instant start_time_;
+  Instant end_time_ = kNever;
   // The peer's audio between these times is not expected to arrive.
   Instant peer_start_time_ = kDistantPast;
   Instant set_up_end_time_ = kDistantPast;
   // The peer's first process had started by this time.
   Instant latest_peer_start_time_ = kNever;
   Instant first_contact_time_ = kNever;
+  Duration blocked_time_{};
   bool has_estimated_ = false;
-  std::array<std::optional<uint16_t>, kLayerCount> highest_sequences_;
-  std::array<bool, kLayerCount> is_epoch_new_{};
+  std::array<SentPacketCounter, kLayerCount> sent_;
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;
   ReceptionCounts counts_;
-  std::optional<Instant> last_audio_time_;
+  // The last delivery of audio or else the first contact, plus the time for which the peer has paused since.
+  Instant gap_start_time_ = kNever;
+  // When the peer sent its newest audio packet, and up to when the pause after it is excluded from the gap.
+  Instant audio_send_time_ = kDistantPast;
+  Instant excluded_pause_end_time_ = kDistantPast;
+  Instant timely_arrival_time_ = kDistantPast;
+  Instant slow_arrival_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

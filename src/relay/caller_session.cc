@@ -196,7 +196,13 @@ bool CallerSession::is_active() const { return worker_.now - last_active_time_ <
 
 // Only the primary counts a caller's packets, so that each is counted once in the mesh.
 void CallerSession::record_quality(const ReceptionCounts& quality) {
-  if (is_primary()) worker_.callers.add_received_packets(heartbeat_.quality, quality);
+  ReceptionCounts counts = quality;
+  // A caller corrects its estimate of an outage afterwards, and the relay's counters must not decrease.
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    counts.expected_packets[index] = std::max(counts.expected_packets[index], counted_.expected_packets[index]);
+  }
+  if (is_primary()) worker_.callers.add_received_packets(counted_, counts);
+  counted_ = counts;
 }
 
 Instant CallerSession::run_maintenance() {

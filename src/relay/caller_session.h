@@ -28,7 +28,9 @@ class CallerSession final : public Connection {
   bool is_primary() const { return heartbeat_.primary; }
   // Whether the control nodes hear of the call from this relay. A caller cannot avoid that by never claiming a primary.
   bool is_active() const;
-  bool is_degraded() const { return heartbeat_.degraded; }
+  bool is_degraded() const {
+    return heartbeat_.reason != StatusReason::kNone && heartbeat_.reason != StatusReason::kCallEnded;
+  }
   const Route& get_route() const { return route_; }
   CallerDetails get_details() const;
 
@@ -64,6 +66,7 @@ class CallerSession final : public Connection {
   FlowRank rank_;
   RecentAudio recent_audio_;
   CallerHeartbeat heartbeat_;
+  ReceptionCounts counted_;
   ServiceState service_;
   bool allows_bypass_ = false;
   uint32_t state_sequence_ = 0;

@@ -206,7 +206,8 @@ std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader&
   options.priority = header.get_priority();
   options.hops_ahead = header.route.size() - header.hop_index - 1;
   const Duration time_left = get_time_left(header);
-  if (time_left < -kExpiryTolerance) {
+  // A late report tells its receiver that the path is too slow.
+  if (time_left < -kExpiryTolerance && header.stream != Stream::kReport) {
     worker_.increment_counter(RelayCounter::kExpiredPackets);
     return std::nullopt;
   }

@@ -210,7 +210,5 @@ const char* wovenline_get_status_name(wovenline_status status) {
 }
 
 const char* wovenline_get_reason_name(wovenline_reason reason) {
-  return find_name(std::array{"none", "receive_loss", "send_loss", "congestion", "no_relay", "no_route", "peer_silent",
-                              "ticket_expired", "call_ended"},
-                   read_enum(reason));
+  return find_name(kStatusReasonNames, read_enum(reason));
 }

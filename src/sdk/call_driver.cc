@@ -19,7 +19,7 @@ constexpr size_t kMaxPendingEventCount = 64;
 static_assert(WOVENLINE_LAYER_COUNT == kLayerCount && WOVENLINE_MAX_PAYLOAD_SIZE == kMaxPayloadSize &&
               WOVENLINE_MAX_ROUTE_LENGTH == kMaxRouteLength && WOVENLINE_DEADLINE_MS * 1ms == kDeliveryDeadline);
 static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnreachable) &&
-              WOVENLINE_REASON_CALL_ENDED == static_cast<int>(StatusReason::kCallEnded) &&
+              WOVENLINE_REASON_PATH_TOO_SLOW == static_cast<int>(StatusReason::kPathTooSlow) &&
               WOVENLINE_EVENT_KEY_FRAME_REQUEST == static_cast<int>(ClientEvent::Type::kKeyFrameRequested));
 
 template <typename Action>

@@ -3,6 +3,7 @@
 
 #include "wire/message_codec.h"
 #include "wire/reception_counts.h"
+#include "wire/status_reason.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -19,13 +20,17 @@ struct CallerHeartbeat {
   bool primary = false;
   // A standby in another region, while the primary works. Its path crosses links that the trunks also use.
   bool background = false;
-  bool degraded = false;
   bool audio_shed = false;
+  StatusReason reason = StatusReason::kNone;
+  // How many layers, counted from audio, the caller's uplink carries.
+  uint8_t uplink_layer_count = kLayerCount;
   ReceptionCounts quality;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   std::optional<RelayId> avoided_relay;
 
-  auto tie_fields() { return std::tie(sequence, primary, background, degraded, audio_shed, quality, avoided_relay); }
+  auto tie_fields() {
+    return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, quality, avoided_relay);
+  }
 };
 
 // What the relay can do for the caller.

@@ -61,6 +61,8 @@ struct PeerReport {
   // The peer's packets have stopped, so it should try its standby too.
   bool peer_silent = false;
   bool closed = false;
+  // The peer's packets arrive, but after their deadline.
+  bool path_too_slow = false;
   uint8_t downlink_layer_count = kLayerCount;
   Duration access_round_trip_time{};
   // The sequence number of the newest packet that the application offered in each layer, sent or not.
@@ -74,7 +76,7 @@ struct PeerReport {
   std::optional<AudioLoss> audio_loss;
 
   auto tie_fields() {
-    return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, downlink_layer_count,
+    return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, path_too_slow, downlink_layer_count,
                     access_round_trip_time, last_sequences, key_frame_counters, uptime, audio_loss);
   }
 };

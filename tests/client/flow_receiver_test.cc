@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 namespace wovenline {
@@ -101,11 +102,82 @@ TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
   }
 }
 
+struct AudioTrace {
+  // The send time of each packet, and whether it was lost.
+  std::map<Duration, bool> packets;
+  std::set<Duration> degraded_times;
+};
+
+// Plays 60 s of audio and reports. With uses_dtx, talk spurts and pauses last 2 s on average.
+AudioTrace play_lossy_audio(Random& random, Duration frame_duration, bool uses_dtx, double loss_fraction) {
+  ReceptionMonitor monitor(Instant{-1s});
+  AudioTrace trace;
+  uint16_t sequence = 65'000;
+  bool is_talking = true;
+  for (Duration time = 0s; time < 60s; time += 10ms) {
+    const Instant now{time + 50ms};
+    if (time % 250ms == 0s) monitor.record_sent(time == 0s ? Instant{} : now, Instant{time}, Layer::kAudio, sequence);
+    if (uses_dtx && random.draw_chance(0.005)) is_talking = !is_talking;
+    if (is_talking && time % frame_duration == 0s) {
+      ++sequence;
+      trace.packets[time] = random.draw_chance(loss_fraction);
+      if (!trace.packets[time]) {
+        monitor.record_sent(now, Instant{time}, Layer::kAudio, sequence);
+        monitor.record_delivered(now, Layer::kAudio, sequence);
+      }
+    }
+    if (time % 50ms == 0s && monitor.is_audio_degraded(now)) trace.degraded_times.insert(now.time_since_epoch());
+  }
+  return trace;
+}
+
+double compute_loss_fraction(const AudioTrace& trace, Duration start, Duration end) {
+  const auto first = trace.packets.lower_bound(start);
+  const auto last = trace.packets.lower_bound(end);
+  return std::count_if(first, last, [](const auto& packet) { return packet.second; }) /
+         std::max<double>(std::distance(first, last), 1);
+}
+
+TEST(ReceptionMonitorTest, EveryWindowUnder98PercentIsReportedAtAnyFrameDurationAndWithDtx) {
+  Random random(1);
+  int bad_window_count = 0;
+  for (int run_index = 0; run_index < 100; ++run_index) {
+    const Duration frame_duration = std::array{10ms, 20ms, 40ms, 60ms, 120ms}[run_index % 5];
+    const AudioTrace trace = play_lossy_audio(random, frame_duration, run_index % 2 == 0, 0.012);
+    for (Duration start = 0s; start < 54s; start += 130ms) {
+      if (compute_loss_fraction(trace, start, start + 5s) <= 0.02) continue;
+      ++bad_window_count;
+      ASSERT_NE(trace.degraded_times.lower_bound(start), trace.degraded_times.upper_bound(start + 6s))
+          << "run " << run_index << ", window at " << to_seconds(start) << " s";
+    }
+  }
+  EXPECT_GT(bad_window_count, 1000);
+}
+
+TEST(ReceptionMonitorTest, ShortFramesAreNotDegradedByLossUnderOnePercent) {
+  Random random(1);
+  EXPECT_TRUE(play_lossy_audio(random, 10ms, false, 0.005).degraded_times.empty());
+}
+
+TEST(ReceptionMonitorTest, LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber) {
+  for (const int outage_packet_count : {40'000, 70'000}) {
+    ReceptionMonitor monitor(Instant{-1s});
+    const int end_index = outage_packet_count + 1000;
+    for (int index = 0; index <= end_index; index += index == 300 ? outage_packet_count : 1) {
+      if (index > 300 && index % 10 == 1) continue;
+      monitor.record_sent(Instant{index * 20ms}, Instant{index * 20ms}, Layer::kAudio, index);
+      monitor.record_delivered(Instant{index * 20ms}, Layer::kAudio, index);
+    }
+    EXPECT_TRUE(monitor.is_audio_degraded(Instant{end_index * 20ms}));
+    EXPECT_EQ(monitor.get_counts(Instant{end_index * 20ms}).expected_packets[0], end_index);
+  }
+}
+
 TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) {
   for (const uint16_t next_sequence : {125, 9000, 50}) {
     ReceptionMonitor monitor(Instant{-1s});
     monitor.record_sent(Instant{}, Instant{}, Layer::kAudio, 100);
-    monitor.start_epoch();
+    monitor.start_epoch(Instant{500ms});
     monitor.record_sent(Instant{500ms}, Instant{500ms}, Layer::kAudio, next_sequence);
     EXPECT_EQ(monitor.is_audio_degraded(Instant{1s}), next_sequence == 125) << next_sequence;
   }
@@ -161,14 +233,14 @@ TEST(ReceptionMonitorTest, PeerThatStartsSlightlyLaterSharesTheSetUpTime) {
 TEST(ReceptionMonitorTest, StatisticsCountThePacketsBeforeALateFirstContact) {
   ReceptionMonitor monitor(Instant{});
   EXPECT_TRUE(play_audio(monitor, 0s, 2s));
-  EXPECT_EQ(monitor.get_counts().on_time_packets[0], 100);
-  EXPECT_NEAR(monitor.get_counts().expected_packets[0], 150, 2);
+  EXPECT_EQ(monitor.get_counts(Instant{4s}).on_time_packets[0], 100);
+  EXPECT_NEAR(monitor.get_counts(Instant{4s}).expected_packets[0], 150, 2);
 }
 
 TEST(ReceptionMonitorTest, PeerThatJoinsLateHasLostNothing) {
   ReceptionMonitor monitor(Instant{});
   EXPECT_FALSE(play_audio(monitor, 1800ms, 2s));
-  EXPECT_EQ(monitor.get_counts().expected_packets[0], 100);
+  EXPECT_EQ(monitor.get_counts(Instant{4s}).expected_packets[0], 100);
 }
 
 }  // namespace

@@ -69,7 +69,11 @@ void MemoryMesh::close_caller(Caller& caller) {
 
 void MemoryMesh::inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes) {
   Datagram datagram{now_ + kDelay, source, destination, ByteVector(bytes.begin(), bytes.end())};
-  if (filter(datagram)) network_.push_back(std::move(datagram));
+  if (!filter(datagram)) return;
+  const auto position = std::partition_point(network_.begin(), network_.end(), [&](const Datagram& other) {
+    return other.arrival_time <= datagram.arrival_time;
+  });
+  network_.insert(position, std::move(datagram));
 }
 
 void MemoryMesh::run_for(Duration duration) {

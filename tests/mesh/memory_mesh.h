@@ -54,8 +54,8 @@ class MemoryMesh {
     return get_relay(id).get_status().counters[static_cast<size_t>(counter)];
   }
 
-  // Sees each datagram when it is sent, and drops it by returning false.
-  std::function<bool(const Datagram&)> filter = [](const Datagram&) { return true; };
+  // Sees each datagram when it is sent, may change its arrival_time, and drops it by returning false.
+  std::function<bool(Datagram&)> filter = [](const Datagram&) { return true; };
 
  private:
   class Sink;

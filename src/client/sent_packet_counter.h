@@ -1,0 +1,52 @@
+// Counts the packets that the peer has sent in one layer, from the sequence numbers in its packets and reports.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/units.h"
+
+namespace wovenline {
+
+// All times are the peer's send times, on this caller's clock.
+class SentPacketCounter {
+ public:
+  // The span over which get_rate averages.
+  static constexpr Duration kRateWindow = 4400ms;
+
+  // The peer has restarted, so its sequence numbers start anew, or its time scale has changed, and they continue.
+  // The previous epoch sent nothing after end_time.
+  void start_epoch(Instant end_time) { epoch_end_time_ = end_time; }
+  // The peer had used every sequence number up to this one at send_time. Returns how many of them are new, or nullopt
+  // if a later one is known.
+  std::optional<int> record_sequence(Instant send_time, uint16_t sequence);
+  void add_estimated_packets(uint32_t count) { count_ += count; }
+
+  uint32_t get_count() const { return count_; }
+  // The time up to which get_count is complete.
+  Instant get_update_time() const { return update_time_; }
+  // Packets per second in the kRateWindow before end_time, or in the nearest span that has been observed. nullopt just
+  // after the first contact.
+  std::optional<double> get_rate(Instant end_time) const;
+  // The packets from get_update_time to end_time, if the peer has kept its rate.
+  uint32_t estimate_unreported_count(Instant end_time) const;
+
+ private:
+  static constexpr Duration kBucketDuration = 200ms;
+  static constexpr int64_t kBucketCount = 32;
+
+  int64_t get_bucket_index(Instant time) const { return (time - first_time_) / kBucketDuration; }
+  void add_packets(Instant send_time, int count);
+
+  std::optional<uint16_t> highest_sequence_;
+  // Set until the first sequence number of a new epoch.
+  std::optional<Instant> epoch_end_time_;
+  Instant first_time_;
+  Instant update_time_;
+  uint32_t count_ = 0;
+  // A ring of packet counts, up to the bucket of update_time_.
+  std::array<float, kBucketCount> buckets_{};
+};
+
+}  // namespace wovenline

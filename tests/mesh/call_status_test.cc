@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+// One call between relay 1 and relay 2.
+class CallStatusTest : public testing::Test {
+ protected:
+  bool is_first_side(const SocketAddress& address) const {
+    return address == first.address || address == mesh.get_address(1);
+  }
+
+  void cut_regions() {
+    mesh.filter = [this](const MemoryMesh::Datagram& datagram) {
+      return is_first_side(datagram.source) == is_first_side(datagram.destination);
+    };
+  }
+
+  void set_region_delays(Duration forward_delay, Duration reverse_delay) {
+    mesh.filter = [=, this](MemoryMesh::Datagram& datagram) {
+      if (is_first_side(datagram.source) != is_first_side(datagram.destination))
+        datagram.arrival_time += is_first_side(datagram.source) ? forward_delay : reverse_delay;
+      return true;
+    };
+  }
+
+  // The record that the second caller leaves at its primary.
+  ReceptionCounts close_second_caller() {
+    const RelayId primary = second.client->get_statistics().primary_relay;
+    mesh.close_caller(second);
+    mesh.run_for(100ms);
+    const LoadReport report = mesh.get_relay(primary).build_load_report();
+    return report.ended_calls.at(report.ended_calls.size() - 1).counts;
+  }
+
+  // By the relays' counters, which the metrics and the dashboard show.
+  int64_t count_missed_audio() {
+    int64_t missed_count = 0;
+    for (const RelayId relay : {1, 2}) {
+      const RelayStatus status = mesh.get_relay(relay).get_status();
+      missed_count += static_cast<int64_t>(status.expected_packets[0] - status.on_time_packets[0]);
+    }
+    return missed_count;
+  }
+
+  MemoryMesh mesh{{{}, {}}};
+  std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> call = mesh.add_call(5);
+  MemoryMesh::Caller& first = call.first;
+  MemoryMesh::Caller& second = call.second;
+};
+
+TEST_F(CallStatusTest, CutThatLastsUntilTheCloseIsRecordedAsLossAndGap) {
+  first.payload_sizes = {120, 500};
+  mesh.run_for(10s);
+  cut_regions();
+  mesh.run_for(20s);
+  const ReceptionCounts counts = close_second_caller();
+  for (const size_t layer : {0, 1}) {
+    EXPECT_NEAR(counts.on_time_packets[layer], 500, 10);
+    EXPECT_NEAR(counts.expected_packets[layer], 1500, 40);
+  }
+  EXPECT_NEAR(counts.longest_audio_gap_ms, 20'000, 100);
+}
+
+TEST_F(CallStatusTest, HoldIsNeitherLossNorGap) {
+  for (const Duration hold_duration : {300ms, 25'000ms}) {
+    first.payload_sizes = {120};
+    mesh.run_for(2s);
+    first.payload_sizes = {};
+    mesh.run_for(hold_duration);
+  }
+  EXPECT_LT(second.client->get_statistics().longest_audio_gap, 50ms);
+  first.payload_sizes = {120};
+  mesh.run_for(1s);
+  const ReceptionCounts counts = close_second_caller();
+  EXPECT_EQ(counts.on_time_packets, counts.expected_packets);
+  EXPECT_LT(counts.longest_audio_gap_ms, 50);
+}
+
+TEST_F(CallStatusTest, TimeAfterThePeerClosedIsNeitherLossNorGap) {
+  mesh.run_for(3s);
+  mesh.close_caller(first);
+  mesh.run_for(5s);
+  const ReceptionCounts counts = close_second_caller();
+  EXPECT_EQ(counts.on_time_packets, counts.expected_packets);
+  EXPECT_LT(counts.longest_audio_gap_ms, 50);
+}
+
+TEST_F(CallStatusTest, RelaysCountACutWhileItLastsAndNotAgainAfterwards) {
+  mesh.run_for(3s);
+  cut_regions();
+  mesh.run_for(8s);
+  EXPECT_NEAR(count_missed_audio(), 720, 80);
+  set_region_delays(0ms, 0ms);
+  mesh.run_for(5s);
+  const size_t delivered_count = first.deliveries[0].size() + second.deliveries[0].size();
+  EXPECT_NEAR(count_missed_audio(), first.offered_counts[0] + second.offered_counts[0] - delivered_count, 10);
+}
+
+TEST_F(CallStatusTest, EstimateIsCorrectedIfThePeerPausedDuringTheCut) {
+  mesh.run_for(3s);
+  cut_regions();
+  first.payload_sizes = second.payload_sizes = {};
+  mesh.run_for(3s);
+  set_region_delays(0ms, 0ms);
+  mesh.run_for(3s);
+  first.payload_sizes = second.payload_sizes = {120};
+  mesh.run_for(7s);
+  EXPECT_NEAR(count_missed_audio(), 0, 4);
+  const ReceptionCounts counts = close_second_caller();
+  EXPECT_NEAR(counts.on_time_packets[0], counts.expected_packets[0], 2);
+}
+
+TEST_F(CallStatusTest, RelaysCountACallThatACutNeverLetsConnect) {
+  cut_regions();
+  mesh.run_for(11s);
+  EXPECT_NEAR(count_missed_audio(), 900, 100);
+}
+
+class SlowPathTest : public CallStatusTest, public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(SlowPathTest, BothCallersAreToldThatThePathIsTooSlow) {
+  const auto [start_ms, forward_delay_ms, reverse_delay_ms] = GetParam();
+  mesh.run_for(start_ms * 1ms);
+  set_region_delays(forward_delay_ms * 1ms, reverse_delay_ms * 1ms);
+  mesh.run_for(5s);
+  for (int step = 0; step < 20; ++step) {
+    mesh.run_for(250ms);
+    ASSERT_EQ(first.client->get_status_reason(), StatusReason::kPathTooSlow) << step;
+    ASSERT_EQ(second.client->get_status_reason(), StatusReason::kPathTooSlow) << step;
+  }
+  set_region_delays(0ms, 0ms);
+  mesh.run_for(10s);
+  EXPECT_EQ(first.client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SlowPathTest,
+                         testing::Combine(testing::Values(0, 3000), testing::Values(390, 450, 700),
+                                          testing::Values(20, 450)));
+
+}  // namespace
+}  // namespace wovenline
