@@ -1,6 +1,8 @@
 // Serialization of small messages. A message lists its fields once, in `auto tie_fields()`, for both directions.
 // A variant is one byte with the index of its alternative, then that alternative. A std::optional takes no bytes when
 // it is empty, so it can only follow all other fields; that is how a later release appends a field.
+// Up to 8 bool fields of a structure share one byte, at the position of the first. A uint32_t takes 1 to 5 bytes
+// (LEB128).
 #pragma once
 
 #include <optional>
@@ -35,6 +37,41 @@ concept Optional = requires(Value value) {
   value.has_value();
 };
 
+inline void write_varint(ByteWriter& writer, uint32_t value) {
+  for (; value >= 0x80; value >>= 7) writer.write<uint8_t>(value | 0x80);
+  writer.write<uint8_t>(value);
+}
+
+inline uint32_t read_varint(ByteReader& reader) {
+  uint32_t value = 0;
+  for (int shift = 0; shift < 32; shift += 7) {
+    const auto byte = reader.read<uint8_t>();
+    value |= (byte & 0x7fU) << shift;
+    if (byte < 0x80) return value;
+  }
+  reader.invalidate();
+  return 0;
+}
+
+template <typename Value>
+void write_value(ByteWriter& writer, const Value& value);
+
+template <typename... Fields>
+void write_fields(ByteWriter& writer, const Fields&... fields) {
+  MutableBytes flags;
+  size_t flag_count = 0;
+  [[maybe_unused]] const auto write_field = [&]<typename Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, bool>) {
+      const size_t bit_index = flag_count++ % 8;
+      if (bit_index == 0) flags = writer.reserve_bytes(1);
+      if (!flags.empty()) flags[0] = (bit_index == 0 ? 0 : flags[0]) | field << bit_index;
+    } else {
+      write_value(writer, field);
+    }
+  };
+  (write_field(fields), ...);
+}
+
 template <typename Value>
 void write_value(ByteWriter& writer, const Value& value) {
   if constexpr (std::is_same_v<Value, RelayContact>) {
@@ -45,6 +82,8 @@ void write_value(ByteWriter& writer, const Value& value) {
     writer.write<uint16_t>(std::clamp<int64_t>(value / 1ms, 0, UINT16_MAX));
   } else if constexpr (std::is_same_v<Value, bool> || std::is_enum_v<Value>) {
     writer.write<uint8_t>(static_cast<uint8_t>(value));
+  } else if constexpr (std::is_same_v<Value, uint32_t>) {
+    write_varint(writer, value);
   } else if constexpr (std::is_integral_v<Value>) {
     writer.write<Value>(value);
   } else if constexpr (Optional<Value>) {
@@ -54,8 +93,7 @@ void write_value(ByteWriter& writer, const Value& value) {
     std::visit([&](const auto& alternative) { write_value(writer, alternative); }, value);
   } else if constexpr (Structure<Value>) {
     // tie_fields does not modify the message.
-    std::apply([&](const auto&... fields) { (write_value(writer, fields), ...); },
-               const_cast<Value&>(value).tie_fields());
+    std::apply([&](const auto&... fields) { write_fields(writer, fields...); }, const_cast<Value&>(value).tie_fields());
   } else {
     if constexpr (Sequence<Value>) writer.write<uint8_t>(value.size());
     for (const auto& element : value) write_value(writer, element);
@@ -67,6 +105,22 @@ inline constexpr int64_t kMaxTimeMagnitude = int64_t{1} << 60;
 
 template <typename Value>
 void read_value(ByteReader& reader, Value& value);
+
+template <typename... Fields>
+void read_fields(ByteReader& reader, Fields&... fields) {
+  uint8_t flags = 0;
+  size_t flag_count = 0;
+  [[maybe_unused]] const auto read_field = [&]<typename Field>(Field& field) {
+    if constexpr (std::is_same_v<Field, bool>) {
+      const size_t bit_index = flag_count++ % 8;
+      if (bit_index == 0) flags = reader.read<uint8_t>();
+      field = (flags >> bit_index & 1) != 0;
+    } else {
+      read_value(reader, field);
+    }
+  };
+  (read_field(fields), ...);
+}
 
 template <typename Value, size_t... Indexes>
 void read_alternative(ByteReader& reader, Value& value, std::index_sequence<Indexes...> /*indexes*/) {
@@ -85,6 +139,8 @@ void read_value(ByteReader& reader, Value& value) {
     value = reader.read<uint16_t>() * 1ms;
   } else if constexpr (std::is_same_v<Value, bool> || std::is_enum_v<Value>) {
     value = static_cast<Value>(reader.read<uint8_t>());
+  } else if constexpr (std::is_same_v<Value, uint32_t>) {
+    value = read_varint(reader);
   } else if constexpr (std::is_integral_v<Value>) {
     value = reader.read<Value>();
   } else if constexpr (Optional<Value>) {
@@ -92,7 +148,7 @@ void read_value(ByteReader& reader, Value& value) {
   } else if constexpr (Variant<Value>) {
     read_alternative(reader, value, std::make_index_sequence<std::variant_size_v<Value>>{});
   } else if constexpr (Structure<Value>) {
-    std::apply([&](auto&... fields) { (read_value(reader, fields), ...); }, value.tie_fields());
+    std::apply([&](auto&... fields) { read_fields(reader, fields...); }, value.tie_fields());
   } else if constexpr (Sequence<Value>) {
     const size_t count = reader.read<uint8_t>();
     for (size_t index = 0; index < count && reader.is_valid(); ++index) {

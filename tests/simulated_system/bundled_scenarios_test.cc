@@ -31,7 +31,8 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
-                         testing::Values("extra/churn_behind_bottleneck", "extra/region_without_relays"));
+                         testing::Values("extra/churn_behind_bottleneck", "extra/long_audio_frames",
+                                         "extra/region_without_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                          testing::Values("extra/extreme_loss", "extra/severe_loss_with_jitter",
