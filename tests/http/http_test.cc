@@ -4,10 +4,10 @@
 #include <future>
 
 #include "common/input_error.h"
-#include "net/socket_calls.h"
 #include "runtime/http/http_client.h"
 #include "runtime/http/http_server.h"
 #include "runtime/support/child_process.h"
+#include "support/tcp_client.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
 
@@ -29,13 +29,7 @@ std::string get_url(const HttpServer& server, const std::string& scheme = "http"
 
 // Sends text on a fresh connection and returns everything up to the server's close.
 std::string exchange_text(const HttpServer& server, const std::string& text) {
-  const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
-  const KernelAddress address = to_kernel_address(server.get_local_address(), AF_INET);
-  check_system_call(connect(connection.get(), &address.generic, address.get_size()), "connect");
-  check_system_call(send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL), "send");
-  std::string reply(4096, '\0');
-  reply.resize(check_system_call(recv(connection.get(), reply.data(), reply.size(), MSG_WAITALL), "recv"));
-  return reply;
+  return receive_until_close(connect_and_send(server.get_local_address(), text));
 }
 
 TEST(Http, AnswersManyConcurrentRequestsOverFewConnections) {
@@ -65,6 +59,68 @@ TEST(Http, ReportsLimitsAndBadInputAsJsonErrors) {
   EXPECT_THAT(
       exchange_text(server, "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nff\r\n" + std::string(255, 'a')),
       HasSubstr(" 413 "));
+}
+
+HeaderDecision require_token(const HttpRequest& request) {
+  if (request.target == "/public") return {};
+  if (get_header(request.headers, "Token").empty()) return {make_error_response(401, "unauthorized", "")};
+  return {.is_authenticated = true};
+}
+
+TEST(Http, ReadsNoBodyWithoutACredentialAndBoundsTheOthersInTotal) {
+  const HttpServer server({.address = kLoopback, .max_total_body_size = 100'000, .check_header = require_token},
+                          echo_request);
+  EXPECT_THAT(exchange_text(server, "PUT / HTTP/1.1\r\nContent-Length: 60000\r\n\r\n"), HasSubstr(" 401 "));
+  for (const std::string framing : {"Content-Length: 1", "Transfer-Encoding: chunked"})
+    EXPECT_THAT(exchange_text(server, "PUT /public HTTP/1.1\r\n" + framing + "\r\n\r\n"), HasSubstr(" 413 "));
+  EXPECT_THAT(exchange_text(server, "PUT / HTTP/1.1\r\nToken: t\r\nTransfer-Encoding: chunked\r\n\r\n1;" +
+                                        std::string(100'000, 'a')),
+              HasSubstr(" 400 "));
+
+  HttpClient client;
+  const auto send_body = [&](size_t size) {
+    return client.fetch_response(get_url(server), {"PUT", "/", {{"Token", "t"}}, std::string(size, 'a')}, 20s);
+  };
+  {
+    const FileDescriptor unfinished =
+        connect_and_send(server.get_local_address(),
+                         "PUT / HTTP/1.1\r\nToken: t\r\nExpect: 100-continue\r\nContent-Length: 60000\r\n\r\n");
+    ASSERT_TRUE(wait_until_readable(unfinished.get(), 20s));
+    EXPECT_TRUE(send_body(60'000).has_status(503));
+    EXPECT_TRUE(send_body(40'000).has_status(200));
+  }
+  EXPECT_TRUE(wait_until([&] { return send_body(60'000).has_status(200); }));
+}
+
+TEST(Http, InactiveConnectionsEvictEachOtherAndLockOutNoClient) {
+  const HttpServer server({.address = kLoopback, .max_connection_count = 16, .check_header = require_token},
+                          echo_request);
+  const std::string request = "GET / HTTP/1.1\r\nToken: t\r\n";
+  for (const std::string& text : {std::string(), std::string("GET / HT"), request + "\r\n"}) {
+    std::vector<FileDescriptor> connections(100);
+    for (FileDescriptor& connection : connections) connection = connect_and_send(server.get_local_address(), text);
+    EXPECT_THAT(exchange_text(server, request + "Connection: close\r\n\r\n"), HasSubstr(" 200 ")) << text;
+  }
+}
+
+TEST(Http, StrangersHaveTheirOwnLimitAndBusyConnectionsAreKept) {
+  const HttpServer server(
+      {.address = kLoopback, .max_connection_count = 3, .max_unauthenticated_count = 1, .check_header = require_token},
+      echo_request);
+  const SocketAddress address = server.get_local_address();
+  const FileDescriptor first = connect_and_send(address, "GET /public HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(wait_until_readable(first.get(), 20s));
+  std::array<char, 4096> response{};
+  ASSERT_GT(recv(first.get(), response.data(), response.size(), 0), 0);
+  const FileDescriptor second = connect_and_send(address, "GET");
+  EXPECT_EQ(receive_until_close(first), "");
+
+  EXPECT_TRUE(server.accepts_connections());
+  std::vector<FileDescriptor> busy;
+  EXPECT_TRUE(wait_until([&] {
+    busy.push_back(connect_and_send(address, "GET /silent HTTP/1.1\r\nToken: t\r\n\r\n"));
+    return !server.accepts_connections();
+  }));
 }
 
 TEST(Http, HandlesPipeliningExpectAndHead) {

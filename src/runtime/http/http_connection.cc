@@ -6,6 +6,12 @@
 #include "runtime/support/files.h"
 
 namespace wovenline {
+namespace {
+
+// Beast's limit for one read.
+constexpr uint64_t kMaxReadSize = 64 << 10;
+
+}  // namespace
 
 IoThread::IoThread() : context_(std::make_unique<asio::io_context>(1)) {
   thread_ = std::thread([&context = *context_] {
@@ -65,6 +71,8 @@ asio::ip::address to_asio_address(const IpAddress& ip) {
 HttpConnection::HttpConnection(TcpSocket socket, asio::ssl::context* tls_context)
     : socket(std::move(socket)), timer_(this->socket.get_executor()) {
   if (tls_context != nullptr) tls_stream.emplace(this->socket, *tls_context);
+  // Beast has no limit of its own for a chunk's extensions or for a trailer.
+  read_buffer.max_size(kMaxReadSize);
   read_buffer.reserve(kReadBufferSize);
 }
 
@@ -82,8 +90,6 @@ void HttpConnection::set_deadline(Clock::time_point deadline) {
 
 // Beast reads no more than the buffer's capacity, and each read waits behind every other handler of the thread.
 void HttpConnection::prepare_body_buffer(boost::optional<uint64_t> content_length) {
-  // Beast's limit for one read.
-  constexpr uint64_t kMaxReadSize = 64 << 10;
   read_buffer.reserve(std::min(content_length.value_or(kMaxReadSize), kMaxReadSize));
 }
 

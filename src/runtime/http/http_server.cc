@@ -1,9 +1,11 @@
 #include "runtime/http/http_server.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "common/input_error.h"
 #include "net/socket_calls.h"
+#include "runtime/http/connection_table.h"
 #include "runtime/http/http_connection.h"
 #include "runtime/support/logging.h"
 
@@ -17,27 +19,39 @@ constexpr uint32_t kMaxHeaderSize = 16 << 10;
 constexpr Duration kLingerTimeout = 2s;
 // The pause after an accept error such as EMFILE, which would otherwise repeat at once.
 constexpr Duration kAcceptRetryInterval = 50ms;
+// A body up to this size is bounded by the connection limit, so that large ones cannot crowd out ordinary requests.
+constexpr size_t kMaxUnreservedBodySize = 16 << 10;
+
+// A quarter of the file descriptors is left for the process's files and outgoing connections.
+size_t compute_connection_limit(const HttpServerConfig& config) {
+  return std::min<size_t>(config.max_connection_count, sysconf(_SC_OPEN_MAX) / 4 * 3);
+}
 
 struct ServerState {
   HttpServerConfig config;
   HttpHandler handler;
   std::unique_ptr<asio::ssl::context> tls_context;
-  std::atomic<size_t> connection_count = 0;
+  HttpConnectionTable connections{compute_connection_limit(config), config.max_unauthenticated_count};
+  std::atomic<size_t> reserved_body_size = 0;
 };
 
 class ServerConnection final : public HttpConnection {
  public:
   ServerConnection(TcpSocket socket, ServerState& server, const std::shared_ptr<IoThread>& thread)
-      : HttpConnection(std::move(socket), server.tls_context.get()), server_(server), thread_(thread) {
-    ++server_.connection_count;
+      : HttpConnection(std::move(socket), nullptr), server_(server), thread_(thread) {}
+  ~ServerConnection() override {
+    release_body_reservation();
+    if (table_handle_) server_.connections.remove_connection(*table_handle_);
   }
-  ~ServerConnection() override { --server_.connection_count; }
 
-  void start_connection() {
-    set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
-    if (!tls_stream) return read_header();
-    set_timeout(server_.config.io_timeout);
-    tls_stream->async_handshake(asio::ssl::stream_base::server, continue_with(&ServerConnection::read_header));
+  // Called on the accepting thread. thread is the connection's own.
+  void register_and_start(IoThread& thread) {
+    table_handle_ = server_.connections.add_connection([&thread, connection = weak_from_this()] {
+      thread.post_task([connection] {
+        if (const auto locked = connection.lock()) static_cast<ServerConnection&>(*locked).close_connection();
+      });
+    });
+    if (table_handle_) thread.post_task([connection = share_as<ServerConnection>()] { connection->wait_for_input(); });
   }
 
  private:
@@ -55,15 +69,62 @@ class ServerConnection final : public HttpConnection {
 
   Continuation continue_with(Step next_step) { return {share_as<ServerConnection>(), next_step}; }
 
+  void wait_for_input() {
+    set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
+    set_timeout(server_.config.io_timeout);
+    socket.async_wait(TcpSocket::wait_read, continue_with(&ServerConnection::start_session));
+  }
+
+  void start_session() {
+    record_activity();
+    if (!server_.tls_context) return read_header();
+    tls_stream.emplace(socket, *server_.tls_context);
+    tls_stream->async_handshake(asio::ssl::stream_base::server, continue_with(&ServerConnection::read_header));
+  }
+
+  void record_activity() {
+    const auto phase = is_awaiting_handler_ ? HttpConnectionPhase::kBusy : HttpConnectionPhase::kIdle;
+    server_.connections.set_phase(*table_handle_, is_authenticated_ ? phase : HttpConnectionPhase::kUnauthenticated);
+  }
+
   void read_header() {
     parser_.emplace();
     parser_->header_limit(kMaxHeaderSize);
-    parser_->body_limit(server_.config.max_body_size);
+    // The limit depends on the header, so check_header sets it.
+    parser_->body_limit(UINT64_MAX);
     set_timeout(server_.config.io_timeout);
     use_stream([this](auto& stream) {
-      http::async_read_header(stream, read_buffer, *parser_, continue_with(&ServerConnection::confirm_expectation));
+      http::async_read_header(stream, read_buffer, *parser_, continue_with(&ServerConnection::check_header));
     });
   }
+
+  void check_header() {
+    const auto& message = parser_->get();
+    request_ = {std::string(message.method_string()), std::string(message.target())};
+    for (const auto& field : message) request_.headers.emplace_back(field.name_string(), field.value());
+    const HttpServerConfig& config = server_.config;
+    HeaderDecision decision =
+        config.check_header ? config.check_header(request_) : HeaderDecision{.is_authenticated = true};
+    if (decision.refusal)
+      return write_response(std::move(*decision.refusal), parser_->is_done() && parser_->keep_alive());
+    is_authenticated_ = is_authenticated_ || decision.is_authenticated;
+    if (parser_->is_done()) return dispatch_request();
+
+    record_activity();
+    max_body_size_ = decision.is_authenticated ? std::min(decision.max_body_size, config.max_body_size) : 0;
+    const uint64_t body_size = parser_->content_length().value_or(max_body_size_);
+    if (body_size > max_body_size_ || max_body_size_ == 0) return handle_error(http::error::body_limit);
+    reserved_body_size_ = body_size > kMaxUnreservedBodySize ? body_size : 0;
+    if (reserved_body_size_ > 0 && (server_.reserved_body_size += reserved_body_size_) > config.max_total_body_size) {
+      const std::string cause =
+          fmt::format("the bodies of unanswered requests exceed {} bytes", config.max_total_body_size);
+      return write_response(make_error_response(503, "overloaded", cause), false);
+    }
+    parser_->body_limit(max_body_size_);
+    confirm_expectation();
+  }
+
+  void release_body_reservation() { server_.reserved_body_size -= std::exchange(reserved_body_size_, 0); }
 
   void confirm_expectation() {
     if (!boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) return read_body();
@@ -73,22 +134,19 @@ class ServerConnection final : public HttpConnection {
   }
 
   void read_body() {
-    if (parser_->is_done()) return dispatch_request();
-    prepare_body_buffer(parser_->content_length());
+    prepare_body_buffer(parser_->content_length().value_or(max_body_size_));
     use_stream([this](auto& stream) {
       http::async_read(stream, read_buffer, *parser_, continue_with(&ServerConnection::dispatch_request));
     });
   }
 
   void dispatch_request() {
-    auto& message = parser_->get();
-    HttpRequest request{
-        std::string(message.method_string()), std::string(message.target()), {}, std::move(message.body())};
-    for (const auto& field : message) request.headers.emplace_back(field.name_string(), field.value());
+    request_.body = std::move(parser_->get().body());
     is_awaiting_handler_ = true;
+    record_activity();
     set_timeout(server_.config.handler_timeout);
     try {
-      server_.handler(std::move(request), create_responder());
+      server_.handler(std::move(request_), create_responder());
     } catch (const InputError& error) {
       answer_request(request_number_, make_error_response(400, "bad_request", error.what()));
     } catch (const std::exception& error) {
@@ -115,6 +173,11 @@ class ServerConnection final : public HttpConnection {
   }
 
   void write_response(HttpResponse response, bool keep_alive) {
+    record_activity();
+    request_ = {};
+    parser_->get().clear();
+    std::string().swap(parser_->get().body());
+    release_body_reservation();
     response_ = {};
     response_.result(response.status);
     response_.version(parser_->get().version());
@@ -147,7 +210,7 @@ class ServerConnection final : public HttpConnection {
                                 error != http::error::end_of_stream && error != http::error::partial_message;
     if (!is_parse_error) return close_connection();
     if (error == http::error::body_limit) {
-      const std::string message = fmt::format("the body exceeds {} bytes", server_.config.max_body_size);
+      const std::string message = fmt::format("the body exceeds {} bytes", max_body_size_);
       write_response(make_error_response(413, "body_too_large", message), false);
     } else if (error == http::error::header_limit) {
       const std::string message = fmt::format("the header exceeds {} bytes", kMaxHeaderSize);
@@ -164,10 +227,16 @@ class ServerConnection final : public HttpConnection {
 
   ServerState& server_;
   std::weak_ptr<IoThread> thread_;
+  std::optional<HttpConnectionTable::Handle> table_handle_;
   std::optional<http::request_parser<http::string_body>> parser_;
+  HttpRequest request_;
+  size_t max_body_size_ = 0;
+  size_t reserved_body_size_ = 0;
   http::response<http::string_body> response_;
   uint64_t request_number_ = 0;
   bool is_awaiting_handler_ = false;
+  // Whether any request so far had a valid credential.
+  bool is_authenticated_ = false;
 };
 
 }  // namespace
@@ -196,6 +265,7 @@ class HttpServer::Implementation {
   }
 
   SocketAddress get_local_address() const { return local_address_; }
+  bool accepts_connections() const { return state_.connections.can_add_connection(); }
 
  private:
   void accept_connection() {
@@ -206,10 +276,7 @@ class HttpServer::Implementation {
         retry_timer_->async_wait([this](const ErrorCode& /*error*/) { accept_connection(); });
         return;
       }
-      if (state_.connection_count < state_.config.max_connection_count) {
-        auto connection = std::make_shared<ServerConnection>(std::move(socket), state_, thread);
-        thread->post_task([connection] { connection->start_connection(); });
-      }
+      std::make_shared<ServerConnection>(std::move(socket), state_, thread)->register_and_start(*thread);
       accept_connection();
     });
   }
@@ -228,5 +295,7 @@ HttpServer::HttpServer(const HttpServerConfig& config, HttpHandler handler)
 HttpServer::~HttpServer() = default;
 
 SocketAddress HttpServer::get_local_address() const { return implementation_->get_local_address(); }
+
+bool HttpServer::accepts_connections() const { return implementation_->accepts_connections(); }
 
 }  // namespace wovenline
