@@ -5,8 +5,6 @@
 namespace wovenline {
 namespace {
 
-// A report is overdue after its interval plus slack for scheduling and for the network.
-constexpr Duration kOverdueTimeout = kLoadReportInterval * 8 / 5;
 // A longer gap could hide a slice's only report of a call that is attached just briefly.
 constexpr Duration kMaxContinuousGap = 5s;
 

@@ -9,6 +9,8 @@ namespace wovenline {
 
 // Four times the largest mesh that routing is designed for. Reports of further relays are ignored.
 inline constexpr size_t kMaxRelayCount = 4096;
+// A report is overdue after its interval plus slack for scheduling and for the network.
+inline constexpr Duration kOverdueTimeout = kLoadReportInterval * 8 / 5;
 // A relay is silent after four missed reports.
 inline constexpr Duration kSilenceTimeout = 4 * kLoadReportInterval;
 

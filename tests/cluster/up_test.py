@@ -99,6 +99,15 @@ class UpTest(ProcessTestCase):
         with self.assertRaises((urllib.error.HTTPError, TimeoutError)):
             send_request(f"{leader['url']}/v1/calls/call-0", self.cluster["api_token"])
 
+    def test_a_leader_cut_from_the_relays_admits_and_ends_calls(self):
+        self.start_cluster()
+        leader = self.get_leader()
+        self.inject_event(action="partition", sides=[[leader["name"]], ["a-0", "a-1", "b-0"]])
+        wait_until(lambda: "reports of 3 relays only through" in str(self.get_view("status")["problems"]), "a warning")
+        stream = self.start_call()
+        send_request(f"{leader['url']}/v1/calls/test-call", self.cluster["api_token"], method="DELETE")
+        wait_until(lambda: stream.sent_count > max(stream.received_numbers) + 100, "the deleted call's audio to stop")
+
     def test_bad_input_is_refused_with_its_cause(self):
         refusal = self.run_wovenline("inject", "--state-dir", ".", "-", expected_status=2)
         self.assertIn("no cluster is up", refusal.stderr)

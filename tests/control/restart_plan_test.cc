@@ -46,6 +46,18 @@ TEST(RestartPlanTest, DisksThatCouldElectWithoutTheNewestStartEmpty) {
   EXPECT_EQ(plan.empty_starter_count, 2);
 }
 
+TEST(RestartPlanTest, DamagedDiskIsLeftOutUnlessOnlyItHasACommittedEntry) {
+  NodeDisk damaged = make_disk("a", 1, 3, 61);
+  damaged.damage = "etcd failed";
+  damaged.state->commit_index = 60;
+  const RestartPlan plan = plan_restart({damaged, make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 40)});
+  EXPECT_THAT(plan.starter_names, ElementsAre("b", "c"));
+  EXPECT_EQ(plan.problem, "");
+  EXPECT_THAT(plan_restart({damaged, make_disk("b", 2, 3, 59), make_disk("c", 3, 3, 40)}).problem,
+              HasSubstr("only the damaged disk of a"));
+  EXPECT_EQ(plan_restart({damaged, {"b"}, {"c"}}).problem, "no node has usable data; a: etcd failed");
+}
+
 TEST(RestartPlanTest, RefusesWithoutDataOrWithDisksOfTwoClusters) {
   EXPECT_THAT(plan_restart({{"a"}, {"b"}, {"c"}}).problem, HasSubstr("bootstrap"));
   NodeDisk foreign = make_disk("b", 2, 9, 9);

@@ -10,6 +10,8 @@
 
 #include "control_support/control_cluster.h"
 #include "runtime/support/files.h"
+#include "runtime/support/key_file.h"
+#include "support/tcp_client.h"
 #include "wire/load_report_codec.h"
 
 namespace wovenline {
@@ -222,11 +224,26 @@ TEST_F(ApiTest, BackendTokenOpensNoInternalPathAndForeignReportsAreRejected) {
   const ByteVector report = seal_load_report({.contact = {77, "stranger", "a"}, .ready = true}, {{{.id = 1}}});
   EXPECT_TRUE(
       cluster_.send_request(node_, "POST", std::string(kLoadReportPath), std::string(to_text(report))).has_status(401));
+  const std::string relay_token =
+      derive_load_report_token(load_key_file(cluster_.get_directory() / "mesh.keys").get_active_key());
+  const HttpRequest request{
+      "POST", std::string(kLoadReportPath), {{"Authorization", "Bearer " + relay_token}}, std::string(to_text(report))};
+  EXPECT_TRUE(cluster_.get_client().fetch_response(cluster_.get_url(node_), request, 10s).has_status(401));
   const HttpResult metrics =
       cluster_.get_client().fetch_response(cluster_.get_admin_url(node_), {.target = "/metrics"}, 10s);
   ASSERT_TRUE(metrics.has_status(200));
-  EXPECT_THAT(metrics.response->body, HasSubstr("wovenline_control_load_reports_total{result=\"rejected\"} 1"));
+  EXPECT_THAT(metrics.response->body, HasSubstr("wovenline_control_load_reports_total{result=\"rejected\"} 2"));
   EXPECT_THAT(cluster_.read_logs(), testing::Not(HasSubstr(ControlCluster::kApiToken)));
+}
+
+TEST_F(ApiTest, RequestWithoutATokenIsRefusedBeforeItsBodyOnEveryPath) {
+  const SocketAddress address{*IpAddress::parse_text(HttpUrl::parse_text(cluster_.get_url(node_))->host),
+                              kLabControlApiPort};
+  for (const std::string path : {"/v1/calls/one", "/internal/v1/load-report", "/internal/v1/forward", "/healthz"}) {
+    const FileDescriptor connection =
+        connect_and_send(address, "POST " + path + " HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n");
+    ASSERT_THAT(receive_until_close(connection), HasSubstr(path == "/healthz" ? " 413 " : " 401 ")) << path;
+  }
 }
 
 TEST_F(ApiTest, PagesListEveryCallOnceAndTokensRotateOnReload) {

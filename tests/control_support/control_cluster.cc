@@ -97,9 +97,8 @@ void ControlCluster::bootstrap_nodes() {
     throw std::runtime_error(result.output + read_logs());
   }
   wait_until_ready();
-  wait_until("the leader knows every relay", [&] {
-    return fetch_status(wait_for_leader()).value("ready_relay_count", size_t{0}) == mesh_.get_relay_count();
-  });
+  wait_until("the leader knows every relay",
+             [&] { return fetch_status(wait_for_leader())["ready_relay_count"] == mesh_.get_relay_count(); });
 }
 
 void ControlCluster::start_node(size_t node) {
@@ -209,6 +208,11 @@ void ControlCluster::modify_mesh(const std::function<void(SyntheticMesh&)>& modi
   modify(mesh_);
 }
 
+void ControlCluster::disconnect_relays(size_t node, std::set<RelayId> relays) {
+  const std::scoped_lock lock(mesh_mutex_);
+  disconnected_relays_[node] = std::move(relays);
+}
+
 ControlUpdate ControlCluster::get_received_updates() {
   const std::scoped_lock lock(mesh_mutex_);
   return received_updates_;
@@ -287,22 +291,24 @@ Duration ControlCluster::send_next_report() {
   const auto relay = static_cast<RelayId>(report_count_++ % mesh_.get_relay_count() + 1);
   if (std::optional<LoadReport> report = mesh_.build_report(relay)) {
     if (options_.complete_report) options_.complete_report(*report);
-    const std::string body(to_text(seal_load_report(*report, keys_)));
+    const HttpRequest request{"POST",
+                              std::string(kLoadReportPath),
+                              {{"Authorization", "Bearer " + derive_load_report_token(keys_.get_active_key())}},
+                              std::string(to_text(seal_load_report(*report, keys_)))};
     for (size_t node = 0; node < get_node_count(); ++node) {
-      if (std::exchange(is_report_pending_[{relay, node}], true)) continue;
-      report_client_->send_request(get_url(node), {"POST", std::string(kLoadReportPath), {}, body}, 2s,
-                                   [this, relay, node](const HttpResult& result) {
-                                     const auto update = open_control_update(
-                                         to_bytes(result.has_status(200) ? result.response->body : ""), keys_);
-                                     const std::scoped_lock callback_lock(mesh_mutex_);
-                                     is_report_pending_[{relay, node}] = false;
-                                     if (!update) return;
-                                     mesh_.get_report(relay).membership_version = update->membership_version;
-                                     std::copy(update->revoked_calls.begin(), update->revoked_calls.end(),
-                                               std::back_inserter(received_updates_.revoked_calls));
-                                     std::copy(update->rate_updates.begin(), update->rate_updates.end(),
-                                               std::back_inserter(received_updates_.rate_updates));
-                                   });
+      if (disconnected_relays_[node].contains(relay) || std::exchange(is_report_pending_[{relay, node}], true))
+        continue;
+      report_client_->send_request(get_url(node), request, 2s, [this, relay, node](const HttpResult& result) {
+        const auto update = open_control_update(to_bytes(result.has_status(200) ? result.response->body : ""), keys_);
+        const std::scoped_lock callback_lock(mesh_mutex_);
+        is_report_pending_[{relay, node}] = false;
+        if (!update) return;
+        mesh_.get_report(relay).membership_version = update->membership_version;
+        std::copy(update->revoked_calls.begin(), update->revoked_calls.end(),
+                  std::back_inserter(received_updates_.revoked_calls));
+        std::copy(update->rate_updates.begin(), update->rate_updates.end(),
+                  std::back_inserter(received_updates_.rate_updates));
+      });
     }
   }
   next_report_time_ += kLoadReportInterval / static_cast<int64_t>(mesh_.get_relay_count());

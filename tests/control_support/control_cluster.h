@@ -3,6 +3,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "control_support/synthetic_mesh.h"
 #include "lab/addressing/block_reservation.h"
@@ -78,6 +79,8 @@ class ControlCluster {
   size_t wait_for_leader();
 
   void modify_mesh(const std::function<void(SyntheticMesh&)>& modify);
+  // The relays' reports no longer reach the node directly.
+  void disconnect_relays(size_t node, std::set<RelayId> relays);
   // What the leader has told the relays so far.
   ControlUpdate get_received_updates();
 
@@ -115,6 +118,7 @@ class ControlCluster {
   size_t report_count_ = 0;
   Instant next_report_time_;
   std::map<std::pair<RelayId, size_t>, bool> is_report_pending_;
+  std::map<size_t, std::set<RelayId>> disconnected_relays_;
   ControlUpdate received_updates_;
   std::optional<HttpClient> client_;
   std::optional<HttpClient> report_client_;

@@ -28,11 +28,11 @@ def wait_until(condition, description):
     return result
 
 
-def send_request(url, token="", body=None, tls_context=None):
+def send_request(url, token="", body=None, tls_context=None, method="GET"):
     """Sends a PUT if there is a body, and returns the reply's text."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=tls_context))
-    request = urllib.request.Request(url, data=body and json.dumps(body).encode(), method="PUT" if body else "GET",
+    request = urllib.request.Request(url, data=body and json.dumps(body).encode(), method="PUT" if body else method,
                                      headers={"Authorization": f"Bearer {token}"})
     with opener.open(request, timeout=10) as response:
         return response.read().decode()

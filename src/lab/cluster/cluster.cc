@@ -196,7 +196,7 @@ void Cluster::wait_for_control_nodes() {
     }
     const json status = fetch_from_all(client_, {get_control_urls()[*leader]},
                                        {.target = "/v1/status", .headers = make_bearer_headers(secrets_.api_token)})[0];
-    return status.is_object() && status.value("ready_relay_count", size_t{0}) >= expected_count;
+    return status.is_object() && (expected_count == 0 || status.value("ready_relay_count", json()) >= expected_count);
   });
 }
 

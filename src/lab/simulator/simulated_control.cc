@@ -66,8 +66,15 @@ void SimulatedControl::submit_request(const CallRequest& request, const ReplyCal
 
 std::optional<ControlUpdate> SimulatedControl::receive_load_report(RelayIndex relay, const LoadReport& report) {
   std::optional<ControlUpdate> update;
+  std::vector<Endpoint> senders{Endpoint::for_relay(timeline_.get_scenario(), relay)};
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
-    if (!find_round_trip_time(Endpoint::for_relay(timeline_.get_scenario(), relay), index)) continue;
+    if (find_round_trip_time(senders.front(), index))
+      senders.push_back(Endpoint::for_control(timeline_.get_scenario(), index));
+  }
+  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+    if (std::ranges::none_of(senders,
+                             [&](const Endpoint& sender) { return find_round_trip_time(sender, index).has_value(); }))
+      continue;
     std::optional<ControlUpdate> reply = nodes_[index].service->receive_load_report(get_local_time(), report);
     if (reply) update = std::move(reply);
   }

@@ -19,7 +19,8 @@ class SimulatedControl {
 
   // The reply is kUnavailable while there is no leader. callback runs as an action of the scheduler.
   void submit_request(const CallRequest& request, const ReplyCallback& callback);
-  // Passes report to every node that the relay reaches, and returns the leader's reply.
+  // Passes report to every node that the relay reaches, directly or through one other node, and returns the leader's
+  // reply.
   std::optional<ControlUpdate> receive_load_report(RelayIndex relay, const LoadReport& report);
   // event is a partition, or a kill or pause of a control node. It outlives this object.
   void apply_event(const Event& event, bool is_undo);

@@ -6,7 +6,6 @@
 
 #include "runtime/control/call_json.h"
 #include "runtime/control/leader_api.h"
-#include "runtime/control/mesh_json.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_files.h"
@@ -22,6 +21,8 @@ namespace {
 constexpr size_t kMaxApiBodySize = 16 << 10;
 // A restart round, a membership change and an operator's command may block at the same time.
 constexpr size_t kSupervisorThreadCount = 3;
+// Scrapers and health checks need few, and the API needs the file descriptors.
+constexpr size_t kMaxAdminConnections = 64;
 
 bool has_token(const HttpRequest& request, const std::vector<std::string>& tokens) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -54,6 +55,11 @@ HttpResponse make_unknown_path_response() {
   return make_error_response(404, "unknown_path", "no resource has this path");
 }
 
+// sealed_update is empty unless the leader has received the report.
+HttpResponse make_report_response(std::string sealed_update) {
+  return {sealed_update.empty() ? 204 : 200, "application/octet-stream", std::move(sealed_update)};
+}
+
 // Connects the parts of a node and routes its HTTP requests.
 class ControlNode {
  public:
@@ -64,7 +70,8 @@ class ControlNode {
         supervisor_(config_),
         replicator_(config_, supervisor_),
         leader_api_(config_, replicator_, workers_),
-        status_pages_(config_, supervisor_, replicator_),
+        peer_exchange_(config_),
+        status_pages_(config_, supervisor_, replicator_, peer_exchange_),
         forwarder_(config_, replicator_, [this](const HttpRequest& request, const HttpResponder& respond) {
           leader_api_.execute_request(request, respond);
         }) {
@@ -73,11 +80,16 @@ class ControlNode {
     std::optional<TlsFiles> tls = settings->tls;
     if (tls) tls->ca_file.clear();
     server_.emplace(
-        HttpServerConfig{settings->listen, settings->thread_count, tls, kMaxLoadReportSize},
+        HttpServerConfig{.address = settings->listen,
+                         .thread_count = settings->thread_count,
+                         .tls = tls,
+                         .max_body_size = kMaxLoadReportSize,
+                         .check_header = [this](const HttpRequest& request) { return authenticate_request(request); }},
         [this](HttpRequest request, HttpResponder respond) { handle_request(std::move(request), std::move(respond)); });
+    is_listening_ = true;
     if (settings->admin_listen) {
       admin_server_.emplace(
-          HttpServerConfig{*settings->admin_listen},
+          HttpServerConfig{.address = *settings->admin_listen, .max_connection_count = kMaxAdminConnections},
           [this](const HttpRequest& request, const HttpResponder& respond) { respond(handle_admin_request(request)); });
     }
     log_info("control node is listening", {{"name", settings->name}, {"address", settings->listen.to_string()}});
@@ -85,6 +97,7 @@ class ControlNode {
   }
 
   ~ControlNode() {
+    is_listening_ = false;
     admin_server_.reset();
     server_.reset();
     workers_.stop_threads();
@@ -99,16 +112,40 @@ class ControlNode {
  private:
   HttpResponse handle_admin_request(const HttpRequest& request) const {
     if (request.get_path() == "/metrics") return status_pages_.make_metrics_response();
-    return status_pages_.find_health_response(request.get_path()).value_or(make_unknown_path_response());
+    return make_health_response(request.get_path());
+  }
+
+  HttpResponse make_health_response(std::string_view path) const {
+    return status_pages_.find_health_response(path, is_listening_ && server_->accepts_connections())
+        .value_or(make_unknown_path_response());
+  }
+
+  // Runs before the body is read. The handlers below check no token.
+  HeaderDecision authenticate_request(const HttpRequest& request) {
+    const auto config = config_.get_config();
+    const std::string_view path = request.get_path();
+    if (path == kLoadReportPath) {
+      if (has_token(request, config->relay_tokens)) return {.is_authenticated = true};
+      status_pages_.count_load_report(false);
+      return {make_unauthorized_response("the relay's first mesh key is not in this node's mesh_key_file")};
+    }
+    if (path.starts_with("/internal/")) {
+      if (has_token(request, config->peer_tokens)) return {.is_authenticated = true};
+      return {make_unauthorized_response("the nodes do not share a mesh key and an API token")};
+    }
+    if (!path.starts_with("/v1/")) return {};
+    if (has_token(request, config->api_tokens)) return {.is_authenticated = true, .max_body_size = kMaxApiBodySize};
+    status_pages_.count_api_response(401, Duration::zero());
+    return {make_unauthorized_response("the Authorization header has no valid bearer token")};
   }
 
   void handle_request(HttpRequest request, HttpResponder respond) {
     const std::string_view path = request.get_path();
-    if (path == kLoadReportPath) return respond(receive_load_report(request));
+    if (path == kLoadReportPath || path == kForwardedReportPath) return receive_load_report(request, respond);
     if (path.starts_with("/internal/")) return handle_peer_request(std::move(request), respond);
     if (path.starts_with("/v1/")) return handle_api_request(std::move(request), std::move(respond));
     if (auto file = find_dashboard_file(path)) return respond(std::move(*file));
-    respond(status_pages_.find_health_response(path).value_or(make_unknown_path_response()));
+    respond(make_health_response(path));
   }
 
   void handle_api_request(HttpRequest request, HttpResponder respond_to_client) {
@@ -117,13 +154,6 @@ class ControlNode {
       status_pages_.count_api_response(response.status, read_monotonic_clock() - start_time);
       respond_to_client(std::move(response));
     };
-    if (!has_token(request, config_.get_config()->api_tokens)) {
-      return respond(make_unauthorized_response("the Authorization header has no valid bearer token"));
-    }
-    if (request.body.size() > kMaxApiBodySize) {
-      return respond(
-          make_error_response(413, "body_too_large", fmt::format("the body exceeds {} bytes", kMaxApiBodySize)));
-    }
     const std::string_view path = request.get_path();
     const ApiTarget target = match_api_path(path);
     const bool is_local = path == "/v1/status" || path == "/v1/mesh";
@@ -131,33 +161,49 @@ class ControlNode {
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
-    if (path == "/v1/status") return respond(status_pages_.make_status_response());
+    if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
     workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
-      respond(make_json_response(describe_mesh(replicator_.read_service(take_mesh_snapshot), include_details)));
+      respond(make_json_response(status_pages_.describe_mesh_view(include_details)));
     });
   }
 
-  HttpResponse receive_load_report(const HttpRequest& request) {
-    const auto config = config_.get_config();
-    const std::optional<LoadReport> report = open_load_report(to_bytes(request.body), config->admission.keys);
+  void receive_load_report(const HttpRequest& request, const HttpResponder& respond) {
+    const std::optional<LoadReport> report =
+        open_load_report(to_bytes(request.body), config_.get_config()->admission.keys);
     status_pages_.count_load_report(report.has_value());
     if (!report)
-      return make_unauthorized_response("the load report is malformed or is not sealed with a known mesh key");
+      return respond(make_unauthorized_response("the load report is malformed or is not sealed with a known mesh key"));
+    const PeerExchange::ReportRouting routing =
+        peer_exchange_.route_report(report->contact.id, request.body, request.get_path() == kLoadReportPath);
+    HttpResponse own_response = routing.is_duplicate ? make_report_response("") : apply_load_report(*report);
+    const std::string leader_name = replicator_.get_leader_name();
+    bool awaits_leader = false;
+    for (const std::string& name : routing.subscriber_names) {
+      awaits_leader = awaits_leader || name == leader_name;
+      peer_exchange_.forward_report(name, request.body, [respond, is_leader = name == leader_name](HttpResult result) {
+        if (is_leader) respond(make_report_response(result.has_status(200) ? std::move(result.response->body) : ""));
+      });
+    }
+    if (!awaits_leader) respond(std::move(own_response));
+  }
+
+  HttpResponse apply_load_report(const LoadReport& report) {
     std::optional<ControlUpdate> update;
     replicator_.modify_service(
-        [&](AdmissionService& service, Instant now) { update = service.receive_load_report(now, *report); });
-    if (!update) return {.status = 204};
-    update->inspected_calls = leader_api_.get_call_inspector().exchange_with_relay(read_monotonic_clock(), *report);
-    return {.content_type = "application/octet-stream",
-            .body = std::string(to_text(seal_control_update(*update, config->admission.keys)))};
+        [&](AdmissionService& service, Instant now) { update = service.receive_load_report(now, report); });
+    if (!update) return make_report_response("");
+    update->inspected_calls = leader_api_.get_call_inspector().exchange_with_relay(read_monotonic_clock(), report);
+    return make_report_response(
+        std::string(to_text(seal_control_update(*update, config_.get_config()->admission.keys))));
   }
 
   void handle_peer_request(HttpRequest request, const HttpResponder& respond) {
-    if (!has_token(request, config_.get_config()->peer_tokens)) {
-      return respond(make_unauthorized_response("the nodes do not share a mesh key and an API token"));
-    }
     const std::string_view path = request.get_path();
     if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request.body, respond);
+    if (path == kExchangePath) {
+      return respond(make_json_response(
+          peer_exchange_.answer_exchange(nlohmann::json::parse(request.body), status_pages_.describe_node())));
+    }
     if (!path.starts_with(kSupervisorPathPrefix)) return respond(make_unknown_path_response());
     std::string command(path.substr(kSupervisorPathPrefix.size()));
     if (command == "status") return respond(make_json_response(supervisor_.get_status()));
@@ -176,8 +222,11 @@ class ControlNode {
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
   LeaderApi leader_api_;
+  PeerExchange peer_exchange_;
   NodeStatusPages status_pages_;
   RequestForwarder forwarder_;
+  // The server calls its handler before its constructor has returned.
+  std::atomic<bool> is_listening_ = false;
   std::optional<HttpServer> server_;
   std::optional<HttpServer> admin_server_;
 };

@@ -28,7 +28,7 @@ std::optional<CallError> find_admission_error(const MemberStatus& member, const 
 
 }  // namespace
 
-LedgerReplicator::LedgerReplicator(const LiveConfig& config, const MemberSupervisor& supervisor)
+LedgerReplicator::LedgerReplicator(const LiveConfig& config, MemberSupervisor& supervisor)
     : config_(config),
       supervisor_(supervisor),
       store_(config.get_config()->etcd),
@@ -64,6 +64,10 @@ std::string LedgerReplicator::get_expected_leader_name() const {
   return elected_node_name.empty() ? get_leader_name() : elected_node_name;
 }
 
+bool LedgerReplicator::has_current_ledger() const {
+  return is_caught_up_ && read_monotonic_clock() - ledger_update_time_.load() <= kTakeoverTimeout + kHeartbeatInterval;
+}
+
 Duration LedgerReplicator::run_step() try {
   const MemberStatus member = supervisor_.get_status();
   if (member.start_count != etcd_start_count_) {
@@ -73,6 +77,7 @@ Duration LedgerReplicator::run_step() try {
     head_ = {};
     claim_ = {};
     is_caught_up_ = false;
+    ledger_update_time_ = kDistantPast;
     const std::scoped_lock lock(mutex_);
     service_.clear_ledger();
   }
@@ -85,6 +90,10 @@ Duration LedgerReplicator::run_step() try {
   last_error_.clear();
   return delay;
 } catch (const std::exception& error) {
+  if (dynamic_cast<const DamagedLogError*>(&error) != nullptr) {
+    is_caught_up_ = false;
+    supervisor_.set_ledger_state(etcd_start_count_, LedgerState::kDamaged);
+  }
   if (is_leader_) ++counters_.failed_append_count;
   if (std::exchange(last_error_, error.what()) != error.what())
     log_warning("ledger store failed", {{"error", error.what()}});
@@ -118,6 +127,7 @@ Duration LedgerReplicator::append_next_batch() {
   }
   if (!batch->bytes.empty()) {
     append_time_ = read_monotonic_clock();
+    ledger_update_time_ = append_time_;
     ++counters_.batch_count;
     counters_.batch_bytes += batch->bytes.size();
     counters_.append_microseconds += (append_time_ - start_time).count();
@@ -155,12 +165,14 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
     service_.clear_ledger();
   } else if (applied_sequence != 0 || first_sequence <= head_.first_sequence) {
     // A load starts at the oldest batch that is still stored, which is the first of this page even after a truncation.
-    apply_page(page);
+    apply_page(page, std::max(first_sequence, head_.first_sequence));
   }
   applied_sequence = read_service(get_applied_sequence);
   // A busy leader is always a few batches ahead. A claim stops it, and the rest is applied afterwards.
   is_caught_up_ = applied_sequence >= head_.last_sequence ||
                   (applied_sequence != 0 && head_.last_sequence - applied_sequence < page_batch_count_);
+  if (is_caught_up_) supervisor_.set_ledger_state(etcd_start_count_, LedgerState::kLoaded);
+  if (is_caught_up_ && !page.batches.empty()) ledger_update_time_ = read_monotonic_clock();
   if (is_caught_up_ && should_claim(member)) {
     store_.claim_leadership(claim_, {config_.get_config()->name, member.raft_term, incarnation_});
     return Duration::zero();
@@ -177,16 +189,20 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   return Duration::zero();
 }
 
-void LedgerReplicator::apply_page(const LogPage& page) {
+void LedgerReplicator::apply_page(const LogPage& page, uint64_t first_sequence) {
   size_t byte_count = 1;
+  uint64_t sequence = first_sequence;
   for (const std::string& batch : page.batches) {
     byte_count += batch.size();
     const std::scoped_lock lock(mutex_);
-    if (!service_.apply_batch(to_bytes(batch))) {
-      is_caught_up_ = false;
-      throw ClusterError(
-          fmt::format("the batch after {} is damaged or has a newer format", service_.get_applied_sequence()));
+    if (!service_.apply_batch(to_bytes(batch)))
+      throw DamagedLogError(fmt::format("batch {} is damaged or missing, or has a newer format", sequence));
+    if (service_.get_applied_sequence() > sequence) {
+      // An empty ledger accepts any batch, so only this shows that the first one is missing.
+      service_.clear_ledger();
+      throw DamagedLogError(fmt::format("batch {} is missing", sequence));
     }
+    ++sequence;
   }
   if (!page.batches.empty()) {
     page_batch_count_ = std::clamp<size_t>(kTargetPageBytes * page.batches.size() / byte_count, 2, kMaxPageBatchCount);

@@ -26,7 +26,7 @@ struct ReplicatorCounters {
 class LedgerReplicator {
  public:
   // The references outlive the replicator.
-  LedgerReplicator(const LiveConfig& config, const MemberSupervisor& supervisor);
+  LedgerReplicator(const LiveConfig& config, MemberSupervisor& supervisor);
 
   // Calls action with exclusive access to the service and returns its result.
   template <typename Action>
@@ -48,6 +48,8 @@ class LedgerReplicator {
   std::string get_expected_leader_name() const;
   // Whether this node could take over at once.
   bool is_caught_up() const { return is_caught_up_; }
+  // Whether this node has stored or applied one of the last heartbeats.
+  bool has_current_ledger() const;
   const ReplicatorCounters& get_counters() const { return counters_; }
 
  private:
@@ -56,14 +58,14 @@ class LedgerReplicator {
   std::vector<ServiceAction> run_posted_actions();
   Duration append_next_batch();
   Duration follow_log(const MemberStatus& member);
-  void apply_page(const LogPage& page);
+  void apply_page(const LogPage& page, uint64_t first_sequence);
   bool should_claim(const MemberStatus& member) const;
   void poll_service(const MemberStatus& member);
   void step_down(std::string_view reason);
   void set_leader_name(const std::string& name);
 
   const LiveConfig& config_;
-  const MemberSupervisor& supervisor_;
+  MemberSupervisor& supervisor_;
   LedgerStore store_;
   BufferedEntropy entropy_;
   const uint64_t incarnation_ = entropy_.draw_integer();
@@ -77,6 +79,7 @@ class LedgerReplicator {
   std::string leader_name_;
   std::atomic<bool> is_leader_ = false;
   std::atomic<bool> is_caught_up_ = false;
+  std::atomic<Instant> ledger_update_time_ = kDistantPast;
   ReplicatorCounters counters_;
 
   // Used by the thread only.

@@ -16,7 +16,7 @@ std::string format_log_key(uint64_t sequence) { return fmt::format("wovenline/v1
 
 }  // namespace
 
-LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) {
+LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) try {
   EtcdTransaction transaction;
   transaction.add_local_read(kLeaderKey);
   transaction.add_local_read(kHeadKey);
@@ -32,7 +32,11 @@ LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) {
     page.head = {value.at("last"), value.at("first"), entry.revision};
   }
   for (EtcdEntry& entry : result.reads.at(2)) page.batches.push_back(std::move(entry.value));
+  if (page.batches.empty() && page.head.first_sequence <= first_sequence && first_sequence <= page.head.last_sequence)
+    throw DamagedLogError(fmt::format("batch {} is missing", first_sequence));
   return page;
+} catch (const json::exception& error) {
+  throw DamagedLogError(fmt::format("the leader's claim or the head of the log is damaged: {}", error.what()));
 }
 
 void LedgerStore::claim_leadership(const LeaderClaim& previous, const LeaderClaim& claim) {

@@ -34,6 +34,12 @@ struct LogPage {
   std::vector<std::string> batches;
 };
 
+// What the local member has stored is not a log that a leader of this version writes.
+class DamagedLogError : public ClusterError {
+ public:
+  using ClusterError::ClusterError;
+};
+
 // One thread at a time may use an instance. Every method throws ClusterError.
 class LedgerStore {
  public:

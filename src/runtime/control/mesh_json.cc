@@ -33,22 +33,26 @@ json describe_shed_layer(Priority limit) {
   return limit >= kNoPriorityLimit ? json() : json(get_layer_name(get_priority_layer(limit)));
 }
 
-json describe_relay(const MeshSnapshot::Relay& relay) {
+json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
   json addresses = json::array();
   for (const SocketAddress& address : relay.contact.addresses) addresses.push_back(address.to_string());
   const LoadReport& report = relay.report;
+  const bool is_known =
+      validity.can_detect_failures ? relay.state != "unknown" : is_current(relay) && relay.state != "down";
   return {{"id", relay.contact.id},
           {"name", relay.contact.name},
           {"region", relay.contact.region},
           {"addresses", std::move(addresses)},
-          {"state", relay.state},
+          {"state", is_known ? relay.state : "unknown"},
+          {"is_stale", !is_current(relay)},
           {"report_age_ms", relay.report_age ? json(*relay.report_age / 1ms) : json()},
-          {"capacity_callers", report.capacity_callers},
-          {"reserved_callers", relay.reserved_caller_count},
-          {"primary_callers", report.primary_caller_count},
-          {"degraded_callers", report.degraded_caller_count},
-          {"cpu_load", report.cpu_load},
-          {"layers", describe_packet_counts(report.expected_packets, report.on_time_packets)}};
+          {"capacity_callers", make_optional_value(is_known, report.capacity_callers)},
+          {"reserved_callers", make_optional_value(validity.has_current_ledger, relay.reserved_caller_count)},
+          {"primary_callers", make_optional_value(is_known, report.primary_caller_count)},
+          {"degraded_callers", make_optional_value(is_known, report.degraded_caller_count)},
+          {"cpu_load", make_optional_value(is_known, report.cpu_load)},
+          {"layers",
+           make_optional_value(is_known, describe_packet_counts(report.expected_packets, report.on_time_packets))}};
 }
 
 json describe_measurement(std::string_view from, std::string_view to, const LinkMeasurement& link) {
@@ -137,22 +141,24 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
     if (registry.is_running(now, state))
       relay.state = state.report.draining ? "draining" : state.report.ready ? "ready" : "starting";
   }
-  for (auto& [id, relay] : snapshot.relays)
+  for (auto& [id, relay] : snapshot.relays) {
     relay.reserved_caller_count = service.get_ledger().get_reservations().get_caller_count(id);
+    if (!relay.report_age && registry.is_reachable(now, id)) relay.state = "unknown";
+  }
   return snapshot;
 }
 
-json describe_mesh(const MeshSnapshot& snapshot, bool include_details) {
+json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool include_details) {
   json relays = json::array();
   json trunks = json::array();
   json routes = json::array();
   for (const auto& [id, relay] : snapshot.relays) {
-    relays.push_back(describe_relay(relay));
+    relays.push_back(describe_relay(relay, validity));
     if (!include_details || !is_current(relay)) continue;
     for (const LinkMeasurement& link : relay.report.links) trunks.push_back(describe_trunk(snapshot, relay, link));
     for (const RouteUsage& usage : relay.report.routes) routes.push_back(describe_route(snapshot, usage));
   }
-  json mesh{{"call_count", snapshot.call_count},
+  json mesh{{"call_count", make_optional_value(validity.has_current_ledger, snapshot.call_count)},
             {"relays", std::move(relays)},
             {"region_links", describe_region_links(snapshot)},
             {"region_routes", describe_region_routes(snapshot)}};

@@ -11,7 +11,7 @@ namespace wovenline {
 struct MeshSnapshot {
   struct Relay {
     RelayContact contact;
-    // One of "ready", "starting", "draining" and "down".
+    // One of "ready", "starting", "draining", "down" and "unknown".
     std::string_view state = "down";
     uint32_t reserved_caller_count = 0;
     // nullopt if this node has never heard from the relay.
@@ -25,8 +25,19 @@ struct MeshSnapshot {
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now);
 
+// What the node that took a snapshot can vouch for.
+struct ViewValidity {
+  bool has_current_ledger = false;
+  // False if a relay's silence may be due to this node, which is cut off or has just started.
+  bool can_detect_failures = false;
+};
+
+inline nlohmann::json make_optional_value(bool is_known, nlohmann::json value) {
+  return is_known ? std::move(value) : nlohmann::json();
+}
+
 // Individual trunks and routes are left out unless include_details is set: 320 relays have 15,000 trunks.
-nlohmann::json describe_mesh(const MeshSnapshot& snapshot, bool include_details);
+nlohmann::json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool include_details);
 
 // The call's placement, and the routes and trunks between the relays that carry it.
 nlohmann::json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record,

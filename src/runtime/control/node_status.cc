@@ -1,12 +1,20 @@
 #include "runtime/control/node_status.h"
 
 #include "runtime/control/call_json.h"
+#include "runtime/control/mesh_json.h"
+#include "runtime/operator/mesh_problems.h"
 #include "runtime/support/metrics.h"
 
 namespace wovenline {
 namespace {
 
-struct ServiceSummary {
+using nlohmann::json;
+
+json make_optional_text(const std::string& text) { return make_optional_value(!text.empty(), text); }
+
+}  // namespace
+
+struct NodeStatusPages::Summary {
   size_t call_count = 0;
   uint64_t abandoned_call_count = 0;
   uint64_t applied_sequence = 0;
@@ -16,11 +24,15 @@ struct ServiceSummary {
   size_t usable_link_count = 0;
   uint64_t capacity_callers = 0;
   uint64_t degraded_caller_count = 0;
+  ViewValidity validity;
+  bool is_silent_count_known = false;
+  // Whether the ledger is current and the state of each of its relays is known.
+  bool is_complete = false;
 };
 
-ServiceSummary summarize_service(const AdmissionService& service, Instant now) {
-  ServiceSummary summary{service.get_call_count(), service.get_abandoned_call_count(), service.get_applied_sequence(),
-                         service.count_live_relays(now)};
+NodeStatusPages::Summary NodeStatusPages::summarize_service(const AdmissionService& service, Instant now) const {
+  Summary summary{service.get_call_count(), service.get_abandoned_call_count(), service.get_applied_sequence(),
+                  service.count_live_relays(now)};
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) {
     const RelayState* state = registry.find_relay(id);
@@ -32,50 +44,75 @@ ServiceSummary summarize_service(const AdmissionService& service, Instant now) {
     summary.degraded_caller_count += state->report.degraded_caller_count;
     if (registry.accepts_callers(now, *state)) summary.capacity_callers += state->report.capacity_callers;
   }
+  const NodeConnectivity connectivity = peers_.get_connectivity();
+  summary.validity = {replicator_.has_current_ledger(), connectivity.reaches_majority && connectivity.receives_reports};
+  const bool hears_all_relays = summary.silent_relay_count == 0;
+  summary.is_silent_count_known =
+      summary.validity.has_current_ledger && (hears_all_relays || connectivity.reaches_majority);
+  summary.is_complete =
+      summary.validity.has_current_ledger && (hears_all_relays || summary.validity.can_detect_failures);
   return summary;
 }
 
-}  // namespace
+NodeStatusPages::Summary NodeStatusPages::read_summary() const {
+  return replicator_.read_service(
+      [this](const AdmissionService& service, Instant now) { return summarize_service(service, now); });
+}
 
-std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_view path) const {
+std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_view path,
+                                                                  bool accepts_connections) const {
   if (path == "/healthz" || path == "/live") return make_json_response({{"live", true}});
   if (path != "/readyz" && path != "/ready") return std::nullopt;
   if (!supervisor_.get_status().has_raft_leader || replicator_.get_leader_name().empty()) {
     return make_error_response(503, "no_leader", "this node is not a voting member of a cluster with a leader");
   }
   if (!replicator_.is_caught_up()) return make_error_response(503, "loading", "this node is loading the ledger");
-  if (replicator_.read_service(summarize_service).ready_relay_count == 0) {
+  if (read_summary().ready_relay_count == 0) {
     return make_error_response(503, "no_relay", "no relay has reported that it is ready");
   }
+  if (!accepts_connections) return make_error_response(503, "overloaded", "every connection is waiting for a response");
   return make_json_response({{"ready", true}});
 }
 
-HttpResponse NodeStatusPages::make_status_response() const {
+json NodeStatusPages::describe_node() const {
   const auto config = config_.get_config();
   const MemberStatus member = supervisor_.get_status();
-  const ServiceSummary summary = replicator_.read_service(summarize_service);
-  const auto make_optional_text = [](const std::string& text) {
-    return text.empty() ? nlohmann::json() : nlohmann::json(text);
-  };
-  return make_json_response({{"name", config->name},
-                             {"state", member.state},
-                             {"problem", make_optional_text(member.problem)},
-                             {"is_leader", replicator_.is_leader()},
-                             {"leader", make_optional_text(replicator_.get_leader_name())},
-                             {"is_caught_up", replicator_.is_caught_up()},
-                             {"is_storage_full", member.is_storage_full},
-                             {"node_count", config->nodes.size()},
-                             {"voter_count", member.voter_count},
-                             {"etcd_pid", member.etcd_pid},
-                             {"call_count", summary.call_count},
-                             {"ready_relay_count", summary.ready_relay_count},
-                             {"silent_relay_count", summary.silent_relay_count},
-                             {"usable_link_count", summary.usable_link_count}});
+  const Summary summary = read_summary();
+  return {{"name", config->name},
+          {"state", member.state},
+          {"problem", make_optional_text(member.problem)},
+          {"is_leader", replicator_.is_leader()},
+          {"leader", make_optional_text(replicator_.get_leader_name())},
+          {"is_caught_up", replicator_.is_caught_up()},
+          {"is_storage_full", member.is_storage_full},
+          {"node_count", config->nodes.size()},
+          {"voter_count", member.voter_count},
+          {"etcd_pid", member.etcd_pid},
+          {"call_count", make_optional_value(summary.validity.has_current_ledger, summary.call_count)},
+          {"ready_relay_count", make_optional_value(summary.is_complete, summary.ready_relay_count)},
+          {"silent_relay_count", make_optional_value(summary.is_silent_count_known, summary.silent_relay_count)},
+          {"usable_link_count", make_optional_value(summary.is_complete, summary.usable_link_count)},
+          {"indirect_relay_count", peers_.count_indirect_relays()}};
+}
+
+json NodeStatusPages::describe_mesh_view(bool include_details) const {
+  const auto config = config_.get_config();
+  const auto [summary, snapshot] = replicator_.read_service([this](const AdmissionService& service, Instant now) {
+    return std::pair(summarize_service(service, now), take_mesh_snapshot(service, now));
+  });
+  json mesh = describe_mesh(snapshot, summary.validity, include_details);
+  mesh["node"] = config->name;
+  mesh["leader"] = make_optional_text(replicator_.get_leader_name());
+  mesh["is_complete"] = summary.is_complete;
+  for (const ControlNodeAddress& node : config->nodes)
+    mesh["control_nodes"].push_back(node.name == config->name ? describe_node() : peers_.get_peer_status(node.name));
+  mesh["problems"] = list_mesh_problems(mesh);
+  return mesh;
 }
 
 HttpResponse NodeStatusPages::make_metrics_response() const {
   const MemberStatus member = supervisor_.get_status();
-  const ServiceSummary summary = replicator_.read_service(summarize_service);
+  const Summary summary = read_summary();
   const ReplicatorCounters& counters = replicator_.get_counters();
   MetricsPage page;
   page.add_gauge("control_is_leader", "1 on the node that admits calls.", replicator_.is_leader());
@@ -86,14 +123,19 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
   page.add_gauge("control_storage_full", "1 while the disk or the etcd quota is nearly full.", member.is_storage_full);
   page.add_gauge("control_database_bytes", "Size of the etcd database file.", member.database_bytes);
   page.add_counter("control_etcd_starts_total", "Starts of the etcd member.", member.start_count);
-  page.add_gauge("control_calls", "Admitted calls.", summary.call_count);
+  if (summary.validity.has_current_ledger) page.add_gauge("control_calls", "Admitted calls.", summary.call_count);
   page.add_gauge("control_ledger_sequence", "The last batch that this node has applied.", summary.applied_sequence);
   page.add_counter("control_abandoned_calls_total", "Calls released because relays reported them idle.",
                    summary.abandoned_call_count);
-  page.add_gauge("control_ready_relays", "Relays that can be given callers.", summary.ready_relay_count);
-  page.add_gauge("control_silent_relays", "Known relays that do not report.", summary.silent_relay_count);
-  page.add_gauge("control_capacity_callers", "Capacity of the ready relays.", summary.capacity_callers);
-  page.add_gauge("control_degraded_callers", "Callers whose status is degraded.", summary.degraded_caller_count);
+  page.add_gauge("control_indirect_relays", "Relays whose reports arrive only through another control node.",
+                 peers_.count_indirect_relays());
+  if (summary.is_silent_count_known)
+    page.add_gauge("control_silent_relays", "Known relays that do not report.", summary.silent_relay_count);
+  if (summary.is_complete) {
+    page.add_gauge("control_ready_relays", "Relays that can be given callers.", summary.ready_relay_count);
+    page.add_gauge("control_capacity_callers", "Capacity of the ready relays.", summary.capacity_callers);
+    page.add_gauge("control_degraded_callers", "Callers whose status is degraded.", summary.degraded_caller_count);
+  }
   page.add_counter("control_leaderships_total", "Times that this node became the leader.", counters.leadership_count);
   page.add_counter("control_appends_total", "Batches that this node has stored.", counters.batch_count);
   page.add_counter("control_append_bytes_total", "Size of those batches.", counters.batch_bytes);

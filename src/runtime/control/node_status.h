@@ -1,7 +1,9 @@
-// The health, status and metrics of one control node.
+// The health, status and metrics of one control node, and its view of the mesh. A figure that the node cannot know to
+// be current is null in JSON and absent from the metrics.
 #pragma once
 
 #include "runtime/control/ledger_replicator.h"
+#include "runtime/control/peer_exchange.h"
 #include "runtime/http/http_message.h"
 
 namespace wovenline {
@@ -10,12 +12,15 @@ namespace wovenline {
 class NodeStatusPages {
  public:
   // The references outlive this object.
-  NodeStatusPages(const LiveConfig& config, const MemberSupervisor& supervisor, const LedgerReplicator& replicator)
-      : config_(config), supervisor_(supervisor), replicator_(replicator) {}
+  NodeStatusPages(const LiveConfig& config, const MemberSupervisor& supervisor, const LedgerReplicator& replicator,
+                  const PeerExchange& peers)
+      : config_(config), supervisor_(supervisor), replicator_(replicator), peers_(peers) {}
 
   // Answers the paths of liveness and readiness; returns nullopt for any other.
-  std::optional<HttpResponse> find_health_response(std::string_view path) const;
-  HttpResponse make_status_response() const;
+  std::optional<HttpResponse> find_health_response(std::string_view path, bool accepts_connections) const;
+  // The bodies of /v1/status and /v1/mesh.
+  nlohmann::json describe_node() const;
+  nlohmann::json describe_mesh_view(bool include_details) const;
   HttpResponse make_metrics_response() const;
 
   void count_api_response(int status, Duration latency);
@@ -25,9 +30,14 @@ class NodeStatusPages {
   // The label of every other status is "other".
   static constexpr std::array<int, 9> kCountedStatuses{200, 201, 204, 400, 401, 404, 409, 429, 503};
 
+  struct Summary;
+  Summary summarize_service(const AdmissionService& service, Instant now) const;
+  Summary read_summary() const;
+
   const LiveConfig& config_;
   const MemberSupervisor& supervisor_;
   const LedgerReplicator& replicator_;
+  const PeerExchange& peers_;
   std::array<std::atomic<uint64_t>, kCountedStatuses.size() + 1> response_counts_{};
   std::atomic<uint64_t> response_microseconds_ = 0;
   std::atomic<uint64_t> accepted_report_count_ = 0;

@@ -62,15 +62,22 @@ HttpResult ControlClient::fetch_response(const std::string& url, const std::stri
                                 kRequestTimeout);
 }
 
-json ControlClient::fetch_json(const std::string& target) {
+json ControlClient::fetch_json(const std::string& target, const std::function<size_t(const json&)>& score_reply) {
+  std::map<size_t, json> replies_by_score;
   std::string failures;
   for (const std::string& url : config_.control_urls) {
     const HttpResult result = fetch_response(url, target);
-    if (json body = parse_body(result); result.has_status(200) && body.is_object()) return body;
+    if (json body = parse_body(result); result.has_status(200) && body.is_object()) {
+      const size_t score = score_reply ? score_reply(body) : kBestScore;
+      if (score == kBestScore) return body;
+      replies_by_score.emplace(score, std::move(body));
+    }
+    if (!replies_by_score.empty()) continue;
     if (result.has_status(401)) throw InputError(url + " refuses the API token in " + config_.token_file.string());
     if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
     failures += "\n  " + url + ": " + describe_failure(result);
   }
+  if (!replies_by_score.empty()) return replies_by_score.rbegin()->second;
   throw std::runtime_error("no control node answered:" + failures);
 }
 

@@ -23,8 +23,11 @@ class ControlClient {
  public:
   explicit ControlClient(OperatorConfig config);
 
-  // Asks each node in turn. Throws InputError for a 4xx reply, and std::runtime_error if no node answers.
-  nlohmann::json fetch_json(const std::string& target);
+  static constexpr size_t kBestScore = SIZE_MAX;
+  // Asks each node in turn until a reply has kBestScore, as every reply has by default, and returns the best one.
+  // Throws InputError for a 4xx reply, and std::runtime_error if no node answers.
+  nlohmann::json fetch_json(const std::string& target,
+                            const std::function<size_t(const nlohmann::json&)>& score_reply = {});
   // The /v1/status of each node with its "url"; for a node that does not answer, "state" is "unreachable".
   nlohmann::json fetch_node_statuses();
 

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/input_error.h"
+#include "runtime/operator/mesh_problems.h"
 #include "runtime/operator/text_table.h"
 #include "wire/load_report.h"
 
@@ -20,6 +21,7 @@ constexpr double kNotableLossPercent = 2;
 // Relays answer within two load reports. The rest allows for their distance.
 constexpr int kMaxCallFetchCount = 5;
 
+// A sum over relays of unknown state is null.
 json summarize_regions(const json& relays) {
   std::map<std::string, json> regions;
   for (const json& relay : relays) {
@@ -27,53 +29,48 @@ json summarize_regions(const json& relays) {
     const auto add_count = [&](const char* key, uint64_t count) {
       region[key] = region.value(key, uint64_t{0}) + count;
     };
-    const bool is_down = relay.at("state") == "down";
+    const bool is_running = relay.at("state") != "down" && relay.at("state") != "unknown";
     add_count("relay_count", 1);
     add_count("ready_relay_count", relay.at("state") == "ready");
+    add_count("unknown_relay_count", relay.at("state") == "unknown");
     for (const char* key : {"primary_callers", "capacity_callers", "degraded_callers"}) {
-      add_count(key, is_down ? 0 : relay.at(key).get<uint64_t>());
+      add_count(key, is_running ? relay.at(key).get<uint64_t>() : 0);
     }
     region["max_cpu_percent"] =
-        std::max(region.value("max_cpu_percent", 0.0), is_down ? 0 : 100 * relay.at("cpu_load").get<double>());
+        std::max(region.value("max_cpu_percent", 0.0), is_running ? 100 * relay.at("cpu_load").get<double>() : 0);
   }
   json rows = json::array();
-  for (const auto& entry : regions) rows.push_back(entry.second);
+  for (auto& [name, region] : regions) {
+    for (const char* key :
+         {"ready_relay_count", "primary_callers", "capacity_callers", "degraded_callers", "max_cpu_percent"}) {
+      if (region["unknown_relay_count"] > 0) region[key] = nullptr;
+    }
+    rows.push_back(region);
+  }
   return rows;
 }
 
-json list_problems(const json& control_nodes, const json& relays) {
-  json problems = json::array();
-  bool has_leader = false;
-  for (const json& node : control_nodes) {
-    has_leader |= node.value("is_leader", false);
-    if (node.at("state") == "serving" && node.at("problem").is_null()) continue;
-    problems.push_back(fmt::format("Control node {} is {}: {}", format_cell(node.value("name", node.at("url"))),
-                                   format_cell(node.at("state")), format_cell(node.at("problem"))));
-  }
-  if (!has_leader) problems.push_back("There is no control leader, so no call can be admitted.");
-  if (relays.empty()) problems.push_back("No relay has reported.");
-  for (const json& relay : relays) {
-    if (relay.at("state") != "ready") {
-      problems.push_back(fmt::format("Relay {} is {}.", format_cell(relay.at("name")), format_cell(relay.at("state"))));
-    } else if (relay.at("degraded_callers") > 0) {
-      problems.push_back(fmt::format("Relay {} has {} degraded callers.", format_cell(relay.at("name")),
-                                     relay.at("degraded_callers").dump()));
-    }
-  }
-  return problems;
+// The first complete view, or else the one with the most relays of known state.
+json fetch_mesh(ControlClient& client, bool include_details) {
+  return client.fetch_json(include_details ? "/v1/mesh" : "/v1/mesh?details=false", [](const json& mesh) -> size_t {
+    if (mesh.value("is_complete", true)) return ControlClient::kBestScore;
+    const json& relays = mesh.at("relays");
+    return std::count_if(relays.begin(), relays.end(),
+                         [](const json& relay) { return relay.at("state") != "unknown"; });
+  });
 }
 
-void print_sentences(std::ostream& output, const json& sentences, const char* text_if_empty) {
+void print_sentences(std::ostream& output, const json& sentences, const char* text_if_empty = nullptr) {
+  if (sentences.empty() && text_if_empty == nullptr) return;
   output << '\n';
   for (const json& sentence : sentences) output << sentence.get<std::string>() << '\n';
   if (sentences.empty()) output << text_if_empty << '\n';
 }
 
-// Fetches the array key of /v1/mesh, and keeps the rows for which list_names gives a name that filter selects.
-json fetch_filtered_rows(ControlClient& client, const ViewFilter& filter, const char* key,
-                         const std::function<json(const json&)>& list_names) {
-  json mesh = client.fetch_json(filter.by_relay ? "/v1/mesh" : "/v1/mesh?details=false");
-  if (filter.name.empty()) return std::move(mesh.at(key));
+// The rows of the array key of mesh for which list_names gives a name that filter selects.
+json filter_rows(const json& mesh, const ViewFilter& filter, const char* key,
+                 const std::function<json(const json&)>& list_names) {
+  if (filter.name.empty()) return mesh.at(key);
   std::set<json> selected_names;
   for (const json& relay : mesh.at("relays")) {
     if (relay.at("region") == filter.name || relay.at("name") == filter.name) {
@@ -145,13 +142,13 @@ json list_primary_callers(const json& call) {
 }  // namespace
 
 json fetch_status_view(ControlClient& client) {
-  const json mesh = client.fetch_json("/v1/mesh?details=false");
-  const json control_nodes = client.fetch_node_statuses();
+  json mesh = fetch_mesh(client, false);
+  mesh["control_nodes"] = client.fetch_node_statuses();
   return {{"call_count", mesh.at("call_count")},
-          {"control_nodes", control_nodes},
+          {"control_nodes", mesh.at("control_nodes")},
           {"regions", summarize_regions(mesh.at("relays"))},
           {"relays", mesh.at("relays")},
-          {"problems", list_problems(control_nodes, mesh.at("relays"))}};
+          {"problems", list_mesh_problems(mesh)}};
 }
 
 void print_status_view(std::ostream& output, const json& view) {
@@ -173,7 +170,8 @@ void print_status_view(std::ostream& output, const json& view) {
 }
 
 json fetch_links_view(ControlClient& client, const ViewFilter& filter) {
-  json links = fetch_filtered_rows(client, filter, filter.by_relay ? "links" : "region_links", [](const json& link) {
+  const json mesh = fetch_mesh(client, filter.by_relay);
+  json links = filter_rows(mesh, filter, filter.by_relay ? "links" : "region_links", [](const json& link) {
     return json::array({link.at("from"), link.at("to")});
   });
   const auto get_severity = [](const json& link) {
@@ -183,26 +181,31 @@ json fetch_links_view(ControlClient& client, const ViewFilter& filter) {
   };
   std::stable_sort(links.begin(), links.end(),
                    [&](const json& first, const json& second) { return get_severity(first) > get_severity(second); });
-  return {{"links", std::move(links)}};
+  return {{"links", std::move(links)}, {"problems", list_view_problems(mesh)}};
 }
 
-void print_links_view(std::ostream& output, const json& view) { print_link_table(output, view.at("links")); }
+void print_links_view(std::ostream& output, const json& view) {
+  print_link_table(output, view.at("links"));
+  print_sentences(output, view.at("problems"));
+}
 
 json fetch_routes_view(ControlClient& client, const ViewFilter& filter) {
   const char* path_key = filter.by_relay ? "relays" : "regions";
   json routes = json::array();
-  for (const json& route : fetch_filtered_rows(client, filter, filter.by_relay ? "routes" : "region_routes",
-                                               [&](const json& row) { return row.at(path_key); })) {
+  const json mesh = fetch_mesh(client, filter.by_relay);
+  for (const json& route : filter_rows(mesh, filter, filter.by_relay ? "routes" : "region_routes",
+                                       [&](const json& row) { return row.at(path_key); })) {
     routes.push_back({{"path", route.at(path_key)}, {"flow_count", route.at("flow_count")}});
   }
   std::stable_sort(routes.begin(), routes.end(), [](const json& first, const json& second) {
     return first.at("flow_count") > second.at("flow_count");
   });
-  return {{"routes", std::move(routes)}};
+  return {{"routes", std::move(routes)}, {"problems", list_view_problems(mesh)}};
 }
 
 void print_routes_view(std::ostream& output, const json& view) {
   print_table(output, {{"FLOWS", "flow_count"}, {"PATH", "path"}}, view.at("routes"));
+  print_sentences(output, view.at("problems"));
 }
 
 json fetch_call_view(ControlClient& client, const std::string& call_id) {

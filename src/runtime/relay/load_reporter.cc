@@ -1,6 +1,7 @@
 #include "runtime/relay/load_reporter.h"
 
 #include "runtime/relay/relay_json.h"
+#include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
 #include "wire/load_report_codec.h"
 
@@ -25,7 +26,8 @@ void LoadReporter::send_report() {
   const std::scoped_lock lock(mutex_);
   const HttpRequest request{"POST",
                             std::string(kLoadReportPath),
-                            {{"Content-Type", "application/octet-stream"}},
+                            {{"Content-Type", "application/octet-stream"},
+                             {"Authorization", "Bearer " + derive_load_report_token(keys_.get_active_key())}},
                             std::string(to_text(seal_load_report(report, keys_)))};
   for (Node& node : nodes_) {
     if (std::exchange(node.has_pending_request, true)) continue;

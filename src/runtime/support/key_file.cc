@@ -57,4 +57,8 @@ MeshKey generate_mesh_key(KeyId id, EntropySource& entropy) {
   return key;
 }
 
+std::string derive_load_report_token(const MeshKey& key) {
+  return absl::BytesToHexString(std::string(to_text(derive_key(key.secret, "load report token"))));
+}
+
 }  // namespace wovenline

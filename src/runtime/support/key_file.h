@@ -14,4 +14,7 @@ void save_key_file(const std::filesystem::path& path, const MeshKeys& keys);
 
 MeshKey generate_mesh_key(KeyId id, EntropySource& entropy);
 
+// The bearer token of a relay's load reports, with which a control node refuses a stranger before it reads the body.
+std::string derive_load_report_token(const MeshKey& key);
+
 }  // namespace wovenline

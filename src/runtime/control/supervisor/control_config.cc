@@ -186,6 +186,7 @@ ControlConfig load_control_config(const std::filesystem::path& path) {
   config.admission.keys = load_key_file(key_file);
   config.api_tokens = load_tokens(token_file);
   config.peer_tokens = derive_peer_tokens(config.admission.keys, config.api_tokens);
+  for (const MeshKey& key : config.admission.keys.keys) config.relay_tokens.push_back(derive_load_report_token(key));
   if (config.tls) require_private_file(config.tls->key_file);
   return config;
 }
@@ -201,6 +202,7 @@ void LiveConfig::reload_config(const ControlConfig& loaded) {
   config->admission.keys = loaded.admission.keys;
   config->api_tokens = loaded.api_tokens;
   config->peer_tokens = loaded.peer_tokens;
+  config->relay_tokens = loaded.relay_tokens;
   config->nodes = loaded.nodes;
   const std::scoped_lock lock(mutex_);
   config_ = std::move(config);

@@ -41,6 +41,8 @@ struct ControlConfig {
   // What control nodes accept from each other; they send the first. Each depends on an API token and a mesh key, so
   // neither a backend nor a relay can compute one.
   std::vector<std::string> peer_tokens;
+  // What relays send, one for each mesh key.
+  std::vector<std::string> relay_tokens;
   // Sorted by name.
   std::vector<ControlNodeAddress> nodes;
   EtcdConfig etcd;

@@ -113,7 +113,7 @@ struct LogContents {
       state.member_id = data.get_integer(1);
       state.cluster_id = data.get_integer(2);
     } else if (type == kStateRecord) {
-      commit_index = data.get_integer(3);
+      state.commit_index = data.get_integer(3);
     } else if (type == kSnapshotRecord) {
       snapshot_terms[data.get_integer(1)] = data.get_integer(2);
     } else if (type == kEntryRecord) {
@@ -129,7 +129,6 @@ struct LogContents {
   }
 
   RaftDiskState state;
-  uint64_t commit_index = 0;
   // Both by log index.
   std::map<uint64_t, uint64_t> snapshot_terms;
   std::map<uint64_t, MembershipChange> changes;
@@ -143,7 +142,7 @@ RaftDiskState compute_state(const fs::path& etcd_directory, LogContents log) {
   for (auto snapshot = log.snapshot_terms.rbegin(); snapshot != log.snapshot_terms.rend(); ++snapshot) {
     const auto [index, term] = *snapshot;
     const fs::path path = etcd_directory / fmt::format("member/snap/{:016x}-{:016x}.snap", term, index);
-    if (index > log.commit_index || !fs::exists(path)) continue;
+    if (index > state.commit_index || !fs::exists(path)) continue;
     const std::string file = read_file(path, kMaxRecordSize);
     const Message configuration = Message(file).get_message(2).get_message(2).get_message(1);
     state.voters.insert(configuration.get_integers(1).begin(), configuration.get_integers(1).end());
@@ -156,7 +155,7 @@ RaftDiskState compute_state(const fs::path& etcd_directory, LogContents log) {
     break;
   }
   for (const auto& [index, change] : log.changes) {
-    if (index <= snapshot_index || index > log.commit_index) continue;
+    if (index <= snapshot_index || index > state.commit_index) continue;
     if (change.type == kAddLearner) learners.insert(change.member_id);
     // etcd logs the promotion of a member that has meanwhile been removed, and then ignores it.
     if (change.type == kAddVoter && (learners.erase(change.member_id) > 0 || change.term == kBootstrapTerm)) {
@@ -188,13 +187,15 @@ std::optional<RaftDiskState> read_disk_state(const fs::path& etcd_directory) try
   throw ClusterError(fmt::format("{} is damaged: {}", etcd_directory.string(), error.what()));
 }
 
-uint64_t read_cluster_id(const fs::path& etcd_directory) {
+uint64_t read_cluster_id(const fs::path& etcd_directory) try {
   const std::vector<fs::path> paths = list_log_files(etcd_directory);
   if (paths.empty()) return 0;
   LogFileReader reader(paths.back());
   while (const auto record = reader.read_record()) {
     if (record->first == kMetadataRecord) return Message(record->second).get_integer(2);
   }
+  return 0;
+} catch (const ClusterError&) {
   return 0;
 }
 

@@ -16,8 +16,10 @@ struct RaftDiskState {
   uint64_t last_index = 0;
   // As of the last entry that this disk knows to be committed, which is the configuration that etcd restarts with.
   std::set<MemberId> voters;
+  uint64_t commit_index = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RaftDiskState, cluster_id, member_id, last_term, last_index, voters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaftDiskState, cluster_id, member_id, last_term, last_index, voters,
+                                                commit_index)
 
 // Returns nullopt if etcd_directory holds no log. A torn last record is ignored, as etcd ignores it.
 // Throws ClusterError for other damage.

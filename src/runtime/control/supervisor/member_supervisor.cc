@@ -16,6 +16,10 @@ using nlohmann::json;
 constexpr Duration kMonitorInterval = 40ms;
 constexpr Duration kRepairInterval = 100ms;
 constexpr Duration kMaintenanceInterval = 500ms;
+// Between attempts with damaged disks, all members may be stopped for this long, so that `recover` can take over.
+constexpr Duration kRecoveryWindow = 2s;
+// A transfer costs an election, so storage whose state keeps changing must not cause many.
+constexpr Duration kMinTransferInterval = 10s;
 // The wait before the next attempt doubles up to this, so that an etcd that keeps failing does not churn the cluster.
 constexpr Duration kMaxRepairBackoff = 10s;
 // A running voter is stalled after this many election timeouts without a leader.
@@ -30,6 +34,18 @@ constexpr Duration kBaseJoinTimeout = 15s;
 constexpr Duration kShutdownTimeout = 3s;
 // etcd allocates its log in files of 64 MB, and keeps one in reserve; a third allows for growth.
 constexpr uint64_t kLogFileBytes = 192 << 20;
+
+// A learner copies the leader's database, so it waits until the leader has verified that, or has handed over.
+bool should_delay_join(const NodeStatus& leader, const std::vector<NodeStatus>& statuses) {
+  const auto may_lead = [](const NodeStatus& status) {
+    return status.member && status.member->has_raft_leader && !status.member->has_storage_fault();
+  };
+  const LedgerState state = leader.member->ledger_state;
+  return (state == LedgerState::kLoading || state == LedgerState::kDamaged) && std::ranges::any_of(statuses, may_lead);
+}
+
+// etcd exits with 1 after a fatal error and with 2 after a panic. Any other end was caused from outside.
+bool is_own_failure(int exit_status) { return exit_status == 1 || exit_status == 2; }
 
 }  // namespace
 
@@ -58,10 +74,18 @@ MemberStatus MemberSupervisor::get_status() const {
   MemberStatus status = status_;
   if (read_monotonic_clock() - election_time_ > kClaimElectionCount * config_.get_config()->etcd.election_timeout)
     status.elected_node_name.clear();
+  if (status.problem.empty() && status.ledger_state == LedgerState::kDamaged)
+    status.problem = "its copy of the ledger is damaged or has a newer format";
+  if (status.problem.empty()) status.problem = status.disk_damage;
   status.voter_count = editor_.get_voter_count();
   status.may_stop = status.state == MemberState::kWaiting || status.state == MemberState::kJoining ||
                     (!status.has_raft_leader && read_monotonic_clock() > stall_time_);
   return status;
+}
+
+void MemberSupervisor::set_ledger_state(uint64_t start_count, LedgerState state) {
+  const std::scoped_lock lock(status_mutex_);
+  if (status_.start_count == start_count) status_.ledger_state = state;
 }
 
 json MemberSupervisor::execute_command(std::string_view command, const json& arguments) {
@@ -83,6 +107,10 @@ Duration MemberSupervisor::monitor_member() {
     if (const std::optional<int> exit_status = process_->wait_for_exit(Duration::zero())) {
       log_warning("etcd exited", {{"status", *exit_status}});
       stop_member();
+      const std::scoped_lock status_lock(status_mutex_);
+      if (is_own_failure(*exit_status))
+        status_.disk_damage =
+            fmt::format("etcd failed on this disk with exit status {}; see the node's log", *exit_status);
     }
   }
   const MemberStatus before = get_status();
@@ -140,7 +168,11 @@ Duration MemberSupervisor::repair_member() try {
   const MemberStatus status = get_status();
   if (status.has_raft_leader) {
     repair_backoff_ = {};
+    retry_problem_.clear();
     maintain_storage();
+    if (status.ledger_state == LedgerState::kLoaded) has_discarded_member_ = false;
+    if (status.is_raft_leader && status.has_storage_fault()) transfer_leadership();
+    if (status.ledger_state == LedgerState::kDamaged && !has_discarded_member_) discard_damaged_member();
     return kMaintenanceInterval;
   }
   if (!status.may_stop) return kRepairInterval;
@@ -156,7 +188,7 @@ Duration MemberSupervisor::repair_member() try {
     return kRepairInterval;
   } else if (leader == nullptr) {
     restart_cluster(statuses);
-  } else if (status.state != MemberState::kServing) {
+  } else if (status.state != MemberState::kServing && !should_delay_join(*leader, statuses)) {
     join_cluster(leader->node, *leader->member);
   }
   return kRepairInterval;
@@ -211,17 +243,29 @@ void MemberSupervisor::restart_cluster(const std::vector<NodeStatus>& statuses) 
     if (!statuses.front().member->problem.empty()) set_problem(statuses.front().member->problem);
     return;
   }
+  if (!retry_problem_.empty()) {
+    next_repair_time_ = read_monotonic_clock() + kRecoveryWindow;
+    throw ClusterError(std::exchange(retry_problem_, ""));
+  }
   delay_next_repair();
   RestartRound round(peers_, config->nodes);
-  const RestartPlan plan = plan_restart(round.get_disks());
+  RestartPlan plan = plan_restart(round.get_disks());
+  const std::string problem = plan.problem.empty() ? "" : plan.problem + "; see 'wovenline control recover'";
+  if (!problem.empty()) {
+    // etcd also fails for causes that pass, such as a full disk, so the disks that are needed are tried again.
+    std::vector<NodeDisk> disks = round.get_disks();
+    for (NodeDisk& disk : disks) disk.damage.clear();
+    plan = plan_restart(disks);
+  }
   if (!plan.problem.empty()) {
     next_repair_time_ = read_monotonic_clock() + kMaxRepairBackoff;
-    throw ClusterError(plan.problem + "; see 'wovenline control recover'");
+    throw ClusterError(problem);
   }
   log_info("restarting the cluster", {{"newest_node", plan.starter_names.front()},
                                       {"term", plan.newest_disk.last_term},
                                       {"index", plan.newest_disk.last_index},
                                       {"empty_starters", plan.empty_starter_count}});
+  retry_problem_ = problem;
   round.execute_plan(plan);
 }
 
@@ -244,6 +288,41 @@ void MemberSupervisor::maintain_storage() {
   if (etcd_status.has_space_alarm) recover_from_space_alarm(etcd_, config->etcd, etcd_status);
 }
 
+// The node whose member leads Raft claims the ledger, so this moves admission too.
+void MemberSupervisor::transfer_leadership() {
+  if (read_monotonic_clock() < next_transfer_time_) return;
+  const std::vector<EtcdMember> members = etcd_.list_members();
+  for (const NodeStatus& status : peers_.fetch_statuses()) {
+    const auto member = std::ranges::find(members, status.node.name, &EtcdMember::name);
+    if (!status.member || !status.member->can_lead() || member == members.end()) continue;
+    log_warning("transferring the leadership because of a storage fault", {{"node", status.node.name}});
+    next_transfer_time_ = read_monotonic_clock() + kMinTransferInterval;
+    etcd_.call_method("maintenance/transfer-leadership", json{{"targetID", std::to_string(member->id)}}.dump());
+    return;
+  }
+}
+
+// Stops the member, so that it joins again. One node at a time does so, and only while the leader, from which the new
+// copy comes, has an intact one and keeps its quorum.
+void MemberSupervisor::discard_damaged_member() {
+  const auto config = config_.get_config();
+  const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
+  const NodeStatus* leader = find_raft_leader(statuses);
+  if (leader == nullptr || leader->member->ledger_state != LedgerState::kLoaded) return;
+  size_t serving_count = 0;
+  for (const NodeStatus& status : statuses) {
+    if (!status.member) continue;
+    if (!status.member->has_raft_leader) return;
+    if (status.member->ledger_state == LedgerState::kDamaged && status.node.name < config->name) return;
+    ++serving_count;
+  }
+  if (serving_count <= config->get_majority_count()) return;
+  log_warning("replacing the member, whose copy of the ledger is damaged");
+  has_discarded_member_ = true;
+  const std::scoped_lock lock(transition_mutex_);
+  stop_member();
+}
+
 void MemberSupervisor::set_problem(const std::string& problem) {
   const std::scoped_lock lock(status_mutex_);
   if (std::exchange(status_.problem, problem) != problem) log_warning("etcd member is waiting", {{"reason", problem}});
@@ -254,9 +333,13 @@ json MemberSupervisor::stop_for_round() {
   if (!get_status().may_stop) throw ClusterError("the member has a leader or is still starting");
   stop_member();
   round_token_ = SystemEntropy().draw_integer();
-  json reply{{"token", *round_token_}};
-  if (const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(*config_.get_config())))
-    reply["disk"] = *disk;
+  json reply{{"token", *round_token_}, {"damage", get_status().disk_damage}};
+  try {
+    if (const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(*config_.get_config())))
+      reply["disk"] = *disk;
+  } catch (const std::exception& error) {
+    reply["damage"] = error.what();
+  }
   return reply;
 }
 
@@ -275,7 +358,11 @@ void MemberSupervisor::start_member(const StartOrder& order, MemberState state, 
   process_ = start_etcd(*config_.get_config(), order);
   log_info("etcd started", {{"pid", process_->get_pid()}, {"state", json(state).get<std::string>()}});
   const std::scoped_lock lock(status_mutex_);
-  status_ = {.state = state, .has_data = true, .start_count = status_.start_count + 1, .etcd_pid = process_->get_pid()};
+  status_ = {.state = state,
+             .has_data = true,
+             .start_count = status_.start_count + 1,
+             .etcd_pid = process_->get_pid(),
+             .ledger_state = LedgerState::kLoading};
   etcd_status_ = {};
   stall_time_ = read_monotonic_clock() + timeout;
 }
@@ -285,7 +372,10 @@ void MemberSupervisor::stop_member() {
   process_.reset();
   const bool has_data = has_etcd_data(*config_.get_config());
   const std::scoped_lock lock(status_mutex_);
-  status_ = {.has_data = has_data, .start_count = status_.start_count, .problem = status_.problem};
+  status_ = {.has_data = has_data,
+             .start_count = status_.start_count,
+             .disk_damage = status_.disk_damage,
+             .problem = status_.problem};
 }
 
 }  // namespace wovenline

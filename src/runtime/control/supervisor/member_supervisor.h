@@ -23,6 +23,8 @@ class MemberSupervisor {
   void start_repair_thread();
 
   MemberStatus get_status() const;
+  // It has no effect if etcd has restarted since start_count. A member with a damaged ledger is replaced by a new copy.
+  void set_ledger_state(uint64_t start_count, LedgerState state);
   // Executes a request of PeerClient::send_command. It may block for seconds. Throws ClusterError.
   nlohmann::json execute_command(std::string_view command, const nlohmann::json& arguments);
 
@@ -39,6 +41,8 @@ class MemberSupervisor {
   void restart_cluster(const std::vector<NodeStatus>& statuses);
   void delay_next_repair();
   void maintain_storage();
+  void transfer_leadership();
+  void discard_damaged_member();
   void set_problem(const std::string& problem);
 
   nlohmann::json stop_for_round();
@@ -72,6 +76,11 @@ class MemberSupervisor {
   LearnerGrant grant_;
   Instant next_repair_time_ = kDistantPast;
   Duration repair_backoff_{};
+  // Why the last round had to start disks on which etcd had failed before.
+  std::string retry_problem_;
+  Instant next_transfer_time_ = kDistantPast;
+  // A new copy that cannot be loaded either has a newer format, or is damaged everywhere, so it is not replaced again.
+  bool has_discarded_member_ = false;
 
   std::optional<PeriodicThread> monitor_thread_;
   std::optional<PeriodicThread> repair_thread_;

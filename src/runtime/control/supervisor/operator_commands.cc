@@ -70,9 +70,10 @@ void require_no_leader(const Statuses& statuses) {
 void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>& disks, const RestartPlan& plan,
                           bool starts_alone) {
   for (const NodeDisk& disk : disks) {
-    fmt::print("{}: {}\n", disk.node_name,
+    fmt::print("{}: {}{}\n", disk.node_name,
                disk.state ? fmt::format("log ends at term {}, index {}", disk.state->last_term, disk.state->last_index)
-                          : "no data");
+                          : "no data",
+               disk.damage.empty() ? "" : " (left out: " + disk.damage + ")");
   }
   for (const NodeStatus& status : statuses) {
     if (!status.member) fmt::print("{} (left out; erase its disk before it returns)\n", status.error);
@@ -88,6 +89,64 @@ void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>&
         "Too few members remain for a quorum, so the last batch on that disk may be lost too, and admissions resume\n"
         "only when a majority of the nodes has joined.\n");
   }
+}
+
+Statuses wait_until_stoppable(Operator& operation) {
+  return operation.wait_for_cluster("the nodes that answer may be stopped", [](const Statuses& current) {
+    require_no_leader(current);
+    return std::ranges::all_of(current,
+                               [](const NodeStatus& status) { return !status.member || status.member->may_stop; });
+  });
+}
+
+// By node name. A node forgets the failure of its etcd at the next start, so the command remembers it.
+using DiskDamages = std::map<std::string, std::string>;
+
+std::vector<NodeDisk> add_known_damage(std::vector<NodeDisk> disks, const DiskDamages& damages) {
+  for (NodeDisk& disk : disks) {
+    if (damages.contains(disk.node_name)) disk.damage = damages.at(disk.node_name);
+  }
+  return disks;
+}
+
+enum class RecoveryOutcome : uint8_t { kServing, kDeclined, kDiskFailed };
+
+RecoveryOutcome attempt_recovery(Operator& operation, const Statuses& statuses,
+                                 const std::vector<ControlNodeAddress>& present_nodes,
+                                 const std::function<bool()>& confirm, DiskDamages& damages) {
+  wait_until_stoppable(operation);
+  const std::vector<NodeDisk> disks =
+      add_known_damage(RestartRound(operation.get_peers(), present_nodes).get_disks(), damages);
+  const RestartPlan plan = plan_restart(disks);
+  if (plan.starter_names.empty()) throw ClusterError(plan.problem);
+  const bool starts_alone = present_nodes.size() <= plan.newest_disk.voters.size() / 2 ||
+                            (plan.empty_starter_count > 0 && present_nodes.size() < statuses.size());
+  print_recovery_risks(statuses, disks, plan, starts_alone);
+  if (!confirm()) return RecoveryOutcome::kDeclined;
+
+  // The nodes may have run other rounds while the operator read, so this takes new tokens.
+  wait_until_stoppable(operation);
+  RestartRound round(operation.get_peers(), present_nodes);
+  if (nlohmann::json(plan_restart(add_known_damage(round.get_disks(), damages)).newest_disk) !=
+      nlohmann::json(plan.newest_disk)) {
+    throw ClusterError("the disks changed meanwhile; run the command again");
+  }
+  try {
+    starts_alone ? round.start_member(plan.starter_names.front(), {.mode = StartMode::kAlone})
+                 : round.execute_plan(plan);
+  } catch (const ClusterError&) {
+    if (!has_failed_starter(plan, operation.get_peers().fetch_statuses())) throw;
+  }
+  const Statuses result = operation.wait_for_cluster("the remaining nodes serve", [&](const Statuses& current) {
+    return has_failed_starter(plan, current) || std::ranges::all_of(current, [&](const NodeStatus& status) {
+             const bool is_present = std::ranges::count(present_nodes, status.node.name, &ControlNodeAddress::name) > 0;
+             return !is_present || (status.member && status.member->has_raft_leader);
+           });
+  });
+  for (const NodeStatus& status : result) {
+    if (status.member && !status.member->disk_damage.empty()) damages[status.node.name] = status.member->disk_damage;
+  }
+  return has_failed_starter(plan, result) ? RecoveryOutcome::kDiskFailed : RecoveryOutcome::kServing;
 }
 
 }  // namespace
@@ -128,12 +187,7 @@ void replace_member(const ControlConfig& config, const std::string& dead_node_na
 
 bool recover_cluster(const ControlConfig& config, const std::function<bool()>& confirm, Duration timeout) {
   Operator operation(config, timeout);
-  const Statuses statuses =
-      operation.wait_for_cluster("the nodes that answer may be stopped", [](const Statuses& current) {
-        require_no_leader(current);
-        return std::all_of(current.begin(), current.end(),
-                           [](const NodeStatus& status) { return !status.member || status.member->may_stop; });
-      });
+  const Statuses statuses = wait_until_stoppable(operation);
   std::vector<ControlNodeAddress> present_nodes;
   for (const NodeStatus& status : statuses) {
     if (status.member) present_nodes.push_back(status.node);
@@ -141,25 +195,12 @@ bool recover_cluster(const ControlConfig& config, const std::function<bool()>& c
   if (present_nodes.empty())
     throw ClusterError("no node answers; start the remaining nodes first\n  " + statuses.front().error);
 
-  const std::vector<NodeDisk> disks = RestartRound(operation.get_peers(), present_nodes).get_disks();
-  const RestartPlan plan = plan_restart(disks);
-  if (plan.starter_names.empty()) throw ClusterError(plan.problem);
-  const bool starts_alone = present_nodes.size() <= plan.newest_disk.voters.size() / 2 ||
-                            (plan.empty_starter_count > 0 && present_nodes.size() < statuses.size());
-  print_recovery_risks(statuses, disks, plan, starts_alone);
-  if (!confirm()) return false;
-
-  // The nodes may have run other rounds while the operator read, so this takes new tokens.
-  RestartRound round(operation.get_peers(), present_nodes);
-  if (nlohmann::json(plan_restart(round.get_disks()).newest_disk) != nlohmann::json(plan.newest_disk)) {
-    throw ClusterError("the disks changed meanwhile; run the command again");
-  }
-  starts_alone ? round.start_member(plan.starter_names.front(), {.mode = StartMode::kAlone}) : round.execute_plan(plan);
-  operation.wait_for_each_node("the remaining nodes serve", [&](const NodeStatus& status) {
-    const bool is_present = std::any_of(present_nodes.begin(), present_nodes.end(),
-                                        [&](const auto& node) { return node.name == status.node.name; });
-    return !is_present || (status.member && status.member->has_raft_leader);
-  });
+  // Damage may show only when etcd starts. Each failed attempt finds another such disk.
+  DiskDamages damages;
+  RecoveryOutcome outcome = RecoveryOutcome::kDiskFailed;
+  while (outcome == RecoveryOutcome::kDiskFailed)
+    outcome = attempt_recovery(operation, statuses, present_nodes, confirm, damages);
+  if (outcome == RecoveryOutcome::kDeclined) return false;
   for (const NodeStatus& status : statuses) {
     if (!status.member) operation.remove_member(status.node.name);
   }

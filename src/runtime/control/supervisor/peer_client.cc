@@ -14,7 +14,9 @@ Duration get_query_timeout(const ControlConfig& config) { return 500ms + config.
 // A command may make three writes to etcd, or read gigabytes of its log.
 Duration get_command_timeout(const ControlConfig& config) { return 10s + 6 * config.etcd.election_timeout; }
 
-json parse_reply(const std::string& node_name, const HttpResult& result) {
+}  // namespace
+
+json parse_peer_reply(const std::string& node_name, const HttpResult& result) {
   if (!result.response) throw ClusterError(fmt::format("{}: {}", node_name, result.error));
   json reply = json::parse(result.response->body, nullptr, false);
   if (result.has_status(200) && !reply.is_discarded()) return reply;
@@ -22,8 +24,6 @@ json parse_reply(const std::string& node_name, const HttpResult& result) {
   throw ClusterError(fmt::format("{}: {}", node_name,
                                  reply.is_object() ? reply.value("/error/message"_json_pointer, fallback) : fallback));
 }
-
-}  // namespace
 
 const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses) {
   const NodeStatus* leader = nullptr;
@@ -56,7 +56,7 @@ std::vector<NodeStatus> PeerClient::fetch_statuses() {
   for (size_t index = 0; index < results.size(); ++index) {
     NodeStatus& status = statuses.emplace_back(NodeStatus{.node = config->nodes[index]});
     try {
-      status.member = parse_reply(status.node.name, results[index].get()).get<MemberStatus>();
+      status.member = parse_peer_reply(status.node.name, results[index].get()).get<MemberStatus>();
     } catch (const std::exception& error) {
       status.error = error.what();
     }
@@ -68,13 +68,14 @@ json PeerClient::send_command(const ControlNodeAddress& node, std::string_view c
   const auto config = config_.get_config();
   HttpRequest request =
       make_peer_request(*config, fmt::format("{}{}", kSupervisorPathPrefix, command), arguments.dump());
-  return parse_reply(node.name, client_.fetch_response(node.url, std::move(request), get_command_timeout(*config)));
+  return parse_peer_reply(node.name,
+                          client_.fetch_response(node.url, std::move(request), get_command_timeout(*config)));
 }
 
 std::vector<EtcdMember> PeerClient::fetch_etcd_members(const ControlNodeAddress& node) {
   const Duration timeout = get_query_timeout(*config_.get_config());
   return parse_etcd_members(
-      parse_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)));
+      parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)));
 }
 
 }  // namespace wovenline

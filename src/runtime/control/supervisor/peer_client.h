@@ -21,6 +21,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kWaiting, "waiting"},
                                            {MemberState::kJoining, "joining"},
                                            {MemberState::kServing, "serving"}})
 
+// What the node has found in the log of its running member. Earlier versions do not report it.
+enum class LedgerState : uint8_t { kUnknown, kLoading, kLoaded, kDamaged };
+
 struct MemberStatus {
   MemberState state = MemberState::kWaiting;
   bool has_data = false;
@@ -37,14 +40,20 @@ struct MemberStatus {
   uint64_t database_bytes = 0;
   // Whether the disk or etcd's quota is nearly used up.
   bool is_storage_full = false;
+  LedgerState ledger_state = LedgerState::kUnknown;
+  // Set from a failure of etcd until its next start.
+  std::string disk_damage;
   // Why the node does not serve, if that is known.
   std::string problem;
   // The node whose member has just won a Raft election, or empty. It is not sent to other nodes.
   std::string elected_node_name;
+
+  bool has_storage_fault() const { return is_storage_full || ledger_state == LedgerState::kDamaged; }
+  bool can_lead() const { return has_raft_leader && ledger_state == LedgerState::kLoaded && !has_storage_fault(); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, has_raft_leader, is_raft_leader,
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
-                                                is_storage_full, problem)
+                                                is_storage_full, ledger_state, disk_damage, problem)
 
 struct NodeStatus {
   ControlNodeAddress node;
@@ -57,6 +66,8 @@ const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses);
 
 HttpClientConfig make_peer_client_config(const ControlConfig& config);
 HttpRequest make_peer_request(const ControlConfig& config, std::string target, std::string body);
+// Throws ClusterError, naming the node, unless the result is JSON with status 200.
+nlohmann::json parse_peer_reply(const std::string& node_name, const HttpResult& result);
 
 // Thread-safe.
 class PeerClient {

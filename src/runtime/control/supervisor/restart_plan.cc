@@ -12,11 +12,9 @@ std::pair<uint64_t, uint64_t> get_log_position(const NodeDisk& disk) {
   return disk.state ? std::pair(disk.state->last_term, disk.state->last_index) : std::pair<uint64_t, uint64_t>();
 }
 
-}  // namespace
-
-RestartPlan plan_restart(std::vector<NodeDisk> disks) {
-  std::erase_if(disks, [](const NodeDisk& disk) { return !disk.state; });
-  if (disks.empty()) return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
+RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
+  std::erase_if(disks, [](const NodeDisk& disk) { return !disk.state || !disk.damage.empty(); });
+  if (disks.empty()) return {.problem = "no node has usable data"};
   for (const NodeDisk& disk : disks) {
     if (disk.state->cluster_id == disks.front().state->cluster_id) continue;
     return {.problem = fmt::format("the disks of {} and {} belong to different clusters", disks.front().node_name,
@@ -53,6 +51,24 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
       plan.starter_names.push_back(disk->node_name);
   }
   plan.empty_starter_count = get_quorum_size(plan.newest_disk) - plan.starter_names.size();
+  return plan;
+}
+
+}  // namespace
+
+RestartPlan plan_restart(const std::vector<NodeDisk>& disks) {
+  if (std::ranges::none_of(disks, [](const NodeDisk& disk) { return disk.state || !disk.damage.empty(); }))
+    return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
+  RestartPlan plan = plan_from_intact_disks(disks);
+  std::string damages;
+  for (const NodeDisk& disk : disks) {
+    if (disk.damage.empty()) continue;
+    damages += fmt::format("; {}: {}", disk.node_name, disk.damage);
+    if (plan.problem.empty() && disk.state && disk.state->commit_index > plan.newest_disk.last_index)
+      plan.problem = fmt::format("only the damaged disk of {} has the committed entry {}", disk.node_name,
+                                 disk.state->commit_index);
+  }
+  if (!plan.problem.empty()) plan.problem += damages;
   return plan;
 }
 

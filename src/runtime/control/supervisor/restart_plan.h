@@ -8,6 +8,8 @@ namespace wovenline {
 struct NodeDisk {
   std::string node_name;
   std::optional<RaftDiskState> state;
+  // Why the disk cannot be read or etcd fails on it; empty if nothing is known against it.
+  std::string damage;
 };
 
 // Exactly a quorum starts, so that an election needs every vote and no leader can be behind the newest disk.
@@ -22,6 +24,7 @@ struct RestartPlan {
 };
 
 // The result is safe only if disks has an element for every node, each taken while all members were stopped.
-RestartPlan plan_restart(std::vector<NodeDisk> disks);
+// A damaged disk counts as an empty one.
+RestartPlan plan_restart(const std::vector<NodeDisk>& disks);
 
 }  // namespace wovenline

@@ -16,6 +16,13 @@ constexpr Duration kMemberListInterval = 50ms;
 
 }  // namespace
 
+bool has_failed_starter(const RestartPlan& plan, const std::vector<NodeStatus>& statuses) {
+  return std::ranges::any_of(statuses, [&](const NodeStatus& status) {
+    return status.member && !status.member->disk_damage.empty() &&
+           std::ranges::count(plan.starter_names, status.node.name) > 0;
+  });
+}
+
 RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes)
     : client_(client), nodes_(std::move(nodes)) {
   std::vector<std::future<json>> replies;
@@ -27,7 +34,7 @@ RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> n
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const json reply = replies[index].get();
     tokens_.push_back(reply.at("token"));
-    disks_.push_back({nodes_[index].name});
+    disks_.push_back({.node_name = nodes_[index].name, .damage = reply.value("damage", "")});
     if (reply.contains("disk")) disks_.back().state = reply["disk"].get<RaftDiskState>();
   }
 }
@@ -77,6 +84,7 @@ std::vector<EtcdMember> RestartRound::wait_for_members(const RestartPlan& plan) 
       if (voters == plan.newest_disk.voters) return members;
     } catch (const ClusterError& error) {
       problem = error.what();
+      if (has_failed_starter(plan, client_.fetch_statuses())) break;
     }
     std::this_thread::sleep_for(kMemberListInterval);
   }

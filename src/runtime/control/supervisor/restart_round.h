@@ -7,6 +7,9 @@
 
 namespace wovenline {
 
+// Whether etcd has failed on one of the disks that the plan has started.
+bool has_failed_starter(const RestartPlan& plan, const std::vector<NodeStatus>& statuses);
+
 // Each node answers the stop with a fresh token and starts only for its latest one, so an order from an earlier or a
 // concurrent round has no effect. Every method throws ClusterError.
 class RestartRound {

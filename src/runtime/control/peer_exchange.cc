@@ -1,0 +1,120 @@
+#include "runtime/control/peer_exchange.h"
+
+#include "net/clocks.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+// A TCP and a TLS handshake and a request between distant regions, and less than the relay's own timeout.
+constexpr Duration kRequestTimeout = 1500ms;
+// Each carries one report at a time, so these carry the reports of 1,000 relays over a round trip of 250 ms.
+constexpr size_t kMaxReportConnections = 512;
+
+HttpClientConfig make_report_client_config(const ControlConfig& config) {
+  HttpClientConfig client_config = make_peer_client_config(config);
+  client_config.max_connections_per_origin = client_config.max_waiting_requests_per_origin = kMaxReportConnections;
+  return client_config;
+}
+
+}  // namespace
+
+PeerExchange::PeerExchange(const LiveConfig& config)
+    : config_(config),
+      poll_client_(make_peer_client_config(*config.get_config())),
+      report_client_(make_report_client_config(*config.get_config())),
+      thread_([this] { return poll_peers(); }) {}
+
+json PeerExchange::answer_exchange(const json& request, json own_status) {
+  const std::string peer_name = request.at("node");
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  if (config_.get_config()->find_node(peer_name) != nullptr)
+    router_.record_subscription(now, peer_name, request.at("subscription"));
+  return {{"status", std::move(own_status)}, {"direct_relays", router_.list_direct_relays(now)}};
+}
+
+json PeerExchange::get_peer_status(const std::string& peer_name) const {
+  const std::scoped_lock lock(mutex_);
+  const Peer peer = peers_.contains(peer_name) ? peers_.at(peer_name) : Peer();
+  if (peer.error.empty() && read_monotonic_clock() - peer.reply_time <= kRequestTimeout) return peer.status;
+  return {{"name", peer_name}, {"state", "unreachable"}, {"problem", peer.error.empty() ? "no reply" : peer.error}};
+}
+
+NodeConnectivity PeerExchange::get_connectivity() const {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  return {majority_contacts_.spans_silence_timeout(now), reports_.spans_silence_timeout(now)};
+}
+
+size_t PeerExchange::count_indirect_relays() const {
+  const std::scoped_lock lock(mutex_);
+  return router_.count_indirect_relays(read_monotonic_clock());
+}
+
+PeerExchange::ReportRouting PeerExchange::route_report(RelayId relay, const std::string& sealed_report,
+                                                       bool is_direct) {
+  const uint64_t digest = std::hash<std::string>()(sealed_report);
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  reports_.record_event(now);
+  return {!router_.record_digest(now, relay, digest),
+          is_direct ? router_.record_direct_report(now, relay) : std::vector<std::string>()};
+}
+
+void PeerExchange::forward_report(const std::string& peer_name, const std::string& sealed_report,
+                                  HttpClient::Callback callback) {
+  const auto config = config_.get_config();
+  const ControlNodeAddress* peer = config->find_node(peer_name);
+  if (peer == nullptr) return callback({.error = "the node is no longer in [[nodes]]"});
+  report_client_.send_request(peer->url, make_peer_request(*config, std::string(kForwardedReportPath), sealed_report),
+                              kRequestTimeout, std::move(callback));
+}
+
+Duration PeerExchange::poll_peers() {
+  const auto config = config_.get_config();
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  size_t reachable_count = 1;
+  for (const ControlNodeAddress& node : config->nodes) {
+    if (node.name == config->name) continue;
+    Peer& peer = peers_[node.name];
+    reachable_count += now - peer.reply_time <= kOverdueTimeout;
+    if (std::exchange(peer.has_pending_request, true)) continue;
+    const json request{{"node", config->name}, {"subscription", router_.select_subscription(now, node.name)}};
+    poll_client_.send_request(node.url, make_peer_request(*config, std::string(kExchangePath), request.dump()),
+                              kRequestTimeout,
+                              [this, name = node.name](const HttpResult& result) { store_reply(name, result); });
+  }
+  if (reachable_count >= config->get_majority_count()) {
+    majority_contacts_.record_event(now);
+  } else {
+    majority_contacts_ = {};
+  }
+  return kPeerExchangeInterval;
+}
+
+void PeerExchange::store_reply(const std::string& peer_name, const HttpResult& result) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  Peer& peer = peers_[peer_name];
+  peer.has_pending_request = false;
+  try {
+    const json reply = parse_peer_reply(peer_name, result);
+    router_.record_direct_relays(now, peer_name, reply.at("direct_relays"));
+    peer = {.reply_time = now, .status = reply.at("status")};
+  } catch (const std::exception& error) {
+    peer.error = result.response ? error.what() : result.error;
+  }
+}
+
+void PeerExchange::EventSeries::record_event(Instant now) {
+  if (now - std::exchange(last_time, now) > kOverdueTimeout) first_time = now;
+}
+
+bool PeerExchange::EventSeries::spans_silence_timeout(Instant now) const {
+  return now - last_time <= kOverdueTimeout && now - first_time > kSilenceTimeout;
+}
+
+}  // namespace wovenline

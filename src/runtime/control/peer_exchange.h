@@ -1,0 +1,71 @@
+// Polls the other control nodes for their status, and passes load reports to those that do not hear the relay.
+#pragma once
+
+#include "control/report_router.h"
+#include "runtime/control/supervisor/peer_client.h"
+#include "runtime/control/supervisor/periodic_thread.h"
+
+namespace wovenline {
+
+inline constexpr std::string_view kExchangePath = "/internal/v1/exchange";
+inline constexpr std::string_view kForwardedReportPath = "/internal/v1/forwarded-report";
+
+// Both have held without interruption for kSilenceTimeout, so a relay's silence began while they held.
+struct NodeConnectivity {
+  bool reaches_majority = false;
+  bool receives_reports = false;
+};
+
+// Thread-safe.
+class PeerExchange {
+ public:
+  // config outlives the exchange.
+  explicit PeerExchange(const LiveConfig& config);
+
+  // Answers a request for kExchangePath. own_status is this node's /v1/status.
+  nlohmann::json answer_exchange(const nlohmann::json& request, nlohmann::json own_status);
+  // The peer's /v1/status, or its "name", the "state" "unreachable" and the "problem".
+  nlohmann::json get_peer_status(const std::string& peer_name) const;
+  NodeConnectivity get_connectivity() const;
+  size_t count_indirect_relays() const;
+
+  struct ReportRouting {
+    bool is_duplicate = false;
+    std::vector<std::string> subscriber_names;
+  };
+  // sealed_report is authentic. is_direct is false if a peer has forwarded it.
+  ReportRouting route_report(RelayId relay, const std::string& sealed_report, bool is_direct);
+  void forward_report(const std::string& peer_name, const std::string& sealed_report, HttpClient::Callback callback);
+
+ private:
+  struct Peer {
+    bool has_pending_request = false;
+    Instant reply_time = kDistantPast;
+    nlohmann::json status;
+    // Of the last request, if it failed.
+    std::string error;
+  };
+  // A series of events without a gap over kOverdueTimeout.
+  struct EventSeries {
+    Instant first_time;
+    Instant last_time = kDistantPast;
+
+    void record_event(Instant now);
+    bool spans_silence_timeout(Instant now) const;
+  };
+
+  Duration poll_peers();
+  void store_reply(const std::string& peer_name, const HttpResult& result);
+
+  const LiveConfig& config_;
+  mutable std::mutex mutex_;
+  ReportRouter router_;
+  std::map<std::string, Peer> peers_;
+  EventSeries majority_contacts_;
+  EventSeries reports_;
+  HttpClient poll_client_;
+  HttpClient report_client_;
+  PeriodicThread thread_;
+};
+
+}  // namespace wovenline

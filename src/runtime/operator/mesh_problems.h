@@ -1,0 +1,13 @@
+// What needs an operator's attention. `status` and the dashboard show the same sentences.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+namespace wovenline {
+
+// mesh is a reply of GET /v1/mesh.
+std::vector<std::string> list_mesh_problems(const nlohmann::json& mesh);
+// The part of those that concerns the reply itself, and so applies to every view of it.
+std::vector<std::string> list_view_problems(const nlohmann::json& mesh);
+
+}  // namespace wovenline
