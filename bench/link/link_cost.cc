@@ -8,6 +8,7 @@
 #include "lab/workload/media_source.h"
 #include "link/link.h"
 #include "link/pooled_buffer.h"
+#include "link/rate/link_policies.h"
 #include "link/ring_buffer.h"
 #include "net/clocks.h"
 
@@ -27,14 +28,17 @@ struct Workload {
   Duration delay = 30ms;
   Duration slack = 200ms;
   ParityMode parity_mode = LinkTuning().parity_mode;
+
+  LinkConfig make_config() const { return {.kind = kind, .tuning = {.parity_mode = parity_mode}}; }
 };
 
 // One end of a link, and the datagrams on their way from it.
 class LinkSide final : public DatagramSink, public MessageHandler {
  public:
   LinkSide(const Workload& workload, uint64_t seed)
-      : link({.kind = workload.kind, .tuning = {.parity_mode = workload.parity_mode}},
-             {.path = {.remote = {IpAddress::from_ipv4(1)}}, .round_trip_time = 2 * workload.delay}, {}, seed),
+      : link(workload.make_config(),
+             {.path = {.remote = {IpAddress::from_ipv4(1)}}, .round_trip_time = 2 * workload.delay},
+             make_link_policy(workload.make_config(), {}, seed), {}, seed),
         workload_(workload),
         random_(seed) {}
 
@@ -117,7 +121,8 @@ double measure_bytes_per_new_link() {
   constexpr size_t kLinkCount = 1000;
   std::deque<Link> links;
   const size_t start_bytes = mallinfo2().uordblks;
-  for (size_t index = 0; index < kLinkCount; ++index) links.emplace_back(LinkConfig(), LinkSession(), Instant(), index);
+  for (size_t index = 0; index < kLinkCount; ++index)
+    links.emplace_back(LinkConfig(), LinkSession(), make_link_policy({}, {}, index), Instant(), index);
   return static_cast<double>(mallinfo2().uordblks - start_bytes) / kLinkCount;
 }
 

@@ -1,5 +1,7 @@
 #include "client/relay_connection.h"
 
+#include "link/rate/link_policies.h"
+
 namespace wovenline {
 namespace {
 
@@ -52,8 +54,9 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   // The local address is left to the kernel, so that the link follows a change of network.
   const LinkSession session{
       keys.remote_id, keys.send_key, keys.receive_key, {path.remote, {}, path.transport}, acceptance.round_trip_time};
-  auto link = std::make_unique<Link>(LinkConfig{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning},
-                                     session, context_.now, context_.random());
+  const LinkConfig config{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning};
+  const uint64_t seed = context_.random();
+  auto link = std::make_unique<Link>(config, session, make_link_policy(config, context_.now, seed), context_.now, seed);
   if (link_) {
     hand_over_unacknowledged([&](const Packet& packet, const MessageOptions& options) {
       PacketHeaderBuffer buffer;

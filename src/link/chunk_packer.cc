@@ -48,18 +48,23 @@ void ChunkPacker::arrange_repair(Instant now, const Transmission& transmission, 
   const bool is_retransmission = transmission.kind == TransmissionKind::kRetransmission;
   if (is_retransmission) {
     packed.retransmitted_size += size;
-  } else {
-    budget_.record_original(traffic_class, size);
+  } else if (!transmission.is_duplicate) {
+    const double ratio = is_video(traffic_class) ? decision_.video_repair_ratio : decision_.audio_repair_ratio;
+    budget_.add_credit(traffic_class, ratio * static_cast<double>(size));
   }
 
-  RepairPlan plan = policy_.plan_transmission(traffic_class, size, transmission.latest_departure - now,
-                                              transmission.hops_ahead, is_retransmission, allows_parity);
+  const Duration slack = transmission.latest_departure - now;
+  RepairPlan plan;
+  if (is_retransmission || slack < decision_.planning_slack[static_cast<size_t>(traffic_class)]) {
+    plan = policy_.plan_repair({traffic_class, size, slack, transmission.hops_ahead, is_retransmission, allows_parity,
+                                transmission.is_duplicate});
+  }
   packed.needs_tail_probe = packed.needs_tail_probe || plan.needs_tail_probe;
   packed.parity_penalty += plan.parity_penalty * static_cast<double>(size);
   packed.parity_due_time = std::min(packed.parity_due_time, now + plan.parity_delay);
   if (plan.parity_penalty > 0)
     packed.requested_parity_time = std::min(packed.requested_parity_time, now + plan.parity_delay);
-  if (plan.copy_count > 0) {
+  if (plan.copy_count > 0 && !transmission.is_duplicate) {
     plan.copy_count = budget_.charge_copies(traffic_class, size, plan.copy_count);
     queue_.schedule_copies(now, id, plan);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/loss_detector.h"
+#include "link/recovery/loss_detector.h"
 #include "link/send_queue.h"
 
 namespace wovenline {
@@ -32,8 +32,9 @@ struct PackedChunks {
 // Fills one datagram from the send queue, and arranges the repair of each chunk that it takes.
 class ChunkPacker {
  public:
-  ChunkPacker(SendQueue& queue, LossDetector& detector, RepairPolicy& policy, RepairBudget& budget)
-      : queue_(queue), detector_(detector), policy_(policy), budget_(budget) {}
+  ChunkPacker(SendQueue& queue, LossDetector& detector, LinkPolicy& policy, const RepairDecision& decision,
+              RepairBudget& budget)
+      : queue_(queue), detector_(detector), policy_(policy), decision_(decision), budget_(budget) {}
 
   PackedChunks pack_chunks(Instant now, const PackingRules& rules, MutableBytes output);
 
@@ -43,7 +44,8 @@ class ChunkPacker {
 
   SendQueue& queue_;
   LossDetector& detector_;
-  RepairPolicy& policy_;
+  LinkPolicy& policy_;
+  const RepairDecision& decision_;
   RepairBudget& budget_;
 };
 

@@ -22,10 +22,6 @@ enum DatagramFlag : uint8_t {
 };
 inline constexpr uint8_t kAllDatagramFlags = 0x3f;
 
-// The longest that a receiver holds an acknowledgement. It exceeds the 20 ms between audio packets by their usual
-// jitter, so that in a call every acknowledgement rides on media.
-inline constexpr Duration kMaxAckDelay = 30ms;
-
 // Packet numbers from begin up to, not including, end.
 struct NumberRange {
   uint64_t begin;

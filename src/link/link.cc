@@ -10,12 +10,13 @@ namespace wovenline {
 
 class Link::Implementation {
  public:
-  Implementation(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed)
+  Implementation(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
+                 uint64_t seed)
       : kind_(config.kind),
         cipher_(session.receive_key, session.first_number),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
-        sender_(config, session, acks_, now, seed) {}
+        sender_(config, session, std::move(policy), acks_, now, seed) {}
 
   ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
                                  MessageHandler& handler) {
@@ -110,8 +111,9 @@ class Link::Implementation {
   LinkSender sender_;
 };
 
-Link::Link(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed)
-    : implementation_(std::make_unique<Implementation>(config, session, now, seed)) {}
+Link::Link(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
+           uint64_t seed)
+    : implementation_(std::make_unique<Implementation>(config, session, std::move(policy), now, seed)) {}
 
 Link::~Link() = default;
 
@@ -160,25 +162,13 @@ void Link::hand_over_unacknowledged(Instant now, const MessageVisitor& visitor) 
   implementation_->get_sender().get_queue().hand_over_unacknowledged(now, visitor);
 }
 
-Priority Link::get_priority_limit() const { return implementation_->get_sender().get_queue().get_priority_limit(); }
+Priority Link::get_priority_limit() const { return implementation_->get_sender().get_decision().rate.priority_limit; }
 
 LinkStatistics Link::get_statistics() const { return implementation_->get_sender().get_statistics(); }
 
-BottleneckSummary Link::get_bottleneck_summary() const {
-  return implementation_->get_sender().get_controller().get_summary();
-}
+LinkPolicy& Link::get_policy() const { return implementation_->get_sender().get_policy(); }
 
-void Link::set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary) {
-  implementation_->get_sender().set_shared_summary(now, summary);
-}
-
-std::optional<AudioReport> Link::take_audio_report() {
-  return implementation_->get_sender().get_controller().take_audio_report();
-}
-
-void Link::set_audio_allowance(Instant now, const AudioAllowance& allowance) {
-  implementation_->get_sender().get_controller().set_audio_allowance(now, allowance);
-}
+void Link::update_policy(Instant now) { implementation_->get_sender().update_policy(now); }
 
 const NetworkPath& Link::get_path() const { return implementation_->get_sender().get_path(); }
 

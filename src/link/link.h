@@ -6,9 +6,8 @@
 #include <optional>
 
 #include "common/datagram.h"
-#include "link/congestion/audio_report.h"
-#include "link/congestion/bottleneck_summary.h"
 #include "link/link_config.h"
+#include "link/link_policy.h"
 #include "wire/crypto.h"
 #include "wire/datagram_header.h"
 #include "wire/priority.h"
@@ -38,6 +37,8 @@ struct MessageOptions {
   uint8_t hops_ahead = 0;
   // The message may wait up to kDeferralLimit for other traffic to share a datagram with.
   bool deferrable = false;
+  // The message also travels on another route. It is retransmitted, but never copied, and earns no repair credit.
+  bool is_duplicate = false;
 };
 
 using MessageVisitor = std::function<void(Bytes, const MessageOptions&)>;
@@ -54,7 +55,7 @@ class MessageHandler {
 enum class ReceiveResult : uint8_t { kAccepted, kDuplicate, kUnauthentic, kMalformed };
 
 // Describes the sending direction. Rates are in IP bytes.
-struct LinkStatistics {
+struct LinkStatistics : LinkCounters {
   Duration round_trip_time{};
   // Without queueing; it follows a lasting change of the path within about a second.
   Duration min_round_trip_time{};
@@ -67,20 +68,13 @@ struct LinkStatistics {
   DataRate audio_rate;
   std::optional<DataRate> capacity;
   size_t max_datagram_size = 0;
-  uint64_t sent_datagrams = 0;
-  uint64_t sent_bytes = 0;
-  uint64_t lost_datagrams = 0;
-  uint64_t retransmitted_bytes = 0;
-  // Parity and speculative copies.
-  uint64_t redundant_bytes = 0;
-  uint64_t shed_messages = 0;
-  uint64_t expired_messages = 0;
 };
 
 // Delivers each message at most once, in any order, and repairs loss until the message's latest_departure.
 class Link {
  public:
-  Link(const LinkConfig& config, const LinkSession& session, Instant now, uint64_t seed);
+  Link(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
+       uint64_t seed);
   ~Link();
 
   // Queues a copy of header followed by body, together 1 to kMaxMessageSize bytes. Returns false if the message was
@@ -121,12 +115,10 @@ class Link {
   // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
   double get_instant_loss_fraction() const;
   LinkStatistics get_statistics() const;
-  BottleneckSummary get_bottleneck_summary() const;
-  // summary merges those of all trunks between the same two regions, this one included.
-  void set_shared_bottleneck_summary(Instant now, const BottleneckSummary& summary);
-  // See CongestionController.
-  std::optional<AudioReport> take_audio_report();
-  void set_audio_allowance(Instant now, const AudioAllowance& allowance);
+  // The object that the constructor was given.
+  LinkPolicy& get_policy() const;
+  // Asks the policy for a new decision, after its owner has changed an input that cannot wait for the next update.
+  void update_policy(Instant now);
   // Loads into the cache what receive_datagram, or else send_message and poll, will use. It changes nothing.
   void prefetch_state(bool will_receive) const;
   const NetworkPath& get_path() const;

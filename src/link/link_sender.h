@@ -1,13 +1,12 @@
 #pragma once
 
-#include "link/ack_tracker.h"
 #include "link/chunk_packer.h"
 #include "link/datagram_cipher.h"
-#include "link/liveness_monitor.h"
-#include "link/loss_detector.h"
-#include "link/outage_recovery.h"
 #include "link/pacer.h"
 #include "link/parity_encoder.h"
+#include "link/recovery/ack_tracker.h"
+#include "link/recovery/liveness_monitor.h"
+#include "link/recovery/loss_detector.h"
 
 namespace wovenline {
 
@@ -15,7 +14,8 @@ namespace wovenline {
 class LinkSender {
  public:
   // acks belongs to the receiving direction; its acknowledgements ride on this one.
-  LinkSender(const LinkConfig& config, const LinkSession& session, AckTracker& acks, Instant now, uint64_t seed);
+  LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, AckTracker& acks,
+             Instant now, uint64_t seed);
 
   bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
   void process_ack(Instant now, const AckFrame& frame);
@@ -23,12 +23,13 @@ class LinkSender {
   Instant get_next_timeout() const;
 
   void set_path(Instant now, const NetworkPath& path);
-  void set_shared_summary(Instant now, const BottleneckSummary& summary);
+  void update_policy(Instant now);
   const NetworkPath& get_path() const { return path_; }
   LinkStatistics get_statistics() const;
   SendQueue& get_queue() { return queue_; }
   LivenessMonitor& get_liveness() { return liveness_; }
-  CongestionController& get_controller() { return controller_; }
+  LinkPolicy& get_policy() { return *policy_; }
+  const LinkDecision& get_decision() const { return decision_; }
   const LossDetector& get_detector() const { return detector_; }
   void prefetch_storage() const;
   void prefetch_key() const { cipher_.prefetch_key(); }
@@ -54,10 +55,6 @@ class LinkSender {
   size_t get_max_datagram_size() const;
   size_t get_paced_datagram_size() const;
   size_t get_max_audio_symbol_size(const Chunk& first_chunk) const;
-  bool is_splitting_preferred() const;
-  bool is_trunk_behind_bottleneck() const;
-  // An access link whose policer has no room for video. Any extra datagram can cost the audio packet that follows it.
-  bool is_policed_audio_link() const;
   bool can_wait_for_audio(Instant time) const;
   void record_activity(Instant now) {
     if (now - last_activity_time_ >= kMinLocalStall) detect_local_stall(now);
@@ -65,15 +62,10 @@ class LinkSender {
   }
   void detect_local_stall(Instant now);
   void request_flush(Instant now);
-  void apply_feedback(Instant now);
-  bool is_audio_cheap() const;
-  bool prefers_audio_parity() const;
-  void update_repair_conditions(Instant now);
-  bool has_lasting_loss() const;
-  bool detects_outage_losses() const;
-  bool is_outage_possible() const;
-  bool is_outage_likely() const;
-  void update_pacing(Instant now);
+  bool admit_media(Instant now, size_t size, const MessageOptions& options);
+  LinkSummary make_summary(Instant now) const;
+  bool apply_feedback(Instant now);
+  bool is_window_full(Instant now) const;
   void update_rates(Instant now);
   void run_probe_timers(Instant now);
   Instant get_ack_time() const;
@@ -97,23 +89,22 @@ class LinkSender {
   void commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink);
 
   AckTracker& acks_;
-  LinkTuning tuning_;
-  Duration batch_delay_;
-  bool is_trunk_;
-  // Some trunk between the same regions has a bottleneck.
-  bool shares_bottleneck_ = false;
+  std::unique_ptr<LinkPolicy> policy_;
+  LinkDecision decision_;
+  LinkKind kind_;
+  ParityMode parity_mode_;
+  Instant last_eliciting_time_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
   ConnectionId remote_id_;
   NetworkPath path_;
   DatagramCipher cipher_;
-  LinkStatistics statistics_;
+  LinkCounters counters_;
+  DataRate send_rate_;
+  DataRate audio_rate_;
   RepairBudget budget_;
-  RepairPolicy policy_;
   SendQueue queue_;
   LossDetector detector_;
   LivenessMonitor liveness_;
-  CongestionController controller_;
-  OutageRecovery recovery_;
   Pacer pacer_;
   // Runs at the pacing rate, which audio may exceed. Other traffic waits for both pacers.
   Pacer budget_pacer_;
@@ -140,7 +131,7 @@ class LinkSender {
 
   Instant rate_interval_start_;
   uint64_t rate_interval_start_bytes_ = 0;
-  uint64_t rate_interval_audio_bytes_ = 0;
+  uint64_t rate_interval_start_audio_bytes_ = 0;
 };
 
 }  // namespace wovenline

@@ -12,17 +12,8 @@ constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
 constexpr size_t kUsualAckSize = 32;
 // A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
 constexpr size_t kMaxAlignmentPadding = 40;
-// From this rate on, datagrams of unequal sizes would cost a quarter of a core in kernel messages.
-constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
 // On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
 constexpr Duration kMaxPaddingDuration = 10ms;
-// So would one of media, and a short queue would drop it. The minimum keeps the headers under an eighth.
-constexpr Duration kMaxPacedDuration = 15ms;
-constexpr size_t kMinPacedSize = 500;
-// A datagram that exceeds a policer's bucket is dropped whenever another link has just sent, and blocks the others in
-// turn. The minimum holds one audio packet.
-constexpr Duration kMaxPolicedDuration = 4ms;
-constexpr size_t kMinPolicedSize = 280;
 // Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
 constexpr size_t kMinAudioSymbolSize = 200;
 constexpr Duration kAudioSymbolDuration = 500us;
@@ -35,41 +26,33 @@ size_t LinkSender::get_max_datagram_size() const {
 }
 
 size_t LinkSender::get_paced_datagram_size() const {
-  if (!pacer_.is_active()) return get_max_datagram_size();
-  const bool is_policed = controller_.is_policed();
-  const auto size =
-      static_cast<size_t>(pacer_.get_rate().get_bytes_in(is_policed ? kMaxPolicedDuration : kMaxPacedDuration));
-  return std::min(get_max_datagram_size(), std::max(size, is_policed ? kMinPolicedSize : kMinPacedSize));
+  return std::min(get_max_datagram_size(), decision_.rate.max_datagram_size);
 }
 
 size_t LinkSender::get_max_audio_symbol_size(const Chunk& first_chunk) const {
-  return std::max(kMinAudioSymbolSize + static_cast<size_t>(statistics_.audio_rate.get_bytes_in(kAudioSymbolDuration)),
+  return std::max(kMinAudioSymbolSize + static_cast<size_t>(audio_rate_.get_bytes_in(kAudioSymbolDuration)),
                   first_chunk.data.size() + kMaxChunkHeaderSize);
-}
-
-bool LinkSender::is_splitting_preferred() const {
-  return policy_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
-         statistics_.send_rate > kMinForcedSplittingRate || policy_.is_parity_dominant(statistics_.send_rate);
 }
 
 void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
   const size_t max_size = get_paced_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
   append_ack(now, datagram);
-  const std::optional<Transmission> first_audio = audio_parity_ && policy_.uses_audio_parity()
+  const std::optional<Transmission> first_audio = audio_parity_ && decision_.repair.audio_parity.is_enabled
                                                       ? queue_.peek_transmission(now, queues & kControlAndAudioQueues)
                                                       : std::nullopt;
   const bool is_audio_symbol = first_audio.has_value();
   ParityEncoder* encoder = is_audio_symbol ? audio_parity_.get() : parity_.get();
   const PackingRules rules{
       .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
-      .splits_messages = !is_audio_symbol && is_splitting_preferred(),
+      .splits_messages = !is_audio_symbol && decision_.repair.splits_messages,
       .allows_parity = encoder != nullptr,
       .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
   size_t space_size = datagram.writer.get_remaining_size() - (encoder != nullptr ? kParityReserve : 0);
   if (first_audio) space_size = std::min(space_size, get_max_audio_symbol_size(first_audio->chunk));
   const MutableBytes space = datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(), space_size);
-  const PackedChunks packed = ChunkPacker(queue_, detector_, policy_, budget_).pack_chunks(now, rules, space);
+  const PackedChunks packed =
+      ChunkPacker(queue_, detector_, *policy_, decision_.repair, budget_).pack_chunks(now, rules, space);
   const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
 
   const bool is_protected = packed.parity_penalty > 0;
@@ -80,22 +63,21 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
     const Instant due_time = is_audio_symbol ? packed.requested_parity_time : packed.parity_due_time;
     datagram.writer.write<uint16_t>(
         encoder->add_symbol(now, detector_.get_next_number(), chunks, packed.parity_penalty, due_time));
-    encoder->schedule_parity(now, policy_.get_conditions());
+    encoder->schedule_parity(now, is_audio_symbol ? decision_.repair.audio_parity : decision_.repair.video_parity);
   }
 
-  if (packed.needs_tail_probe &&
-      detector_.get_loss().get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction)
-    tail_probe_count_ = kTailProbeDelays.size();
+  if (packed.needs_tail_probe && decision_.acks.sends_tail_probes) tail_probe_count_ = kTailProbeDelays.size();
   if (tail_probe_count_ > 0) {
-    tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + batch_delay_;
+    tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + decision_.rate.batch_delay;
   }
-  statistics_.retransmitted_bytes += packed.retransmitted_size;
-  statistics_.redundant_bytes += packed.copied_size;
-  rate_interval_audio_bytes_ += packed.audio_size;
+  counters_.retransmitted_bytes += packed.retransmitted_size;
+  counters_.redundant_bytes += packed.copied_size;
+  counters_.audio_bytes += packed.audio_size;
   datagram.repair_size = packed.retransmitted_size + packed.copied_size;
   datagram.flags |= kAckEliciting;
   // This shortens the timeout by the peer's acknowledgement delay.
-  if (packed.audio_size > packed.copied_size && is_outage_likely()) datagram.flags |= kAckImmediately;
+  if (packed.audio_size > packed.copied_size && decision_.acks.requests_immediate_audio_ack)
+    datagram.flags |= kAckImmediately;
   commit_datagram(now, datagram, sink);
 }
 
@@ -106,12 +88,12 @@ void LinkSender::send_parity(Instant now, ParityEncoder& encoder, DatagramSink& 
   if (datagram.repair_size > datagram.writer.get_remaining_size()) return encoder.discard_parity();
   encoder.write_parity(datagram.writer);
   const bool is_audio = &encoder == audio_parity_.get();
-  if (is_audio) rate_interval_audio_bytes_ += datagram.repair_size;
+  if (is_audio) counters_.audio_bytes += datagram.repair_size;
   // The sender holds retransmissions until it hears what the last parity achieved.
-  const bool ends_block = !is_audio && !encoder.has_parity() && tuning_.parity_mode == ParityMode::kBlock &&
-                          !policy_.get_conditions().needs_interleaving();
+  const bool ends_block = !is_audio && !encoder.has_parity() && parity_mode_ == ParityMode::kBlock &&
+                          decision_.repair.video_parity.burst_duration == 0us;
   datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
-  statistics_.redundant_bytes += datagram.repair_size;
+  counters_.redundant_bytes += datagram.repair_size;
   commit_datagram(now, datagram, sink);
 }
 
@@ -179,20 +161,21 @@ void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSi
        .ip_size = static_cast<uint16_t>(ip_size),
        .flags = datagram.flags,
        .is_mtu_probe = datagram.is_mtu_probe});
-  ++statistics_.sent_datagrams;
-  statistics_.sent_bytes += ip_size;
+  ++counters_.sent_datagrams;
+  counters_.sent_bytes += ip_size;
   pacer_.record_sent_bytes(ip_size);
   budget_pacer_.record_sent_bytes(ip_size);
   probe_pacer_.record_sent_bytes(ip_size);
   if ((datagram.flags & kAckEliciting) != 0) {
-    controller_.record_sent_datagram(now, ip_size, datagram.repair_size, datagram.padding_size);
+    counters_.eliciting_bytes += ip_size;
+    counters_.padding_bytes += datagram.padding_size;
+    last_eliciting_time_ = now;
     liveness_.record_eliciting_send(now);
     liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
   }
 }
 
 void LinkSender::prefetch_storage() const {
-  controller_.prefetch_state();
   queue_.prefetch_storage();
   detector_.prefetch_storage();
 }

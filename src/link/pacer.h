@@ -11,11 +11,8 @@ class Pacer {
  public:
   bool is_active() const { return rate_ > DataRate(); }
 
-  // A zero rate deactivates the pacer. is_policed: a burst and the datagram that ends it must fit a policer's bucket.
-  void set_rate(Instant now, DataRate rate, bool is_policed = false) {
-    const double max_balance =
-        is_policed ? std::clamp(rate.get_bytes_in(kPolicerBucket) - kMaxPacketSize, 0.0, rate.get_bytes_in(kMaxBurst))
-                   : rate.get_bytes_in(kMaxBurst);
+  // A zero rate deactivates the pacer. The balance grows up to max_balance bytes.
+  void set_rate(Instant now, DataRate rate, double max_balance) {
     const double refilled = balance_ + rate_.get_bytes_in(std::max(now - update_time_, Duration::zero()));
     balance_ = is_active() ? std::min(refilled, max_balance) : 0;
     rate_ = rate;
@@ -34,12 +31,6 @@ class Pacer {
   DataRate get_rate() const { return rate_; }
 
  private:
-  // Absorbs a wake-up that is 2 ms late.
-  static constexpr Duration kMaxBurst = 3ms;
-  // Of a strict policer. It passes a larger datagram only after a pause.
-  static constexpr Duration kPolicerBucket = 5ms;
-  static constexpr double kMaxPacketSize = 1500;
-
   DataRate rate_;
   double balance_ = 0;
   Instant update_time_;

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "link/parity_code.h"
-#include "link/redundancy_table.h"
+#include "link/repair/redundancy_table.h"
 
 namespace wovenline {
 namespace {
@@ -50,13 +50,12 @@ Instant ParityEncoder::get_due_time() const {
   return std::min(get_closing_time(), jobs_.contains(index) ? jobs_[index].release_time : kNever);
 }
 
-void ParityEncoder::schedule_parity(Instant now, const RepairConditions& conditions) {
+void ParityEncoder::schedule_parity(Instant now, const ParityDecision& decision) {
   if (source_count_ > 0) {
-    mode_ == ParityMode::kBlock ? schedule_blocks(now, conditions)
-                                : schedule_sliding_window(now, conditions.loss_fraction);
+    mode_ == ParityMode::kBlock ? schedule_blocks(now, decision) : schedule_sliding_window(now, decision.loss_fraction);
   }
   if (source_count_ == 0) {
-    is_interleaved_ = mode_ == ParityMode::kBlock && is_video(traffic_class_) && conditions.needs_interleaving();
+    is_interleaved_ = mode_ == ParityMode::kBlock && is_video(traffic_class_) && decision.burst_duration > 0us;
     if (!is_interleaved_) depth_ = 1;
   }
   while (released_job_count_ < jobs_.size() &&
@@ -67,14 +66,13 @@ void ParityEncoder::schedule_parity(Instant now, const RepairConditions& conditi
   free_symbols();
 }
 
-void ParityEncoder::schedule_blocks(Instant now, const RepairConditions& conditions) {
+void ParityEncoder::schedule_blocks(Instant now, const ParityDecision& decision) {
   const Instant closing_time = get_closing_time();
   if (now < closing_time && source_count_ < depth_ * kMaxParitySpan) return;
   const auto source_count = static_cast<double>(source_count_);
   if (!is_interleaved_) {
     const bool is_audio = traffic_class_ == TrafficClass::kAudio;
-    const double loss_fraction = is_audio ? conditions.audio_parity_loss_fraction : conditions.loss_fraction;
-    add_jobs(now, choose_parity_count(source_count_, loss_fraction, penalty_sum_ / source_count),
+    add_jobs(now, choose_parity_count(source_count_, decision.loss_fraction, penalty_sum_ / source_count),
              is_audio ? kAudioParitySpread : 0us);
     return close_window();
   }
@@ -83,9 +81,9 @@ void ParityEncoder::schedule_blocks(Instant now, const RepairConditions& conditi
   const Duration source_time = std::max<Duration>(now - opening_time_, 1ms);
   const size_t block_size = (source_count_ + depth_ - 1) / depth_;
   const size_t independent_count =
-      std::clamp<size_t>(source_time / std::max<Duration>(2 * conditions.burst_duration, 1ms), 1, block_size);
+      std::clamp<size_t>(source_time / std::max<Duration>(2 * decision.burst_duration, 1ms), 1, block_size);
   const size_t parity_count =
-      choose_parity_count(independent_count, conditions.loss_fraction, penalty_sum_ / source_count);
+      choose_parity_count(independent_count, decision.loss_fraction, penalty_sum_ / source_count);
   add_jobs(now, source_count_ * parity_count / independent_count, std::clamp(due_time_ - now, 0us, source_time));
 
   const double planned_share = to_seconds(closing_time - opening_time_) / to_seconds(source_time);

@@ -2,9 +2,9 @@
 
 #include "link/frames.h"
 #include "link/link_config.h"
+#include "link/link_policy.h"
 #include "link/pooled_buffer.h"
 #include "link/repair_budget.h"
-#include "link/repair_policy.h"
 #include "link/ring_buffer.h"
 
 namespace wovenline {
@@ -24,7 +24,7 @@ class ParityEncoder {
   // penalty is the cost of losing the datagram, whose parity is due by due_time. Returns its symbol number.
   uint64_t add_symbol(Instant now, uint64_t packet_number, Bytes chunks, double penalty, Instant due_time);
   // Sizes and releases the parity that is due, and frees the symbols that no parity will cover.
-  void schedule_parity(Instant now, const RepairConditions& conditions);
+  void schedule_parity(Instant now, const ParityDecision& decision);
   // When schedule_parity must run next.
   Instant get_due_time() const;
 
@@ -60,7 +60,7 @@ class ParityEncoder {
   };
 
   Instant get_closing_time() const;
-  void schedule_blocks(Instant now, const RepairConditions& conditions);
+  void schedule_blocks(Instant now, const ParityDecision& decision);
   void schedule_sliding_window(Instant now, double loss_fraction);
   void open_window(Instant now);
   void advance_window();

@@ -6,9 +6,6 @@
 namespace wovenline {
 namespace {
 
-// Repair bytes allowed per original byte. Audio may need six copies. Video needs 0.43 at 30% loss before any
-// redundancy, and never more than doubles.
-constexpr std::array<double, 2> kRepairRatios{8, 1};
 // Lets a link that has sent little repair a few datagrams, per second.
 constexpr double kBaseBudgetBytes = 12'000;
 // The share of the budget that redundancy leaves to retransmission, and what each further copy or layer adds to it.
@@ -17,11 +14,6 @@ constexpr double kReserveStep = 0.06;
 constexpr Duration kBudgetMemory = 1s;
 
 }  // namespace
-
-void RepairBudget::record_original(TrafficClass traffic_class, size_t size) {
-  const size_t index = is_video(traffic_class) ? 1 : 0;
-  accounts_[index].earned += kRepairRatios[index] * static_cast<double>(size);
-}
 
 bool RepairBudget::charge_parity(TrafficClass traffic_class, size_t size) {
   return charge_bytes(traffic_class, size, kRetransmissionReserve);

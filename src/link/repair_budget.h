@@ -8,7 +8,9 @@ namespace wovenline {
 // Bounds repair in proportion to the original traffic, so that loss cannot multiply a link's rate.
 class RepairBudget {
  public:
-  void record_original(TrafficClass traffic_class, size_t size);
+  void add_credit(TrafficClass traffic_class, double size) {
+    accounts_[is_video(traffic_class) ? 1 : 0].earned += size;
+  }
   // These return false, and charge nothing, if the budget is exhausted.
   bool charge_retransmission(TrafficClass traffic_class, size_t size) { return charge_bytes(traffic_class, size, 0); }
   bool charge_parity(TrafficClass traffic_class, size_t size);

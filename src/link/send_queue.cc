@@ -15,8 +15,9 @@ constexpr size_t kMinMessageCost = 128;
 
 }  // namespace
 
-SendQueue::SendQueue(LinkKind kind, uint64_t first_message_number, LinkStatistics& statistics)
-    : statistics_(statistics),
+SendQueue::SendQueue(LinkKind kind, uint64_t first_message_number, const LinkDecision& decision, LinkCounters& counters)
+    : decision_(decision),
+      counters_(counters),
       max_stored_bytes_(kind == LinkKind::kTrunk ? kMaxTrunkStoredBytes : kMaxAccessStoredBytes),
       next_message_number_(first_message_number) {}
 
@@ -35,7 +36,8 @@ bool SendQueue::add_message(Bytes header, Bytes body, const MessageOptions& opti
                                               .unacknowledged_size = static_cast<uint16_t>(size),
                                               .priority = options.priority.value_or(0),
                                               .traffic_class = traffic_class,
-                                              .hops_ahead = options.hops_ahead});
+                                              .hops_ahead = options.hops_ahead,
+                                              .is_duplicate = options.is_duplicate});
   const FragmentId id =
       fragments_.push_back({.message_index = index, .size = static_cast<uint16_t>(size), .pending_count = 1});
   enqueue_fragment(id, messages_[index], TransmissionKind::kOriginal);
@@ -60,12 +62,20 @@ void SendQueue::enqueue_fragment(FragmentId id, const Message& message, Transmis
   if (kind == TransmissionKind::kCopy) fragments_[id].has_queued_copy = true;
   if (kind == TransmissionKind::kCopy && !is_repeat) ++fragments_[id].waiting_count;
   queued_bytes_ += fragments_[id].size;
+  queue_bytes_[queue_index] += fragments_[id].size;
   occupied_queues_ |= 1 << queue_index;
+  while (is_audio_copy && queues_[queue_index].size() > 1 &&
+         queue_bytes_[queue_index] > decision_.repair.max_copy_backlog_bytes) {
+    if (const FragmentId oldest = queues_[queue_index].front().id; fragments_.contains(oldest))
+      fragments_[oldest].has_queued_copy = false;
+    pop_entry(queue_index);
+  }
 }
 
 void SendQueue::pop_entry(size_t queue_index) {
   RingBuffer<QueueEntry>& queue = queues_[queue_index];
   queued_bytes_ -= queue.front().size;
+  queue_bytes_[queue_index] -= queue.front().size;
   queue.pop_front();
   if (queue.empty()) occupied_queues_ &= ~(1 << queue_index);
 }
@@ -75,9 +85,16 @@ void SendQueue::release_message(Message& message) {
   message.bytes.reset();
 }
 
-void SendQueue::discard_duplicate_audio() {
+size_t SendQueue::get_queued_bytes(QueueMask queues) const {
+  size_t size = 0;
+  for (queues &= occupied_queues_; queues != 0; queues &= queues - 1) size += queue_bytes_[std::countr_zero(queues)];
+  return size;
+}
+
+void SendQueue::discard_duplicates() {
   for (uint64_t index = messages_.get_begin_index(); index < messages_.get_end_index(); ++index) {
-    if (is_duplicate_audio(messages_[index].priority)) release_message(messages_[index]);
+    if (messages_[index].is_duplicate || is_duplicate_audio(messages_[index].priority))
+      release_message(messages_[index]);
   }
   // The congestion controller would take their queue entries for a backlog, and raise the rate to drain it.
   for (size_t queue_index = 0; queue_index < kQueueCount; ++queue_index) {
@@ -85,19 +102,18 @@ void SendQueue::discard_duplicate_audio() {
       if (const QueueEntry entry = queues_[queue_index].front(); find_message(entry.id) != nullptr) {
         queues_[queue_index].push_back(entry);
         queued_bytes_ += entry.size;
+        queue_bytes_[queue_index] += entry.size;
       }
       pop_entry(queue_index);
     }
   }
 }
 
-// While audio is shed, what remains fits the link, so a backlog is served oldest first and nothing expires in it.
 size_t SendQueue::choose_queue(QueueMask queues) const {
   const size_t index = std::countr_zero(queues);
-  const bool is_established_audio = index == kTransmissionKindCount;
-  const bool prefers_retransmission = sends_oldest_first_
-                                          ? is_established_audio || index == 2 * kTransmissionKindCount
-                                          : is_established_audio && priority_limit_ < kOriginalAudioLimit;
+  const bool prefers_retransmission =
+      (index == kTransmissionKindCount && decision_.rate.repairs_established_audio_first) ||
+      (index == 2 * kTransmissionKindCount && decision_.rate.repairs_new_audio_first);
   return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
 }
 
@@ -108,9 +124,9 @@ std::optional<Transmission> SendQueue::peek_transmission(Instant now, QueueMask 
     const auto kind = static_cast<TransmissionKind>(queue_index % kTransmissionKindCount);
     Message* message = find_message(id);
     if (message == nullptr || message->latest_departure < now) {
-      statistics_.expired_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
-    } else if (message->traffic_class != TrafficClass::kControl && message->priority >= priority_limit_) {
-      statistics_.shed_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
+      counters_.expired_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
+    } else if (message->traffic_class != TrafficClass::kControl && message->priority >= decision_.rate.priority_limit) {
+      counters_.shed_messages += kind == TransmissionKind::kOriginal ? 1 : 0;
       release_message(*message);
     } else {
       const Fragment& fragment = fragments_[id];
@@ -122,7 +138,8 @@ std::optional<Transmission> SendQueue::peek_transmission(Instant now, QueueMask 
                           kind,
                           message->hops_ahead,
                           message->latest_departure,
-                          chunk};
+                          chunk,
+                          message->is_duplicate};
     }
     pop_entry(queue_index);
   }
@@ -151,6 +168,7 @@ SentFragment SendQueue::take_transmission(const Transmission& transmission, size
   fragment.size -= size;
   entry.size -= size;
   queued_bytes_ -= size;
+  queue_bytes_[queue_index] -= size;
   return {fragments_.push_back(head), false};
 }
 
@@ -202,7 +220,7 @@ void SendQueue::record_lost_fragment(Instant now, FragmentId id, bool retransmit
 
 void SendQueue::repeat_urgent_fragment(FragmentId id, bool is_outage, RepairBudget& budget) {
   const Message* message = find_message(id);
-  if (message == nullptr || is_video(message->traffic_class)) return;
+  if (message == nullptr || is_video(message->traffic_class) || message->is_duplicate) return;
   Fragment& fragment = fragments_[id];
   const bool is_due = is_outage && message->traffic_class == TrafficClass::kAudio
                           ? !fragment.has_queued_copy
@@ -220,7 +238,10 @@ void SendQueue::visit_unacknowledged(Instant now, const MessageVisitor& visitor)
     if (message.bytes.empty() || message.traffic_class == TrafficClass::kControl || message.latest_departure < now) {
       continue;
     }
-    visitor(message.bytes.get_bytes(), {message.priority, message.latest_departure, message.hops_ahead});
+    visitor(message.bytes.get_bytes(), {.priority = message.priority,
+                                        .latest_departure = message.latest_departure,
+                                        .hops_ahead = message.hops_ahead,
+                                        .is_duplicate = message.is_duplicate});
   }
 }
 

@@ -6,7 +6,6 @@
 #include "link/link.h"
 #include "link/pooled_buffer.h"
 #include "link/repair_budget.h"
-#include "link/repair_policy.h"
 #include "link/ring_buffer.h"
 
 namespace wovenline {
@@ -35,6 +34,8 @@ inline constexpr QueueMask kAllQueues = (1 << kQueueCount) - 1;
 inline constexpr QueueMask kControlAndAudioQueues = (1 << 3 * kTransmissionKindCount) - 1;
 // Those without the copies of audio.
 inline constexpr QueueMask kEssentialQueues = kControlAndAudioQueues >> 1;
+inline constexpr QueueMask kControlQueues = (1 << kTransmissionKindCount) - 1;
+inline constexpr QueueMask kAudioRepairQueues = 0b110'110 << kTransmissionKindCount;
 
 constexpr bool is_duplicate_audio(Priority priority) {
   return priority >= kOriginalAudioLimit && priority < kAllAudioLimit;
@@ -48,23 +49,18 @@ struct Transmission {
   uint8_t hops_ahead;
   Instant latest_departure;
   Chunk chunk;
+  bool is_duplicate;
 };
 
 // Stores messages until they are acknowledged or expire, and orders their transmissions by strict priority.
 class SendQueue {
  public:
-  SendQueue(LinkKind kind, uint64_t first_message_number, LinkStatistics& statistics);
+  SendQueue(LinkKind kind, uint64_t first_message_number, const LinkDecision& decision, LinkCounters& counters);
 
   // Returns false if the store is full.
   bool add_message(Bytes header, Bytes body, const MessageOptions& options);
 
-  // Media at or above the limit is dropped when it reaches the head of its queue.
-  void set_priority_limit(Priority limit) { priority_limit_ = limit; }
-  Priority get_priority_limit() const { return priority_limit_; }
-  // Whether retransmissions of audio precede its originals.
-  void set_sends_oldest_first(bool value) { sends_oldest_first_ = value; }
-  // Releases the stored messages that duplicate audio of another path.
-  void discard_duplicate_audio();
+  void discard_duplicates();
 
   // The first transmission in queues that is still useful. It stays valid until the next non-const call.
   std::optional<Transmission> peek_transmission(Instant now, QueueMask queues);
@@ -91,6 +87,7 @@ class SendQueue {
 
   QueueMask get_occupied_queues() const { return occupied_queues_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
+  size_t get_queued_bytes(QueueMask queues) const;
   void release_idle_storage();
   void prefetch_storage() const;
 
@@ -106,6 +103,7 @@ class SendQueue {
     TrafficClass traffic_class = TrafficClass::kControl;
     uint8_t hops_ahead = 0;
     bool has_number = false;
+    bool is_duplicate = false;
   };
   struct Fragment {
     uint64_t message_index = 0;
@@ -138,7 +136,8 @@ class SendQueue {
   void pop_entry(size_t queue_index);
   void release_message(Message& message);
 
-  LinkStatistics& statistics_;
+  const LinkDecision& decision_;
+  LinkCounters& counters_;
   RingBuffer<Message> messages_;
   RingBuffer<Fragment> fragments_;
   // The messages below this index were handed over to another link.
@@ -147,8 +146,7 @@ class SendQueue {
   size_t max_stored_bytes_;
   size_t queued_bytes_ = 0;
   uint32_t next_message_number_;
-  Priority priority_limit_ = kNoPriorityLimit;
-  bool sends_oldest_first_ = false;
+  std::array<uint32_t, kQueueCount> queue_bytes_{};
   QueueMask occupied_queues_ = 0;
   // A heap with the earliest due copy first.
   std::vector<ScheduledCopy> copies_;

@@ -1,5 +1,6 @@
 #include "relay/caller_session.h"
 
+#include "link/rate/link_policies.h"
 #include "relay/worker.h"
 
 namespace wovenline {
@@ -23,12 +24,16 @@ constexpr double kMaxEchoesPerSecond = 50;
 constexpr DataRate kMaxBypassRate = DataRate::from_kbit_s(300);
 constexpr DataRate kMaxOverloadedBypassRate = DataRate::from_kbit_s(500);
 
+LinkConfig make_link_config(const Worker& worker) {
+  return {LinkKind::kAccess, kIdleProbeInterval, worker.shared.config.link_tuning};
+}
+
 }  // namespace
 
 CallerSession::CallerSession(Worker& worker, const Grant& grant, KeyId grant_key_id, const SessionKeys& keys,
                              const NetworkPath& path, Duration round_trip_time)
-    : Connection(worker, {LinkKind::kAccess, kIdleProbeInterval, worker.shared.config.link_tuning}, keys, path,
-                 round_trip_time),
+    : Connection(worker, make_link_config(worker),
+                 make_link_policy(make_link_config(worker), worker.now, worker.random()), keys, path, round_trip_time),
       grant_(grant),
       grant_key_id_(grant_key_id),
       rank_(grant.call_id, worker.now),

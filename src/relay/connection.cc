@@ -4,11 +4,11 @@
 
 namespace wovenline {
 
-Connection::Connection(Worker& worker, const LinkConfig& config, const SessionKeys& keys, const NetworkPath& path,
-                       Duration round_trip_time)
+Connection::Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy,
+                       const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
     : worker_(worker),
-      link_(config, {keys.remote_id, keys.send_key, keys.receive_key, path, round_trip_time}, worker.now,
-            worker.random()),
+      link_(config, {keys.remote_id, keys.send_key, keys.receive_key, path, round_trip_time}, std::move(policy),
+            worker.now, worker.random()),
       id_(keys.local_id),
       maintenance_time_(worker.now) {}
 

@@ -12,8 +12,8 @@ struct Worker;
 // A link that a worker owns: to a caller, or one lane of a trunk. ConnectionTable runs it.
 class Connection : private MessageHandler {
  public:
-  Connection(Worker& worker, const LinkConfig& config, const SessionKeys& keys, const NetworkPath& path,
-             Duration round_trip_time);
+  Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy, const SessionKeys& keys,
+             const NetworkPath& path, Duration round_trip_time);
 
   // Both return false if the link shed the message.
   bool send_packet(const Packet& packet, const MessageOptions& options);

@@ -14,12 +14,18 @@ constexpr Duration kIdleProbeInterval = 2s;
 constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
 
+LinkConfig make_link_config(const Worker& worker) {
+  return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
+}
+
 }  // namespace
 
 TrunkConnection::TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys,
                                  const NetworkPath& path, Duration round_trip_time)
-    : Connection(worker, {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning}, keys, path,
+    : Connection(worker, make_link_config(worker),
+                 std::make_unique<DefaultLinkPolicy>(make_link_config(worker), worker.now, worker.random()), keys, path,
                  round_trip_time),
+      policy_(static_cast<DefaultLinkPolicy&>(link_.get_policy())),
       session_(session),
       open_time_(worker.now) {}
 
@@ -33,11 +39,11 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
 
 void TrunkConnection::set_shared_summary(const BottleneckSummary& summary) {
   region_pair_rate_ = DataRate::from_kbit_s(summary.capacity_kbit_s);
-  link_.set_shared_bottleneck_summary(worker_.now, summary);
+  policy_.set_shared_summary(worker_.now, summary);
 }
 
 void TrunkConnection::set_audio_allowance(const AudioAllowance& allowance) {
-  link_.set_audio_allowance(worker_.now, allowance);
+  policy_.get_controller().set_audio_allowance(worker_.now, allowance);
 }
 
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
@@ -104,14 +110,14 @@ Instant TrunkConnection::run_maintenance() {
 
 // A dead hop's estimates describe no bottleneck.
 void TrunkConnection::report_bottleneck() {
-  const BottleneckSummary summary = link_.is_suspect() ? BottleneckSummary{} : link_.get_bottleneck_summary();
+  const BottleneckSummary summary = link_.is_suspect() ? BottleneckSummary{} : policy_.get_controller().get_summary();
   if (std::exchange(reported_summary_, summary) == summary) return;
   worker_.post_to_coordinator(
       [key = session_.key, summary](Coordinator& coordinator) { coordinator.update_bottleneck(key, summary); });
 }
 
 void TrunkConnection::report_audio() {
-  std::optional<AudioReport> report = link_.take_audio_report();
+  std::optional<AudioReport> report = policy_.get_controller().take_audio_report();
   if (!report || link_.is_suspect()) return;
   // Callers that took the first losses for a failure would send copies across the same link.
   const bool lacks_audio = AudioSample(*report, kAudioReportInterval).has_deficit();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/rate/default_link_policy.h"
 #include "relay/connection.h"
 #include "relay/overload_detector.h"
 
@@ -53,6 +54,7 @@ class TrunkConnection final : public Connection {
   void report_bottleneck();
   void report_audio();
 
+  DefaultLinkPolicy& policy_;
   const LaneSession session_;
   const Instant open_time_;
   Instant suspect_since_ = kNever;

@@ -7,7 +7,7 @@
 #include "link/parity_code.h"
 #include "link/parity_decoder.h"
 #include "link/parity_encoder.h"
-#include "link/redundancy_table.h"
+#include "link/repair/redundancy_table.h"
 #include "link/sequence_window.h"
 
 namespace wovenline {
@@ -56,7 +56,7 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
   std::map<uint64_t, ByteVector> missing;
   std::vector<ByteVector> sources;
   std::multimap<uint64_t, std::function<void()>> deliveries;
-  const RepairConditions conditions{.loss_fraction = 0.15, .burst_duration = GetParam().second};
+  const ParityDecision decision{.loss_fraction = 0.15, .burst_duration = GetParam().second};
   size_t lost_count = 0;
   for (uint64_t step = 0; step < 3000; ++step) {
     const Instant now = Instant() + static_cast<int64_t>(step) * 1ms;
@@ -66,13 +66,13 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
       return is_delivered;
     };
     const ByteVector& source = sources.emplace_back(draw_bytes(random, 1 + random.draw_below(1400)));
-    budget.record_original(TrafficClass::kVideo0, 1400);
+    budget.add_credit(TrafficClass::kVideo0, 1400);
     const uint64_t symbol_number = encoder.add_symbol(now, step, source, 1000, now + 150ms);
     if (!transmit([&, now, step, symbol_number] { decoder.add_source(now, symbol_number, step, sources[step]); })) {
       missing[step] = source;
       ++lost_count;
     }
-    for (encoder.schedule_parity(now, conditions); encoder.has_parity();) {
+    for (encoder.schedule_parity(now, decision); encoder.has_parity();) {
       ByteVector frame(encoder.get_parity_size());
       ByteWriter writer(frame);
       encoder.write_parity(writer);
@@ -95,8 +95,8 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
   }
   EXPECT_GT(lost_count, 400);
   // The decoder learns the depth from the first interleaved blocks, and the last blocks are incomplete.
-  const uint64_t first_checked_number = conditions.needs_interleaving() ? 200 : 0;
-  const uint64_t end_checked_number = conditions.needs_interleaving() ? 2800 : 2900;
+  const uint64_t first_checked_number = decision.burst_duration > 0us ? 200 : 0;
+  const uint64_t end_checked_number = decision.burst_duration > 0us ? 2800 : 2900;
   EXPECT_EQ(std::distance(missing.lower_bound(first_checked_number), missing.lower_bound(end_checked_number)), 0);
 }
 

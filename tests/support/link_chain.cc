@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "lab/scenario/scenario_parser.h"
+#include "link/rate/link_policies.h"
 
 namespace wovenline {
 namespace {
@@ -51,8 +52,9 @@ class LinkChain::LinkEnd final : public DatagramSink, public MessageHandler {
     SeededEntropy(end_index ^ 1).fill_bytes(session.receive_key);
     // The forward sender plays the side that dialled, which the handshake gives a round trip time.
     if (direction == LinkDirection::kForward) session.round_trip_time = 2 * get_delay();
-    link.emplace(LinkConfig{.kind = chain.config_.hops[hop].kind, .tuning = chain.config_.tuning}, session, get_time(),
-                 combine_hashes(chain.config_.seed, end_index));
+    const LinkConfig config{.kind = chain.config_.hops[hop].kind, .tuning = chain.config_.tuning};
+    const uint64_t seed = combine_hashes(chain.config_.seed, end_index);
+    link.emplace(config, session, make_link_policy(config, get_time(), seed), get_time(), seed);
   }
 
   Instant get_time() const { return Instant(chain_.now_ + clock_offset); }

@@ -3,7 +3,6 @@
 
 #include <cmath>
 
-#include "common/prefetch.h"
 #include "link/congestion/controller_implementation.h"
 
 namespace wovenline {
@@ -162,10 +161,10 @@ CongestionController::CongestionController(const LinkConfig& config, Instant now
     : implementation_(std::make_unique<Implementation>(config, now, seed)) {}
 CongestionController::~CongestionController() = default;
 
-void CongestionController::record_offered_message(Instant /*now*/, Priority priority, size_t size) {
+void CongestionController::record_offered_bytes(Priority priority, size_t size) {
   implementation_->record_offered_message(priority, size);
 }
-void CongestionController::record_sent_datagram(Instant now, size_t size, size_t /*repair_size*/, size_t padding_size) {
+void CongestionController::record_sent_bytes(Instant now, size_t size, size_t padding_size) {
   implementation_->record_sent_datagram(now, size, padding_size);
 }
 void CongestionController::record_feedback(Instant now, const LinkFeedback& feedback) {
@@ -190,7 +189,6 @@ void CongestionController::set_audio_allowance(Instant now, const AudioAllowance
   implementation_->set_audio_allowance(now, allowance);
 }
 Duration CongestionController::get_min_batch_delay() const { return implementation_->get_min_batch_delay(); }
-void CongestionController::prefetch_state() const { prefetch_object(*implementation_); }
 bool CongestionController::is_stalled() const { return implementation_->is_stalled(); }
 bool CongestionController::is_policed() const { return implementation_->is_policed(); }
 DataRate CongestionController::get_probe_rate() const { return implementation_->get_probe_rate(); }

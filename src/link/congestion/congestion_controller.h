@@ -6,8 +6,8 @@
 
 #include "link/congestion/audio_report.h"
 #include "link/congestion/bottleneck_summary.h"
-#include "link/congestion/link_feedback.h"
 #include "link/link_config.h"
+#include "link/link_feedback.h"
 #include "wire/priority.h"
 
 namespace wovenline {
@@ -17,14 +17,14 @@ class CongestionController {
   CongestionController(const LinkConfig& config, Instant now, uint64_t seed);
   ~CongestionController();
 
-  // Called for every media message, those at or above the priority limit included.
-  void record_offered_message(Instant now, Priority priority, size_t size);
-  // repair_size is the part of size spent on retransmission, parity and copies; padding_size the part spent on probing.
-  void record_sent_datagram(Instant now, size_t size, size_t repair_size, size_t padding_size);
+  // Called for all media messages, those at or above the priority limit included.
+  void record_offered_bytes(Priority priority, size_t size);
+  // Ack-eliciting datagrams, the last of which left at now. padding_size is the part of size spent on probing.
+  void record_sent_bytes(Instant now, size_t size, size_t padding_size);
   void record_feedback(Instant now, const LinkFeedback& feedback);
   // This process has not run for duration.
   void record_local_stall(Instant now, Duration duration);
-  // Called in every poll of the link, with the bytes that wait for the pacer.
+  // Called in every update of the policy, with the bytes that wait for the pacer.
   void update_state(Instant now, size_t queued_bytes);
 
   // Video, copies and parity are sent only while all traffic stays below this rate, which may be zero. It is nullopt
@@ -51,7 +51,6 @@ class CongestionController {
   void set_audio_allowance(Instant now, const AudioAllowance& allowance);
   // While audio alone fills the link, fuller datagrams make room for more calls.
   Duration get_min_batch_delay() const;
-  void prefetch_state() const;
 
  private:
   class Implementation;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "link/congestion/link_feedback.h"
+#include "link/link_feedback.h"
 
 namespace wovenline {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "link/congestion/link_feedback.h"
 #include "link/link_config.h"
+#include "link/link_feedback.h"
 
 namespace wovenline {
 

@@ -4,6 +4,7 @@
 #include "fuzz/targets/editing_network.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "link/link.h"
+#include "link/rate/link_policies.h"
 
 namespace wovenline {
 namespace {
@@ -32,7 +33,8 @@ bool run_link_session(Bytes input) {
   const LinkConfig config{.kind = input.empty() || input.back() % 2 == 0 ? LinkKind::kTrunk : LinkKind::kAccess};
   for (RelayId relay : {1, 2}) {
     const LinkSession session{.path = {make_fuzz_contact(3 - relay).addresses[0]}, .round_trip_time = 20ms};
-    Link& link = links.emplace_back(config, session, network.get_time(), relay);
+    Link& link = links.emplace_back(config, session, make_link_policy(config, network.get_time(), relay),
+                                    network.get_time(), relay);
     network.add_node({make_fuzz_contact(relay).addresses[0],
                       [&, link = &link](const NetworkPath& source, MutableBytes datagram) {
                         if (random.draw_chance(kLossFraction)) return;

@@ -1,8 +1,8 @@
-#include "link/liveness_monitor.h"
+#include "link/recovery/liveness_monitor.h"
 
 #include <cmath>
 
-#include "link/frames.h"
+#include "link/link_policy.h"
 
 namespace wovenline {
 namespace {

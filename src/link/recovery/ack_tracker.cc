@@ -1,4 +1,4 @@
-#include "link/ack_tracker.h"
+#include "link/recovery/ack_tracker.h"
 
 #include <algorithm>
 

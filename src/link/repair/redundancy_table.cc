@@ -1,4 +1,4 @@
-#include "link/redundancy_table.h"
+#include "link/repair/redundancy_table.h"
 
 #include <algorithm>
 #include <cmath>

@@ -4,6 +4,7 @@
 
 #include "link/frames.h"
 #include "link/link_config.h"
+#include "link/link_policy.h"
 #include "link/sequence_window.h"
 
 namespace wovenline {

@@ -1,4 +1,4 @@
-#include "link/repair_policy.h"
+#include "link/repair/repair_policy.h"
 
 #include <algorithm>
 #include <utility>
@@ -59,6 +59,7 @@ RepairPolicy::RepairPolicy(const LinkConfig& config)
     : kind_(config.kind),
       uses_copies_(config.tuning.uses_copies),
       uses_retransmission_(config.tuning.uses_retransmission),
+      uses_parity_(config.tuning.parity_mode != ParityMode::kOff),
       interleaves_parity_(config.tuning.parity_mode == ParityMode::kBlock) {}
 
 void RepairPolicy::set_conditions(const RepairConditions& conditions) {
@@ -91,12 +92,23 @@ uint8_t RepairPolicy::count_similar_hops(uint8_t hops_ahead) const {
   return kind_ == LinkKind::kAccess ? std::min<uint8_t>(hops_ahead, 1) : std::max<uint8_t>(hops_ahead, 1) - 1;
 }
 
-RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack,
-                                                 uint8_t hops_ahead, bool is_retransmission, bool allows_parity) {
+void RepairPolicy::fill_decision(RepairDecision& decision) const {
+  decision.retransmits_media = uses_retransmission_;
+  decision.planning_slack.fill(has_loss() ? kUnlimitedDuration : 0us);
+  Duration& audio_slack = decision.planning_slack[static_cast<size_t>(TrafficClass::kAudio)];
+  if (conditions_.is_audio_cheap) audio_slack = std::max(audio_slack, get_round_behind_queue());
+  if (audio_profile_.loss_level > 0 || conditions_.audio_parity_loss_fraction > 0) audio_slack = kUnlimitedDuration;
+  decision.video_parity = {uses_parity_ && has_loss(), conditions_.loss_fraction,
+                           conditions_.needs_interleaving() ? conditions_.burst_duration : 0us};
+  decision.audio_parity = {uses_audio_parity(), conditions_.audio_parity_loss_fraction};
+}
+
+RepairPlan RepairPolicy::plan_transmission(const RepairRequest& request) {
+  auto [traffic_class, size, slack, hops_ahead, is_retransmission, allows_parity, is_duplicate] = request;
   if (traffic_class == TrafficClass::kControl && !conditions_.allows_control_copies) return {};
   const Duration round = conditions_.round_duration;
   const bool is_first_audio_loss = traffic_class == TrafficClass::kAudio && audio_profile_.loss_level == 0;
-  const bool can_retransmit = uses_retransmission_ && (!is_first_audio_loss || has_round_behind_queue(slack));
+  const bool can_retransmit = uses_retransmission_ && (!is_first_audio_loss || slack >= get_round_behind_queue());
   slack = std::max(slack - kSlackMargin - hops_ahead * kSlackMarginPerHop, 0us);
   if (!can_retransmit) slack = std::min(slack, round * 9 / 10);
   const double slack_rounds = static_cast<double>(slack.count()) / static_cast<double>(round.count());
@@ -136,7 +148,7 @@ RepairPlan RepairPolicy::plan_lossy_transmission(TrafficClass traffic_class, siz
     }
   }
   const bool is_blind = is_video(traffic_class) && !is_retransmission && conditions_.loss_fraction < kMinVideoCopyLoss;
-  if (!uses_copies_ || !conditions_.allows_copies || choice.copy_count == 0 || is_blind) return plan;
+  if (!uses_copies_ || !conditions_.allows_copies || choice.copy_count == 0 || is_blind || is_duplicate) return plan;
 
   // The copies reveal a loss as well.
   plan.needs_tail_probe = false;

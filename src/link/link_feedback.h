@@ -6,12 +6,20 @@ namespace wovenline {
 
 // What one acknowledgement newly told the sender.
 struct LinkFeedback {
+  // Ack-eliciting datagrams.
   uint32_t delivered_datagrams = 0;
   uint32_t delivered_bytes = 0;
   uint32_t lost_datagrams = 0;
   uint32_t lost_bytes = 0;
   // The sum of the squared sizes of both kinds.
   uint64_t squared_bytes = 0;
+  // The others: bare acknowledgements and MTU probes.
+  uint32_t delivered_passive_datagrams = 0;
+  uint32_t delivered_passive_bytes = 0;
+  uint32_t lost_passive_datagrams = 0;
+  uint32_t lost_passive_bytes = 0;
+  // The size of the newest acknowledged datagram.
+  uint32_t datagram_size = 0;
   // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
   // has an unknown offset, drifts by up to 200 ppm and does not wrap.
   Instant send_time;

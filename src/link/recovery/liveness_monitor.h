@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/random.h"
-#include "link/loss_estimator.h"
+#include "link/recovery/loss_estimator.h"
 
 namespace wovenline {
 
@@ -38,6 +38,7 @@ class LivenessMonitor {
   Instant get_next_timeout() const;
 
   Instant get_last_arrival_time() const { return last_arrival_time_; }
+  bool is_background() const { return is_background_; }
   bool is_suspect() const { return is_suspect_; }
   // How often take_probe has found the acknowledgement overdue since the last progress.
   uint32_t get_timeout_count() const { return timeout_count_; }

@@ -3,11 +3,10 @@
 #include <span>
 #include <vector>
 
-#include "link/congestion/congestion_controller.h"
 #include "link/frames.h"
-#include "link/loss_estimator.h"
 #include "link/path_mtu.h"
-#include "link/round_trip_estimator.h"
+#include "link/recovery/loss_estimator.h"
+#include "link/recovery/round_trip_estimator.h"
 #include "link/send_queue.h"
 
 namespace wovenline {
@@ -53,6 +52,8 @@ class LossDetector {
   // The datagrams after the newest acknowledged one are numbered from this to get_next_number().
   uint64_t get_first_unreported_number() const { return unreported_begin_; }
   const SentDatagram& get_datagram(uint64_t number) const { return sent_[number]; }
+  // The send time of the first ack-eliciting one among them, or kNever.
+  Instant get_oldest_unacknowledged_time() const;
   // Sends the audio and control of the first few datagrams whose report is overdue once more. With is_outage, it sends
   // the audio of all of them, in every call.
   void repeat_overdue_fragments(Instant now, bool is_outage);

@@ -4,7 +4,8 @@
 #include <optional>
 
 #include "link/link_config.h"
-#include "link/redundancy_table.h"
+#include "link/link_policy.h"
+#include "link/repair/redundancy_table.h"
 
 namespace wovenline {
 
@@ -33,22 +34,6 @@ struct RepairConditions {
   bool needs_interleaving() const { return burst_duration > 2ms; }
 };
 
-struct RepairPlan {
-  // Copies that follow the transmission, each copy_spacing after the one before.
-  uint8_t copy_count = 0;
-  Duration copy_spacing{};
-  // How much longer a copy may wait for other traffic to share a datagram with.
-  Duration copy_grace{};
-  // How much earlier a copy may leave for the same reason.
-  Duration copy_lead{};
-  // If positive, parity should cover the transmission, and this is the cost of losing it.
-  float parity_penalty = 0;
-  // If its datagram gets parity, for whichever chunk, the parity is due within this time.
-  Duration parity_delay{};
-  // A loss must be detected without waiting for the next message.
-  bool needs_tail_probe = false;
-};
-
 class RepairPolicy {
  public:
   explicit RepairPolicy(const LinkConfig& config);
@@ -68,27 +53,19 @@ class RepairPolicy {
   // Call a few times per second, with the time since the last call.
   void finish_rate_interval(Duration elapsed, DataRate send_rate);
 
-  // slack is the time until the message's latest departure.
-  RepairPlan plan_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
-                               bool is_retransmission, bool allows_parity) {
-    const bool needs_audio_redundancy = traffic_class == TrafficClass::kAudio &&
-                                        (audio_profile_.loss_level > 0 || conditions_.audio_parity_loss_fraction > 0 ||
-                                         (conditions_.is_audio_cheap && !has_round_behind_queue(slack)));
-    if (!has_loss() && !is_retransmission && !needs_audio_redundancy) return {};
-    return plan_lossy_transmission(traffic_class, size, slack, hops_ahead, is_retransmission, allows_parity);
-  }
+  // Sets retransmits_media, planning_slack and both kinds of parity.
+  void fill_decision(RepairDecision& decision) const;
+  RepairPlan plan_transmission(const RepairRequest& request);
 
  private:
   // A usual queue of 50 ms, and the margins of the slack.
   static constexpr Duration kQueueAllowance = 60ms;
 
   // A clean trunk's first loss is likely to come with a full queue, which delays the retransmission too.
-  bool has_round_behind_queue(Duration slack) const {
-    return slack >= conditions_.round_duration + (kind_ == LinkKind::kTrunk ? kQueueAllowance : 0us);
+  Duration get_round_behind_queue() const {
+    return conditions_.round_duration + (kind_ == LinkKind::kTrunk ? kQueueAllowance : 0us);
   }
   uint8_t count_similar_hops(uint8_t hops_ahead) const;
-  RepairPlan plan_lossy_transmission(TrafficClass traffic_class, size_t size, Duration slack, uint8_t hops_ahead,
-                                     bool is_retransmission, bool allows_parity);
   // Returns nullopt if audio with this slack should rely on copies and retransmission.
   std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
   // Sets the count and timing of the copies, which should leave within allowance.
@@ -108,6 +85,7 @@ class RepairPolicy {
   bool is_audio_parity_efficient_ = false;
   bool uses_copies_;
   bool uses_retransmission_;
+  bool uses_parity_;
   bool interleaves_parity_;
 };
 

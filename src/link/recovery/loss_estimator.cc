@@ -1,4 +1,4 @@
-#include "link/loss_estimator.h"
+#include "link/recovery/loss_estimator.h"
 
 #include <algorithm>
 #include <cmath>

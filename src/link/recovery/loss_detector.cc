@@ -1,4 +1,4 @@
-#include "link/loss_detector.h"
+#include "link/recovery/loss_detector.h"
 
 #include <algorithm>
 
@@ -92,6 +92,7 @@ void LossDetector::record_timing(Instant now, const SentDatagram& newest, const 
   feedback_.peer_arrival_time =
       Duration(static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_arrival.count())));
   feedback_.send_time = newest.send_time;
+  feedback_.datagram_size = newest.ip_size;
   const Duration elapsed = now - newest.send_time;
   const Duration silence = now - std::exchange(last_timing_time_, now);
   if (std::min(silence, elapsed - frame.hold_time) > kStallTime) stall_end_time_ = now;
@@ -145,6 +146,9 @@ void LossDetector::record_delivery(const SentDatagram& datagram) {
     ++feedback_.delivered_datagrams;
     feedback_.delivered_bytes += datagram.ip_size;
     feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
+  } else {
+    ++feedback_.delivered_passive_datagrams;
+    feedback_.delivered_passive_bytes += datagram.ip_size;
   }
   if (datagram.is_mtu_probe) path_mtu_.record_delivered_probe(datagram.ip_size);
   acknowledge_fragments(datagram);
@@ -156,6 +160,9 @@ void LossDetector::record_loss(const SentDatagram& datagram) {
     ++feedback_.lost_datagrams;
     feedback_.lost_bytes += datagram.ip_size;
     feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
+  } else {
+    ++feedback_.lost_passive_datagrams;
+    feedback_.lost_passive_bytes += datagram.ip_size;
   }
 }
 
@@ -225,10 +232,18 @@ std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   if (delivered_count_ == 0 && lost_count_ == 0) return std::nullopt;
   loss_.record_outcomes(now, std::exchange(delivered_count_, 0), std::exchange(lost_count_, 0));
   feedback_.burst_duration = loss_.get_burst_duration();
-  const LinkFeedback feedback = feedback_;
-  feedback_.delivered_datagrams = feedback_.delivered_bytes = feedback_.lost_datagrams = feedback_.lost_bytes = 0;
-  feedback_.squared_bytes = 0;
-  return feedback;
+  if (feedback_.delivered_datagrams + feedback_.lost_datagrams == 0) return std::nullopt;
+  return std::exchange(feedback_, {.datagram_size = feedback_.datagram_size,
+                                   .send_time = feedback_.send_time,
+                                   .peer_arrival_time = feedback_.peer_arrival_time,
+                                   .round_trip_time = feedback_.round_trip_time});
+}
+
+Instant LossDetector::get_oldest_unacknowledged_time() const {
+  for (uint64_t number = unreported_begin_; number < get_next_number(); ++number) {
+    if (sent_[number].is_ack_eliciting()) return sent_[number].send_time;
+  }
+  return kNever;
 }
 
 void LossDetector::repeat_overdue_fragments(Instant now, bool is_outage) {
