@@ -80,6 +80,8 @@ typedef struct wovenline_packet {
   /* The IDs of the relays that the packet crossed, from the sender's to the receiver's. */
   size_t route_length;
   uint16_t route[WOVENLINE_MAX_ROUTE_LENGTH];
+  /* For measurement: 0, unless faulty relays took the packet through one more relay than route holds. */
+  uint16_t excess_relay_id;
   /* Counts the packets of this layer from a random start, which changes when the sender restarts. It wraps. */
   uint16_t sequence_number;
   /* The earliest time at which the packet can have been sent, on this device's CLOCK_BOOTTIME or read_clock_us. */

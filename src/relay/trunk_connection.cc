@@ -61,7 +61,7 @@ void TrunkConnection::handle_close() {
 
 void TrunkConnection::handle_packet(Packet& packet) {
   const PacketHeader& header = packet.header;
-  if (header.route.empty() || header.route[header.hop_index] != worker_.shared.config.self.id) {
+  if (!is_valid_route(header.route) || header.route[header.hop_index] != worker_.shared.config.self.id) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
   if (header.stream != Stream::kRelay && !std::exchange(has_received_media_, true)) link_.set_receives_media(true);

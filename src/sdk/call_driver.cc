@@ -34,8 +34,10 @@ class ScopeExit {
 };
 
 wovenline_packet make_packet(Layer layer, Bytes payload, const Route& route) {
-  wovenline_packet packet{static_cast<wovenline_layer>(layer), payload.data(), payload.size(), route.size()};
-  std::copy(route.begin(), route.end(), packet.route);
+  wovenline_packet packet{static_cast<wovenline_layer>(layer), payload.data(), payload.size(),
+                          std::min(route.size(), kMaxRouteLength)};
+  std::copy_n(route.begin(), packet.route_length, packet.route);
+  if (route.size() > kMaxRouteLength) packet.excess_relay_id = route.back();
   return packet;
 }
 

@@ -32,15 +32,11 @@ std::optional<Packet> parse_packet(Bytes message) {
   const auto counts = reader.read<uint8_t>();
   const size_t route_length = counts & 7;
   header.hop_index = counts >> 3 & 7;
-  if (first_byte >> 6 != 2 || !decode_packet_flags(first_byte, header) || route_length > kMaxRouteLength ||
+  if (first_byte >> 6 != 2 || !decode_packet_flags(first_byte, header) ||
       header.hop_index >= std::max<size_t>(route_length, 1)) {
     reader.invalidate();
   }
-  for (size_t index = 0; index < route_length; ++index) {
-    const auto relay = reader.read<RelayId>();
-    if (header.route.contains(relay)) reader.invalidate();
-    header.route.push_back(relay);
-  }
+  for (size_t index = 0; index < route_length; ++index) header.route.push_back(reader.read<RelayId>());
   for (int index = 0; index < counts >> 6; ++index) header.alternates.push_back(reader.read<RelayId>());
   packet->body = reader.read_remaining();
   if (!reader.is_valid()) packet.reset();

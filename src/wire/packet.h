@@ -71,7 +71,7 @@ struct Packet {
 
 inline constexpr Duration kDelayAheadUnit = 2ms;
 
-inline constexpr size_t kMaxPacketHeaderSize = 38;
+inline constexpr size_t kMaxPacketHeaderSize = 40;
 // With room for the prefix of header_compression.h.
 using PacketHeaderBuffer = std::array<uint8_t, kMaxPacketHeaderSize + 2>;
 
@@ -94,7 +94,7 @@ constexpr bool decode_packet_flags(uint8_t first_byte, PacketHeader& header) {
 }
 
 Bytes encode_packet_header(const PacketHeader& header, PacketHeaderBuffer& buffer);
-// Refuses a route that repeats a relay. The body refers to message.
+// The route may fail is_valid_route. The body refers to message.
 std::optional<Packet> parse_packet(Bytes message);
 
 constexpr int64_t to_whole_milliseconds(MeshTime time) {

@@ -26,7 +26,8 @@ TEST(PacketTest, LargestHeaderRoundTripsAndEveryTruncationIsRefused) {
 
 TEST(PacketTest, RouteThatLoopsOrEndsBeforeItsIndexIsRefused) {
   PacketHeaderBuffer buffer;
-  EXPECT_FALSE(parse_packet(encode_packet_header({.route = {1, 2, 1}}, buffer)));
+  EXPECT_FALSE(is_valid_route({1, 2, 1}));
+  EXPECT_FALSE(is_valid_route({1, 2, 3, 4, 5, 6, 7}));
   EXPECT_FALSE(parse_packet(encode_packet_header({.route = {1, 2}, .hop_index = 2}, buffer)));
 }
 

@@ -77,8 +77,11 @@ Duration SdkCaller::process_events(bool is_readable) {
 }
 
 void SdkCaller::handle_packet(const wovenline_packet& packet) {
+  Route route;
+  std::copy_n(packet.route, packet.route_length, std::back_inserter(route));
+  if (packet.excess_relay_id != kNoRelay) route.push_back(packet.excess_relay_id);
   record_delivery(context_.read_time(), static_cast<Layer>(packet.layer), {packet.data, packet.size},
-                  {packet.route, packet.route_length});
+                  {route.begin(), route.end()});
 }
 
 void SdkCaller::handle_event(const wovenline_event& event) {
