@@ -7,7 +7,7 @@ CMAKE_OPTIONS ?=
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-.PHONY: build package build-all test demo bench format clean
+.PHONY: build package build-all test demo scorecard bench format clean
 
 build:
 	scripts/install_packages.sh
@@ -29,6 +29,10 @@ test: build-all
 
 demo: build
 	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo
+
+# SCORECARD_OPTIONS="--first-seed N" repeats a run. See docs/scorecard.md.
+scorecard: build
+	python3 -B bench/scorecard/scorecard.py $(BUILD_DIRECTORY)/wovenline --out $(BUILD_DIRECTORY)/scorecard $(SCORECARD_OPTIONS)
 
 # Each bench/*/run.sh takes the build directory, and writes its results into bench/ there.
 bench: build-all

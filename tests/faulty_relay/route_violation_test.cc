@@ -8,17 +8,17 @@
 namespace wovenline {
 namespace {
 
-// The callers' relays have the IDs 1 and 2.
+// The callers' relays have the IDs 1 and 2, and the hub has 3.
 constexpr std::string_view kScenario = R"(duration_s = 3
 warmup_s = 2
-regions = [{ name = "a" }, { name = "b" }, { name = "c", relays = 5 }]
-links = [{ between = ["a", "b"], delay_ms = 5 }, { between = ["a", "c"], delay_ms = 20 },
-         { between = ["c", "b"], delay_ms = 20 }]
+regions = [{ name = "a" }, { name = "b" }, { name = "hub" }, { name = "far", relays = 4 }]
+links = [{ between = ["a", "hub"], delay_ms = 5 }, { between = ["hub", "b"], delay_ms = 5 },
+         { between = ["hub", "far"], delay_ms = 20 }, { between = ["far", "b"], delay_ms = 20 }]
 calls = [{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [100] }]
 )";
 
 struct RelayFaults {
-  // The ingress sends video along this route instead of {1, 2}.
+  // The ingress sends video along this route instead of {1, 3, 2}.
   Route route;
   bool skips_route_check = false;
 } faults;
@@ -65,7 +65,7 @@ bool intercept_validation(const Route&) __asm__("__wrap_" VALIDATE_SYMBOL);
 
 Bytes intercept_encode(const PacketHeader& header, PacketHeaderBuffer& buffer) {
   PacketHeader faulty_header = header;
-  if (is_video(header.stream) && header.route == Route{1, 2}) faulty_header.route = faults.route;
+  if (is_video(header.stream) && header.route == Route{1, 3, 2}) faulty_header.route = faults.route;
   return call_real_encode(faulty_header, buffer);
 }
 
