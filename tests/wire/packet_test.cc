@@ -8,8 +8,8 @@
 namespace wovenline {
 namespace {
 
-const PacketHeader kHeader{Stream::kVideo1,    1, 0x1122334455667788, 9, 65535, 77, true, false, 200, 130ms,
-                           {1, 2, 3, 4, 5, 6}, 5, {7, 8, 9}};
+const PacketHeader kHeader{Stream::kVideo1,        1, 0x1122334455667788, 9, 65535, 77, true, false, 200, 130ms,
+                           {1, 2, 3, 4, 5, 6, 10}, 5, {7, 8, 9}};
 
 TEST(PacketTest, LargestHeaderRoundTripsAndEveryTruncationIsRefused) {
   PacketHeaderBuffer buffer;
