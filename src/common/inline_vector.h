@@ -24,6 +24,7 @@ class InlineVector {
     if (size_ < Capacity) elements_[size_++] = element;
   }
   void truncate(size_t size) { size_ = std::min<size_t>(size_, size); }
+  void remove_element(const Element& element) { size_ = std::remove(begin(), end(), element) - begin(); }
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -36,6 +37,12 @@ class InlineVector {
   const Element& front() const { return elements_[0]; }
   const Element& back() const { return elements_[size_ - 1]; }
   bool contains(const Element& element) const { return std::find(begin(), end(), element) != end(); }
+  // The elements from first_index on.
+  InlineVector get_suffix(size_t first_index) const {
+    InlineVector suffix;
+    for (size_t index = first_index; index < size_; ++index) suffix.push_back(elements_[index]);
+    return suffix;
+  }
 
   bool operator==(const InlineVector& other) const { return std::equal(begin(), end(), other.begin(), other.end()); }
 

@@ -13,15 +13,19 @@ constexpr Duration kMinQueueTime = 5ms;
 constexpr Duration kDefaultRepairTime = 100ms;
 // Audio also stays on a suspect hop for this long, so that a false alarm costs nothing.
 constexpr Duration kSuspectCopyTime = 400ms;
-// A second route leaves this much time for jitter and the error of its estimate.
-constexpr Duration kProtectionMargin = 40ms;
-// Three audio packets, half of what takes a 5 s window under 98%.
-constexpr Duration kToleratedOutage = 60ms;
+// A neighbour whose last datagram is this recent is alive. It is less than suspicion takes after a crash.
+constexpr Duration kRecentReceiveTime = 50ms;
+// A detour's first hop can be suspect too, before the path selector knows. This bounds the sends for one packet.
+constexpr size_t kMaxSendCount = 6;
+// A packet does not wait into this last part of its time, which covers the error of its delay ahead and some repair.
+constexpr Duration kMinReplayTimeLeft = 60ms;
+// Less for a conditional send, which waiting can cancel. At 15 ms, the loss of a region costs the audio in flight.
+constexpr Duration kMinConditionalTimeLeft = 40ms;
+// Two copies of 200 ms of 3,000 flows. Further packets leave at once.
+constexpr size_t kMaxDeferredSendCount = 60'000;
 
-AttachmentList remove_relay(const AttachmentList& relays, RelayId removed) {
-  AttachmentList remaining;
-  std::remove_copy(relays.begin(), relays.end(), std::back_inserter(remaining), removed);
-  return remaining;
+bool has_recent_receive(const Link& link, Instant time) {
+  return time - link.get_last_receive_time() < kRecentReceiveTime;
 }
 
 bool is_nearly_full(const PathChoice& path) { return path.priority_limit < make_priority(Layer::kVideo1, 0); }
@@ -36,7 +40,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
   last_media_time_ = worker_.now;
   worker_.increment_counter(RelayCounter::kIngressPackets);
   for (RelayId egress : targets) {
-    header.alternates = remove_relay(header.alternates, egress);
+    header.alternates.remove_element(egress);
     PathChoice path{.route = {self}};
     if (egress != self) {
       const PathChoice* choice = worker_.paths.select_path(worker_.now, egress, header.call_id + header.sender,
@@ -65,8 +69,9 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
     if (is_video_packet) header.alternates.truncate(1);
     header.hop_index = 0;
     if (!is_video_packet && header.get_priority() < path.priority_limit) {
-      if (divert_on_full_path(packet, path.route)) return result;
-      send_audio_copies(packet, path, is_from_standby);
+      const IngressState state{get_time_left(header), is_from_standby, find_suspicion(path)};
+      execute_sends(decide_at_ingress(header, path, state, make_view()), packet.body);
+      return result;
     }
     header.route = path.route;
     header.delay_ahead += path.delay;
@@ -77,51 +82,26 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
   return {};
 }
 
-// A full path has no room for copies to the standbys of a suspect egress, so the packet itself goes to one.
-bool Forwarder::divert_on_full_path(Packet& packet, const Route& route) {
-  const RelayId egress = route.back();
-  if (!worker_.trunks.has_failed_recently(egress) || !worker_.topology->crosses_full_region_pair(route)) return false;
-  packet.header.route = {route.front()};
-  return worker_.detours.divert_to_standby(packet, egress, worker_.trunks.get_neighbour(egress).failure_time);
-}
+ForwardingView Forwarder::make_view() const { return {worker_.now, *worker_.topology, worker_.paths}; }
 
-// The packet has no route yet, and its alternates follow the egress of path.
-void Forwarder::send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby) {
-  const PacketHeader& header = packet.header;
-  Packet copy = packet;
-  copy.header.rank = get_copy_rank(header.rank);
-  const RelayId standby = header.alternates.empty() ? kNoRelay : header.alternates.front();
+EgressSuspicion Forwarder::find_suspicion(const PathChoice& path) const {
   const RelayId egress = path.route.back();
-  // On a nearly full path, lost probes mean congestion, which copies would add to.
+  // On a nearly full path, lost probes mean congestion, which duplicates would add to.
   Instant failure_time = path.is_egress_suspect && !is_nearly_full(path) ? path.failure_time : kDistantPast;
   if (worker_.trunks.has_failed_recently(egress)) {
     failure_time = std::max(failure_time, worker_.trunks.get_neighbour(egress).failure_time);
   }
-  copy.header.route = {path.route.front()};
-  for (RelayId alternate : header.alternates) {
-    // A caller sends through a standby when its primary has failed, and the receiver's may have failed with it.
-    if (is_from_standby && alternate == standby) {
-      worker_.detours.copy_to_standby(copy, alternate, egress, kNever);
-    } else if (failure_time != kDistantPast) {
-      worker_.detours.copy_to_standby(copy, alternate, egress, failure_time);
-    }
-  }
-  std::optional<Detour> second_path;
-  if (!path.audio_copy_route.empty()) {
-    second_path = {path.audio_copy_route, path.audio_copy_delay};
-  } else if (standby != kNoRelay && !is_from_standby && needs_protection(header, path)) {
-    second_path = worker_.paths.find_protection_route(worker_.now, path.route, standby,
-                                                      get_time_left(header) - kProtectionMargin);
-  }
-  if (!second_path) return;
-  copy.header.route = second_path->route;
-  copy.header.delay_ahead += second_path->delay;
-  forward_packet(copy);
+  if (failure_time == kDistantPast || is_egress_alive({egress, failure_time})) return {};
+  return {egress, failure_time};
 }
 
-bool Forwarder::needs_protection(const PacketHeader& header, const PathChoice& path) const {
-  if (header.stream != Stream::kAudio || path.priority_limit < kNoPriorityLimit) return false;
-  return path.failover_time > get_time_left(header) - path.delay + kToleratedOutage;
+bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
+  const auto& [egress, failure_time] = suspicion;
+  // An egress that is heard on a suspect trunk is behind a queue or a one-way failure. A black hole is not suspect.
+  const TrunkConnection* lane = worker_.trunks.find_lane({egress, 0});
+  return (lane != nullptr && lane->get_link().is_suspect() && has_recent_receive(lane->get_link(), failure_time)) ||
+         worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
+         worker_.paths.get_egress_check(worker_.now, egress).alive_time >= failure_time;
 }
 
 void Forwarder::route_from_trunk(Packet& packet) {
@@ -137,35 +117,52 @@ void Forwarder::route_from_trunk(Packet& packet) {
 }
 
 void Forwarder::forward_packet(Packet& packet) {
+  const HopResult hop = try_next_hop(packet);
+  if (hop.fault != HopFault::kNone) [[unlikely]] {
+    execute_sends(resolve_fault(packet, hop), packet.body);
+  }
+}
+
+Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
   const PacketHeader& header = packet.header;
-  if (header.hop_index + 1U == header.route.size()) return deliver_packet(packet);
+  if (header.hop_index + 1U == header.route.size()) return try_delivery(packet);
   const RelayId next_hop = header.route[header.hop_index + 1];
   const NeighbourView neighbour = worker_.trunks.get_neighbour(next_hop);
   TrunkConnection* lane = nullptr;
   if (neighbour.lane_count != 0) {
     const uint8_t lane_index = get_steering_byte(header.call_id) % neighbour.lane_count;
     const size_t owner_index = worker_.shared.get_lane_worker(next_hop, lane_index);
-    if (owner_index != worker_.index) return worker_.hand_off_packet(owner_index, packet);
+    if (owner_index != worker_.index) {
+      worker_.hand_off_packet(owner_index, packet);
+      return {};
+    }
     lane = worker_.trunks.find_lane({next_hop, lane_index});
   }
   const bool is_lane_usable = lane != nullptr && !lane->get_link().is_suspect();
   MessageBuffer probe_buffer;
   if (header.stream == Stream::kRelay &&
       !worker_.relay_messages.pass_probe(packet, is_lane_usable ? &lane->get_link() : nullptr, probe_buffer)) {
-    return;
+    return {};
   }
-  if (is_lane_usable && lane->is_overloaded()) worker_.detours.copy_around_bottleneck(packet);
-  if (is_lane_usable) return send_on_lane(*lane, packet, neighbour.delay);
-  const bool stays_on_lane = lane != nullptr && !is_video(header.stream) &&
-                             lane->get_suspect_duration() < kSuspectCopyTime &&
-                             !worker_.detours.is_next_hop_full(header);
-  const bool is_detoured =
-      worker_.detours.send_around_hop(packet, lane != nullptr ? &lane->get_link() : nullptr, !stays_on_lane);
-  if (stays_on_lane || (lane != nullptr && !is_detoured)) {
-    send_on_lane(*lane, packet, neighbour.delay);
-  } else if (!is_detoured) {
-    worker_.increment_counter(RelayCounter::kUnroutablePackets);
+  if (!is_lane_usable) return {HopFault::kFailed, lane};
+  if (header.stream == Stream::kAudio && lane->is_overloaded()) return {HopFault::kOverloaded, lane};
+  send_on_lane(*lane, packet, neighbour.delay);
+  return {};
+}
+
+Forwarder::HopResult Forwarder::try_delivery(Packet& packet) {
+  const PacketHeader& header = packet.header;
+  const size_t owner_index = worker_.shared.get_steered_worker(get_steering_byte(header.call_id));
+  if (owner_index != worker_.index) {
+    worker_.hand_off_packet(owner_index, packet);
+  } else if (header.stream == Stream::kRelay) {
+    worker_.relay_messages.receive_packet(packet);
+  } else {
+    // The receiver may have left this relay, or this relay may have restarted.
+    CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1);
+    if (session == nullptr || !session->deliver_packet(packet)) return {HopFault::kNoReceiver};
   }
+  return {};
 }
 
 void Forwarder::send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay) {
@@ -176,19 +173,99 @@ void Forwarder::send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop
   lane.send_routed_packet(packet, *options);
 }
 
-void Forwarder::deliver_packet(Packet& packet) {
-  PacketHeader& header = packet.header;
-  const size_t owner_index = worker_.shared.get_steered_worker(get_steering_byte(header.call_id));
-  if (owner_index != worker_.index) return worker_.hand_off_packet(owner_index, packet);
-  if (header.stream == Stream::kRelay) return worker_.relay_messages.receive_packet(packet);
-  CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1);
-  if (session != nullptr && session->deliver_packet(packet)) return;
-  // The receiver has left this relay, or this relay has restarted.
-  for (RelayId alternate : AttachmentList(header.alternates)) {
-    header.alternates = remove_relay(header.alternates, alternate);
-    if (!header.route.contains(alternate) && worker_.detours.send_to_relay(packet, alternate, kNoRelay)) return;
+SendList Forwarder::resolve_fault(const Packet& packet, const HopResult& hop) {
+  const PacketHeader& header = packet.header;
+  SendList sends;
+  if (hop.fault == HopFault::kNoReceiver) {
+    sends = decide_without_receiver(header, make_view());
+    if (sends.empty()) worker_.increment_counter(RelayCounter::kUndeliverablePackets);
+  } else if (hop.fault == HopFault::kOverloaded) {
+    sends = decide_at_overloaded_hop(header, make_view());
+  } else if (hop.lane == nullptr) {
+    sends = decide_at_failed_hop(header, {}, make_view());
+    if (sends.empty()) worker_.increment_counter(RelayCounter::kUnroutablePackets);
+  } else {
+    const FailedHop failure{hop.lane->get_suspect_duration() < kSuspectCopyTime,
+                            has_recent_receive(hop.lane->get_link(), worker_.now)};
+    sends = decide_at_failed_hop(header, failure, make_view());
+    if (sends.empty()) sends.push_back({.header = header, .stays_on_hop = true});
   }
-  worker_.increment_counter(RelayCounter::kUndeliverablePackets);
+  SendList detours;
+  for (const PacketSend& send : sends) {
+    if (send.stays_on_hop && hop.lane != nullptr) {
+      Packet staying{send.header, packet.body};
+      send_on_lane(*hop.lane, staying, worker_.trunks.get_neighbour(header.route[header.hop_index + 1]).delay);
+    } else {
+      worker_.increment_counter(RelayCounter::kDetouredPackets);
+      detours.push_back(send);
+    }
+  }
+  return detours;
+}
+
+void Forwarder::execute_sends(const SendList& sends, Bytes body, Duration replay_delay) {
+  InlineVector<PacketSend, kMaxSendCount> pending;
+  std::copy(sends.begin(), sends.end(), std::back_inserter(pending));
+  for (size_t index = 0; index < pending.size(); ++index) {
+    if (defer_send(pending[index], body, replay_delay)) continue;
+    Packet packet{pending[index].header, body};
+    const HopResult hop = try_next_hop(packet);
+    if (hop.fault == HopFault::kNone) continue;
+    for (const PacketSend& detour : resolve_fault(packet, hop)) pending.push_back(detour);
+  }
+}
+
+bool Forwarder::defer_send(const PacketSend& send, Bytes body, Duration replay_delay) {
+  const RelayId egress = send.condition.egress;
+  if (egress == kNoRelay && replay_delay <= 0us) return false;
+  const Duration time_left = get_time_left(send.header);
+  Duration delay = std::min(replay_delay, time_left - kMinReplayTimeLeft);
+  if (egress != kNoRelay) {
+    if (is_egress_alive(send.condition)) return true;
+    const Duration answer_delay = worker_.paths.get_egress_check(worker_.now, egress).answer_due_time - worker_.now;
+    // The header does not count the way from the standby to the receiver's region.
+    const Duration standby_delay = worker_.topology->get_region_delay(send.header.route.back(), egress);
+    delay = std::min(std::max(replay_delay, answer_delay), time_left - standby_delay - kMinConditionalTimeLeft);
+  }
+  if (delay <= 0us || deferred_sends_.size() >= kMaxDeferredSendCount) return false;
+  deferred_sends_.emplace(worker_.now + delay, DeferredSend{send, ByteVector(body.begin(), body.end())});
+  return true;
+}
+
+// Each audio packet waits for its distance to the oldest, so all arrive equally old and at their original rate.
+void Forwarder::replay_unacknowledged(Link& link) {
+  std::optional<uint16_t> first_send_time_ms;
+  const auto replay_message = [&](Bytes message, const MessageOptions& /*options*/) {
+    std::optional<Packet> packet = parse_packet(message);
+    if (!packet || packet->header.hop_index == 0) return;
+    PacketHeader& header = packet->header;
+    --header.hop_index;
+    first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
+    const Duration delay =
+        is_video(header.stream) ? 0ms : 1ms * static_cast<int16_t>(header.send_time_ms - *first_send_time_ms);
+    const SendList detours =
+        link.is_suspect()
+            ? decide_at_failed_hop(header, {.has_recent_receive = has_recent_receive(link, worker_.now)}, make_view())
+            : decide_at_overloaded_hop(header, make_view()).get_suffix(1);
+    if (!detours.empty()) worker_.increment_counter(RelayCounter::kDetouredPackets);
+    execute_sends(detours, packet->body, delay);
+  };
+  // A dead hop can look overloaded before it is suspect, and must then replay the same messages again.
+  if (link.is_suspect()) {
+    link.hand_over_unacknowledged(worker_.now, replay_message);
+  } else {
+    link.visit_unacknowledged(worker_.now, replay_message);
+  }
+}
+
+void Forwarder::poll() {
+  while (get_next_timeout() <= worker_.now) {
+    const auto node = deferred_sends_.extract(deferred_sends_.begin());
+    const auto& [send, body] = node.mapped();
+    if (send.condition.egress != kNoRelay && is_egress_alive(send.condition)) continue;
+    Packet packet{send.header, body};
+    forward_packet(packet);
+  }
 }
 
 Duration Forwarder::get_time_left(const PacketHeader& header) const {

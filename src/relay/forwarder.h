@@ -1,9 +1,10 @@
-// Moves packets: into the mesh, along their routes, and out to callers.
+// Moves packets into the mesh, along their routes and out to callers, by executing the decisions of forwarding.h.
 #pragma once
 
+#include <map>
+
 #include "link/link.h"
-#include "routing/path_selector.h"
-#include "wire/packet.h"
+#include "relay/forwarding.h"
 
 namespace wovenline {
 
@@ -30,6 +31,12 @@ class Forwarder {
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.
   void forward_packet(Packet& packet);
+  // Sends what is unacknowledged on link around it. link has just become suspect or overloaded.
+  void replay_unacknowledged(Link& link);
+
+  // Sends the deferred packets that are due.
+  void poll();
+  Instant get_next_timeout() const { return deferred_sends_.empty() ? kNever : deferred_sends_.begin()->first; }
 
   // Returns nullopt, and counts the packet, if it can no longer arrive in time.
   std::optional<MessageOptions> get_message_options(const PacketHeader& header);
@@ -38,14 +45,36 @@ class Forwarder {
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
-  bool divert_on_full_path(Packet& packet, const Route& route);
-  void send_audio_copies(const Packet& packet, const PathChoice& path, bool is_from_standby);
-  bool needs_protection(const PacketHeader& header, const PathChoice& path) const;
-  void deliver_packet(Packet& packet);
+  // What keeps a packet from leaving without a decision.
+  enum class HopFault : uint8_t { kNone, kFailed, kOverloaded, kNoReceiver };
+  struct HopResult {
+    HopFault fault = HopFault::kNone;
+    // Null if no lane leads to the next relay.
+    TrunkConnection* lane = nullptr;
+  };
+  struct DeferredSend {
+    PacketSend send;
+    ByteVector body;
+  };
+
+  ForwardingView make_view() const;
+  EgressSuspicion find_suspicion(const PathChoice& path) const;
+  bool is_egress_alive(const EgressSuspicion& suspicion) const;
+
+  // Sends, delivers or hands off the packet, unless the result has a fault.
+  HopResult try_next_hop(Packet& packet);
+  HopResult try_delivery(Packet& packet);
   void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
+  // Decides about a packet with a fault, and sends what stays on the hop. Returns the other sends.
+  SendList resolve_fault(const Packet& packet, const HopResult& hop);
+  // Each send waits for replay_delay, as far as its deadline allows.
+  void execute_sends(const SendList& sends, Bytes body, Duration replay_delay = {});
+  // Returns false if the send is due now.
+  bool defer_send(const PacketSend& send, Bytes body, Duration replay_delay);
 
   Worker& worker_;
   Instant last_media_time_ = kDistantPast;
+  std::multimap<Instant, DeferredSend> deferred_sends_;
 };
 
 }  // namespace wovenline

@@ -81,7 +81,7 @@ void TrunkConnection::handle_suspicion_change() {
   request_maintenance(worker_.now + kRedialDelay);
   // The detours below must already avoid this hop; the coordinator's update comes later.
   worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
-  worker_.detours.reroute_unacknowledged(link_);
+  worker_.forwarder.replay_unacknowledged(link_);
 }
 
 void TrunkConnection::check_overload() {
@@ -90,7 +90,7 @@ void TrunkConnection::check_overload() {
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
-  if (is_onset && !link_.is_suspect()) worker_.detours.copy_unacknowledged(link_);
+  if (is_onset && !link_.is_suspect()) worker_.forwarder.replay_unacknowledged(link_);
 }
 
 Instant TrunkConnection::run_maintenance() {

@@ -73,14 +73,14 @@ Instant Worker::poll(Instant time, DatagramSink& sink) {
   const Instant coordinator_timeout = coordinator ? coordinator->poll() : kNever;
   run_own_tasks();
   relay_messages.poll();
-  detours.poll();
+  forwarder.poll();
   const Instant dial_timeout = trunks.poll();
   const Instant connection_timeout = connections.poll(sink);
   if (status_timeout_ <= now) publish_status();
   flush_outboxes();
   if (!outboxes_[index].is_empty()) return now;
   return std::min({coordinator_timeout, dial_timeout, connection_timeout, paths.get_next_timeout(),
-                   detours.get_next_timeout(), status_timeout_});
+                   forwarder.get_next_timeout(), status_timeout_});
 }
 
 void Worker::run_own_tasks() {

@@ -6,7 +6,6 @@
 #include "relay/connection_table.h"
 #include "relay/coordinator.h"
 #include "relay/cpu_limit.h"
-#include "relay/detour_sender.h"
 #include "relay/forwarder.h"
 #include "relay/hello_limiter.h"
 #include "relay/relay_message_handler.h"
@@ -62,7 +61,6 @@ struct Worker {
   CallerTable callers{*this};
   TrunkTable trunks{*this};
   Forwarder forwarder{*this};
-  DetourSender detours{*this};
   RelayMessageHandler relay_messages{*this};
   // Only on worker 0.
   std::unique_ptr<Coordinator> coordinator;

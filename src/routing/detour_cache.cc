@@ -19,11 +19,7 @@ constexpr float kMaxSpreadDelayMs = kMeshBudgetMs / 3;
 constexpr Duration kSearchInterval = 250ms;
 constexpr Duration kFailedSearchInterval = 20ms;
 
-Route get_remainder(const Route& route, const Route& crossed) {
-  Route remainder;
-  std::copy(route.begin() + crossed.size() - 1, route.end(), std::back_inserter(remainder));
-  return remainder;
-}
+Route get_remainder(const Route& route, const Route& crossed) { return route.get_suffix(crossed.size() - 1); }
 
 }  // namespace
 

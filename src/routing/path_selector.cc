@@ -136,9 +136,10 @@ class PathSelector::Implementation {
     return std::nullopt;
   }
 
-  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby, Duration max_delay) {
+  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, RelayId standby,
+                                              Duration time_left) {
     if (!config_.protect_long_paths) return std::nullopt;
-    return protection_routes_.find_route(now, finder_, route, standby, max_delay);
+    return protection_routes_.find_route(now, finder_, path, standby, time_left);
   }
 
   EgressCheck get_egress_check(Instant now, RelayId egress_id) {
@@ -321,9 +322,9 @@ std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& 
                                                       RelayId destination, uint64_t flow_hash) {
   return implementation_->find_video_detour(now, route, hop_index, destination, flow_hash);
 }
-std::optional<Detour> PathSelector::find_protection_route(Instant now, const Route& route, RelayId standby,
-                                                          Duration max_delay) {
-  return implementation_->find_protection_route(now, route, standby, max_delay);
+std::optional<Detour> PathSelector::find_protection_route(Instant now, const PathChoice& path, RelayId standby,
+                                                          Duration time_left) {
+  return implementation_->find_protection_route(now, path, standby, time_left);
 }
 
 EgressCheck PathSelector::get_egress_check(Instant now, RelayId egress) {

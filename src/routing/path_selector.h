@@ -105,10 +105,10 @@ class PathSelector {
   std::optional<Detour> find_video_detour(Instant now, const Route& route, size_t hop_index, RelayId destination,
                                           uint64_t flow_hash);
 
-  // A route to the egress of `route` that shares no other relay with it where possible. Its last transit relay is
-  // standby, which is near the egress, so it notices the egress's failure quickly and can deliver in its place. It
-  // shares no region pair either, if that takes at most max_delay.
-  std::optional<Detour> find_protection_route(Instant now, const Route& route, RelayId standby, Duration max_delay);
+  // A second route for audio with time_left, if a failover of path would come after the deadline. It shares no relay
+  // with path where possible, and no region pair if there is time. Its last transit relay is standby, which is near the
+  // egress, so it notices the egress's failure quickly and can deliver in its place.
+  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, RelayId standby, Duration time_left);
 
   // Only the egresses of flows that enter here are probed; for any other both times are kDistantPast.
   EgressCheck get_egress_check(Instant now, RelayId egress);

@@ -5,6 +5,10 @@ namespace {
 
 // A stale route is detoured like any other, so entries outlive changes of the topology.
 constexpr Duration kEntryLifetime = 500ms;
+// Three audio packets, half of what takes a 5 s window under 98%.
+constexpr Duration kToleratedOutage = 60ms;
+// A second route leaves this much time for jitter and the error of its estimate.
+constexpr Duration kDelayMargin = 40ms;
 constexpr size_t kMaxEntryCount = 4096;
 // A route that shares a region pair does not survive a cut, but a long path may have no time for any other.
 constexpr float kFastRegionPairCost = 30;
@@ -27,8 +31,11 @@ std::optional<Detour> search_route(PathFinder& finder, const Route& route, Relay
 
 }  // namespace
 
-std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby,
-                                                   Duration max_delay) {
+std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& finder, const PathChoice& path,
+                                                   RelayId standby, Duration time_left) {
+  if (path.failover_time <= time_left - path.delay + kToleratedOutage) return std::nullopt;
+  const Route& route = path.route;
+  const Duration max_delay = time_left - kDelayMargin;
   Key key{};
   std::copy(route.begin(), route.end(), key.begin());
   key.back() = standby;

@@ -11,8 +11,8 @@ namespace wovenline {
 class ProtectionRoutes {
  public:
   // See PathSelector::find_protection_route.
-  std::optional<Detour> find_route(Instant now, PathFinder& finder, const Route& route, RelayId standby,
-                                   Duration max_delay);
+  std::optional<Detour> find_route(Instant now, PathFinder& finder, const PathChoice& path, RelayId standby,
+                                   Duration time_left);
 
  private:
   // The protected route, padded with kNoRelay, then the standby.

@@ -1,0 +1,190 @@
+#include "relay/forwarding.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Assumed for the receiver's access link when a detour replaces the estimate in the header.
+constexpr Duration kAssumedAccessDelay = 20ms;
+
+RelayId get_next_hop(const PacketHeader& header) { return header.route[header.hop_index + 1]; }
+
+bool is_same_region(const ForwardingView& view, RelayId first, RelayId second) {
+  const Directory& directory = view.topology.get_directory();
+  return directory.find_region(first) == directory.find_region(second);
+}
+
+bool may_duplicate(const PacketHeader& header, const ForwardingView& view) {
+  return view.allows_duplicates && !header.is_duplicate && !is_video(header.stream);
+}
+
+// sends holds the original.
+void add_duplicate(SendList& sends, PacketSend duplicate) {
+  sends[0].header.has_duplicate = true;
+  duplicate.header.is_duplicate = true;
+  duplicate.header.has_duplicate = false;
+  duplicate.header.rank = get_copy_rank(duplicate.header.rank);
+  sends.push_back(duplicate);
+}
+
+std::optional<Detour> find_detour(const PacketHeader& header, RelayId destination, RelayId avoided_next_hop,
+                                  const ForwardingView& view) {
+  Route crossed = header.route;
+  crossed.truncate(header.hop_index + 1);
+  if (destination == crossed.back()) return Detour{crossed};
+  if (crossed.contains(destination)) return std::nullopt;
+  if (is_video(header.stream) && avoided_next_hop != kNoRelay) {
+    return view.paths.find_video_detour(view.now, header.route, header.hop_index, destination, header.call_id);
+  }
+  return view.paths.find_detour(view.now, crossed, destination, avoided_next_hop, header.call_id);
+}
+
+PacketSend apply_detour(const PacketHeader& header, const Detour& detour) {
+  PacketSend send{header};
+  send.header.route = detour.route;
+  send.header.delay_ahead = kAssumedAccessDelay + detour.delay;
+  return send;
+}
+
+// Replaces the part of the route after this relay. avoided_next_hop may be kNoRelay.
+std::optional<PacketSend> reroute_packet(const PacketHeader& header, RelayId destination, RelayId avoided_next_hop,
+                                         const ForwardingView& view) {
+  const std::optional<Detour> detour = find_detour(header, destination, avoided_next_hop, view);
+  if (!detour) return std::nullopt;
+  PacketSend send = apply_detour(header, *detour);
+  send.header.alternates.remove_element(destination);
+  return send;
+}
+
+// The duplicate for the case that the egress is dead. It prefers a standby in another region, which survives the loss
+// of the egress's whole region too. Being speculative, it crosses no full region pair, before or after the standby.
+std::optional<PacketSend> route_standby_copy(const PacketHeader& header, const EgressSuspicion& suspicion,
+                                             const ForwardingView& view) {
+  for (const bool is_home_region : {false, true}) {
+    for (const RelayId standby : header.alternates) {
+      if (is_same_region(view, standby, suspicion.egress) != is_home_region) continue;
+      std::optional<PacketSend> send = reroute_packet(header, standby, suspicion.egress, view);
+      if (!send || view.topology.crosses_full_region_pair(send->header.route.get_suffix(header.hop_index)) ||
+          view.topology.crosses_full_region_pair({standby, suspicion.egress})) {
+        continue;
+      }
+      send->header.alternates = {};
+      send->condition = suspicion;
+      return send;
+    }
+  }
+  return std::nullopt;
+}
+
+// A standby in the region of a suspect egress precedes it, since it delivers after a cut and a crash alike.
+InlineVector<RelayId, AttachmentList::kCapacity + 1> list_destinations(const PacketHeader& header,
+                                                                       bool is_egress_suspect,
+                                                                       const ForwardingView& view) {
+  const RelayId egress = header.route.back();
+  const auto precedes_egress = [&](RelayId standby) {
+    return is_egress_suspect && (is_video(header.stream) || is_same_region(view, standby, egress));
+  };
+  InlineVector<RelayId, AttachmentList::kCapacity + 1> destinations;
+  std::copy_if(header.alternates.begin(), header.alternates.end(), std::back_inserter(destinations), precedes_egress);
+  destinations.push_back(egress);
+  std::remove_copy_if(header.alternates.begin(), header.alternates.end(), std::back_inserter(destinations),
+                      precedes_egress);
+  return destinations;
+}
+
+// A caller sends through a standby when its primary has failed, and the egress may have failed with it. The receiver's
+// standby notices that within a few milliseconds of delay, and delivers in the egress's place.
+std::optional<Detour> find_route_through_standby(const Route& route, RelayId standby, const ForwardingView& view) {
+  const RelayId egress = route.back();
+  if (route.contains(standby) || !is_same_region(view, standby, egress)) return std::nullopt;
+  std::optional<Detour> detour = view.paths.find_detour(view.now, {route.front()}, standby, kNoRelay);
+  if (!detour || detour->route.contains(egress) || detour->route.size() == kMaxRouteLength) return std::nullopt;
+  detour->route.push_back(egress);
+  return detour;
+}
+
+}  // namespace
+
+SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, const IngressState& state,
+                           const ForwardingView& view) {
+  const auto make_send = [&](const Route& route, Duration delay) {
+    PacketSend send{header};
+    send.header.route = route;
+    send.header.delay_ahead += delay;
+    return send;
+  };
+  const RelayId standby = header.alternates.empty() ? kNoRelay : header.alternates.front();
+  SendList sends{make_send(path.route, path.delay)};
+  if (state.is_from_standby && header.stream == Stream::kAudio) {
+    if (const auto detour = find_route_through_standby(path.route, standby, view)) {
+      sends[0] = make_send(detour->route, detour->delay);
+    }
+  }
+  if (const RelayId egress = state.suspicion.egress; egress != kNoRelay) {
+    PacketHeader unrouted = make_send({path.route.front()}, {}).header;
+    // A full path has no capacity for a duplicate, so the packet itself goes to the standby.
+    if (view.topology.crosses_full_region_pair(path.route) && is_same_region(view, standby, egress)) {
+      unrouted.alternates = {egress};
+      return {reroute_packet(unrouted, standby, kNoRelay, view).value_or(sends[0])};
+    }
+    if (may_duplicate(header, view) && path.audio_copy_route.empty()) {
+      if (const auto copy = route_standby_copy(unrouted, state.suspicion, view)) {
+        add_duplicate(sends, *copy);
+        return sends;
+      }
+    }
+  }
+  if (!may_duplicate(header, view)) return sends;
+  if (!path.audio_copy_route.empty()) {
+    add_duplicate(sends, make_send(path.audio_copy_route, path.audio_copy_delay));
+  } else if (header.stream == Stream::kAudio && standby != kNoRelay && !state.is_from_standby) {
+    if (const auto protection = view.paths.find_protection_route(view.now, path, standby, state.time_left)) {
+      add_duplicate(sends, make_send(protection->route, protection->delay));
+    }
+  }
+  return sends;
+}
+
+SendList decide_at_failed_hop(const PacketHeader& header, const FailedHop& hop, const ForwardingView& view) {
+  const RelayId next_hop = get_next_hop(header);
+  const bool is_egress_suspect = next_hop == header.route.back() && !hop.has_recent_receive;
+  std::optional<PacketSend> moved;
+  for (const RelayId destination : list_destinations(header, is_egress_suspect, view)) {
+    moved = reroute_packet(header, destination, next_hop, view);
+    if (moved) break;
+  }
+  if (!moved) return {};
+  SendList sends{*moved};
+  if (!may_duplicate(header, view)) return sends;
+  if (is_egress_suspect) {
+    if (const auto copy = route_standby_copy(moved->header, {next_hop, view.now}, view)) {
+      sends[0].header.alternates = {};
+      add_duplicate(sends, *copy);
+      return sends;
+    }
+  }
+  if (hop.may_recover && !header.has_duplicate &&
+      !view.topology.crosses_full_region_pair({header.route[header.hop_index], next_hop})) {
+    add_duplicate(sends, {.header = header, .stays_on_hop = true});
+  }
+  return sends;
+}
+
+SendList decide_at_overloaded_hop(const PacketHeader& header, const ForwardingView& view) {
+  SendList sends{{.header = header, .stays_on_hop = true}};
+  if (header.stream != Stream::kAudio || header.has_duplicate || !may_duplicate(header, view)) return sends;
+  const std::optional<Detour> detour = find_detour(header, header.route.back(), get_next_hop(header), view);
+  if (detour && detour->bypasses_bottleneck) add_duplicate(sends, apply_detour(header, *detour));
+  return sends;
+}
+
+SendList decide_without_receiver(const PacketHeader& header, const ForwardingView& view) {
+  for (const RelayId alternate : header.alternates) {
+    if (header.route.contains(alternate)) continue;
+    if (const auto send = reroute_packet(header, alternate, kNoRelay, view)) return {*send};
+  }
+  return {};
+}
+
+}  // namespace wovenline
