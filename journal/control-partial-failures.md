@@ -48,3 +48,22 @@ token in the header. At the connection limit, the server evicts from the largest
 idle. Always evicting silent connections first was rejected, because every new connection is silent for a moment, and new
 ones would evict each other behind a table of idle ones. A limit per address was rejected because a backend may sit behind
 one proxy.
+
+| Input to one node without a token (real processes, plain HTTP, one run) | Peak memory, from 16 MiB | An admission meanwhile |
+|---|---|---|
+| 1,000 unfinished bodies of 2 MiB | 23 MiB; 2,084 at bedd0f7 | 16 ms |
+| 16,500 idle connections | 102 MiB | 14 ms; reset at bedd0f7 |
+| 16,500 unfinished headers of 4,000 fields | 454 MiB | 13 ms |
+
+The last row is the bound of 4,096 unauthenticated connections. A lower one would evict handshakes when 1,000 relays and the
+backends reconnect at once.
+
+## Faults that showed nowhere
+
+- **A slow disk** is read from etcd's own fsync histogram. A probe file was rejected: it adds writes, and misses a delay that
+  only etcd has. Slow, full and damaged storage share one reaction, a transfer of the Raft leadership to a node that has none of them.
+- **Certificate expiry** is read when the files are loaded, not at each scrape, since a renewed file has no effect until the restart.
+- **`init`** merges three ways against a record of its last output. Overwriting the address keys on every run would undo an
+  operator's edits during an unrelated key rotation, and refusing would leave 320 files to edit for one new control address.
+- **NAT64** is applied at the SDK's sockets, by the kernel's routes, so the client core sees only the ticket's addresses and a
+  call can move between networks. Rewriting the ticket once would miss the relays that are learned later.

@@ -66,3 +66,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Calls are refused for lack of capacity."}
+      - alert: WovenlineControlDiskSlow
+        expr: wovenline_control_disk_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is slow to sync."}
+      - alert: WovenlineCertificateExpiring
+        expr: wovenline_certificate_validity_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The TLS certificate or authority of {{ $labels.instance }} expires within 30 days."}

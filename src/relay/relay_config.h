@@ -10,6 +10,8 @@
 namespace wovenline {
 
 inline constexpr size_t kMaxWorkerCount = 64;
+// Far above what one machine can carry.
+inline constexpr int64_t kMaxCapacityCallers = 1'000'000;
 
 struct RelayConfig {
   RelayContact self;

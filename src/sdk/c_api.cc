@@ -72,7 +72,8 @@ std::optional<IpAddress> parse_bind_ip(const char* text, const Ticket& ticket) {
   if (text == nullptr) return std::nullopt;
   const std::optional<IpAddress> ip = IpAddress::parse_text(text);
   require_argument(ip.has_value(), "bind_ip is not an IPv4 or IPv6 address");
-  if (*ip == IpAddress{}) return ip;
+  // An IPv6 address may reach IPv4 relays through NAT64.
+  if (!ip->is_ipv4() && !ip->is_loopback()) return ip;
   for (const RelayContact& relay : ticket.relays) {
     for (const SocketAddress& address : relay.addresses) {
       if (address.ip.is_ipv4() == ip->is_ipv4()) return ip;

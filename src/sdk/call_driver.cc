@@ -1,8 +1,7 @@
 #include "sdk/call_driver.h"
 
-#include <csignal>
-
 #include "net/clocks.h"
+#include "sdk/background_thread.h"
 
 namespace wovenline {
 namespace {
@@ -79,15 +78,9 @@ CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, c
 void CallDriver::start_call() {
   if (options_.use_application_loop != 0) return;
   wake_timer_.emplace();
-  // The thread inherits a full signal mask, so the application's signals never land on it.
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const ScopeExit restore_mask([&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); });
   // A callback on the new thread must find thread_ assigned.
   const std::scoped_lock lock(mutex_);
-  thread_ = std::thread(&CallDriver::run_thread, shared_from_this());
+  thread_ = start_background_thread(&CallDriver::run_thread, shared_from_this());
 }
 
 Instant CallDriver::read_clock() const {

@@ -32,7 +32,8 @@ ThreadBuffers& get_thread_buffers() {
 
 }  // namespace
 
-CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls) {
+CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
+    : nat64_(!bind_ip || bind_ip->is_ipv4() || bind_ip->is_unspecified()) {
   UdpSocketOptions options{
       .address = {bind_ip.value_or(IpAddress{})}, .dual_stack = true, .buffer_size = kSocketBufferSize};
   if (!bind_ip && !has_kernel_support(AF_INET6)) options.address.ip = IpAddress::from_ipv4(INADDR_ANY);
@@ -44,16 +45,25 @@ CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls) 
                          *poller_);
 }
 
+bool CallSockets::can_reach(const IpAddress& remote) const {
+  const bool may_use_nat64 = remote.is_ipv4() && !udp_socket_->get_local_address().ip.is_loopback();
+  return udp_socket_->can_reach(remote) || may_use_nat64;
+}
+
 bool CallSockets::receive_datagrams(const TlsTransport::DatagramHandler& handle_datagram) {
+  const auto translate_and_handle = [&](NetworkPath path, auto payload) {
+    path.remote = nat64_.translate_source(path.remote);
+    handle_datagram(path, payload);
+  };
   if (tls_transport_ && tls_transport_->get_stream_count() > 0) {
     for (const uint64_t token : poller_->wait_for_events(Duration::zero())) {
-      tls_transport_->handle_event(read_boot_clock(), token, handle_datagram);
+      tls_transport_->handle_event(read_boot_clock(), token, translate_and_handle);
     }
   }
   ReceiveBatch& batch = get_thread_buffers().receive_batch;
   for (const ReceivedDatagram& datagram : batch.receive_datagrams(*udp_socket_)) {
     // The local address is left out, so that replies follow the device to another network.
-    handle_datagram({.remote = datagram.source.remote}, datagram.payload);
+    translate_and_handle({.remote = datagram.source.remote}, datagram.payload);
   }
   return batch.was_full();
 }
@@ -61,12 +71,15 @@ bool CallSockets::receive_datagrams(const TlsTransport::DatagramHandler& handle_
 MutableBytes CallSockets::begin_datagram() { return get_thread_buffers().send_batch.begin_datagram(); }
 
 void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
+  const Instant now = read_boot_clock();
+  NetworkPath translated = path;
+  translated.remote = nat64_.translate_destination(now, path.remote);
   SendBatch& batch = get_thread_buffers().send_batch;
   if (path.transport == Transport::kUdp) {
     batch.select_socket(*udp_socket_);
-    batch.commit_datagram(path, size);
+    batch.commit_datagram(translated, size);
   } else if (!tls_transport_ ||
-             !tls_transport_->queue_datagram(read_boot_clock(), path.remote, batch.begin_datagram().first(size))) {
+             !tls_transport_->queue_datagram(now, translated.remote, batch.begin_datagram().first(size))) {
     ++send_drop_count_;
   }
 }

@@ -6,6 +6,7 @@
 #include "net/receive_batch.h"
 #include "net/send_batch.h"
 #include "net/tls_transport.h"
+#include "sdk/nat64_translator.h"
 
 namespace wovenline {
 
@@ -18,7 +19,7 @@ class CallSockets final : public DatagramSink {
 
   // Readable while receive_datagrams has work.
   int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }
-  bool can_reach(const IpAddress& remote) const { return udp_socket_->can_reach(remote); }
+  bool can_reach(const IpAddress& remote) const;
   uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
 
   // Reads one batch, and returns whether more may be waiting. handle_datagram must not send.
@@ -32,6 +33,7 @@ class CallSockets final : public DatagramSink {
   std::optional<UdpSocket> udp_socket_;
   std::optional<Poller> poller_;
   std::optional<TlsTransport> tls_transport_;
+  Nat64Translator nat64_;
   uint64_t send_drop_count_ = 0;
 };
 

@@ -62,6 +62,15 @@ struct CallDescription {
   std::string callers_json;
 };
 
+// What a relay or a control node has loaded, so that an operator can compare the nodes of a mesh.
+struct NodeInventory {
+  std::string version;
+  // The active key first.
+  std::vector<KeyId> key_ids;
+  // In seconds since 1970: when the node's TLS with control nodes stops working. 0 if it has no certificate.
+  uint64_t certificate_expiry_s = 0;
+};
+
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
@@ -89,6 +98,7 @@ struct LoadReport {
   // The callers that closed their call here since the last report.
   std::vector<CallQuality> ended_calls;
   std::vector<CallDescription> call_descriptions;
+  NodeInventory inventory;
 };
 
 struct RateUpdate {

@@ -137,6 +137,20 @@ CallDescription read_description(ByteReader& reader) {
   return {call_id, std::string(to_text(reader.read_bytes(size)))};
 }
 
+void write_inventory(ByteWriter& writer, const NodeInventory& inventory) {
+  for (const Bytes bytes : {to_bytes(inventory.version), Bytes(inventory.key_ids)}) {
+    writer.write<uint16_t>(bytes.size());
+    writer.write_bytes(bytes);
+  }
+  writer.write<uint64_t>(inventory.certificate_expiry_s);
+}
+
+NodeInventory read_inventory(ByteReader& reader) {
+  const Bytes version = reader.read_bytes(reader.read<uint16_t>());
+  const Bytes key_ids = reader.read_bytes(reader.read<uint16_t>());
+  return {std::string(to_text(version)), {key_ids.begin(), key_ids.end()}, reader.read<uint64_t>()};
+}
+
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {
   writer.write<CallId>(update.call_id);
   writer.write<uint16_t>(update.revision);
@@ -199,6 +213,7 @@ ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
     writer.write<uint64_t>(report.membership_version);
     write_list(writer, report.ended_calls, write_quality);
     write_list(writer, report.call_descriptions, write_description);
+    write_inventory(writer, report.inventory);
   });
 }
 
@@ -220,7 +235,8 @@ std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& 
                     .active_calls = read_list(reader, read_active_call),
                     .membership_version = reader.read<uint64_t>(),
                     .ended_calls = read_list(reader, read_quality),
-                    .call_descriptions = read_list(reader, read_description)};
+                    .call_descriptions = read_list(reader, read_description),
+                    .inventory = read_inventory(reader)};
   if (!reader.is_complete() || report.slice_index >= kCallSliceCount) return std::nullopt;
   return report;
 }

@@ -271,6 +271,23 @@ TEST_F(SupervisionTest, LowDiskSpaceRefusesAdmissionsAndLosesNone) {
   EXPECT_EQ(cluster_->send_until_decided("DELETE", "/v1/calls/deleted").status, 204);
 }
 
+TEST_F(SupervisionTest, LeaderWithASlowDiskIsNamedAndHandsOver) {
+  // With this election timeout, Raft itself does not notice the delay.
+  create_cluster({.election_timeout = 2s});
+  const size_t leader = cluster_->wait_for_leader();
+  ChildProcess tracer({.arguments = {"strace", "-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=400ms",
+                                     "-p", cluster_->fetch_status(leader)["etcd_pid"].dump()},
+                       .log_file = cluster_->get_directory() / "strace.log"});
+  if (tracer.wait_for_exit(1s)) GTEST_SKIP() << read_file(cluster_->get_directory() / "strace.log");
+  cluster_->wait_until("another node leads", [&] { return cluster_->wait_for_leader() != leader; });
+  cluster_->wait_until("the disk is named", [&] {
+    return cluster_->send_until_decided("GET", "/v1/mesh").body.find(cluster_->get_name(leader) + " has a slow disk") !=
+           std::string::npos;
+  });
+  admit_call("first");
+  EXPECT_THAT(cluster_->read_logs(), HasSubstr("transferring the leadership"));
+}
+
 // Every restart gives a node a new member ID, so the member that raised an alarm may no longer exist.
 TEST_F(SupervisionTest, SpaceAlarmOfAFormerMemberIsCleared) {
   create_cluster();

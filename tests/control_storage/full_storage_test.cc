@@ -94,6 +94,9 @@ TEST_F(FullStorageTest, DiskFillsWithoutWarningAndEtcdCrashes) {
              cluster.read_logs().find("etcd exited") != std::string::npos;
     });
     std::this_thread::sleep_for(3s);
+    cluster.wait_until("a refusal names the disk", [&] {
+      return is_refused_for_storage(cluster.send_request(0, "PUT", "/v1/calls/refused", make_call_body()));
+    });
     std::filesystem::remove(filler_file);
     cluster.wait_until_ready();
     expect_status_of_each_call(cluster, "GET", 200);

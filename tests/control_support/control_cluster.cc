@@ -265,8 +265,9 @@ void ControlCluster::write_configs() {
                                  format_url(ip, kLabControlApiPort), format_url(ip, kLabEtcdPeerPort));
   }
   for (size_t node = 0; node < get_node_count(); ++node) {
-    write_file_atomically(get_directory() / (get_name(node) + ".toml"),
-                          fmt::format(R"(name = '{0}'
+    write_file_atomically(
+        get_directory() / (get_name(node) + ".toml"),
+        fmt::format(R"(name = '{0}'
 data_directory = '{9}'
 mesh_key_file = 'mesh.keys'
 api_token_file = 'api.token'
@@ -276,12 +277,12 @@ admin_listen = '{1}:{3}'
 [etcd]
 client_listen = '{1}:{5}'
 peer_listen = '{1}:{6}'
-election_timeout_ms = 300
+election_timeout_ms = {10}
 {7}
 {8})",
-                                      get_name(node), get_listen_ip(node).to_string(), kLabControlApiPort,
-                                      kLabMetricsPort, options_.settings, kLabEtcdClientPort, kLabEtcdPeerPort,
-                                      options_.etcd_settings, shared_tables, get_data_directory(node).string()));
+                    get_name(node), get_listen_ip(node).to_string(), kLabControlApiPort, kLabMetricsPort,
+                    options_.settings, kLabEtcdClientPort, kLabEtcdPeerPort, options_.etcd_settings, shared_tables,
+                    get_data_directory(node).string(), options_.election_timeout / 1ms));
   }
 }
 

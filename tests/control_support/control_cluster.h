@@ -20,6 +20,7 @@ struct ControlClusterOptions {
   // Passes the traffic between nodes through the link emulator, which partition_nodes needs.
   bool use_emulator = false;
   bool use_tls = false;
+  Duration election_timeout = 300ms;
   // TOML lines for the top level, for the [etcd] table and for the [admission] table.
   std::string settings;
   std::string etcd_settings;

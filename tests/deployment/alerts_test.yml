@@ -18,6 +18,8 @@ tests:
       - {series: 'wovenline_control_has_quorum', values: 1x20}
       - {series: 'wovenline_control_nodes', values: 1x20}
       - {series: 'wovenline_control_storage_full{instance="n"}', values: 0x20}
+      - {series: 'wovenline_control_disk_slow{instance="n"}', values: 0x20}
+      - {series: 'wovenline_certificate_validity_seconds{instance="n"}', values: 2600000x20}
       - {series: 'wovenline_control_responses_total{status="429"}', values: 5x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
@@ -40,8 +42,10 @@ tests:
       - {series: 'wovenline_control_has_quorum', values: 0x20}
       - {series: 'wovenline_control_nodes', values: 1x20}
       - {series: 'wovenline_control_storage_full{instance="n"}', values: 1x20}
+      - {series: 'wovenline_control_disk_slow{instance="n"}', values: 1x20}
+      - {series: 'wovenline_certificate_validity_seconds{instance="n"}', values: 2500000x20}
       - {series: 'wovenline_control_responses_total{status="429"}', values: 0+60x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{value: 12}]
+        exp_samples: [{value: 14}]

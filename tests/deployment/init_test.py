@@ -64,11 +64,31 @@ class InitTest(ProcessTestCase):
         (self.directory / "mesh/mesh.keys").unlink()
         self.assertIn("mesh.keys is missing", self.initialize_mesh(expected_status=2).stderr)
 
+    def test_a_repeat_applies_changes_of_the_list_and_keeps_the_operators_edits(self):
+        for name in ["mesh", "mesh_of_an_earlier_version"]:
+            self.initialize_mesh(name=name)
+            nodes = self.directory / name / "nodes"
+            if name != "mesh":
+                shutil.rmtree(self.directory / name / "generated")
+            path = nodes / "fra-1/relay.toml"
+            path.write_text(path.read_text().replace("127.0.0.1:7501", "10.0.0.9:7501") + "drain_timeout_ms = 50\n")
+            hosts = HOSTS.replace('"192.0.2.2"', '"192.0.2.7"\ncapacity_callers = 700')
+            hosts = hosts.replace('"192.0.2.10"', '"192.0.2.99"')
+            self.assertRegex(self.initialize_mesh(hosts, name).stdout, r"changed .*fra-1/relay.toml \(advertise, ")
+            config = tomllib.loads(path.read_text())
+            self.assertEqual([config[key] for key in ["advertise", "capacity_callers", "admin_listen"]],
+                             [["192.0.2.7:443"], 700, "10.0.0.9:7501"])
+            self.assertEqual((config["control_urls"][0], config["drain_timeout_ms"]), ("https://192.0.2.99:7401", 50))
+            self.assertNotIn("192.0.2.10:", (nodes / "control-0/control.toml").read_text())
+            self.run_wovenline("control", "--config", nodes / "control-0/control.toml", "--check")
+            self.assertNotIn("changed", self.initialize_mesh(hosts, name).stdout)
+
     def test_a_bad_host_list_names_the_line_and_writes_nothing(self):
         for old, new, cause in [('"fra-1"', '"../x"', "name"), ('"fra-1"', '"fra-0"', "another node"),
                                 ('"192.0.2.2"', '"192.0.2.1"', "also the address of fra-0"),
                                 ('"192.0.2.2"', '"0.0.0.0"', "wildcard"), ('"10.0.0.2"', '"::1"', "same family"),
-                                ("workers", "threads", "threads"), ('"frankfurt"', '"Frankfurt"', "letter case")]:
+                                ("workers", "threads", "threads"), ('"frankfurt"', '"Frankfurt"', "letter case"),
+                                ('"frankfurt"', '"frankfurt."', "punctuation")]:
             error = self.initialize_mesh(HOSTS.replace(old, new, 1), expected_status=2).stderr
             self.assertRegex(error, rf"hosts.toml:\d+: .*{cause}")
             self.assertFalse((self.directory / "mesh").exists())

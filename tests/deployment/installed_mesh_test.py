@@ -2,14 +2,26 @@
 
 import json
 import re
+import shutil
 import signal
 import ssl
 import unittest
+import urllib.error
 
 from process_test_case import BUILD_DIRECTORY, ProcessTestCase, send_request, wait_until
 
 RELAYS = ["a-0", "a-1", "b-0", "b-1"]
 CONTROLS = ["control-0", "control-1", "control-2"]
+
+
+def fetch_error_body(url):
+    try:
+        send_request(url)
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+    except OSError:
+        pass
+    return ""
 
 
 class InstalledMeshTest(ProcessTestCase):
@@ -38,17 +50,23 @@ class InstalledMeshTest(ProcessTestCase):
         except OSError:
             return False
 
-    def start_mesh(self):
+    def initialize_mesh(self):
         self.ips = {name: self.get_private_ip(index) for index, name in enumerate(RELAYS + CONTROLS)}
         (self.directory / "hosts.toml").write_text(
             "".join(f'[[relays]]\nname = "{name}"\nregion = "{name[0]}"\nip = "{self.ips[name]}"\n'
                     for name in RELAYS) +
             "".join(f'[[controls]]\nname = "{name}"\nip = "{self.ips[name]}"\n' for name in CONTROLS))
         self.run_wovenline("init", "hosts.toml", "--out", "mesh")
+
+    def start_nodes(self):
         self.nodes = {}
         for name in RELAYS + CONTROLS:
             self.start_node(name)
         self.run_wovenline("control", "bootstrap", "--config", "mesh/nodes/control-0/control.toml")
+
+    def start_mesh(self):
+        self.initialize_mesh()
+        self.start_nodes()
         self.wait_for_healthy_mesh()
         self.token = (self.directory / "mesh/api.token").read_text().strip()
 
@@ -85,9 +103,53 @@ class InstalledMeshTest(ProcessTestCase):
         self.run_wovenline("call", "before", "--config", "mesh/operator.toml")
         self.start_test_audio(self.admit_test_call("after"), 5006).wait_for_audio()
 
-    def test_key_rotation_after_cmake_install_loses_no_audio(self):
+    def install_with_cmake(self):
         self.run_command("cmake", "--install", BUILD_DIRECTORY, "--component", "server", "--prefix", "prefix")
         self.use_prefix("prefix")
+
+    def set_certificate_lifetime(self, path, day_count):
+        source = ["-in", path, "-key"]
+        if path.endswith("control.pem"):
+            self.run_command("openssl", "x509", "-x509toreq", *source, path.replace(".pem", ".key"),
+                             "-copy_extensions", "copy", "-out", "request.pem")
+            source = ["-req", "-in", "request.pem", "-copy_extensions", "copy", "-CA", "mesh/ca.pem", "-CAkey"]
+        result = self.run_command("openssl", "x509", *source, "mesh/ca.key", "-days", str(day_count))
+        (self.directory / path).write_text(result.stdout)
+
+    def wait_for_status(self, pattern):
+        wait_until(lambda: re.search(pattern, self.run_wovenline("status", "--config", "mesh/operator.toml",
+                                                                 expected_status=None).stdout), pattern)
+
+    def test_expiring_certificates_and_a_missed_key_rotation_are_reported(self):
+        self.install_with_cmake()
+        self.initialize_mesh()
+        nodes = [("control-2", "mesh/nodes/control-2/control.pem", 7402), ("a-0", "mesh/nodes/a-0/ca.pem", 7501)]
+        for _, path, _ in nodes:
+            self.set_certificate_lifetime(path, 29)
+        self.start_nodes()
+        self.wait_for_status("certificate or authority of control-2, a-0 expires within 29 days")
+
+        self.run_wovenline("keys", "add", "mesh/mesh.keys")
+        for name in set(self.nodes) - {"b-1"}:
+            shutil.copy(self.directory / "mesh/mesh.keys", self.directory / "mesh/nodes" / name)
+            self.nodes[name].send_signal(signal.SIGHUP)
+        version = self.run_wovenline("--version").stdout.split()[1]
+        self.wait_for_status(rf"(?s){version} +1 +b-1\n.*are \[1\] on b-1 but \[1,2\] on 6 other nodes")
+
+        for name, path, port in nodes:
+            url = f"http://{self.ips[name]}:{port}"
+            validity_s = re.search(r"^wovenline_certificate_validity_seconds (.*)", send_request(f"{url}/metrics"),
+                                   re.M)[1]
+            self.assertAlmostEqual(float(validity_s) / 86400, 29, delta=0.1)
+            self.set_certificate_lifetime(path, 0)
+            self.nodes[name].terminate()
+            self.nodes[name].wait(30)
+            self.start_node(name)
+            wait_until(lambda: "certificate_expired" in fetch_error_body(f"{url}/readyz"), f"{name} not to be ready")
+        self.wait_for_status("is unreachable: .*certificate has expired")
+
+    def test_key_rotation_after_cmake_install_loses_no_audio(self):
+        self.install_with_cmake()
         self.start_mesh()
         old_call = self.admit_test_call("unused")
         stream = self.start_test_audio(self.admit_test_call("before"), 5004)

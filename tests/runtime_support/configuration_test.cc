@@ -92,6 +92,24 @@ TEST(KeyFile, KeepsTheActiveKeyFirstAndIsPrivate) {
   EXPECT_THAT([&] { load_key_file(path); }, throws_input_error("chmod 600"));
 }
 
+TEST(KeyFile, RootMayProvideItReadOnlyToAGroupButNotToOthers) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create a file that root owns";
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "mesh.keys";
+  SystemEntropy entropy;
+  save_key_file(path, {{generate_mesh_key(7, entropy)}});
+  std::filesystem::permissions(path, std::filesystem::perms{0440});
+  save_key_file(path, load_key_file(path));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0440});
+  for (const unsigned mode : {0444, 0460}) {
+    std::filesystem::permissions(path, std::filesystem::perms{mode});
+    EXPECT_THAT([&] { load_key_file(path); }, throws_input_error("440 if root owns it"));
+  }
+  std::filesystem::permissions(path, std::filesystem::perms{0440});
+  ASSERT_EQ(chown(path.c_str(), 1, 1), 0);
+  EXPECT_THAT([&] { load_key_file(path); }, throws_input_error("chmod 600"));
+}
+
 TEST(KeyFile, RefusesBadEntriesWithoutPrintingTheSecret) {
   const TemporaryDirectory directory;
   const auto load_text = [&](const std::string& entries) {

@@ -49,7 +49,8 @@ void Middlebox::forward_datagram(const UdpSocket& input) {
     return;
   const bool is_from_caller = &input == &caller_socket_;
   if (is_from_caller) caller_address_ = from_kernel_address(source);
-  const KernelAddress target = to_kernel_address(is_from_caller ? relay_address_ : caller_address_, AF_INET);
+  const SocketAddress& destination = is_from_caller ? relay_address_ : caller_address_;
+  const KernelAddress target = to_kernel_address(destination, get_family(destination.ip));
   sendto((is_from_caller ? *relay_socket_ : caller_socket_).get_fd(), buffer.data(), size, 0, &target.generic,
          target.get_size());
 }

@@ -50,6 +50,7 @@ class LedgerReplicator {
   bool is_caught_up() const { return is_caught_up_; }
   // Whether this node has stored or applied one of the last heartbeats.
   bool has_current_ledger() const;
+  bool is_storage_full() const { return supervisor_.get_status().is_storage_full; }
   const ReplicatorCounters& get_counters() const { return counters_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "control/trunk_totals.h"
 #include "runtime/control/call_json.h"
+#include "runtime/operator/node_inventory.h"
 
 namespace wovenline {
 namespace {
@@ -154,6 +155,7 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
   json routes = json::array();
   for (const auto& [id, relay] : snapshot.relays) {
     relays.push_back(describe_relay(relay, validity));
+    relays.back().update(describe_inventory(relay.report.inventory));
     if (!include_details || !is_current(relay)) continue;
     for (const LinkMeasurement& link : relay.report.links) trunks.push_back(describe_trunk(snapshot, relay, link));
     for (const RouteUsage& usage : relay.report.routes) routes.push_back(describe_route(snapshot, usage));

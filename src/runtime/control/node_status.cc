@@ -59,10 +59,17 @@ NodeStatusPages::Summary NodeStatusPages::read_summary() const {
       [this](const AdmissionService& service, Instant now) { return summarize_service(service, now); });
 }
 
+NodeInventory NodeStatusPages::get_inventory() const {
+  NodeInventory inventory = initial_inventory_;
+  inventory.key_ids = list_key_ids(config_.get_config()->admission.keys);
+  return inventory;
+}
+
 std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_view path,
                                                                   bool accepts_connections) const {
   if (path == "/healthz" || path == "/live") return make_json_response({{"live", true}});
   if (path != "/readyz" && path != "/ready") return std::nullopt;
+  if (auto error = find_expiry_error(get_inventory())) return error;
   if (!supervisor_.get_status().has_raft_leader || replicator_.get_leader_name().empty()) {
     return make_error_response(503, "no_leader", "this node is not a voting member of a cluster with a leader");
   }
@@ -78,21 +85,25 @@ json NodeStatusPages::describe_node() const {
   const auto config = config_.get_config();
   const MemberStatus member = supervisor_.get_status();
   const Summary summary = read_summary();
-  return {{"name", config->name},
-          {"state", member.state},
-          {"problem", make_optional_text(member.problem)},
-          {"is_leader", replicator_.is_leader()},
-          {"leader", make_optional_text(replicator_.get_leader_name())},
-          {"is_caught_up", replicator_.is_caught_up()},
-          {"is_storage_full", member.is_storage_full},
-          {"node_count", config->nodes.size()},
-          {"voter_count", member.voter_count},
-          {"etcd_pid", member.etcd_pid},
-          {"call_count", make_optional_value(summary.validity.has_current_ledger, summary.call_count)},
-          {"ready_relay_count", make_optional_value(summary.is_complete, summary.ready_relay_count)},
-          {"silent_relay_count", make_optional_value(summary.is_silent_count_known, summary.silent_relay_count)},
-          {"usable_link_count", make_optional_value(summary.is_complete, summary.usable_link_count)},
-          {"indirect_relay_count", peers_.count_indirect_relays()}};
+  json node{{"name", config->name},
+            {"state", member.state},
+            {"problem", make_optional_text(member.problem)},
+            {"is_leader", replicator_.is_leader()},
+            {"leader", make_optional_text(replicator_.get_leader_name())},
+            {"is_caught_up", replicator_.is_caught_up()},
+            {"is_storage_full", member.is_storage_full},
+            {"is_disk_slow", member.is_disk_slow},
+            {"fsync_ms", member.fsync_ms},
+            {"node_count", config->nodes.size()},
+            {"voter_count", member.voter_count},
+            {"etcd_pid", member.etcd_pid},
+            {"call_count", make_optional_value(summary.validity.has_current_ledger, summary.call_count)},
+            {"ready_relay_count", make_optional_value(summary.is_complete, summary.ready_relay_count)},
+            {"silent_relay_count", make_optional_value(summary.is_silent_count_known, summary.silent_relay_count)},
+            {"usable_link_count", make_optional_value(summary.is_complete, summary.usable_link_count)},
+            {"indirect_relay_count", peers_.count_indirect_relays()}};
+  node.update(describe_inventory(get_inventory()));
+  return node;
 }
 
 json NodeStatusPages::describe_mesh_view(bool include_details) const {
@@ -115,12 +126,15 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
   const Summary summary = read_summary();
   const ReplicatorCounters& counters = replicator_.get_counters();
   MetricsPage page;
+  add_inventory_metrics(get_inventory(), page);
   page.add_gauge("control_is_leader", "1 on the node that admits calls.", replicator_.is_leader());
   page.add_gauge("control_has_quorum", "1 while this node is a voter of a cluster with a leader.",
                  member.has_raft_leader);
   page.add_gauge("control_nodes", "Control nodes in the configuration.", config_.get_config()->nodes.size());
   page.add_gauge("control_voters", "Voting etcd members.", member.voter_count);
   page.add_gauge("control_storage_full", "1 while the disk or the etcd quota is nearly full.", member.is_storage_full);
+  page.add_gauge("control_disk_slow", "1 while etcd's fsync is persistently slow.", member.is_disk_slow);
+  page.add_gauge("control_fsync_seconds", "The recent mean duration of etcd's fsync.", member.fsync_ms / 1e3);
   page.add_gauge("control_database_bytes", "Size of the etcd database file.", member.database_bytes);
   page.add_counter("control_etcd_starts_total", "Starts of the etcd member.", member.start_count);
   if (summary.validity.has_current_ledger) page.add_gauge("control_calls", "Admitted calls.", summary.call_count);

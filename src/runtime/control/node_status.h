@@ -5,6 +5,7 @@
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/peer_exchange.h"
 #include "runtime/http/http_message.h"
+#include "runtime/operator/node_inventory.h"
 
 namespace wovenline {
 
@@ -33,11 +34,13 @@ class NodeStatusPages {
   struct Summary;
   Summary summarize_service(const AdmissionService& service, Instant now) const;
   Summary read_summary() const;
+  NodeInventory get_inventory() const;
 
   const LiveConfig& config_;
   const MemberSupervisor& supervisor_;
   const LedgerReplicator& replicator_;
   const PeerExchange& peers_;
+  const NodeInventory initial_inventory_ = read_node_inventory({}, config_.get_config()->tls.value_or(TlsFiles()));
   std::array<std::atomic<uint64_t>, kCountedStatuses.size() + 1> response_counts_{};
   std::atomic<uint64_t> response_microseconds_ = 0;
   std::atomic<uint64_t> accepted_report_count_ = 0;

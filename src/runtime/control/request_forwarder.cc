@@ -151,7 +151,10 @@ Duration RequestForwarder::dispatch_requests() {
   for (; !waiting_.empty() &&
          now - std::min(waiting_.front().arrival_time, leader_time_) > get_leader_wait_timeout(*config);
        waiting_.pop_front()) {
-    waiting_.front().respond(make_unavailable_response("this node cannot reach a leader"));
+    waiting_.front().respond(
+        replicator_.is_storage_full()
+            ? make_error_response(503, "storage_full", "this node's disk is full, and it cannot reach a leader")
+            : make_unavailable_response("this node cannot reach a leader"));
   }
   if (!waiting_.empty() && now < next_send_time_) return next_send_time_ - now;
   return waiting_.empty() && sent_groups_.empty() ? kIdleInterval : kRetryInterval;

@@ -75,11 +75,16 @@ class ClientConnection final : public HttpConnection {
 
     void operator()(const ErrorCode& error, size_t /*size*/ = 0) const {
       if (connection->is_closed) return;
-      error ? connection->fail_request(error.message()) : ((*connection).*next_step)();
+      error ? connection->fail_request(connection->describe_error(error)) : ((*connection).*next_step)();
     }
   };
 
   Continuation continue_with(Step next_step) { return {share_as<ClientConnection>(), next_step}; }
+
+  std::string describe_error(const ErrorCode& error) {
+    const long result = tls_stream ? SSL_get_verify_result(tls_stream->native_handle()) : X509_V_OK;
+    return result == X509_V_OK ? error.message() : error.message() + ": " + X509_verify_cert_error_string(result);
+  }
 
   void resolve_host() {
     if (const std::optional<IpAddress> ip = IpAddress::parse_text(pool_.url.host)) {

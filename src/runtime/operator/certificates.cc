@@ -1,9 +1,13 @@
 #include "runtime/operator/certificates.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <ctime>
 #include <memory>
+#include <utility>
 
 #include "common/input_error.h"
 #include "runtime/support/files.h"
@@ -67,6 +71,26 @@ CertifiedKey create_certificate(const std::string& name, int lifetime_days,
           })};
 }
 
+// An empty path has none.
+std::vector<OpenSslPointer<X509>> read_certificates(const std::filesystem::path& path) {
+  std::vector<OpenSslPointer<X509>> certificates;
+  if (path.empty()) return certificates;
+  const std::string text = read_file(path);
+  const OpenSslPointer<BIO> input = open_text(text);
+  while (X509* certificate = PEM_read_bio_X509_AUX(input.get(), nullptr, nullptr, nullptr))
+    certificates.emplace_back(certificate, X509_free);
+  // The end of the input counts as an error.
+  ERR_clear_error();
+  if (certificates.empty()) throw InputError(path.string() + " is not a PEM certificate");
+  return certificates;
+}
+
+uint64_t get_expiry_time_s(const OpenSslPointer<X509>& certificate) {
+  tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
+  return std::max<time_t>(timegm(&time), 1);
+}
+
 }  // namespace
 
 CertifiedKey create_authority() {
@@ -98,15 +122,27 @@ CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string&
                             issuer.get(), issuer_key.get());
 }
 
+uint64_t read_expiry_time_s(const std::filesystem::path& chain_file, const std::filesystem::path& ca_file) {
+  std::vector<OpenSslPointer<X509>> chain = read_certificates(chain_file);
+  std::vector<OpenSslPointer<X509>> authorities = read_certificates(ca_file);
+  // The file may also hold the previous or the next authority.
+  const auto authority = std::ranges::max_element(authorities, {}, [&](const OpenSslPointer<X509>& candidate) {
+    return std::pair(!chain.empty() && X509_check_issued(candidate.get(), chain.back().get()) == X509_V_OK,
+                     get_expiry_time_s(candidate));
+  });
+  if (authority != authorities.end()) chain.push_back(std::move(*authority));
+  return chain.empty() ? 0 : get_expiry_time_s(*std::ranges::min_element(chain, {}, get_expiry_time_s));
+}
+
+bool is_certificate_for_host(const std::filesystem::path& path, const std::string& host) {
+  const OpenSslPointer<X509> certificate = std::move(read_certificates(path).at(0));
+  return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1;
+}
+
 void check_certificate(const std::filesystem::path& path, const std::string& host) {
-  const std::string text = read_file(path);
-  const OpenSslPointer<X509> certificate(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr),
-                                         X509_free);
-  if (!certificate) throw InputError(path.string() + " is not a PEM certificate");
-  if (X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0)
-    throw InputError(path.string() + " has expired");
-  if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) != 1 &&
-      X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) != 1) {
+  if (std::cmp_less(read_expiry_time_s(path, {}), std::time(nullptr))) throw InputError(path.string() + " has expired");
+  if (!is_certificate_for_host(path, host)) {
     throw InputError(path.string() + " does not name " + host + ", the host of this node's URL");
   }
 }

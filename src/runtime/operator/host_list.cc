@@ -1,7 +1,6 @@
 #include "runtime/operator/host_list.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <set>
@@ -51,12 +50,20 @@ HostEntry read_host(const TomlTable& table, size_t max_ip_count) {
   return host;
 }
 
+std::string normalize_region(std::string region) {
+  while (!region.empty() && (absl::ascii_ispunct(region.back()) || absl::ascii_isspace(region.back())))
+    region.pop_back();
+  return absl::AsciiStrToLower(region);
+}
+
 HostEntry read_relay_host(const TomlTable& table) {
   HostEntry host = read_host(table, 2);
   host.region = table.get_string("region");
   if (host.region.empty() || host.region.size() > kMaxNameSize) table.reject_value("region", "must have 1 to 64 bytes");
   host.port = table.get_integer("port", 1, UINT16_MAX, kDefaultRelayPort);
   host.worker_count = table.get_integer("workers", 1, kMaxWorkerCount, 1);
+  if (table.has_key("capacity_callers"))
+    host.capacity_callers = table.get_integer("capacity_callers", 0, kMaxCapacityCallers);
   return host;
 }
 
@@ -72,8 +79,9 @@ HostList load_host_list(const std::filesystem::path& path) {
       if (std::find_first_of(host.ips.begin(), host.ips.end(), other.ips.begin(), other.ips.end()) != host.ips.end()) {
         table.reject_value("ip", "is also the address of " + other.name + "; a host runs one node of each kind");
       }
-      if (host.region != other.region && absl::EqualsIgnoreCase(host.region, other.region)) {
-        table.reject_value("region", "differs only in letter case from the region of " + other.name);
+      if (host.region != other.region && normalize_region(host.region) == normalize_region(other.region)) {
+        table.reject_value("region",
+                           "differs only in letter case or final punctuation from the region of " + other.name);
       }
     }
     list.push_back(host);

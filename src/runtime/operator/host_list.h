@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct HostEntry {
   std::string region;
   uint16_t port = 0;
   uint32_t worker_count = 1;
+  std::optional<uint32_t> capacity_callers;
 };
 
 struct HostList {

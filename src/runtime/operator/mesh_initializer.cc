@@ -1,5 +1,7 @@
 #include "runtime/operator/mesh_initializer.h"
 
+#include <absl/strings/str_join.h>
+
 #include <map>
 
 #include "common/input_error.h"
@@ -38,6 +40,36 @@ InlineVector<SocketAddress, 2> add_port(const std::vector<IpAddress>& ips, uint1
   return addresses;
 }
 
+toml::table load_toml_file(const fs::path& path) { return toml::parse(TomlTable::load_file(path).format_text()); }
+
+// Applies the differences between previous and next to config, and adds the keys that this changes to changed_keys.
+void merge_changes(const toml::table& previous, const toml::table& next, toml::table& config,
+                   std::vector<std::string>& changed_keys) {
+  const auto is_equal = [](toml::node_view<const toml::node> first, const toml::node& second) {
+    return first && toml::array(first) == toml::array(toml::node_view(second));
+  };
+  for (const auto& [key, value] : next) {
+    if (value.is_table() && previous[key].is_table() && config[key].is_table()) {
+      merge_changes(*previous[key].as_table(), *value.as_table(), *config[key].as_table(), changed_keys);
+    } else if (!is_equal(previous[key], value) && !is_equal(std::as_const(config)[key], value)) {
+      config.insert_or_assign(key, value);
+      changed_keys.emplace_back(key.str());
+    }
+  }
+  for (const auto& [key, value] : previous) {
+    if (!next.contains(key) && config.erase(key) > 0) changed_keys.emplace_back(key.str());
+  }
+}
+
+// For a directory without a record of the previous run, where any setting of the host list may have changed.
+toml::table remove_listed_settings(toml::table config) {
+  for (const char* key : {"region", "listen", "advertise", "control_urls", "capacity_callers", "nodes"})
+    config.erase(key);
+  if (config["workers"] != 1) config.erase("workers");
+  if (toml::table* etcd = config["etcd"].as_table()) etcd->erase("peer_listen");
+  return config;
+}
+
 class MeshInitializer {
  public:
   MeshInitializer(const HostList& hosts, fs::path root, std::ostream& output)
@@ -48,6 +80,7 @@ class MeshInitializer {
     fs::create_directories(root_ / "nodes", error);
     if (error) throw InputError("cannot create the directory " + root_.string() + ": " + error.message());
     write_secrets();
+    create_output_directory(root_ / "generated");
     const std::vector<RelayContact> members = assign_relay_ids();
     write_members_file(root_ / "members.toml", members);
     write_toml_file(
@@ -113,11 +146,26 @@ class MeshInitializer {
     write_file_atomically(directory / name, read_file(root_ / name), options);
   }
 
-  // An operator may have edited the file.
-  void write_config_unless_present(const fs::path& path, const toml::table& config) {
+  // An operator may have edited the file, so only what differs from the previous run's output is applied to it.
+  // Returns whether the file has changed.
+  bool update_config(const HostEntry& host, const fs::path& path, const toml::table& generated) {
+    const fs::path record_path = root_ / "generated" / (host.name + ".toml");
     const bool exists = fs::exists(path);
-    if (!exists) write_toml_file(path, config);
-    output_ << (exists ? "kept  " : "wrote ") << path.string() << '\n';
+    toml::table config = exists ? load_toml_file(path) : generated;
+    std::vector<std::string> changed_keys;
+    merge_changes(fs::exists(record_path) ? load_toml_file(record_path) : remove_listed_settings(generated), generated,
+                  config, changed_keys);
+    if (changed_keys.empty()) {
+      output_ << (exists ? "kept  " : "wrote ") << path.string() << '\n';
+    } else {
+      write_file_atomically(path.string() + ".previous", read_file(path));
+      output_ << "changed " << path.string() << " (" << absl::StrJoin(changed_keys, ", ")
+              << "); install the directory and restart the node\n";
+    }
+    const bool has_changed = !exists || !changed_keys.empty();
+    if (has_changed) write_toml_file(path, config);
+    write_toml_file(record_path, generated);
+    return has_changed;
   }
 
   void write_relay_files(const HostEntry& host, const RelayContact& contact) {
@@ -132,15 +180,19 @@ class MeshInitializer {
     config.insert("control_urls", list_control_urls());
     config.insert("control_ca_file", "ca.pem");
     config.insert("workers", host.worker_count);
-    write_config_unless_present(directory / "relay.toml", config);
+    if (host.capacity_callers) config.insert("capacity_callers", *host.capacity_callers);
+    update_config(host, directory / "relay.toml", config);
   }
 
-  void write_control_certificate(const HostEntry& host, const fs::path& directory) const {
-    if (fs::exists(directory / "control.pem")) return;
+  void write_control_certificate(const HostEntry& host, const fs::path& directory, bool has_new_config) const {
     // etcd compares a peer's source address with its certificate, and loopback connections come from 127.0.0.1.
     std::vector<IpAddress> ips{host.ips[0]};
     if (host.ips[0].is_loopback()) ips.push_back(IpAddress::from_ipv4(0x7f000001));
     if (host.listen_ips != host.ips && !host.listen_ips[0].is_unspecified()) ips.push_back(host.listen_ips[0]);
+    const auto is_named = [&](const IpAddress& ip) {
+      return is_certificate_for_host(directory / "control.pem", ip.to_string());
+    };
+    if (fs::exists(directory / "control.pem") && (!has_new_config || std::ranges::all_of(ips, is_named))) return;
     const CertifiedKey issued =
         issue_certificate({read_file(root_ / "ca.pem"), read_file(root_ / "ca.key")}, host.name, ips);
     write_file_atomically(directory / "control.key", issued.private_key, kSecretFile);
@@ -151,15 +203,14 @@ class MeshInitializer {
     const fs::path directory = make_node_directory(host);
     copy_shared_file("api.token", directory, kSecretFile);
     copy_shared_file("operator.toml", directory, kPublicFile);
-    write_control_certificate(host, directory);
     toml::array nodes;
     for (const HostEntry& peer : hosts_.controls) {
       nodes.push_back(toml::table{{"name", peer.name},
                                   {"url", format_https_url(peer, kControlApiPort)},
                                   {"etcd_peer_url", format_https_url(peer, kEtcdPeerPort)}});
     }
-    write_config_unless_present(
-        directory / "control.toml",
+    const bool has_new_config = update_config(
+        host, directory / "control.toml",
         toml::table{
             {"name", host.name},
             {"data_directory", host.ips[0].is_loopback() ? "data" : "/var/lib/wovenline/control"},
@@ -172,6 +223,7 @@ class MeshInitializer {
             {"etcd", toml::table{{"client_listen", format_private_address(host, kEtcdClientPort)},
                                  {"peer_listen", SocketAddress{host.listen_ips[0], kEtcdPeerPort}.to_string()}}},
             {"nodes", std::move(nodes)}});
+    write_control_certificate(host, directory, has_new_config);
   }
 
   const HostList& hosts_;

@@ -10,12 +10,79 @@ namespace {
 using nlohmann::json;
 using Problems = std::vector<std::string>;
 
+constexpr int64_t kDaySeconds = 86'400;
+// The same as in packaging/examples/alerts.yml.
+constexpr int64_t kCertificateWarningDays = 30;
+constexpr size_t kMaxListedNames = 8;
+
+std::vector<json> list_running_nodes(const json& mesh) {
+  std::vector<json> nodes;
+  for (const char* list : {"control_nodes", "relays"}) {
+    for (const json& node : mesh.at(list)) {
+      if (node.at("state") != "down" && node.at("state") != "unknown" && !node.value("key_ids", json()).is_null())
+        nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+json group_nodes(const std::vector<json>& nodes, const std::vector<std::string>& keys) {
+  std::map<json, std::vector<std::string>> names_by_values;
+  for (const json& node : nodes) {
+    json values;
+    for (const std::string& key : keys) values[key] = node.at(key);
+    names_by_values[values].push_back(node.at("name"));
+  }
+  std::vector<json> groups;
+  for (auto& [values, names] : names_by_values) {
+    const size_t count = names.size();
+    if (count > kMaxListedNames) {
+      names.resize(kMaxListedNames);
+      names.push_back(fmt::format("and {} more", count - kMaxListedNames));
+    }
+    groups.emplace_back(values).update(json{{"node_count", count}, {"names", names}});
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const json& group) { return group["node_count"].get<size_t>(); });
+  return groups;
+}
+
+// Certificates from one `init` expire together, so their nodes share a sentence.
+void add_certificate_problems(const json& mesh, Problems& problems) {
+  std::vector<json> nodes;
+  for (json& node : list_running_nodes(mesh)) {
+    const json validity_s = node.at("certificate_validity_s");
+    if (validity_s.is_null() || validity_s >= kCertificateWarningDays * kDaySeconds) continue;
+    node["expiry"] = validity_s <= 0
+                         ? "has expired"
+                         : fmt::format("expires within {} days", validity_s.get<int64_t>() / kDaySeconds + 1);
+    nodes.push_back(node);
+  }
+  for (const json& group : group_nodes(nodes, {"expiry"})) {
+    problems.push_back(fmt::format("The TLS certificate or authority of {} {}.", format_cell(group["names"]),
+                                   format_cell(group["expiry"])));
+  }
+}
+
+void add_key_problems(const json& mesh, Problems& problems) {
+  const json groups = group_running_nodes(mesh, {"key_ids"});
+  for (size_t index = 1; index < groups.size(); ++index) {
+    problems.push_back(
+        fmt::format("A key rotation is unfinished: the key IDs, active first, are {} on {} but {} on {} other nodes.",
+                    groups[index]["key_ids"].dump(), format_cell(groups[index]["names"]), groups[0]["key_ids"].dump(),
+                    groups[0]["node_count"].dump()));
+  }
+}
+
 void add_control_node_problems(const json& node, Problems& problems) {
   const std::string subject = "Control node " + format_cell(node.contains("name") ? node["name"] : node.at("url"));
   if (node.at("state") != "serving" || !node.at("problem").is_null()) {
     problems.push_back(
         fmt::format("{} is {}: {}", subject, format_cell(node.at("state")), format_cell(node.at("problem"))));
   }
+  if (node.value("is_storage_full", false)) problems.push_back(subject + " has a nearly full disk or etcd quota.");
+  if (node.value("is_disk_slow", false))
+    problems.push_back(
+        fmt::format("{} has a slow disk: fsync takes {} ms.", subject, format_cell(node.at("fsync_ms"))));
   if (const int count = node.value("indirect_relay_count", 0); count > 0)
     problems.push_back(fmt::format("{} receives the reports of {} relays only through other nodes.", subject, count));
 }
@@ -34,6 +101,10 @@ void add_relay_problems(const json& relay, bool is_view_complete, Problems& prob
 }
 
 }  // namespace
+
+json group_running_nodes(const json& mesh, const std::vector<std::string>& keys) {
+  return group_nodes(list_running_nodes(mesh), keys);
+}
 
 Problems list_view_problems(const json& mesh) {
   if (mesh.value("is_complete", true)) return {};
@@ -64,6 +135,8 @@ Problems list_mesh_problems(const json& mesh) {
   const bool is_complete = mesh.value("is_complete", true);
   if (is_complete && mesh.at("relays").empty()) problems.emplace_back("No relay has reported.");
   for (const json& relay : mesh.at("relays")) add_relay_problems(relay, is_complete, problems);
+  add_certificate_problems(mesh, problems);
+  add_key_problems(mesh, problems);
   return problems;
 }
 

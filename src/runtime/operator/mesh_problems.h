@@ -5,6 +5,10 @@
 
 namespace wovenline {
 
+// The running control nodes and relays by their values of keys, the largest group first. Each group has those keys,
+// "node_count", and the first few "names".
+nlohmann::json group_running_nodes(const nlohmann::json& mesh, const std::vector<std::string>& keys);
+
 // mesh is a reply of GET /v1/mesh.
 std::vector<std::string> list_mesh_problems(const nlohmann::json& mesh);
 // The part of those that concerns the reply itself, and so applies to every view of it.

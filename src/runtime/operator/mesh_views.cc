@@ -166,6 +166,9 @@ void print_status_view(std::ostream& output, const json& view) {
                {"DEGRADED", "degraded_callers"},
                {"MAX CPU %", "max_cpu_percent"}},
               view.at("regions"));
+  output << '\n';
+  print_table(output, {{"VERSION", "version"}, {"KEY IDS", "key_ids"}, {"NODES", "names"}},
+              group_running_nodes(view, {"version", "key_ids"}));
   print_sentences(output, view.at("problems"), "No problems.");
 }
 

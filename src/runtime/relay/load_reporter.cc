@@ -1,5 +1,6 @@
 #include "runtime/relay/load_reporter.h"
 
+#include "runtime/operator/node_inventory.h"
 #include "runtime/relay/relay_json.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
@@ -16,7 +17,10 @@ constexpr size_t kMaxLoggedBodySize = 200;
 }  // namespace
 
 LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay)
-    : relay_(relay), keys_(config.relay.keys), client_(config.control_client) {
+    : relay_(relay),
+      keys_(config.relay.keys),
+      inventory_(read_node_inventory(keys_, config.control_client.tls)),
+      client_(config.control_client) {
   for (const std::string& url : config.control_urls) nodes_.push_back({url});
 }
 
@@ -24,6 +28,7 @@ void LoadReporter::send_report() {
   LoadReport report = relay_.build_load_report();
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
+  report.inventory = inventory_;
   const HttpRequest request{"POST",
                             std::string(kLoadReportPath),
                             {{"Content-Type", "application/octet-stream"},
@@ -61,6 +66,12 @@ void LoadReporter::wait_for_replies(Duration timeout) {
 void LoadReporter::set_keys(const MeshKeys& keys) {
   const std::scoped_lock lock(mutex_);
   keys_ = keys;
+  inventory_.key_ids = list_key_ids(keys);
+}
+
+NodeInventory LoadReporter::get_inventory() const {
+  const std::scoped_lock lock(mutex_);
+  return inventory_;
 }
 
 std::vector<ControlNodeStatus> LoadReporter::get_node_statuses() const {

@@ -24,6 +24,7 @@ class LoadReporter {
   void send_report();
   void wait_for_replies(Duration timeout);
   void set_keys(const MeshKeys& keys);
+  NodeInventory get_inventory() const;
   std::vector<ControlNodeStatus> get_node_statuses() const;
 
  private:
@@ -50,6 +51,7 @@ class LoadReporter {
   mutable std::mutex mutex_;
   std::condition_variable has_reply_;
   MeshKeys keys_;
+  NodeInventory inventory_;
   std::vector<Node> nodes_;
   const std::shared_ptr<Descriptions> descriptions_ = std::make_shared<Descriptions>();
   HttpClient client_;

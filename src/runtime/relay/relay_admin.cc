@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "common/input_error.h"
+#include "runtime/operator/node_inventory.h"
 #include "runtime/relay/relay_json.h"
 #include "runtime/relay/relay_metrics.h"
 #include "runtime/support/metrics.h"
@@ -23,6 +24,7 @@ HttpResponse build_page(std::string_view path, const RelaySnapshot& snapshot) {
         return make_error_response(503, "stalled", "a worker's loop has stopped");
     }
   } else if (path == "/readyz") {
+    if (auto error = find_expiry_error(snapshot.inventory)) return *error;
     if (snapshot.status.draining) return make_error_response(503, "draining", "the relay is draining");
     if (!snapshot.status.ready) return make_error_response(503, "starting", "the relay has no mesh time yet");
   } else {

@@ -1,5 +1,6 @@
 #include "runtime/relay/relay_metrics.h"
 
+#include "runtime/operator/node_inventory.h"
 #include "runtime/support/metrics.h"
 
 namespace wovenline {
@@ -64,6 +65,7 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
     page.add_counter("relay_on_time_packets_total", "Packets that this relay's callers received on time.",
                      status.on_time_packets[to_index(layer)], labels);
   }
+  add_inventory_metrics(snapshot.inventory, page);
   for (const ControlNodeStatus& node : snapshot.control_nodes) {
     page.add_gauge("relay_control_reachable", "1 if the control node accepted the last load report.", node.is_reachable,
                    {{"url", node.url}});

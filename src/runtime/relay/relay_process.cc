@@ -107,7 +107,8 @@ class RelayProcess {
     RelaySnapshot snapshot{.time = read_monotonic_clock(),
                            .contact = config_.relay.self,
                            .status = relay_->get_status(),
-                           .control_nodes = reporter_->get_node_statuses()};
+                           .control_nodes = reporter_->get_node_statuses(),
+                           .inventory = reporter_->get_inventory()};
     for (const auto& worker : workers_) snapshot.workers.push_back(worker->get_statistics());
     if (tls_listener_) {
       snapshot.tls_stream_count = tls_listener_->get_stream_count();

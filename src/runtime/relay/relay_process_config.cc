@@ -11,9 +11,6 @@
 namespace wovenline {
 namespace {
 
-// Far above what one machine can carry.
-constexpr int64_t kMaxCapacityCallers = 1'000'000;
-
 std::string read_name(const TomlTable& table, std::string_view key) {
   std::string name = table.get_string(key);
   if (name.empty() || name.size() > kMaxNameSize)

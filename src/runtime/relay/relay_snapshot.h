@@ -12,6 +12,7 @@ struct RelaySnapshot {
   RelayStatus status;
   std::vector<WorkerStatistics> workers;
   std::vector<ControlNodeStatus> control_nodes;
+  NodeInventory inventory;
   size_t tls_stream_count = 0;
   uint64_t tls_drop_count = 0;
 };

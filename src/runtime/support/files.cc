@@ -48,9 +48,10 @@ std::string read_trimmed_file(const std::filesystem::path& path, size_t max_size
 void require_private_file(const std::filesystem::path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) throw_read_error(path);
-  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    throw InputError(fmt::format("{0} holds a secret but has mode {1:04o}; run: chmod 600 {0}", path.string(),
-                                 status.st_mode & 07777));
+  const bool is_provided_by_root = status.st_uid == 0 && (geteuid() != 0 || (status.st_mode & S_IWUSR) == 0);
+  if ((status.st_mode & (S_IRWXG | S_IRWXO) & ~(is_provided_by_root ? S_IRGRP : 0)) != 0) {
+    throw InputError(fmt::format("{0} holds a secret but has mode {1:04o}; run: chmod 600 {0} (or 440 if root owns it)",
+                                 path.string(), status.st_mode & 07777));
   }
 }
 
@@ -69,6 +70,8 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
     // Otherwise a command run with sudo would make a service's private file unreadable to the service.
     if (struct stat status{}; geteuid() == 0 && lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
       check_system_call(fchown(file.get(), status.st_uid, status.st_gid), operation);
+      if (options.is_private && status.st_uid == 0 && (status.st_mode & 0777) == 0440)
+        check_system_call(fchmod(file.get(), 0440), operation);
     }
     while (!contents.empty()) {
       const ssize_t size = TEMP_FAILURE_RETRY(write(file.get(), contents.data(), contents.size()));

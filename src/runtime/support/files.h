@@ -16,7 +16,8 @@ std::string read_file(const std::filesystem::path& path, size_t max_size = kDefa
 // As read_file, without a byte order mark or surrounding whitespace: for tickets and tokens.
 std::string read_trimmed_file(const std::filesystem::path& path, size_t max_size = kDefaultMaxFileSize);
 
-// Throws InputError if users other than the owner may access path.
+// Throws InputError if users other than the owner may access path. Root may let one group read a file that
+// this process cannot change, as Kubernetes does with a mounted secret.
 void require_private_file(const std::filesystem::path& path);
 
 // Creates path and its parents where they are missing. Throws InputError if that fails.

@@ -52,6 +52,12 @@ EtcdStatus EtcdClient::fetch_status() {
           .has_space_alarm = reply.value("errors", json()).dump().find("NOSPACE") != std::string::npos};
 }
 
+std::string EtcdClient::fetch_metrics() {
+  HttpResult result = client_.fetch_response(url_, {.target = "/metrics"}, write_timeout_);
+  if (!result.response) throw ClusterError("etcd metrics: " + result.error);
+  return std::move(result.response->body);
+}
+
 // Any key will do; "AA==" is one zero byte.
 void EtcdClient::confirm_quorum() { call_method("kv/range", R"({"key": "AA=="})"); }
 

@@ -54,6 +54,8 @@ class EtcdClient {
   nlohmann::json call_method(std::string_view path, std::string body, std::optional<Duration> timeout = {});
 
   EtcdStatus fetch_status();
+  // In the Prometheus text format.
+  std::string fetch_metrics();
   // A linearizable read: it succeeds only if a quorum has a leader that has committed an entry of its own term.
   void confirm_quorum();
   std::vector<EtcdMember> list_members();

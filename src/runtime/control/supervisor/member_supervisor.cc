@@ -4,7 +4,6 @@
 
 #include "net/clocks.h"
 #include "runtime/control/supervisor/restart_round.h"
-#include "runtime/control/supervisor/storage_maintenance.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
@@ -175,6 +174,7 @@ Duration MemberSupervisor::repair_member() try {
     if (status.ledger_state == LedgerState::kDamaged && !has_discarded_member_) discard_damaged_member();
     return kMaintenanceInterval;
   }
+  check_free_space();
   if (!status.may_stop) return kRepairInterval;
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const NodeStatus* leader = find_raft_leader(statuses);
@@ -279,13 +279,24 @@ void MemberSupervisor::maintain_storage() {
   remove_previous_data(*config);
   editor_.refresh_voter_count();
   const EtcdStatus etcd_status = etcd_.fetch_status();
+  fsync_monitor_.update_measurement(read_monotonic_clock(), etcd_);
   const bool is_full = is_storage_full(*config, etcd_status);
   {
     const std::scoped_lock lock(status_mutex_);
     if (is_full != status_.is_storage_full) log_warning(is_full ? "storage is full" : "storage is no longer full");
     status_.is_storage_full = is_full;
+    status_.is_disk_slow = fsync_monitor_.is_slow();
+    status_.fsync_ms = fsync_monitor_.get_mean_ms();
   }
   if (etcd_status.has_space_alarm) recover_from_space_alarm(etcd_, config->etcd, etcd_status);
+}
+
+// A full disk stops etcd, and maintain_storage then does not run.
+void MemberSupervisor::check_free_space() {
+  const auto config = config_.get_config();
+  const bool is_full = measure_free_space(*config) < std::max(config->min_free_disk_bytes, kLogFileBytes / 3);
+  const std::scoped_lock lock(status_mutex_);
+  status_.is_storage_full = is_full;
 }
 
 // The node whose member leads Raft claims the ledger, so this moves admission too.

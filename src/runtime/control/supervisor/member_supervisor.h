@@ -7,6 +7,7 @@
 #include "runtime/control/supervisor/etcd_process.h"
 #include "runtime/control/supervisor/membership_editor.h"
 #include "runtime/control/supervisor/periodic_thread.h"
+#include "runtime/control/supervisor/storage_maintenance.h"
 
 namespace wovenline {
 
@@ -41,6 +42,7 @@ class MemberSupervisor {
   void restart_cluster(const std::vector<NodeStatus>& statuses);
   void delay_next_repair();
   void maintain_storage();
+  void check_free_space();
   void transfer_leadership();
   void discard_damaged_member();
   void set_problem(const std::string& problem);
@@ -73,6 +75,7 @@ class MemberSupervisor {
   MemberId observed_leader_id_ = 0;
 
   // Used by the repair thread only.
+  FsyncMonitor fsync_monitor_;
   LearnerGrant grant_;
   Instant next_repair_time_ = kDistantPast;
   Duration repair_backoff_{};

@@ -40,6 +40,8 @@ struct MemberStatus {
   uint64_t database_bytes = 0;
   // Whether the disk or etcd's quota is nearly used up.
   bool is_storage_full = false;
+  bool is_disk_slow = false;
+  double fsync_ms = 0;
   LedgerState ledger_state = LedgerState::kUnknown;
   // Set from a failure of etcd until its next start.
   std::string disk_damage;
@@ -48,12 +50,12 @@ struct MemberStatus {
   // The node whose member has just won a Raft election, or empty. It is not sent to other nodes.
   std::string elected_node_name;
 
-  bool has_storage_fault() const { return is_storage_full || ledger_state == LedgerState::kDamaged; }
+  bool has_storage_fault() const { return is_storage_full || is_disk_slow || ledger_state == LedgerState::kDamaged; }
   bool can_lead() const { return has_raft_leader && ledger_state == LedgerState::kLoaded && !has_storage_fault(); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, has_raft_leader, is_raft_leader,
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
-                                                is_storage_full, ledger_state, disk_damage, problem)
+                                                is_storage_full, is_disk_slow, ledger_state, disk_damage, problem)
 
 struct NodeStatus {
   ControlNodeAddress node;

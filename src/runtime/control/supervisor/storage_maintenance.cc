@@ -14,6 +14,17 @@ constexpr double kFullQuotaShare = 0.4;
 constexpr double kAlarmClearingShare = 0.9;
 // Rewrites a database of the default quota at 140 MB/s.
 constexpr Duration kDefragmentTimeout = 60s;
+constexpr Duration kFsyncSampleInterval = 1s;
+// Ten times what etcd asks of 99% of its syncs, for longer than a snapshot occupies the disk.
+constexpr double kSlowFsyncMs = 100;
+constexpr uint64_t kSlowSampleCount = 3;
+
+// Returns 0 if the metric is absent.
+double parse_metric(const std::string& page, const std::string& name) {
+  const std::string prefix = "\n" + name + " ";
+  const size_t index = page.find(prefix);
+  return index == std::string::npos ? 0 : std::strtod(&page[index + prefix.size()], nullptr);
+}
 
 // Clears the alarms of own_id and of members that have been removed. Every other member clears its own.
 void clear_space_alarms(EtcdClient& etcd, MemberId own_id) {
@@ -45,5 +56,22 @@ void recover_from_space_alarm(EtcdClient& etcd, const EtcdConfig& config, const 
     etcd.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
   }
 }
+
+void FsyncMonitor::update_measurement(Instant now, EtcdClient& etcd) {
+  if (now - sample_time_ < kFsyncSampleInterval) return;
+  sample_time_ = now;
+  const std::string page = etcd.fetch_metrics();
+  const double total_s = parse_metric(page, "etcd_disk_wal_fsync_duration_seconds_sum");
+  const double fsync_count = parse_metric(page, "etcd_disk_wal_fsync_duration_seconds_count");
+  // Both restart from 0 with etcd.
+  if (fsync_count > fsync_count_ && total_s >= total_s_) {
+    mean_ms_ = 1e3 * (total_s - total_s_) / (fsync_count - fsync_count_);
+    slow_sample_count_ = mean_ms_ > kSlowFsyncMs ? slow_sample_count_ + 1 : 0;
+  }
+  total_s_ = total_s;
+  fsync_count_ = fsync_count;
+}
+
+bool FsyncMonitor::is_slow() const { return slow_sample_count_ >= kSlowSampleCount; }
 
 }  // namespace wovenline

@@ -1,0 +1,49 @@
+#include "runtime/operator/node_inventory.h"
+
+#include <ctime>
+
+#include "runtime/operator/certificates.h"
+
+namespace wovenline {
+
+using nlohmann::json;
+
+NodeInventory read_node_inventory(const MeshKeys& keys, const TlsFiles& files) {
+  return {WOVENLINE_VERSION_TEXT, list_key_ids(keys), read_expiry_time_s(files.certificate_file, files.ca_file)};
+}
+
+std::vector<KeyId> list_key_ids(const MeshKeys& keys) {
+  std::vector<KeyId> ids(keys.keys.size());
+  std::ranges::transform(keys.keys, ids.begin(), &MeshKey::id);
+  return ids;
+}
+
+double get_certificate_validity_s(const NodeInventory& inventory) {
+  if (inventory.certificate_expiry_s == 0) return std::numeric_limits<double>::infinity();
+  return std::difftime(static_cast<time_t>(inventory.certificate_expiry_s), std::time(nullptr));
+}
+
+std::optional<HttpResponse> find_expiry_error(const NodeInventory& inventory) {
+  if (get_certificate_validity_s(inventory) > 0) return std::nullopt;
+  return make_error_response(503, "certificate_expired",
+                             "this node's TLS certificate or its authority has expired; renew it and restart the node");
+}
+
+json describe_inventory(const NodeInventory& inventory) {
+  const double validity_s = get_certificate_validity_s(inventory);
+  return {{"version", inventory.version.empty() ? json() : json(inventory.version)},
+          {"key_ids", inventory.key_ids.empty() ? json() : json(inventory.key_ids)},
+          {"certificate_validity_s", std::isinf(validity_s) ? json() : json(std::llround(validity_s))}};
+}
+
+void add_inventory_metrics(const NodeInventory& inventory, MetricsPage& page) {
+  page.add_gauge("build_info", "Always 1.", 1, {{"version", inventory.version}});
+  for (const KeyId id : inventory.key_ids) {
+    page.add_gauge("mesh_key_active", "1 for the active mesh key, and 0 for one that is only accepted.",
+                   id == inventory.key_ids.front(), {{"key_id", std::to_string(id)}});
+  }
+  page.add_gauge("certificate_validity_seconds", "Time until the loaded TLS certificate or its authority expires.",
+                 get_certificate_validity_s(inventory));
+}
+
+}  // namespace wovenline
