@@ -163,7 +163,7 @@ typedef struct wovenline_options {
   /* The next two are for measurement, and must not call into the library. */
   /* Sees each authentic packet that is discarded because it cannot be proven to be on time. Its route is empty. */
   void (*on_discarded_packet)(void* user_data, const wovenline_packet* packet);
-  /* Replaces CLOCK_BOOTTIME with another monotonic clock, in microseconds. */
+  /* Replaces the SDK's monotonic clock, in microseconds. It must run during suspend, at a rate within 100 ppm. */
   int64_t (*read_clock_us)(void* user_data);
 } wovenline_options;
 

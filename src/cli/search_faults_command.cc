@@ -46,7 +46,7 @@ void register_search_faults_command(Command root) {
   command.add_option("--first-seed", arguments->options.first_seed, "The first seed");
   command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
   command.add_flag("--clock-faults", arguments->options.adds_clock_faults,
-                   "Add restarts and reboots with wrong wall clocks to each scenario");
+                   "Add slews and restarts with wrong wall clocks, which the kernels report, to each scenario");
   command.set_action([arguments] { return run_search(*arguments); });
 }
 

@@ -334,9 +334,7 @@ ClientStatistics Client::get_statistics() const {
     statistics.access_round_trip_time = link.round_trip_time;
     statistics.access_loss_fraction = link.loss_fraction;
   }
-  if (const std::optional<TimeBounds> bounds = client.context.clock.get_bounds(client.context.now)) {
-    statistics.clock_uncertainty = bounds->latest - bounds->earliest;
-  }
+  statistics.clock_uncertainty = client.context.clock.get_uncertainty(client.context.now);
   return statistics;
 }
 

@@ -21,19 +21,32 @@ FlowReceiver::FlowReceiver(CallContext& context)
       monitor_(context.now) {}
 
 std::optional<PacketArrival> FlowReceiver::open_packet(const Packet& packet, TimeScaleId scale) {
+  std::optional<PacketArrival> arrival = check_send_time(packet.header.send_time_ms, scale);
+  if (!arrival) return std::nullopt;
+  opened_payload_.resize(packet.body.size() - kSealTagSize);
+  if (!cipher_.open_payload(packet.header, arrival->send_time, packet.body, opened_payload_, scale))
+    return std::nullopt;
+  return arrival;
+}
+
+std::optional<PacketArrival> FlowReceiver::check_send_time(uint16_t send_time_ms, TimeScaleId scale) const {
   const std::optional<TimeBounds> arrival_time = context_.clock.get_bounds(scale, context_.now);
   const std::optional<TimeBounds> history_start = context_.clock.get_bounds(scale, history_start_time_);
-  if (!arrival_time || !history_start) return std::nullopt;
-  PacketArrival arrival{scale, expand_send_time(packet.header.send_time_ms, arrival_time->latest)};
+  if (!arrival_time || !history_start) {
+    // Reports and clock offers are still read. Media is discarded at the handoff.
+    const std::optional<TimeBounds> estimate = context_.clock.estimate_time(context_.now);
+    if (!estimate) return std::nullopt;
+    const MeshTime send_time = expand_send_time(send_time_ms, estimate->latest);
+    if (!estimate->widen_by(kMaxEstimateError).contains(send_time)) return std::nullopt;
+    return PacketArrival{kUnprovenScale, send_time, context_.now - std::max(estimate->latest - send_time, 0us)};
+  }
+  const MeshTime send_time = expand_send_time(send_time_ms, arrival_time->latest);
   // A send time after the latest arrival means that the two callers disagree on mesh time, so nothing is proven.
-  if (arrival.send_time > arrival_time->latest || arrival.send_time <= history_start->latest ||
-      arrival.send_time < arrival_time->earliest - kMaxArrivalAge) {
+  if (send_time > arrival_time->latest || send_time <= history_start->latest ||
+      send_time < arrival_time->earliest - kMaxArrivalAge) {
     return std::nullopt;
   }
-  arrival.local_send_time = context_.now - (arrival_time->latest - arrival.send_time);
-  opened_payload_.resize(packet.body.size() - kSealTagSize);
-  if (!cipher_.open_payload(packet.header, arrival.send_time, packet.body, opened_payload_, scale)) return std::nullopt;
-  return arrival;
+  return PacketArrival{scale, send_time, context_.now - (arrival_time->latest - send_time)};
 }
 
 std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
@@ -55,7 +68,7 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
     return;
   }
   const bool is_current_epoch = &epoch == &epochs_.back();
-  if (is_current_epoch) context_.clock.record_peer_scale(context_.now, arrival.time_scale);
+  if (is_current_epoch) context_.clock.record_peer_scale(arrival.time_scale);
   // Whatever is missing before this packet was sent no later, so its deadline is no later either.
   if (header.stream != Stream::kReport) {
     if (is_current_epoch)
@@ -64,7 +77,7 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
   } else if (const std::optional<ClockOffer> offer = decode_clock_offer(opened_payload_)) {
     if (is_current_epoch) context_.clock.receive_offer(context_.now, *offer);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
-    if (arrival.report->uptime) monitor_.record_peer_uptime(arrival.local_send_time, *arrival.report->uptime);
+    monitor_.record_peer_uptime(arrival.local_send_time, arrival.report->uptime);
     for (Layer layer : kAllLayers) {
       monitor_.record_sent(context_.now, arrival.local_send_time, layer,
                            arrival.report->last_sequences[to_index(layer)]);

@@ -11,7 +11,8 @@ namespace wovenline {
 
 // An authentic and recent packet, whether or not it is a duplicate.
 struct PacketArrival {
-  TimeScaleId time_scale = kUnnamedTimeScale;
+  // kUnprovenScale if this caller cannot bound the age of the packet.
+  TimeScaleId time_scale = kUnprovenScale;
   MeshTime send_time;
   // The earliest that send_time can be on this caller's clock.
   Instant local_send_time;
@@ -38,7 +39,7 @@ class FlowReceiver {
   struct QueuedPacket {
     Layer layer = Layer::kAudio;
     uint16_t sequence = 0;
-    TimeScaleId time_scale = kUnnamedTimeScale;
+    TimeScaleId time_scale = kUnprovenScale;
     MeshTime send_time;
     Route route;
     ByteVector payload;
@@ -46,6 +47,7 @@ class FlowReceiver {
 
   // Fills opened_payload_. nullopt unless the packet is authentic, recent and stamped on scale.
   std::optional<PacketArrival> open_packet(const Packet& packet, TimeScaleId scale);
+  std::optional<PacketArrival> check_send_time(uint16_t send_time_ms, TimeScaleId scale) const;
   void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
   Epoch& find_or_add_epoch(uint32_t id);
   void queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival);

@@ -89,9 +89,10 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   const RelayConnection* primary = attachments_.get_primary();
   const std::optional<SendStamp> stamp = context_.clock.create_stamp(context_.now, offer_time);
   if (primary == nullptr || !stamp) return std::nullopt;
+  if (stamp->scale == kUnprovenScale && stream != Stream::kReport) return std::nullopt;
+  const TimeScaleId scale = stream == Stream::kReport && is_clock_offer(payload) ? kUnprovenScale : stamp->scale;
   const MeshTime send_time = stamp->time;
-  const bool has_new_scale = std::exchange(time_scale_, stamp->scale).value_or(stamp->scale) != stamp->scale;
-  if (has_new_scale || send_time < newest_send_time_ - kMaxSendTimeRegression) {
+  if (send_time < newest_send_time_ - kMaxSendTimeRegression) {
     epoch_ = context_.entropy.draw_integer();
     newest_send_time_ = send_time;
   }
@@ -109,7 +110,7 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
                             .alternates = recovery_.list_targets()};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
-  cipher_.seal_payload(header, send_time, payload, body, stamp->scale);
+  cipher_.seal_payload(header, send_time, payload, body, scale);
 
   // The uplink's delay and the width of this caller's clock bound add up to one round trip.
   const RelayNotice& relay_state = primary->get_state();

@@ -22,7 +22,7 @@ class FlowSender {
   // Called every few tens of milliseconds, after the recovery's maintenance.
   void run_maintenance();
 
-  bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.get_bounds(context_.now); }
+  bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.estimate_time(context_.now); }
   std::array<uint16_t, kLayerCount> get_last_sequences() const;
   Duration get_access_round_trip_time() const { return access_round_trip_time_; }
 
@@ -34,7 +34,7 @@ class FlowSender {
     ByteVector payload;
   };
 
-  // Returns nullopt if there is no relay or no mesh time yet.
+  // Returns nullopt if there is no relay or no time yet, or for media no proven time.
   std::optional<SendResult> seal_and_send(Instant offer_time, Stream stream, uint16_t sequence, Bytes payload);
   void resend_audio_after_move();
   void resend_audio_to_new_standbys();
@@ -46,8 +46,6 @@ class FlowSender {
   const PathRecovery& recovery_;
   FlowCipher cipher_;
   uint32_t epoch_;
-  // The scale of all send times in epoch_.
-  std::optional<TimeScaleId> time_scale_;
   MeshTime newest_send_time_;
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
   std::vector<PendingPacket> pending_;

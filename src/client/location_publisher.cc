@@ -20,7 +20,7 @@ void LocationPublisher::run_maintenance() {
     return;
   }
   const AttachmentList relays = attachments_.list_relays();
-  const std::optional<TimeBounds> time = context_.clock.get_bounds(now);
+  const std::optional<TimeBounds> time = context_.clock.estimate_time(now);
   if (!time || !attachments_.has_healthy_relay()) return;
   const ConnectionList standbys = attachments_.list_standbys();
   const bool has_found_relay =

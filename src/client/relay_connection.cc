@@ -14,8 +14,6 @@ constexpr Duration kSlowHelloInterval = 250ms;
 constexpr Duration kRedialDelay = 300ms;
 // How often a link over TLS checks whether UDP works again.
 constexpr Duration kUdpRetryInterval = 2s;
-// Drift widens a relay's clock bounds by 0.2 ms a second. By a larger step, the relay withdraws its earlier bounds.
-constexpr Duration kMaxClockWidening = 5ms;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -71,7 +69,6 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   dial_.reset();
   rejection_.reset();
   state_ = {};
-  clock_width_.reset();
   echo_ = EchoMonitor();
   heartbeat_sequence_ = 0;
   update_health();
@@ -94,17 +91,11 @@ void RelayConnection::handle_message(Bytes message) {
 
 void RelayConnection::handle_state(const RelayNotice& state) {
   if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
-    const Duration clock_width = state.latest_time - state.earliest_time;
-    const TimeScaleId scale = state.time_scale.value_or(kUnnamedTimeScale);
-    if (clock_width_ && scale == time_scale_ && clock_width - *clock_width_ > kMaxClockWidening)
-      context_.clock.discard_samples(scale);
-    clock_width_ = clock_width;
-    time_scale_ = scale;
-    context_.clock.add_sample({scale,
-                               heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
-                               {state.earliest_time, state.latest_time},
-                               context_.now,
-                               primary_});
+    context_.clock.add_sample({.request_time = heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
+                               .relay_time = {state.earliest_time, state.latest_time},
+                               .reply_time = context_.now,
+                               .is_proven = state.is_time_proven,
+                               .is_from_primary = primary_});
   }
   if (state.sequence > state_.sequence) state_ = state;
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
@@ -113,7 +104,7 @@ void RelayConnection::handle_state(const RelayNotice& state) {
 void RelayConnection::run_maintenance() {
   if (!link_) return;
   const LinkStatistics statistics = link_->get_statistics();
-  const double downlink_loss_fraction = state_.downlink_loss_percent.value_or(0) / 100.0;
+  const double downlink_loss_fraction = state_.downlink_loss_percent / 100.0;
   quality_.record_measurement(statistics.round_trip_time,
                               std::max(statistics.recent_loss_fraction, downlink_loss_fraction));
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
@@ -161,7 +152,7 @@ void RelayConnection::send_message(const UplinkMessage& message) {
 
 void RelayConnection::check_forwarding(Duration max_age) {
   if (echo_.is_checking() || context_.now - echo_.get_forwarding_time() < max_age) return;
-  if (!is_healthy() || !state_.echoes_probes.value_or(false)) return;
+  if (!is_healthy()) return;
   echo_.start_check(heartbeat_sequence_ + 1);
   send_heartbeat();
 }

@@ -118,9 +118,6 @@ class RelayConnection final : private MessageHandler {
   Instant next_heartbeat_time_ = kNever;
   // The send times of the last heartbeats, by sequence number.
   std::array<Instant, 8> heartbeat_times_{};
-  // Of the last clock bounds that the relay sent on this link.
-  std::optional<Duration> clock_width_;
-  TimeScaleId time_scale_ = kUnnamedTimeScale;
 };
 
 }  // namespace wovenline

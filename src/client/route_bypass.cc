@@ -62,15 +62,14 @@ bool RouteBypass::is_route_failing(const RelayConnection& primary) const {
   if (primary.is_remote() && notice.service.trunk_congested && (peer_.is_peer_silent() || peer_.is_audio_lossy()))
     return true;
   // A narrow trunk that holds the audio has no room for its repair.
-  return notice.allows_bypass.value_or(false) &&
-         (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded);
+  return notice.allows_bypass && (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded);
 }
 
 // The link to the peer's relay usually shares the trunk's bottleneck, and is not shed with it. So a caller needs its
 // relay's permission, unless it has left its home region, and so uses such a link already.
 bool RouteBypass::is_bypass_allowed(const RelayConnection& primary) const {
   const RelayNotice& notice = primary.get_state();
-  if (notice.allows_bypass.value_or(false) &&
+  if (notice.allows_bypass &&
       (!attachments_.is_home(primary) || context_.now - shared_congestion_time_ >= kSharedCongestionMemory))
     return true;
   const bool is_lasting = context_.now - failure_start_time_ >= kRerouteTime;

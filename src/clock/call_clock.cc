@@ -3,119 +3,122 @@
 namespace wovenline {
 namespace {
 
-// Four times the width of a trusted wall clock at the default setting. A narrower interval costs less than the offers.
+// A narrower interval of a relay costs less than the offers.
 constexpr Duration kMinWideInterval = 40ms;
 // Holdover and offers continue for this long after a wide sample or a request, which outlasts several lost heartbeats.
 constexpr Duration kWideSampleLifetime = 3s;
 // A lost offer delays the start of audio by this long.
 constexpr Duration kOfferInterval = 200ms;
-// A peer that has restarted opens no packet on its former clock, so that clock is given up after five missing offers.
+// A peer that has restarted opens no packet on its former clock, so mesh time replaces it after five missing offers.
 constexpr Duration kOfferTimeout = 1100ms;
-// A change of scale starts a new epoch, so it must save more of the deadline than the bounds vary by.
+// The peer's clock replaces mesh time only if it saves more of the deadline than the bounds vary by.
 constexpr Duration kMinStampGain = 20ms;
-// Relays schedule a packet by its stamp, so an offered clock is replaced when it is this far from mesh time.
+// Relays schedule a packet by its stamp, so an offered clock is replaced when it is this far from their time.
 constexpr Duration kMaxOfferedClockError = 20ms;
 
 }  // namespace
 
 void CallClock::add_sample(const ClockSample& sample) {
   const Instant now = sample.reply_time;
-  const bool is_wide = sample.relay_time.get_width() >= kMinWideInterval;
+  if (sample.is_from_primary || !estimate_time(now)) {
+    primary_clock_.add_exchange(to_exchange(sample.request_time, sample.relay_time, now));
+  }
+  const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
-  // Samples from before a relay's reboot remain the best ones for minutes.
-  relay_scales_.add_sample(sample, now - wide_sample_time_ <= kWideSampleLifetime);
+  if (sample.is_proven) {
+    // Samples from before a relay's reboot remain the best ones for minutes.
+    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, now - wide_sample_time_ <= kWideSampleLifetime);
+  }
   // With a precise interval, this relay would have bounded mesh time to about one round trip.
-  const std::optional<TimeBounds> bounds = get_bounds(now);
-  if (is_wide && bounds && bounds->get_width() >= now - sample.request_time + kMinWideInterval) {
+  const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now);
+  if (is_wide && (!bounds || bounds->get_width() >= now - sample.request_time + kMinWideInterval)) {
     wide_bounds_time_ = now;
   }
 }
 
-std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time) {
-  const std::optional<TimeBounds> bounds = get_bounds(offer_time);
-  if (!bounds) return std::nullopt;
-  const SendStamp mesh_stamp{relay_scales_.get_selected_scale(), bounds->earliest};
-  if (peer_clock_ && now - peer_clock_->receive_time > kOfferTimeout) peer_clock_.reset();
-  if (!peer_clock_) {
-    uses_peer_clock_ = false;
-    return mesh_stamp;
+std::optional<TimeBounds> CallClock::estimate_time(Instant local_time) const {
+  const std::optional<OffsetInterval> offset = primary_clock_.get_interval(local_time);
+  return offset ? std::optional(to_time_bounds(local_time, *offset)) : std::nullopt;
+}
+
+std::optional<TimeBounds> CallClock::get_bounds(TimeScaleId scale, Instant local_time) const {
+  if (scale == kMeshScale) return mesh_clock_.get_bounds(local_time);
+  for (const OfferedClock& clock : offered_clocks_) {
+    if (clock.scale == scale) return to_time_bounds(local_time, OffsetInterval::from_point(clock.offset));
   }
+  return std::nullopt;
+}
+
+Duration CallClock::get_uncertainty(Instant now) const {
+  return get_bounds(kMeshScale, now).value_or(estimate_time(now).value_or(TimeBounds{})).get_width();
+}
+
+std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time) {
+  const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, offer_time);
+  if (bounds && (!peer_clock_ || now - peer_clock_->receive_time > kOfferTimeout)) {
+    uses_peer_clock_ = false;
+    return SendStamp{kMeshScale, bounds->earliest};
+  }
+  const std::optional<TimeBounds> estimate = estimate_time(offer_time);
+  if (!estimate) return std::nullopt;
+  const SendStamp mesh_stamp =
+      bounds ? SendStamp{kMeshScale, bounds->earliest} : SendStamp{kUnprovenScale, estimate->latest};
+  if (!peer_clock_) return mesh_stamp;
   const SendStamp peer_stamp{peer_clock_->scale, peer_clock_->get_earliest_time(offer_time)};
-  const Duration gain = peer_stamp.time + peer_clock_->mesh_lead - mesh_stamp.time;
-  uses_peer_clock_ = peer_clock_->mesh_scale != mesh_stamp.scale || gain > (uses_peer_clock_ ? 0us : kMinStampGain);
+  // The relays' estimate has moved since the offer, so the peer could not open this caller's offers on the old time.
+  if (!estimate->widen_by(kMaxEstimateError / 2).contains(peer_stamp.time)) return mesh_stamp;
+  const Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
+  uses_peer_clock_ =
+      !bounds || !peer_clock_->mesh_lead || peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time > min_gain;
   return uses_peer_clock_ ? peer_stamp : mesh_stamp;
 }
 
 CallClock::ScaleList CallClock::list_scales() const {
-  ScaleList scales;
-  const auto add_scale = [&](TimeScaleId scale) {
-    if (!scales.contains(scale)) scales.push_back(scale);
-  };
-  relay_scales_.visit_scales(add_scale);
-  for (const OfferedClock& clock : offered_clocks_) add_scale(clock.scale);
-  add_scale(kUnnamedTimeScale);
+  ScaleList scales{kMeshScale};
+  for (const OfferedClock& clock : offered_clocks_) scales.push_back(clock.scale);
   if (auto* entry = std::find(scales.begin(), scales.end(), peer_scale_); entry != scales.end()) {
     std::iter_swap(scales.begin(), entry);
   }
+  scales.push_back(kUnprovenScale);
   return scales;
-}
-
-std::optional<TimeBounds> CallClock::get_bounds(TimeScaleId scale, Instant local_time) const {
-  const OfferedClock* clock = find_offered_clock(scale);
-  if (clock == nullptr) return relay_scales_.get_bounds(scale, local_time);
-  const MeshTime time{local_time.time_since_epoch() + clock->offset};
-  return TimeBounds{time, time};
-}
-
-void CallClock::record_peer_scale(Instant now, TimeScaleId scale) {
-  peer_scale_ = scale;
-  if (find_offered_clock(scale) == nullptr) relay_scales_.record_peer_scale(now, scale);
 }
 
 std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   if (now < next_offer_time_ || now - std::max(wide_bounds_time_, peer_request_time_) > kWideSampleLifetime) {
     return std::nullopt;
   }
-  const std::optional<TimeBounds> bounds = get_bounds(now);
-  if (!bounds) return std::nullopt;
+  const std::optional<OffsetInterval> relay_offset = primary_clock_.get_interval(now);
+  if (!relay_offset) return std::nullopt;
   next_offer_time_ = now + kOfferInterval;
-  const MeshTime origin{now.time_since_epoch()};
-  const OffsetInterval mesh_offset{bounds->earliest - origin, bounds->latest - origin};
   if (offered_clocks_.empty()) {
-    offered_clocks_ = {{to_time_scale_id(random()), mesh_offset.max}};
-  } else if (!mesh_offset.widen_by(kMaxOfferedClockError).contains(offered_clocks_.front().offset)) {
-    offered_clocks_ = {{to_time_scale_id(random()), mesh_offset.max}, offered_clocks_.front()};
+    offered_clocks_ = {{to_offered_scale(random()), relay_offset->max}};
+  } else if (!relay_offset->widen_by(kMaxOfferedClockError).contains(offered_clocks_.front().offset)) {
+    offered_clocks_ = {{to_offered_scale(random()), relay_offset->max}, offered_clocks_.front()};
   }
-  return ClockOffer{.scale = offered_clocks_.front().scale,
-                    .time = origin + offered_clocks_.front().offset,
-                    .mesh_scale = relay_scales_.get_selected_scale(),
-                    .latest_mesh_time = bounds->latest,
-                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime};
+  ClockOffer offer{.scale = offered_clocks_.front().scale,
+                   .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
+                   .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime};
+  if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
+  return offer;
 }
 
 void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
-  if (offer.scale == kUnnamedTimeScale) return;
+  if (offer.scale == kMeshScale || offer.scale == kUnprovenScale) return;
   if (offer.requests_offer) peer_request_time_ = now;
-  relay_scales_.record_peer_scale(now, offer.mesh_scale);
+  const bool is_new_clock = !peer_clock_ || peer_clock_->scale != offer.scale;
+  // A peer that has just joined has missed the earlier offers.
+  if (is_new_clock) next_offer_time_ = now;
   // The offer with the least delay gives the best bound.
-  if (!peer_clock_ || peer_clock_->scale != offer.scale || offer.time > peer_clock_->get_earliest_time(now)) {
+  if (!peer_clock_ || is_new_clock || offer.time > peer_clock_->get_earliest_time(now)) {
     peer_clock_ = {offer.scale, offer.time.time_since_epoch() - now.time_since_epoch(), now};
   }
-  peer_clock_->mesh_scale = offer.mesh_scale;
-  peer_clock_->mesh_lead = offer.latest_mesh_time - offer.time;
+  peer_clock_->mesh_lead = offer.latest_mesh_time ? std::optional(*offer.latest_mesh_time - offer.time) : std::nullopt;
   peer_clock_->receive_time = now;
 }
 
 MeshTime CallClock::PeerClock::get_earliest_time(Instant local_time) const {
   // Both clocks drift.
   return MeshTime{local_time.time_since_epoch() + min_offset - 2 * get_max_drift(local_time - min_offset_time)};
-}
-
-const CallClock::OfferedClock* CallClock::find_offered_clock(TimeScaleId scale) const {
-  for (const OfferedClock& clock : offered_clocks_) {
-    if (clock.scale == scale) return &clock;
-  }
-  return nullptr;
 }
 
 }  // namespace wovenline

@@ -1,77 +1,86 @@
 // The time scales on which a caller stamps its packets and checks its peer's.
 //
 // The seal of a packet covers the ID of its scale, so a send time is never compared with a clock on another scale. That
-// scale is normally mesh time. While a relay's interval is wide, each caller also offers its own clock as a scale,
-// which costs the peer the delay of the offer and depends on no wall clock. See docs/clocks.md.
+// scale is normally mesh time. While a caller's bounds on it are wide or missing, each caller also offers its own clock
+// as a scale, which costs the peer the delay of the offer and depends on no wall clock. See docs/clocks.md.
 #pragma once
 
-#include "clock/relay_time_scales.h"
+#include "clock/caller_clock.h"
 #include "common/inline_vector.h"
 #include "common/random.h"
 #include "wire/clock_offer.h"
 
 namespace wovenline {
 
-// The earliest possible send time of a packet.
+// A relay read relay_time after request_time and before reply_time.
+struct ClockSample {
+  Instant request_time;
+  TimeBounds relay_time;
+  Instant reply_time;
+  // If false, relay_time is only an estimate.
+  bool is_proven = true;
+  bool is_from_primary = true;
+};
+
+// The earliest possible send time of a packet, or on kUnprovenScale an estimate.
 struct SendStamp {
-  TimeScaleId scale = kUnnamedTimeScale;
+  TimeScaleId scale = kMeshScale;
   MeshTime time;
 };
 
 class CallClock {
  public:
-  // The relays' scales, two offered clocks and kUnnamedTimeScale.
-  using ScaleList = InlineVector<TimeScaleId, RelayTimeScales::kMaxScaleCount + 3>;
+  // kMeshScale, kUnprovenScale and two offered clocks.
+  using ScaleList = InlineVector<TimeScaleId, 4>;
 
   void add_sample(const ClockSample& sample);
-  void discard_samples(TimeScaleId scale) { relay_scales_.discard_samples(scale); }
-  // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
-  std::optional<TimeBounds> get_bounds(Instant local_time) const {
-    return relay_scales_.get_bounds(relay_scales_.get_selected_scale(), local_time);
-  }
+  // Bounds the primary relay's time at local_time, proven or not. nullopt before the first sample.
+  std::optional<TimeBounds> estimate_time(Instant local_time) const;
+  // Proven bounds on the time of scale at local_time, which may be before the samples.
+  std::optional<TimeBounds> get_bounds(TimeScaleId scale, Instant local_time) const;
+  // The width of the bounds on mesh time, or without a proof that of the estimate. Zero before the first sample.
+  Duration get_uncertainty(Instant now) const;
 
   // For a packet that the application offered at offer_time. nullopt before the first sample.
   std::optional<SendStamp> create_stamp(Instant now, Instant offer_time);
 
   // The scales that a packet of the peer may be on, starting with that of its newest packet.
   ScaleList list_scales() const;
-  std::optional<TimeBounds> get_bounds(TimeScaleId scale, Instant local_time) const;
-  // For an authentic packet of the peer's current epoch.
-  void record_peer_scale(Instant now, TimeScaleId scale);
+  void record_peer_scale(TimeScaleId scale) {
+    if (scale != kUnprovenScale) peer_scale_ = scale;
+  }
 
-  // Returns an offer if one is due.
+  // Returns an offer if one is due. It must be sealed on kUnprovenScale, which every peer can open.
   std::optional<ClockOffer> create_offer(Instant now, Random& random);
   void receive_offer(Instant now, const ClockOffer& offer);
 
  private:
   // The local clock plus a constant.
   struct OfferedClock {
-    TimeScaleId scale = kUnnamedTimeScale;
+    TimeScaleId scale = kMeshScale;
     Duration offset{};
   };
   // From the peer's offers.
   struct PeerClock {
-    TimeScaleId scale = kUnnamedTimeScale;
+    TimeScaleId scale = kMeshScale;
     // The peer's clock minus the local one was at least min_offset at min_offset_time.
     Duration min_offset{};
     Instant min_offset_time;
-    // The peer's latest possible time on mesh_scale minus its clock.
-    TimeScaleId mesh_scale = kUnnamedTimeScale;
-    Duration mesh_lead{};
+    // The peer's latest possible mesh time minus its clock. Absent if it has no proof.
+    std::optional<Duration> mesh_lead;
     Instant receive_time;
 
     MeshTime get_earliest_time(Instant local_time) const;
   };
 
-  const OfferedClock* find_offered_clock(TimeScaleId scale) const;
-
-  RelayTimeScales relay_scales_;
+  CallerClock mesh_clock_;
+  OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
-  TimeScaleId peer_scale_ = kUnnamedTimeScale;
+  TimeScaleId peer_scale_ = kMeshScale;
 
   // The current one, then the one that the peer may still use.
   InlineVector<OfferedClock, 2> offered_clocks_;
-  // When a relay's wide interval last widened this caller's.
+  // When a relay's wide or missing interval last left this caller without precise bounds.
   Instant wide_bounds_time_ = kDistantPast;
   Instant peer_request_time_ = kDistantPast;
   Instant next_offer_time_ = kDistantPast;

@@ -18,11 +18,7 @@ void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time,
   }
   const std::optional<OffsetInterval> old_offset = get_offset(reply_time);
   const std::optional<OffsetInterval> old_samples = filter_.get_interval(reply_time);
-  filter_.add_exchange({.request_time = request_time,
-                        .remote_upper_bound = relay_time.latest.time_since_epoch(),
-                        .remote_lower_bound = relay_time.earliest.time_since_epoch(),
-                        .reply_time = reply_time},
-                       is_holdover);
+  filter_.add_exchange(to_exchange(request_time, relay_time, reply_time), is_holdover);
   const std::optional<OffsetInterval> new_samples = filter_.get_interval(reply_time);
   if (!old_offset || !old_samples || !new_samples || old_samples->overlaps(*new_samples)) return;
   const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;
@@ -38,9 +34,7 @@ std::optional<OffsetInterval> CallerClock::get_offset(Instant local_time) const 
 
 std::optional<TimeBounds> CallerClock::get_bounds(Instant local_time) const {
   const std::optional<OffsetInterval> offset = get_offset(local_time);
-  if (!offset) return std::nullopt;
-  const MeshTime origin{local_time.time_since_epoch()};
-  return TimeBounds{origin + offset->min, origin + offset->max};
+  return offset ? std::optional(to_time_bounds(local_time, *offset)) : std::nullopt;
 }
 
 }  // namespace wovenline

@@ -13,8 +13,6 @@ class CallerClock {
   // A relay read relay_time after request_time and before reply_time. Samples may come from several relays. With
   // is_holdover, the earlier samples do not expire.
   void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time, bool is_holdover = false);
-  // For when a relay has withdrawn the bounds that it reported earlier.
-  void discard_samples() { filter_ = {}; }
 
   // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
   std::optional<TimeBounds> get_bounds(Instant local_time) const;

@@ -1,4 +1,4 @@
-// The fields of a saved clock state. A value that is out of range invalidates the reader.
+// The fields of a clock probe or a saved clock state. A value that is out of range invalidates the reader.
 #pragma once
 
 #include "clock/offset_interval.h"
@@ -14,12 +14,5 @@ inline Duration read_duration(ByteReader& reader) {
   reader.invalidate();
   return {};
 }
-
-inline void write_interval(ByteWriter& writer, const OffsetInterval& interval) {
-  write_duration(writer, interval.min);
-  write_duration(writer, interval.max);
-}
-
-inline OffsetInterval read_interval(ByteReader& reader) { return {read_duration(reader), read_duration(reader)}; }
 
 }  // namespace wovenline

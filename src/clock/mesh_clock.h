@@ -1,11 +1,13 @@
-// A relay's mesh time: its monotonic clock, disciplined by its wall clock and checked against its neighbours.
+// A relay's mesh time: an interval that contains UTC if a kernel vouches for it, and otherwise only an estimate that
+// the connected relays share. docs/clocks.md states the rules and their assumptions.
 #pragma once
 
-#include <memory>
-#include <optional>
+#include <map>
+#include <vector>
 
+#include "clock/host_clock.h"
+#include "clock/neighbour_clock.h"
 #include "clock/time_bounds.h"
-#include "common/bytes.h"
 #include "common/ids.h"
 
 namespace wovenline {
@@ -14,58 +16,73 @@ namespace wovenline {
 inline constexpr Duration kClockStateInterval = 5s;
 
 struct MeshClockConfig {
-  // The largest error of a wall clock that NTP keeps in order. It is charged to each packet's deadline.
-  Duration max_wall_clock_error = 5ms;
+  // A smaller error bound from the kernel is raised to this.
+  Duration min_error_bound = 5ms;
   // False for a relay that is configured as the whole mesh, and so has no neighbour to wait for.
   bool expects_neighbours = true;
-  // From save_state of an earlier process on the same monotonic clock. Ignored if it is malformed or too old.
+  // From save_state of an earlier process on the same local clock. Ignored if it is malformed or too old.
   ByteVector saved_state;
 };
 
 // Converts local time to mesh time. A copy stays correct for at least a second, so workers can hold their own.
 struct MeshClockReading {
-  // Mesh time minus local time lies between these.
-  Duration min_offset{};
-  Duration max_offset{};
-  // For scheduling only. It is near min_offset in a wide interval, so that no packet is dropped for an age that it may
+  // Mesh time minus local time. A single point unless is_proven.
+  OffsetInterval interval;
+  bool is_proven = false;
+  // For scheduling only. It is near the minimum of a wide interval, so that no packet is dropped for an age that it may
   // not have.
   Duration offset{};
-  TimeScaleId scale = kUnnamedTimeScale;
+  // For the expiry of tickets: the earliest proven time, or else the wall clock.
+  Duration ticket_offset{};
 
-  TimeBounds get_bounds(Instant now) const {
-    return {MeshTime{now.time_since_epoch() + min_offset}, MeshTime{now.time_since_epoch() + max_offset}};
-  }
+  TimeBounds get_bounds(Instant now) const { return to_time_bounds(now, interval); }
   MeshTime get_estimate(Instant now) const { return MeshTime{now.time_since_epoch() + offset}; }
+  MeshTime get_ticket_time(Instant now) const { return MeshTime{now.time_since_epoch() + ticket_offset}; }
 };
 
 class MeshClock {
  public:
   MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_time);
-  ~MeshClock();
 
-  // Called a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as synchronized.
-  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound = {});
+  // Called a few times a second. error_bound is absent unless the kernel reports the wall clock as synchronized.
+  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> error_bound);
 
   // A probe is sent to each neighbour when its trunk comes up and about once a second afterwards. Probes can be lost,
   // delayed and reordered.
   void write_probe(Instant now, RelayId neighbour, ByteWriter& writer);
   // Returns true if a probe should be sent back at once.
-  bool receive_probe(Instant now, RelayId neighbour, Bytes probe);
-  // Discards the probe exchange, but not the link's baseline.
-  void remove_neighbour(RelayId neighbour);
+  bool receive_probe(Instant now, RelayId neighbour, Bytes bytes);
+  void remove_neighbour(RelayId neighbour) { neighbours_.erase(neighbour); }
 
-  // nullopt until the clock has been checked; the relay accepts no caller until then.
+  // nullopt until the neighbours have had time to answer; the relay accepts no caller until then.
   std::optional<MeshClockReading> get_reading(Instant now) const;
-  // Relays that have compared their clocks converge on one ID. Each generation has its own.
-  TimeScaleId get_time_scale() const;
+  bool is_proven() const { return interval_.has_value(); }
   // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
   double get_forward_delay_share(RelayId neighbour) const;
-  // Empty until there is a reading.
-  ByteVector save_state(Instant now) const;
+  // Empty until the kernel has reported an error bound.
+  ByteVector save_state() const { return host_.save_state(); }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void update_interval(Instant now);
+  void check_readiness(Instant now);
+  void review_step(Instant now);
+  std::optional<OffsetInterval> get_host_interval(Instant now) const;
+  std::optional<OffsetInterval> select_interval(Instant now) const;
+
+  const Duration min_error_bound_;
+  HostClock host_;
+  // When a step that most relays share is accepted. Until then, the host's interval covers both times.
+  Instant step_acceptance_time_ = kNever;
+  Instant observation_time_;
+  Duration wall_offset_;
+  Duration running_duration_{};
+  bool is_ready_;
+
+  std::map<RelayId, NeighbourClock> neighbours_;
+  // The results of the last update_interval, on the local clock.
+  std::vector<ClockClaim> claims_;
+  std::optional<DriftingInterval> interval_;
+  Duration estimate_;
 };
 
 }  // namespace wovenline

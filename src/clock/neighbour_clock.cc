@@ -6,9 +6,6 @@ namespace {
 constexpr Duration kClaimLifetime = 6s;  // Outlasts several lost probes.
 // A send time that is further in the past comes from a restarted neighbour.
 constexpr Duration kMaxReordering = 2s;
-// Just under the probe interval. While a route changes, one probe can take any delay between the old and the new, and
-// would match the baseline by chance.
-constexpr Duration kMinSnapshotInterval = 900ms;
 // The error of the wall clocks can exceed a short round trip; neither direction is ever reported as free.
 constexpr double kMinDelayShare = 0.05;
 
@@ -42,38 +39,23 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
                                .remote_upper_bound = remote_receive_time.time_since_epoch(),
                                .remote_lower_bound = probe.send_time.time_since_epoch(),
                                .reply_time = now});
-  if (now - snapshot_time_ >= kMinSnapshotInterval) {
-    offset_snapshots_ = {offset_filter_.get_interval(now), offset_snapshots_.front()};
-    snapshot_time_ = now;
-  }
-  has_moved_ = !claim_ || !probe.claim || std::chrono::abs(probe.claim->estimate - claim_->estimate) > 1ms;
   claim_ = probe.claim;
-  claim_time_ = now;
-  baseline_ = probe.baseline;
   return true;
 }
 
-std::optional<NeighbourClaim> NeighbourClock::get_claim(Instant now) const {
+std::optional<ClockClaim> NeighbourClock::get_claim(Instant now) const {
   const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
   if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
-  NeighbourClaim claim{*claim_,
-                       claim_->interval.get_width(),
-                       offset->shift_by(claim_->estimate),
-                       get_recent_offset().shift_by(claim_->estimate),
-                       get_jitter(),
-                       has_moved_};
-  claim.scale_age = std::min(claim.scale_age + (now - claim_time_), kMaxScaleAge);
+  ClockClaim claim = *claim_;
   claim.estimate += offset->get_midpoint();
-  claim.interval = (claim.interval + *offset).widen_by(get_max_drift(now - exchange_time_));
-  claim.has_baseline = baseline_.has_value();
-  if (const std::optional<OffsetInterval>& earlier_offset = offset_snapshots_.back(); baseline_ && earlier_offset) {
-    const OffsetInterval& window = baseline_->window;
-    const auto [min, max] = std::minmax({window.min + offset->max, window.max + offset->min,
-                                         window.min + earlier_offset->max, window.max + earlier_offset->min});
-    claim.recovered_estimates = {min, max};
-    claim.baseline_error = baseline_->error;
-  }
+  if (claim.interval) claim.interval = (*claim.interval + *offset).widen_by(get_max_drift(now - exchange_time_));
   return claim;
+}
+
+std::optional<OffsetInterval> NeighbourClock::get_estimate_interval(Instant now) const {
+  const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
+  if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
+  return offset->shift_by(claim_->estimate);
 }
 
 double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {
@@ -90,13 +72,6 @@ OffsetInterval NeighbourClock::get_recent_offset() const {
   OffsetInterval offset = recent_offsets_.front();
   for (const OffsetInterval& other : recent_offsets_) offset = offset.intersect_with(other);
   return offset;
-}
-
-Duration NeighbourClock::get_jitter() const {
-  auto offsets = recent_offsets_;
-  std::sort(offsets.begin(), offsets.end(),
-            [](const auto& first, const auto& second) { return first.get_width() < second.get_width(); });
-  return offsets[1].get_width() - get_recent_offset().get_width();
 }
 
 bool NeighbourClock::has_recent_exchange(Instant now) const { return now - exchange_time_ < kClaimLifetime; }

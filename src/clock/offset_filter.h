@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "clock/offset_interval.h"
+#include "clock/time_bounds.h"
 
 namespace wovenline {
 
@@ -16,6 +16,10 @@ struct TimestampExchange {
   Duration remote_lower_bound{};
   Instant reply_time;
 };
+
+inline TimestampExchange to_exchange(Instant request_time, const TimeBounds& remote_time, Instant reply_time) {
+  return {request_time, remote_time.latest.time_since_epoch(), remote_time.earliest.time_since_epoch(), reply_time};
+}
 
 // Bounds the offset of a remote clock by the fastest recent request and the fastest recent reply.
 class OffsetFilter {

@@ -6,7 +6,7 @@
 
 namespace wovenline {
 
-// The largest rate error of one node's monotonic clock. Computer oscillators are specified to 100 ppm or better.
+// The largest rate error of one node's unslewed clock. Computer oscillators are specified to 100 ppm or better.
 inline constexpr int64_t kMaxClockDriftPpm = 100;
 
 // The most that one clock gains or loses in elapsed, rounded up.
@@ -41,6 +41,22 @@ struct OffsetInterval {
   }
   OffsetInterval shift_by(Duration distance) const { return {min + distance, max + distance}; }
   OffsetInterval operator+(const OffsetInterval& other) const { return {min + other.min, max + other.max}; }
+};
+
+inline bool is_narrower(const OffsetInterval& first, const OffsetInterval& second) {
+  return first.get_width() < second.get_width();
+}
+
+// A wider interval proves no packet to be in time, so a relay treats it as absent. Drift alone takes 2.8 hours to reach
+// it.
+inline constexpr Duration kMaxProvenWidth = 2s;
+
+// Bounds on UTC minus the local clock that held at one local time.
+struct DriftingInterval {
+  OffsetInterval offset;
+  Instant time;
+
+  OffsetInterval get_offset_at(Instant local_time) const { return offset.widen_by(get_max_drift(local_time - time)); }
 };
 
 }  // namespace wovenline

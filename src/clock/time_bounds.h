@@ -1,17 +1,25 @@
 #pragma once
 
-#include "common/units.h"
+#include "clock/offset_interval.h"
 
 namespace wovenline {
 
-// An interval that is proven to contain the true time.
+// An interval that contains the time of some clock.
 struct TimeBounds {
   MeshTime earliest;
   MeshTime latest;
 
-  bool overlaps(const TimeBounds& other) const { return earliest <= other.latest && other.earliest <= latest; }
+  bool contains(MeshTime time) const { return earliest <= time && time <= latest; }
   Duration get_width() const { return latest - earliest; }
-  MeshTime get_midpoint() const { return earliest + (latest - earliest) / 2; }
+  TimeBounds widen_by(Duration margin) const { return {earliest - margin, latest + margin}; }
 };
+
+inline TimeBounds to_time_bounds(Instant local_time, const OffsetInterval& offset) {
+  const MeshTime origin{local_time.time_since_epoch()};
+  return {origin + offset.min, origin + offset.max};
+}
+
+// Without a proof, a packet is opened only if its send time is within this of the receiver's estimate.
+inline constexpr Duration kMaxEstimateError = 4s;
 
 }  // namespace wovenline

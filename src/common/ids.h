@@ -18,10 +18,13 @@ using CallId = uint64_t;
 
 // Names the clock that a time was read from. Times on different scales cannot be compared.
 using TimeScaleId = uint32_t;
-// The scale of relays and callers of the first release, which state none.
-inline constexpr TimeScaleId kUnnamedTimeScale = 0;
+// UTC, as far as kernels vouch for it.
+inline constexpr TimeScaleId kMeshScale = 0;
+// An estimate, by which a packet is scheduled and opened but never proven to be in time.
+inline constexpr TimeScaleId kUnprovenScale = 1;
 
-constexpr TimeScaleId to_time_scale_id(uint64_t random_bits) { return random_bits % UINT32_MAX + 1; }
+// Every other ID names a clock that a caller offers to its peer.
+constexpr TimeScaleId to_offered_scale(uint64_t random_bits) { return random_bits % (UINT32_MAX - 1) + 2; }
 
 // 0 or 1, in the order of the admission request. A flow is named by its sending participant.
 using ParticipantIndex = uint8_t;

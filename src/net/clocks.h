@@ -2,6 +2,7 @@
 #pragma once
 
 #include <ctime>
+#include <optional>
 
 #include "common/units.h"
 
@@ -18,5 +19,19 @@ inline Instant read_monotonic_clock() { return Instant{read_clock(CLOCK_MONOTONI
 // CLOCK_BOOTTIME, which also runs while the machine is suspended.
 inline Instant read_boot_clock() { return Instant{read_clock(CLOCK_BOOTTIME)}; }
 inline MeshTime read_wall_clock() { return MeshTime{read_clock(CLOCK_REALTIME)}; }
+
+// CLOCK_MONOTONIC_RAW plus the time that the machine has been suspended. NTP can slew the other clocks far faster than
+// an oscillator drifts, so the deadline proof depends on this one.
+Instant read_unslewed_clock();
+
+// Simultaneous readings of the unslewed clock and the wall clock.
+struct ClockReading {
+  Instant now;
+  MeshTime wall_time;
+  // The kernel's bound on the error of wall_time. Absent unless an NTP daemon keeps it synchronized.
+  std::optional<Duration> error_bound;
+};
+
+ClockReading read_clocks();
 
 }  // namespace wovenline

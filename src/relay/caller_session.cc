@@ -218,7 +218,7 @@ Instant CallerSession::run_maintenance() {
   rank_.update_rank(worker_.now);
   round_trip_time_ = link_.get_statistics().min_round_trip_time;
   if (is_primary() && worker_.clock) {
-    const MeshTime mesh_time = worker_.clock->get_estimate(worker_.now);
+    const MeshTime mesh_time = worker_.clock->get_ticket_time(worker_.now);
     if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_key_id_ != worker_.keys.get_active_key().id) {
       grant_.expiry_time = std::max(grant_.expiry_time, mesh_time + 2 * kRenewalMargin);
       send_grant();
@@ -265,7 +265,6 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
                     .service = service_,
                     .route_delay = route_delay_,
                     .route_length = static_cast<uint8_t>(route_.size()),
-                    .echoes_probes = true,
                     .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
                     .allows_bypass = allows_bypass_};
   if (worker_.clock) {
@@ -273,7 +272,7 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
     state.heartbeat_sequence = heartbeat_sequence;
     state.earliest_time = bounds.earliest;
     state.latest_time = bounds.latest;
-    if (heartbeat_sequence != 0) state.time_scale = worker_.clock->scale;
+    state.is_time_proven = worker_.clock->is_proven;
   }
   send_message(state);
 }

@@ -48,7 +48,7 @@ std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
   if (!worker_.clock || worker_.is_draining() || sessions_.size() >= session_limit + kExtraSessions) {
     return RejectReason::kUnavailable;
   }
-  if (grant.expiry_time < worker_.clock->get_bounds(worker_.now).earliest) return RejectReason::kTicketExpired;
+  if (grant.expiry_time < worker_.clock->get_ticket_time(worker_.now)) return RejectReason::kTicketExpired;
   return std::nullopt;
 }
 

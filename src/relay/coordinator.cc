@@ -167,17 +167,9 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   const auto entry = neighbours_.find(id);
   if (entry == neighbours_.end()) return;
   if (reader.read<uint8_t>() != 0) entry->second.last_needed_time = worker_.now;
-  const TimeScaleId old_scale = clock_.get_time_scale();
-  const bool is_reply_due = clock_.receive_probe(worker_.now, id, reader.read_remaining());
-  // Callers on different scales cannot open each other's packets, so a change spreads at once.
-  const bool has_new_scale = clock_.get_time_scale() != old_scale;
-  if (is_reply_due) send_heartbeat(id, entry->second);
-  if (has_new_scale) {
-    for (const auto& [other_id, other] : neighbours_) {
-      if (other_id != id && other.lanes.contains(0)) send_heartbeat(other_id, other);
-    }
-  }
-  if (!has_clock_ || has_new_scale) publish_clock();
+  const bool was_proven = clock_.is_proven();
+  if (clock_.receive_probe(worker_.now, id, reader.read_remaining())) send_heartbeat(id, entry->second);
+  if (!has_clock_ || clock_.is_proven() != was_proven) publish_clock();
 }
 
 template <typename Message, typename Exchange>

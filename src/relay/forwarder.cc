@@ -273,7 +273,9 @@ Duration Forwarder::get_time_left(const PacketHeader& header) const {
   const MeshTime mesh_time = worker_.clock->get_estimate(worker_.now);
   // A send time in the future must not buy a packet more repair.
   const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
-  return kDeliveryDeadline - age - header.delay_ahead;
+  const Duration time_left = kDeliveryDeadline - age - header.delay_ahead;
+  // An unproven estimate may be wrong by any amount, so no packet expires by it.
+  return worker_.clock->is_proven ? time_left : std::max(time_left, Duration{});
 }
 
 std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader& header) {

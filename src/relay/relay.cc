@@ -54,7 +54,7 @@ void Relay::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Du
 
 void Relay::export_clock_state(std::function<void(ByteVector)> callback) {
   implementation_->shared.post_task(0, [callback = std::move(callback)](Worker& worker) {
-    callback(worker.coordinator->access_clock().save_state(worker.now));
+    callback(worker.coordinator->access_clock().save_state());
   });
 }
 

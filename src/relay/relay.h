@@ -26,9 +26,10 @@ class Relay {
   // The share of the last 100 ms or so that the worker was busy. Near 1, the worker sheds video.
   void set_cpu_load(size_t worker_index, double load);
 
-  // Called a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as synchronized.
-  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound = {});
-  // Passes the value for RelayConfig::saved_clock_state to callback, on a worker's thread. Empty until ready.
+  // Called at the start and a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as
+  // synchronized.
+  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound);
+  // Passes the value for RelayConfig::saved_clock_state to callback, on a worker's thread. It may be empty.
   void export_clock_state(std::function<void(ByteVector)> callback);
   void set_keys(const MeshKeys& keys);
   void begin_drain();

@@ -171,7 +171,7 @@ void Worker::publish_status() {
   status_timeout_ = align_timeout(now + kStatusInterval);
   WorkerStatus worker_status{.status = {.ready = clock.has_value(), .draining = is_draining(), .counters = counters_},
                              .cpu_load = cpu_limit.get_smoothed_load()};
-  if (clock) worker_status.status.clock_uncertainty = clock->max_offset - clock->min_offset;
+  if (clock) worker_status.status.clock_uncertainty = clock->is_proven ? clock->interval.get_width() : kMaxProvenWidth;
   const bool is_quiet = now - std::max(forwarder.get_last_media_time(), drain_start_time_) >= kDrainQuietTime;
   worker_status.drained = (is_quiet && callers.is_empty()) || now - drain_start_time_ >= shared.config.drain_timeout;
   callers.fill_status(worker_status);

@@ -85,7 +85,7 @@ void CallDriver::start_call() {
 
 Instant CallDriver::read_clock() const {
   return options_.read_clock_us != nullptr ? Instant{Duration{options_.read_clock_us(options_.user_data)}}
-                                           : read_boot_clock();
+                                           : read_unslewed_clock();
 }
 
 ClientConfig CallDriver::make_client_config() const {

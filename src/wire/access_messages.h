@@ -61,21 +61,19 @@ struct RelayNotice {
   uint32_t heartbeat_sequence = 0;
   MeshTime earliest_time;
   MeshTime latest_time;
+  // If false, no kernel vouches for those times, and they are only an estimate.
+  bool is_time_proven = false;
   ServiceState service;
   Duration route_delay{};
   uint8_t route_length = 0;
-  // True if the relay returns a caller's packets of Stream::kRelay. Empty from a relay of the first release.
-  std::optional<bool> echoes_probes;
-  // The recent loss of the relay's datagrams to the caller. Empty from a relay of the first release.
-  std::optional<uint8_t> downlink_loss_percent;
+  // The recent loss of the relay's datagrams to the caller.
+  uint8_t downlink_loss_percent = 0;
   // The relay's congested trunks carry so little that its callers may try their own link to the peer's relay.
-  std::optional<bool> allows_bypass;
-  // Of earliest_time and latest_time. Empty from a relay of the first release, or if heartbeat_sequence is 0.
-  std::optional<TimeScaleId> time_scale;
+  bool allows_bypass = false;
 
   auto tie_fields() {
-    return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, service, route_delay, route_length,
-                    echoes_probes, downlink_loss_percent, allows_bypass, time_scale);
+    return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
+                    route_length, downlink_loss_percent, allows_bypass);
   }
 };
 

@@ -7,25 +7,26 @@ namespace wovenline {
 
 // Sealed end to end in Stream::kReport.
 struct ClockOffer {
-  // No PeerReport starts with this byte, so a caller of the first release ignores the message.
+  // No PeerReport starts with this byte.
   static constexpr uint8_t kMarker = 0xff;
 
   uint8_t marker = kMarker;
   // The offered clock, and its reading before the message was sent.
-  TimeScaleId scale = kUnnamedTimeScale;
+  TimeScaleId scale = kMeshScale;
   MeshTime time;
-  // The latest possible mesh time at that reading.
-  TimeScaleId mesh_scale = kUnnamedTimeScale;
-  MeshTime latest_mesh_time;
-  // The sender's relay has a wide interval, so the peer should offer its clock too.
+  // The sender's bounds on mesh time are wide or missing, so the peer should offer its clock too.
   bool requests_offer = false;
+  // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
+  std::optional<MeshTime> latest_mesh_time;
 
-  auto tie_fields() { return std::tie(marker, scale, time, mesh_scale, latest_mesh_time, requests_offer); }
+  auto tie_fields() { return std::tie(marker, scale, time, requests_offer, latest_mesh_time); }
 };
+
+inline bool is_clock_offer(Bytes message) { return !message.empty() && message[0] == ClockOffer::kMarker; }
 
 // nullopt for any other message of Stream::kReport.
 inline std::optional<ClockOffer> decode_clock_offer(Bytes message) {
-  if (message.empty() || message[0] != ClockOffer::kMarker) return std::nullopt;
+  if (!is_clock_offer(message)) return std::nullopt;
   return decode_message<ClockOffer>(message);
 }
 

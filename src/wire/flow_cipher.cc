@@ -13,10 +13,7 @@ AeadNonce build_nonce(const PacketHeader& header, MeshTime send_time) {
   return nonce;
 }
 
-// Empty for kUnnamedTimeScale, as in the first release.
-Bytes to_associated_data(const TimeScaleId& scale) {
-  return {reinterpret_cast<const uint8_t*>(&scale), scale == kUnnamedTimeScale ? 0 : sizeof scale};
-}
+Bytes to_associated_data(const TimeScaleId& scale) { return {reinterpret_cast<const uint8_t*>(&scale), sizeof scale}; }
 
 }  // namespace
 

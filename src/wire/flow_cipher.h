@@ -17,10 +17,10 @@ class FlowCipher {
 
   // body has payload.size() + kSealTagSize bytes.
   void seal_payload(const PacketHeader& header, MeshTime send_time, Bytes payload, MutableBytes body,
-                    TimeScaleId scale = kUnnamedTimeScale) const;
+                    TimeScaleId scale = kMeshScale) const;
   // body has more than kSealTagSize bytes, and payload has the rest of its size.
   [[nodiscard]] bool open_payload(const PacketHeader& header, MeshTime send_time, Bytes body, MutableBytes payload,
-                                  TimeScaleId scale = kUnnamedTimeScale) const;
+                                  TimeScaleId scale = kMeshScale) const;
 
  private:
   Aead aead_;

@@ -69,9 +69,8 @@ struct PeerReport {
   std::array<uint16_t, kLayerCount> last_sequences{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
-  // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX. Empty
-  // from a caller of the first release.
-  std::optional<uint8_t> uptime;
+  // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX.
+  uint8_t uptime = UINT8_MAX;
   // Set while the peer's audio has stopped arriving, or much of it is missing.
   std::optional<AudioLoss> audio_loss;
 

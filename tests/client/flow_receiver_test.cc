@@ -17,10 +17,8 @@ class FlowReceiverTest : public testing::Test {
 
   void set_time(Duration elapsed) {
     context.now = Instant{elapsed};
-    context.clock.add_sample({kUnnamedTimeScale,
-                              context.now - 20ms,
-                              {kStartTime + elapsed - 10ms, kStartTime + elapsed - 10ms},
-                              context.now});
+    context.clock.add_sample(
+        {context.now - 20ms, {kStartTime + elapsed - 10ms, kStartTime + elapsed - 10ms}, context.now});
   }
 
   void receive_packet(FlowReceiver& target, Duration send_time, uint16_t sequence, uint32_t epoch = 1) {

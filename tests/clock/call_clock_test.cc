@@ -11,14 +11,14 @@ constexpr Duration kEpoch = 500'000h;
 constexpr Duration kAccessDelay = 10ms;
 
 struct RelayClock {
-  TimeScaleId scale = kUnnamedTimeScale;
+  bool is_proven = true;
   // The relay's bounds minus true time.
   OffsetInterval error{-5ms, 5ms};
 };
 
-constexpr RelayClock kRunningRelay{20};
-constexpr RelayClock kRebootedRelay{10, {195ms, 205ms}};
-constexpr RelayClock kWideRelay{20, {-300ms, 300ms}};
+constexpr RelayClock kRunningRelay{};
+constexpr RelayClock kUnprovenRelay{false, {200ms, 200ms}};
+constexpr RelayClock kWideRelay{true, {-300ms, 300ms}};
 
 // Two callers whose clocks drift apart at the highest rate.
 class CallClockTest : public testing::Test {
@@ -43,9 +43,9 @@ class CallClockTest : public testing::Test {
       const std::array stamps{create_stamp(0), create_stamp(1)};
       for (size_t sender : {0, 1}) {
         Caller& receiver = callers_[1 - sender];
-        if (!is_connected_ || !receiver.clock.list_scales().contains(stamps[sender].scale)) continue;
+        if (!is_connected_) continue;
         const Instant arrival_time = get_local_time(receiver, time_ + path_delay_);
-        receiver.clock.record_peer_scale(arrival_time, stamps[sender].scale);
+        receiver.clock.record_peer_scale(stamps[sender].scale);
         if (const auto offer = callers_[sender].clock.create_offer(get_local_time(callers_[sender], time_), random_)) {
           receiver.clock.receive_offer(arrival_time, *offer);
           ++offer_count_;
@@ -57,10 +57,10 @@ class CallClockTest : public testing::Test {
   void sample_relays(Caller& caller) const {
     const MeshTime relay_time{kEpoch + time_ - kAccessDelay};
     for (const RelayClock& relay : caller.relays) {
-      caller.clock.add_sample({relay.scale,
-                               get_local_time(caller, time_ - 2 * kAccessDelay),
+      caller.clock.add_sample({get_local_time(caller, time_ - 2 * kAccessDelay),
                                {relay_time + relay.error.min, relay_time + relay.error.max},
                                get_local_time(caller, time_),
+                               relay.is_proven,
                                &relay == caller.relays.data()});
     }
   }
@@ -70,12 +70,12 @@ class CallClockTest : public testing::Test {
     return callers_[sender].clock.create_stamp(now, now).value();
   }
 
-  // The age that the receiver proves for a packet of sender with no delay; nullopt if it cannot open the packet.
+  // The age that the receiver proves for a packet of sender with no delay; nullopt if it proves none.
   std::optional<Duration> get_proof_cost(size_t sender) {
     const SendStamp stamp = create_stamp(sender);
     const Caller& receiver = callers_[1 - sender];
-    if (!receiver.clock.list_scales().contains(stamp.scale)) return std::nullopt;
-    return receiver.clock.get_bounds(stamp.scale, get_local_time(receiver, time_)).value().latest - stamp.time;
+    const std::optional<TimeBounds> bounds = receiver.clock.get_bounds(stamp.scale, get_local_time(receiver, time_));
+    return bounds ? std::optional(bounds->latest - stamp.time) : std::nullopt;
   }
 
   void expect_proof_cost(Duration max_cost) {
@@ -102,61 +102,38 @@ TEST_F(CallClockTest, PreciseRelaysCauseNoOffer) {
   EXPECT_EQ(offer_count_, 0);
 }
 
-TEST_F(CallClockTest, CallersWithNoCommonScaleOpenNoPacket) {
-  callers_[0].relays = {kRebootedRelay};
-  run_for(5s);
-  EXPECT_FALSE(get_proof_cost(0));
-  EXPECT_FALSE(get_proof_cost(1));
-}
-
-TEST_F(CallClockTest, CallerWithTwoScalesFollowsItsPeer) {
-  for (const auto& [primary, standby] : {std::pair{kRebootedRelay, kRunningRelay}, {kRunningRelay, kRebootedRelay}}) {
-    callers_[0].relays = {primary, standby};
-    callers_[1].relays = {standby};
-    run_for(10s);
-    expect_proof_cost(31ms);
-    EXPECT_EQ(create_stamp(0).scale, standby.scale);
-  }
-}
-
-TEST_F(CallClockTest, CallersThatFollowEachOtherSettleOnOneScale) {
-  callers_[0].relays = {kRebootedRelay, kRunningRelay};
-  callers_[1].relays = {kRunningRelay, kRebootedRelay};
-  run_for(300ms);
-  const TimeScaleId scale = create_stamp(0).scale;
-  for (int step = 0; step < 50; ++step) {
-    run_for(100ms);
-    ASSERT_EQ(create_stamp(0).scale, scale);
-    ASSERT_EQ(create_stamp(1).scale, scale);
-  }
-}
-
-TEST_F(CallClockTest, NewIdOfTheSameTimeLosesNoPacket) {
-  run_for(1s);
-  for (Caller& caller : callers_) {
-    caller.relays = {{5}};
-    for (int step = 0; step < 30; ++step) {
-      run_for(100ms);
-      expect_proof_cost(33ms);
+TEST_F(CallClockTest, UnprovenRelayProvesNoAgeUntilOffersArrive) {
+  for (const RelayClock& peer_relay : {kUnprovenRelay, kRunningRelay}) {
+    callers_ = {Caller{1h, 100, {kUnprovenRelay}}, Caller{30h, -100, {peer_relay}}};
+    is_connected_ = false;
+    run_for(5s);
+    EXPECT_FALSE(get_proof_cost(0));
+    EXPECT_FALSE(get_proof_cost(1));
+    is_connected_ = true;
+    run_for(300ms);
+    for (int minute = 0; minute < 10; ++minute) {
+      expect_proof_cost(21ms);
+      run_for(1min);
     }
   }
-  run_for(3s);
-  EXPECT_EQ(create_stamp(0).scale, 5U);
 }
 
-TEST_F(CallClockTest, ScaleThatThePrimaryLeftForAnotherTimeIsGivenUpAtOnce) {
-  for (Caller& caller : callers_) caller.relays = {kRebootedRelay};
-  run_for(1s);
-  for (Caller& caller : callers_) caller.relays = {kRunningRelay};
-  run_for(100ms);
-  EXPECT_EQ(create_stamp(0).scale, kRunningRelay.scale);
-}
-
-TEST_F(CallClockTest, PeerOfTheFirstReleaseGetsPacketsWithNoScale) {
-  callers_[1].relays = {{kUnnamedTimeScale}};
-  run_for(200ms);
-  EXPECT_EQ(create_stamp(0).scale, kUnnamedTimeScale);
+TEST_F(CallClockTest, StandbyProvesMeshTimeForAnUnprovenPrimary) {
+  callers_[0].relays = {kUnprovenRelay, kRunningRelay};
+  run_for(5s);
+  EXPECT_EQ(create_stamp(0).scale, kMeshScale);
   expect_proof_cost(31ms);
+}
+
+TEST_F(CallClockTest, StampsFollowAJumpOfTheRelaysEstimate) {
+  for (Caller& caller : callers_) caller.relays = {kUnprovenRelay};
+  run_for(1s);
+  const MeshTime time = create_stamp(0).time;
+  for (Caller& caller : callers_) caller.relays = {{false, {1h, 1h}}};
+  run_for(100ms);
+  EXPECT_GT(create_stamp(0).time, time + 59min);
+  run_for(300ms);
+  expect_proof_cost(21ms);
 }
 
 TEST_F(CallClockTest, OffersReplaceAWideIntervalForHours) {
@@ -173,10 +150,10 @@ TEST_F(CallClockTest, OffersReplaceAWideIntervalForHours) {
 TEST_F(CallClockTest, MeshTimeReturnsWhenOffersStop) {
   for (Caller& caller : callers_) caller.relays = {kWideRelay};
   run_for(1s);
-  EXPECT_NE(create_stamp(0).scale, kWideRelay.scale);
+  EXPECT_NE(create_stamp(0).scale, kMeshScale);
   is_connected_ = false;
   run_for(1200ms);
-  EXPECT_EQ(create_stamp(0).scale, kWideRelay.scale);
+  EXPECT_EQ(create_stamp(0).scale, kMeshScale);
 }
 
 TEST_F(CallClockTest, SamplesFromBeforeAWideIntervalAreKept) {

@@ -22,11 +22,10 @@ class MeshClockTest : public testing::Test {
     Duration wall_error{};
     Duration origin{};
     int64_t drift_ppm = 0;
-    std::optional<Duration> ntp_error_bound;
+    // By default the kernel claims this whatever wall_error is.
+    std::optional<Duration> ntp_error_bound = 2ms;
     // Without NTP, the wall clock drifts with the monotonic clock.
     bool has_drifting_wall_clock = false;
-    // As in the first release.
-    bool omits_time_scale_id = false;
     std::unique_ptr<MeshClock> clock;
   };
 
@@ -38,6 +37,12 @@ class MeshClockTest : public testing::Test {
     for (size_t index = 0; index < nodes_.size(); ++index) reboot_node(index);
   }
 
+  // With a truthful kernel, which is synchronized only if error is zero.
+  void set_wall_error(size_t index, Duration error) {
+    nodes_[index].wall_error = error;
+    nodes_[index].ntp_error_bound = error == 0s ? std::optional<Duration>(2ms) : std::nullopt;
+  }
+
   void reboot_node(size_t index) {
     Node& node = nodes_[index];
     node.origin = random_.draw_duration(0s, 100h);
@@ -45,12 +50,13 @@ class MeshClockTest : public testing::Test {
     restart_node(index, {});
   }
 
-  ByteVector save_state(size_t index) const { return nodes_[index].clock->save_state(get_local_time(nodes_[index])); }
+  ByteVector save_state(size_t index) const { return nodes_[index].clock->save_state(); }
 
   void restart_node(size_t index, const ByteVector& state) {
     Node& node = nodes_[index];
     node.clock =
         std::make_unique<MeshClock>(MeshClockConfig{.saved_state = state}, get_local_time(node), get_wall_time(node));
+    node.clock->observe_wall_clock(get_local_time(node), get_wall_time(node), node.ntp_error_bound);
     // As when the trunks are established anew.
     std::erase_if(probes_,
                   [&](const auto& entry) { return entry.second.sender == index || entry.second.receiver == index; });
@@ -82,15 +88,15 @@ class MeshClockTest : public testing::Test {
     }
   }
 
-  // The bounds of a relay, relative to true time.
+  // The bounds of a relay, relative to true time. nullopt without a proof.
   std::optional<OffsetInterval> get_error(const Node& node) const {
     const std::optional<MeshClockReading> reading = node.clock->get_reading(get_local_time(node));
-    if (!reading) return std::nullopt;
+    if (!reading || !reading->is_proven) return std::nullopt;
     const TimeBounds bounds = reading->get_bounds(get_local_time(node));
     return OffsetInterval{bounds.earliest - MeshTime{kEpoch + time_}, bounds.latest - MeshTime{kEpoch + time_}};
   }
 
-  // Checks that each relay is ready, with bounds that contain true time plus error.
+  // Checks that each relay has bounds that contain true time plus error.
   void expect_bounds(Duration max_width, Duration error = 0s) const {
     for (const Node& node : nodes_) {
       const std::optional<OffsetInterval> interval = get_error(node);
@@ -101,7 +107,7 @@ class MeshClockTest : public testing::Test {
     }
   }
 
-  // Checks that the bounds of each relay that is ready contain true time.
+  // Checks that the bounds of each relay that has any contain true time.
   void expect_true_time() const {
     for (const Node& node : nodes_) {
       const OffsetInterval interval = get_error(node).value_or(OffsetInterval{});
@@ -121,6 +127,11 @@ class MeshClockTest : public testing::Test {
     }
   }
 
+  Instant get_local_time(const Node& node) const {
+    return Instant{node.origin + time_ + time_ * node.drift_ppm / 1'000'000};
+  }
+  MeshTime get_wall_time(const Node& node) const { return MeshTime{kEpoch + time_ + node.wall_error}; }
+
   std::vector<Node> nodes_;
   double loss_fraction_ = 0;
   Duration eastward_delay_ = 120ms;
@@ -133,14 +144,8 @@ class MeshClockTest : public testing::Test {
   struct Probe {
     size_t sender = 0;
     size_t receiver = 0;
-    std::array<uint8_t, kMaxClockProbeSize> bytes{};
-    size_t size = 0;
+    std::array<uint8_t, kClockProbeSize> bytes{};
   };
-
-  Instant get_local_time(const Node& node) const {
-    return Instant{node.origin + time_ + time_ * node.drift_ppm / 1'000'000};
-  }
-  MeshTime get_wall_time(const Node& node) const { return MeshTime{kEpoch + time_ + node.wall_error}; }
 
   void send_probe(size_t sender, size_t receiver) {
     const int distance = nodes_[receiver].region - nodes_[sender].region;
@@ -150,7 +155,6 @@ class MeshClockTest : public testing::Test {
     ByteWriter writer(probe.bytes);
     nodes_[sender].clock->write_probe(get_local_time(nodes_[sender]), receiver + 1, writer);
     ASSERT_TRUE(writer.is_valid());
-    probe.size = writer.get_size() - (nodes_[sender].omits_time_scale_id ? sizeof(TimeScaleId) : 0);
     const Duration delay =
         distance == 0 ? 250us : (distance > 0 ? eastward_delay_ : westward_delay_) + random_.draw_duration(0ms, 5ms);
     if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay, probe);
@@ -161,7 +165,7 @@ class MeshClockTest : public testing::Test {
     const Probe& probe = entry.mapped();
     time_ = entry.key();
     const Node& node = nodes_[probe.receiver];
-    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, Bytes(probe.bytes).first(probe.size))) {
+    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, probe.bytes)) {
       send_probe(probe.receiver, probe.sender);
     }
   }

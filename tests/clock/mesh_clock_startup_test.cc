@@ -28,63 +28,13 @@ TEST_F(MeshClockTest, RegionRebootsWithWrongWallClocks) {
   for (Duration error : kWallClockErrors) {
     run_for(30s, [&] { expect_true_time(); });
     expect_bounds(11ms);
-    for (size_t index : {1, 2}) nodes_[index].wall_error = error;
+    for (size_t index : {1, 2}) set_wall_error(index, error);
     for (size_t index : {1, 2}) reboot_node(index);
     run_for(3s, [&] { expect_true_time(); });
     // The round trip with its jitter, and the neighbour's own width.
-    run_for(150s, [&] { expect_bounds(std::min<Duration>(182ms, 4 * std::chrono::abs(error) + 30ms)); });
-    for (Node& node : nodes_) node.wall_error = 0s;
+    run_for(150s, [&] { expect_bounds(182ms); });
+    for (size_t index : {1, 2}) set_wall_error(index, 0s);
   }
-}
-
-TEST_F(MeshClockTest, TimeScaleIdIsSharedOnlyByRelaysThatHaveComparedClocks) {
-  const auto get_scale = [&](size_t index) { return nodes_[index].clock->get_time_scale(); };
-  start_mesh({{0ms}, {0ms, 0ms}});
-  run_for(10s);
-  const TimeScaleId scale = get_scale(0);
-  EXPECT_EQ(get_scale(1), scale);
-  EXPECT_EQ(get_scale(2), scale);
-  are_regions_connected_ = false;
-  restart_node(0, save_state(0));
-  for (size_t index : {1, 2}) reboot_node(index);
-  run_for(10s);
-  EXPECT_EQ(get_scale(0), scale);
-  EXPECT_NE(get_scale(1), scale);
-  EXPECT_EQ(get_scale(2), get_scale(1));
-  are_regions_connected_ = true;
-  run_for(3s);
-  for (size_t index : {0, 1, 2}) EXPECT_EQ(get_scale(index), scale);
-}
-
-TEST_F(MeshClockTest, RelaysConnectedOnlyThroughTheFirstReleaseShareATimeScaleId) {
-  const auto get_scale = [&](size_t index) { return nodes_[index].clock->get_time_scale(); };
-  start_mesh({{0ms}, {0ms}, {0ms}});
-  nodes_[1].omits_time_scale_id = true;
-  run_for(10s);
-  EXPECT_EQ(get_scale(0), get_scale(2));
-  reboot_node(0);
-  run_for(3s);
-  EXPECT_EQ(get_scale(0), get_scale(2));
-  are_regions_connected_ = false;
-  reboot_node(0);
-  run_for(3s);
-  EXPECT_NE(get_scale(0), get_scale(2));
-}
-
-TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
-  cut_links_ = {{0, 2}};
-  start_mesh({{0ms, 0ms}, {0ms}});
-  run_for(30s);
-  cut_links_ = {{0, 2}, {1, 2}};
-  nodes_[2].wall_error = 30ms;
-  reboot_node(2);
-  run_for(5s);
-  cut_links_ = {{1, 2}};
-  for (int step = 0; step < 300 && nodes_[2].clock->get_time_scale() != nodes_[0].clock->get_time_scale(); ++step)
-    run_for(10ms);
-  run_for(500ms);
-  cut_links_ = {};
-  run_for(30s, [&] { expect_true_time(); });
 }
 
 TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
@@ -95,38 +45,24 @@ TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
       expect_bounds(11ms);
       eastward_delay_ = eastward;
       westward_delay_ = westward;
-      nodes_[1].wall_error = error;
+      set_wall_error(1, error);
       reboot_node(1);
       run_for(30s, [&] { expect_true_time(); });
       eastward_delay_ = 120ms;
       westward_delay_ = 40ms;
-      nodes_[1].wall_error = 0s;
+      set_wall_error(1, 0s);
     }
   }
 }
 
-TEST_F(MeshClockTest, RouteChangeShortlyBeforeRebootCostsLittlePrecision) {
+TEST_F(MeshClockTest, RouteChangeShortlyBeforeRebootCostsNoPrecision) {
   start_mesh({{0ms}, {0ms}});
   run_for(12s);
   eastward_delay_ = 300ms;
   run_for(5s);
   reboot_node(1);
   run_for(10s, [&] { expect_true_time(); });
-  // Four probes leave up to the 5 ms of jitter in the baseline, which counts four times.
-  expect_bounds(31ms);
-}
-
-TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
-  start_mesh({{0ms}, {0ms}});
-  run_for(10s);
-  nodes_[1].wall_error = -35ms;
-  westward_delay_ = 5ms;
-  eastward_delay_ = 330ms;
-  reboot_node(1);
-  for (Duration delay : {330ms, 330ms, 155ms, 120ms, 120ms}) {
-    eastward_delay_ = delay;
-    run_for(1s, [&] { expect_true_time(); });
-  }
+  expect_bounds(11ms);
 }
 
 TEST_F(MeshClockTest, WidthsDoNotAddUpOverRebootsOfDistantRelays) {
@@ -141,7 +77,7 @@ TEST_F(MeshClockTest, WidthsDoNotAddUpOverRebootsOfDistantRelays) {
 TEST_F(MeshClockTest, CorrectRelayRebootsBesideImpreciseNeighbour) {
   start_mesh({{0ms}, {0ms}});
   run_for(10s);
-  nodes_[1].wall_error = 100ms;
+  set_wall_error(1, 100ms);
   reboot_node(1);
   run_for(10s);
   reboot_node(0);
@@ -149,38 +85,56 @@ TEST_F(MeshClockTest, CorrectRelayRebootsBesideImpreciseNeighbour) {
   EXPECT_LT(get_error(nodes_[0]).value().get_width(), 20ms);
 }
 
-TEST_F(MeshClockTest, TwoWrongRebootsEndWithOnePreciseRelay) {
-  start_mesh({{0ms}, {0ms}});
-  for (size_t index : {1, 0}) {
-    run_for(10s, [&] { expect_true_time(); });
-    nodes_[index].wall_error = index == 0 ? 60ms : -60ms;
-    reboot_node(index);
-  }
-  run_for(300s, [&] { expect_common_time(); });
-  EXPECT_LT(get_error(nodes_[0]).value().get_width() + get_error(nodes_[1]).value().get_width(), 195ms);
+TEST_F(MeshClockTest, FirstStartClaimsNoLessErrorThanTheKernel) {
+  nodes_.push_back({.region = 0});
+  nodes_.push_back({.region = 1, .wall_error = -70ms, .ntp_error_bound = 72ms});
+  for (size_t index : {0, 1}) reboot_node(index);
+  run_for(1s);
+  run_for(60s, [&] { expect_bounds(145ms); });
+  EXPECT_GE(get_error(nodes_[1]).value().get_width(), 144ms);
 }
 
-TEST_F(MeshClockTest, RegionThatRebootedInIsolationJoinsTheOlderScale) {
+TEST_F(MeshClockTest, RegionThatRebootsInIsolationProvesNothingUntilItIsConnected) {
   start_mesh({{0ms}, {0ms, 0ms}});
   run_for(10s);
   are_regions_connected_ = false;
-  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
+  for (size_t index : {1, 2}) set_wall_error(index, -30ms);
   for (size_t index : {1, 2}) reboot_node(index);
-  run_for(30s);
+  run_for(30s, [&] { ASSERT_FALSE(get_error(nodes_[1]) || get_error(nodes_[2])); });
   are_regions_connected_ = true;
   run_for(2s);
-  run_for(200s, [&] { expect_true_time(); });
+  run_for(200s, [&] { expect_bounds(182ms); });
 }
 
-TEST_F(MeshClockTest, PartitionThatFollowedItsWrongWallClocksIsNotMistakenForTheOldScale) {
-  start_mesh({{0ms}, {0ms, 0ms}});
-  run_for(10s);
-  are_regions_connected_ = false;
-  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
-  run_for(200s);
-  are_regions_connected_ = true;
-  run_for(2s);
-  run_for(300s, [&] { expect_common_time(); });
+TEST_F(MeshClockTest, ProofSpreadsOverSeveralHopsAndOutlivesItsKernel) {
+  start_mesh({{0ms}, {0ms}, {0ms}});
+  for (size_t index : {2, 1, 0}) {
+    set_wall_error(index, 60ms * (static_cast<int>(index) + 1));
+    reboot_node(index);
+    if (index == 1) reboot_node(2);
+    run_for(3s, [&] { expect_true_time(); });
+    expect_bounds(index == 0 ? 700ms : 355ms);
+  }
+  run_for(300s, [&] { expect_bounds(760ms); });
+}
+
+TEST_F(MeshClockTest, MeshWithoutNtpSharesAnEstimateAndProvesNothing) {
+  for (const Duration error : std::initializer_list<Duration>{-1h, 20ms, 1h}) {
+    nodes_.push_back({.region = static_cast<int>(nodes_.size()), .wall_error = error, .ntp_error_bound = {}});
+  }
+  for (size_t index : {0, 1, 2}) reboot_node(index);
+  run_for(3s);
+  run_for(10min, [&] {
+    for (const Node& node : nodes_) {
+      const Instant now = get_local_time(node);
+      const MeshClockReading reading = node.clock->get_reading(now).value();
+      ASSERT_FALSE(reading.is_proven);
+      // Two hops of at most 125 ms, and the drift.
+      const MeshTime latest_wall_time = get_wall_time(nodes_[2]);
+      ASSERT_LT(std::chrono::abs(reading.get_estimate(now) - latest_wall_time), 310ms);
+      ASSERT_LT(std::chrono::abs(reading.get_ticket_time(now) - get_wall_time(node)), 1ms);
+    }
+  });
 }
 
 TEST_F(MeshClockTest, SecondStepIntoAWideIntervalIsNotTrusted) {
@@ -210,7 +164,7 @@ TEST_F(MeshClockTest, NewRelayWaitsForNtpBesideSynchronizedNeighbours) {
   nodes_.push_back({.region = 0, .ntp_error_bound = 2ms});
   reboot_node(1);
   run_for(10s);
-  nodes_.push_back({.region = 1, .wall_error = 30ms});
+  nodes_.push_back({.region = 1, .wall_error = 30ms, .ntp_error_bound = {}});
   reboot_node(2);
   run_for(300s, [&] { expect_true_time(); });
   nodes_[2].wall_error = 0ms;
@@ -233,42 +187,19 @@ TEST_F(MeshClockTest, DistantRelayThatLosesNtpCoversItsDrift) {
   expect_bounds(11ms);
 }
 
-TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchangedRoutes) {
-  start_mesh({{0ms}, {0ms}});
-  for (Node& node : nodes_) node.ntp_error_bound = 2ms;
-  run_for(10s);
-  eastward_delay_ = 330ms;
-  reboot_node(1);
-  run_for(30s);
-  expect_bounds(11ms);
-  nodes_[1].wall_error = 30ms;
-  reboot_node(1);
-  run_for(300s, [&] { expect_true_time(); });
-}
-
-TEST(MeshClockInputTest, JoinsAnOlderScaleOnlyThroughAUsableInterval) {
-  for (const Duration margin : {100ms, 800ms}) {
-    MeshClock clock({.expects_neighbours = false}, Instant{}, MeshTime{kEpoch});
-    std::array<uint8_t, kMaxClockProbeSize> buffer{};
-    ByteWriter request(buffer);
-    clock.write_probe(Instant{}, 1, request);
-    ByteWriter reply(buffer);
-    const ClockClaim claim{kEpoch + 1h, OffsetInterval::from_point(kEpoch + 1h).widen_by(margin), {}, 0, 0, 10min};
-    write_clock_probe(reply, {.send_time = Instant{1ms}, .echo = ClockProbe::Echo{}, .claim = claim});
-    clock.receive_probe(Instant{2ms}, 1, reply.get_written());
-    EXPECT_EQ(clock.get_reading(Instant{2ms}).value().offset == kEpoch, margin == 800ms);
-  }
-}
-
 TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
   const Instant save_time{1h};
-  const ByteVector state = MeshClock({.expects_neighbours = false}, save_time, MeshTime{kEpoch}).save_state(save_time);
+  MeshClock first_clock({}, save_time, MeshTime{kEpoch});
+  EXPECT_TRUE(first_clock.save_state().empty());
+  first_clock.observe_wall_clock(save_time, MeshTime{kEpoch}, 2ms);
+  const ByteVector state = first_clock.save_state();
   const auto is_restored = [&](const ByteVector& saved_state, Instant now) {
-    const MeshClock clock({.expects_neighbours = false, .saved_state = saved_state}, now, MeshTime{});
-    return clock.get_reading(now).value().get_bounds(Instant{}).get_midpoint() == MeshTime{kEpoch - 1h};
+    const std::optional<MeshClockReading> reading =
+        MeshClock({.saved_state = saved_state}, now, MeshTime{}).get_reading(now);
+    return reading && reading->is_proven && reading->get_bounds(now).contains(MeshTime{kEpoch} + (now - save_time));
   };
-  EXPECT_TRUE(is_restored(state, save_time + 9min));
-  EXPECT_FALSE(is_restored(state, save_time + 11min));
+  EXPECT_TRUE(is_restored(state, save_time + 2h));
+  EXPECT_FALSE(is_restored(state, save_time + 3h));
   EXPECT_FALSE(is_restored(state, save_time - 1s));
   for (size_t size = 0; size < state.size(); ++size) {
     EXPECT_FALSE(is_restored({state.begin(), state.begin() + size}, save_time)) << size;

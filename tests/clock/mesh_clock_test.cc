@@ -69,18 +69,28 @@ TEST_F(MeshClockTest, RestartedRelayWithWrongWallClockIsReadyAfterOneRoundTrip) 
   }
 }
 
-TEST_F(MeshClockTest, TieWidensThenResolves) {
+TEST_F(MeshClockTest, TieProvesNothingUntilAWallClockIsCorrected) {
   start_mesh({{0ms, 80ms}});
-  run_for(1010ms);
-  expect_bounds(95ms);
-  run_for(60s, [&] { expect_common_time(); });
-  expect_bounds(13ms);
+  run_for(60s, [&] { ASSERT_FALSE(get_error(nodes_[0]) || get_error(nodes_[1])); });
+  nodes_[1].wall_error = 0ms;
+  run_for(2s);
+  expect_bounds(11ms);
 }
 
-TEST_F(MeshClockTest, OpposingLocalMajoritiesConverge) {
-  start_mesh({{0h, 0h}, {0h, 0h}, {1h, 1h}, {1h, 1h}});
-  run_for(15s);
-  run_for(100s, [&] { expect_common_time(); });
+TEST_F(MeshClockTest, SlewIsCoveredByHoldoverAndThenByTheKernelsBound) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(2s);
+  Duration slew{};
+  const auto continue_slew = [&](Duration max_width) {
+    slew = std::min<Duration>(slew + 800us, 70ms);
+    for (size_t index : {1, 2}) {
+      nodes_[index].wall_error = -slew;
+      nodes_[index].ntp_error_bound = slew + 2ms;
+    }
+    expect_bounds(max_width);
+  };
+  run_for(30s, [&] { continue_slew(17ms); });
+  run_for(20min, [&] { continue_slew(145ms); });
 }
 
 TEST_F(MeshClockTest, FollowsCorrectionOfAllWallClocksWithoutDisagreement) {
@@ -98,7 +108,7 @@ TEST_F(MeshClockTest, RelayWithoutAnswersIsReadyAfterTimeoutAndFollowsCorrection
   run_for(510ms);
   nodes_[0].wall_error = 1h;
   run_for(100s, [&] { expect_bounds(32ms); });
-  run_for(30s);
+  run_for(60s);
   expect_bounds(11ms, 1h);
 }
 

@@ -82,7 +82,7 @@ void MemoryMesh::run_for(Duration duration) {
       deliver_datagram(network_.front());
     }
     for (size_t index = 0; index < relays_.size(); ++index) {
-      if (now_.time_since_epoch() % 250ms == 0s) relays_[index]->observe_wall_clock(now_, get_wall_time());
+      if (now_.time_since_epoch() % 250ms == 0s) relays_[index]->observe_wall_clock(now_, get_wall_time(), 2ms);
       Sink sink(*this, configs_[index].self.addresses.front());
       for (size_t worker = 0; worker < configs_[index].worker_count; ++worker) relays_[index]->poll(worker, now_, sink);
     }

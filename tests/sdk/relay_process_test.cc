@@ -56,7 +56,8 @@ TEST(RelayConfig, NamesTheCauseOfEachMistake) {
 }
 
 TEST(RelayProcess, SavesItsClockStateBesideTheConfigForThisBootOnly) {
-  TestMesh mesh({TestRelayOptions{}});
+  // With an offset file, the relay has a synchronized clock on any host.
+  TestMesh mesh({{.extra_config = "wall_clock_offset_file = 'clock_offset'"}});
   const std::filesystem::path path = load_relay_config(mesh.get_relay(0).config_file).clock_state_file;
   ASSERT_TRUE(wait_until([&] { return !ClockStateFile(path).load_state().empty(); }));
   const nlohmann::json contents = nlohmann::json::parse(read_file(path));
@@ -65,8 +66,7 @@ TEST(RelayProcess, SavesItsClockStateBesideTheConfigForThisBootOnly) {
   };
   EXPECT_TRUE(is_loaded(contents.dump()));
   EXPECT_FALSE(is_loaded(contents.dump().substr(0, 40)));
-  const nlohmann::json changes{
-      {"monotonic_clock", "another boot"}, {"suspended_ms", -1000}, {"version", 2}, {"state", 7}};
+  const nlohmann::json changes{{"monotonic_clock", "another boot"}, {"version", 2}, {"state", 7}};
   for (const auto& change : changes.items()) {
     nlohmann::json changed = contents;
     changed[change.key()] = change.value();

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
 #include <sstream>
@@ -45,12 +46,15 @@ INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock",
-                                         "extra/reboot_while_cut_off", "extra/calls_on_wide_clock"));
+                                         "extra/reboot_while_cut_off", "extra/calls_on_wide_clock",
+                                         "extra/clock_20ms_slow", "extra/all_clocks_wrong", "extra/slewed_clock",
+                                         "extra/mesh_without_ntp"));
 
 TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     const std::string text = generate_scenario(seed, true);
-    EXPECT_TRUE(text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
+    const std::string untagged_text = absl::StrReplaceAll(text, {{"kernel_status = \"unsynchronized\"\n", ""}});
+    EXPECT_TRUE(untagged_text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
     EXPECT_EQ(Simulation(parse_scenario(text, "seed.toml"), 1).finish_run().at("violations").at("late"), 0) << seed;
   }
 }

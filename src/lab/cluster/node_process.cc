@@ -8,6 +8,7 @@
 #include "lab/emulator/process_tree.h"
 #include "net/clocks.h"
 #include "net/poller.h"
+#include "runtime/relay/clock_reading.h"
 #include "runtime/support/files.h"
 
 namespace wovenline {
@@ -39,6 +40,7 @@ std::optional<int> NodeProcess::reconcile_process() {
     if (!is_draining_ || status != 0) unexpected_status = status;
     release_process();
   }
+  write_clock_offset();
   start_if_due();
   return unexpected_status;
 }
@@ -59,8 +61,8 @@ void NodeProcess::apply_event(const Event& event, bool is_undo) {
   if (event.action == EventAction::kPause) {
     pause_count_ += change;
     signal_processes(pause_count_ > 0 ? SIGSTOP : SIGCONT);
-  } else if (event.action == EventAction::kStepClock) {
-    clock_step_ += change * event.clock_offset;
+  } else if (event.action == EventAction::kStepClock || event.action == EventAction::kSlewClock) {
+    clock_faults_.apply_event(read_clock(CLOCK_MONOTONIC), event, is_undo);
     write_clock_offset();
   } else if (event.action == EventAction::kBlackHole) {
     black_hole_count_ += change;
@@ -81,10 +83,17 @@ void NodeProcess::set_machine_clock_offset(Duration offset) {
   write_clock_offset();
 }
 
-void NodeProcess::write_clock_offset() const {
-  if (!config_.is_relay) return;
-  write_file_atomically(directory_.get_clock_offset_file(config_.index),
-                        std::to_string(to_milliseconds(clock_step_ + machine_clock_offset_)) + "\n");
+void NodeProcess::write_clock_offset() {
+  ClockFaults::State state = clock_faults_.get_state(read_clock(CLOCK_MONOTONIC));
+  state.offset += machine_clock_offset_;
+  if (!config_.is_relay || std::exchange(written_clock_state_, state) == state) return;
+  // A relay without the file assumes the state that no event has changed.
+  static_assert(kLabKernelErrorBound == kDefaultOffsetFileErrorBound);
+  std::string text = std::to_string(to_milliseconds(state.offset));
+  if (state.error_bound != kDefaultOffsetFileErrorBound) {
+    text += ' ' + (state.error_bound ? std::to_string(to_milliseconds(*state.error_bound)) : "unsynchronized");
+  }
+  write_file_atomically(directory_.get_clock_offset_file(config_.index), text + '\n');
 }
 
 void NodeProcess::signal_processes(int signal_number) const {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "lab/cluster/cluster_directory.h"
+#include "lab/scenario/clock_faults.h"
 #include "runtime/support/child_process.h"
 
 namespace wovenline {
@@ -50,7 +51,7 @@ class NodeProcess {
   void kill_processes();
   void release_process();
   void replace_disk();
-  void write_clock_offset() const;
+  void write_clock_offset();
 
   const ClusterDirectory& directory_;
   const Config config_;
@@ -62,7 +63,8 @@ class NodeProcess {
   bool is_draining_ = false;
   bool has_crashed_ = false;
   DiskState next_disk_ = DiskState::kKeep;
-  Duration clock_step_{};
+  ClockFaults clock_faults_;
+  ClockFaults::State written_clock_state_;
   Duration machine_clock_offset_{};
   Duration ended_cpu_time_{};
   double peak_memory_mib_ = 0;

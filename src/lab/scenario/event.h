@@ -38,12 +38,13 @@ enum class EventAction : uint8_t {
   kPause,
   kDrain,
   kStepClock,
+  kSlewClock,
   kBlackHole,
 };
 
 inline constexpr auto kEventActionNames =
     std::to_array<std::string_view>({"set_link", "cut_link", "brownout", "partition", "set_access", "rebind", "kill",
-                                     "pause", "drain", "step_clock", "black_hole"});
+                                     "pause", "drain", "step_clock", "slew_clock", "black_hole"});
 
 enum class DiskState : uint8_t { kKeep, kEmpty, kOld };
 
@@ -77,8 +78,12 @@ struct Event {
   CallerSelection callers;
   // kill.
   DiskState disk = DiskState::kKeep;
-  // step_clock.
+  // step_clock and slew_clock.
   Duration clock_offset{};
+  // step_clock.
+  bool is_kernel_synchronized = true;
+  // slew_clock.
+  double slew_rate_ppm = 0;
   // For reports and logs, such as "cut_link a - b".
   std::string description;
 

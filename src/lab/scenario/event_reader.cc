@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxEventCount = 10'000;
 // Ten years, which keeps a stepped clock after the Unix epoch.
 constexpr double kMaxClockOffsetMs = 3.2e11;
+// Linux changes the length of a tick by at most a tenth.
+constexpr double kMaxSlewRatePpm = 100'000;
 
 using Kind = NodeSelector::Kind;
 
@@ -34,6 +36,16 @@ NodeSelector resolve_node(const TomlTable& table, std::string_view key, const st
     table.reject_value(key, "there is no control-follower, because control_nodes is 1");
   }
   return *node;
+}
+
+void read_clock_fault(const TomlTable& table, Event& event) {
+  event.clock_offset = from_milliseconds(table.get_number("offset_ms", -kMaxClockOffsetMs, kMaxClockOffsetMs));
+  if (event.action == EventAction::kSlewClock) {
+    event.slew_rate_ppm = table.get_number("rate_ppm", 0.001, kMaxSlewRatePpm);
+  } else if (table.has_key("kernel_status")) {
+    constexpr std::array<std::string_view, 2> kKernelStatusNames{"synchronized", "unsynchronized"};
+    event.is_kernel_synchronized = read_choice(table, "kernel_status", kKernelStatusNames) == 0;
+  }
 }
 
 // Each reader below returns the event's subject, for its description.
@@ -100,9 +112,8 @@ std::string read_target(const TomlTable& table, const Scenario& scenario, Event&
     constexpr std::array<std::string_view, 3> kDiskStateNames{"keep", "empty", "old"};
     event.disk = static_cast<DiskState>(read_choice(table, "disk", kDiskStateNames));
   }
-  if (event.action == EventAction::kStepClock) {
-    event.clock_offset =
-        Duration{std::llround(table.get_number("offset_ms", -kMaxClockOffsetMs, kMaxClockOffsetMs) * 1e3)};
+  if (event.action == EventAction::kStepClock || event.action == EventAction::kSlewClock) {
+    read_clock_fault(table, event);
   }
   return name;
 }

@@ -27,6 +27,7 @@ void SimulatedRelay::start_relay() {
   relay_ = std::make_unique<Relay>(config, get_local_time(), get_wall_time(), entropy_,
                                    [this](size_t worker_index) { wake_worker(worker_index); });
   relay_->set_black_hole(black_hole_count_ > 0);
+  observe_wall_clock();
   update_timer();
 }
 
@@ -56,7 +57,8 @@ void SimulatedRelay::apply_event(const Event& event, bool is_undo) {
       is_undo ? resume_process() : pause_process();
       break;
     case EventAction::kStepClock:
-      wall_clock_offset_ += sign * event.clock_offset;
+    case EventAction::kSlewClock:
+      clock_faults_.apply_event(get_time(), event, is_undo);
       break;
     case EventAction::kBlackHole:
       black_hole_count_ += sign;
@@ -97,7 +99,7 @@ void SimulatedRelay::process_timer() {
 
 void SimulatedRelay::run_periodic_work() {
   periodic_work_time_ = get_time() + kPeriodicWorkInterval;
-  relay_->observe_wall_clock(get_local_time(), get_wall_time());
+  observe_wall_clock();
   if (get_time() >= clock_save_time_) save_clock_state();
   if (get_time() >= report_time_) {
     report_time_ = get_time() + kLoadReportInterval;
@@ -107,6 +109,10 @@ void SimulatedRelay::run_periodic_work() {
     stop_relay();
     start_relay();
   }
+}
+
+void SimulatedRelay::observe_wall_clock() {
+  relay_->observe_wall_clock(get_local_time(), get_wall_time(), clock_faults_.get_state(get_time()).error_bound);
 }
 
 void SimulatedRelay::save_clock_state() {

@@ -1,6 +1,7 @@
 // A relay process on virtual time.
 #pragma once
 
+#include "lab/scenario/clock_faults.h"
 #include "lab/simulator/simulated_process.h"
 #include "relay/relay.h"
 
@@ -17,7 +18,7 @@ class SimulatedRelay final : public SimulatedProcess {
 
   // Starts the relay unless it runs, or a kill or drain event still holds it down.
   void start_relay();
-  // event is a kill, pause, drain, step_clock or black_hole.
+  // event is a kill, pause, drain, step_clock, slew_clock or black_hole.
   void apply_event(const Event& event, bool is_undo);
 
   // Null while the process does not run.
@@ -29,10 +30,11 @@ class SimulatedRelay final : public SimulatedProcess {
   void process_timer() override;
   void stop_relay();
   void run_periodic_work();
+  void observe_wall_clock();
   void save_clock_state();
   void wake_worker(size_t worker_index);
   void update_timer();
-  MeshTime get_wall_time() const { return kSimulationEpoch + get_time() + wall_clock_offset_; }
+  MeshTime get_wall_time() const { return kSimulationEpoch + get_time() + clock_faults_.get_state(get_time()).offset; }
 
   std::function<RelayConfig()> make_config_;
   ReportCallback send_report_;
@@ -42,7 +44,7 @@ class SimulatedRelay final : public SimulatedProcess {
   Duration report_time_{};
   Duration clock_save_time_{};
   ByteVector saved_clock_state_;
-  Duration wall_clock_offset_{};
+  ClockFaults clock_faults_;
   // The active kill and drain events, and the active black_hole events.
   int stop_count_ = 0;
   int black_hole_count_ = 0;

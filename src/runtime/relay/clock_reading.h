@@ -1,21 +1,17 @@
-// Simultaneous readings of the monotonic clock and the wall clock.
+// A relay's clock readings, which a test can replace.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
-#include "common/units.h"
+#include "net/clocks.h"
 
 namespace wovenline {
 
-struct ClockReading {
-  Instant now;
-  MeshTime wall_time;
-  // The kernel's bound on the error of wall_time. Absent unless an NTP daemon keeps it synchronized.
-  std::optional<Duration> ntp_error_bound;
-};
+// The error bound of a wall_clock_offset_file that states none.
+inline constexpr Duration kDefaultOffsetFileErrorBound = 2ms;
 
-// offset_file is wall_clock_offset_file, and may be empty.
-ClockReading read_clocks(const std::filesystem::path& offset_file);
+// offset_file is wall_clock_offset_file. If it is not empty, it replaces the kernel's status. It holds an offset of the
+// wall clock in milliseconds, and optionally an error bound in milliseconds or the word "unsynchronized".
+ClockReading read_relay_clocks(const std::filesystem::path& offset_file);
 
 }  // namespace wovenline

@@ -5,18 +5,15 @@
 #include <nlohmann/json.hpp>
 
 #include "clock/mesh_clock.h"
-#include "net/clocks.h"
 #include "runtime/support/files.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
 namespace {
 
-constexpr int kFormatVersion = 1;
-// Four times the size with the most neighbours.
+constexpr int kFormatVersion = 3;
+// Holds a file of any version.
 constexpr size_t kMaxFileSize = 64 << 10;
-// Allows for a preemption between the two clock readings. A suspension of the machine takes far longer.
-constexpr Duration kSuspendedTimeTolerance = 50ms;
 
 // Throws InputError if the kernel has no boot ID. A time namespace shifts the monotonic clock within one boot.
 std::string read_monotonic_clock_id() {
@@ -26,9 +23,6 @@ std::string read_monotonic_clock_id() {
          (std::filesystem::exists(offsets_file, error) ? read_trimmed_file(offsets_file) : "");
 }
 
-// The monotonic clock stops while the machine is suspended.
-Duration read_suspended_time() { return read_boot_clock() - read_monotonic_clock(); }
-
 }  // namespace
 
 ByteVector ClockStateFile::load_state() const {
@@ -36,10 +30,8 @@ ByteVector ClockStateFile::load_state() const {
   if (!std::filesystem::exists(path_, error)) return {};
   try {
     const nlohmann::json file = nlohmann::json::parse(read_file(path_, kMaxFileSize));
-    const double suspension_ms = to_milliseconds(read_suspended_time()) - file.at("suspended_ms").get<double>();
     std::string state;
     if (file.at("version") == kFormatVersion && file.at("monotonic_clock") == read_monotonic_clock_id() &&
-        std::abs(suspension_ms) <= to_milliseconds(kSuspendedTimeTolerance) &&
         absl::Base64Unescape(file.at("state").get<std::string>(), &state)) {
       return {state.begin(), state.end()};
     }
@@ -69,7 +61,6 @@ void ClockStateFile::write_state(Bytes state) {
   try {
     const nlohmann::json file{{"version", kFormatVersion},
                               {"monotonic_clock", read_monotonic_clock_id()},
-                              {"suspended_ms", to_milliseconds(read_suspended_time())},
                               {"state", absl::Base64Escape(std::string(to_text(state)))}};
     write_file_atomically(path_, file.dump() + '\n');
     has_failed_ = false;

@@ -34,7 +34,7 @@ class RelayProcess {
     }
     RelayConfig relay_config = config.relay;
     relay_config.saved_clock_state = clock_state_file_.load_state();
-    const ClockReading reading = read_clocks(config.wall_clock_offset_file);
+    const ClockReading reading = read_relay_clocks(config.wall_clock_offset_file);
     relay_.emplace(relay_config, reading.now, reading.wall_time, entropy_,
                    [this](size_t index) { workers_[index]->wake_worker(); });
     reporter_.emplace(config, *relay_);
@@ -50,8 +50,9 @@ class RelayProcess {
     start_forwarding();
     Instant next_report_time = kDistantPast;
     for (bool is_draining = false; !is_draining || !relay_->is_drained();) {
-      const ClockReading reading = read_clocks(config_.wall_clock_offset_file);
-      relay_->observe_wall_clock(reading.now, reading.wall_time, reading.ntp_error_bound);
+      const ClockReading reading = read_relay_clocks(config_.wall_clock_offset_file);
+      relay_->observe_wall_clock(reading.now, reading.wall_time, reading.error_bound);
+      log_synchronization(reading.error_bound.has_value());
       clock_state_file_.save_state_if_due(reading.now, *relay_);
       if (reading.now >= next_report_time) {
         reporter_->send_report();
@@ -117,6 +118,13 @@ class RelayProcess {
     return snapshot;
   }
 
+  void log_synchronization(bool is_synchronized) {
+    if (std::exchange(was_synchronized_, is_synchronized) == is_synchronized) return;
+    if (is_synchronized) return log_info("the kernel reports a synchronized clock");
+    log_warning(
+        "the kernel reports no synchronized clock, so calls over long paths may lose audio; run chrony with rtcsync");
+  }
+
   // Workers never log, because standard error may block.
   void log_stalls() {
     logged_stall_counts_.resize(workers_.size());
@@ -157,6 +165,7 @@ class RelayProcess {
   std::vector<std::unique_ptr<RelayWorker>> workers_;
   std::vector<uint64_t> logged_stall_counts_;
   uint64_t logged_version_hello_count_ = 0;
+  bool was_synchronized_ = true;
   std::optional<Relay> relay_;
   std::optional<LoadReporter> reporter_;
   std::optional<HttpServer> admin_server_;

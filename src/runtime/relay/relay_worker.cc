@@ -38,7 +38,7 @@ RelayWorker::RelayWorker(size_t index, UdpSockets sockets, Duration receive_batc
       sockets_(std::move(sockets)),
       receive_batch_delay_(receive_batch_delay),
       tls_listener_(tls_listener),
-      interval_start_time_(read_monotonic_clock()),
+      interval_start_time_(read_unslewed_clock()),
       statistics_{.update_time = interval_start_time_} {
   for (const auto& socket : sockets_) poll_entries_.push_back({socket->get_fd(), POLLIN, POLLIN});
   poll_entries_.push_back({wake_event_.get_fd(), POLLIN});
@@ -80,13 +80,13 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
   const std::stop_callback wake_on_stop(stop_token, [this] { wake_event_.set_event(); });
   Instant planned_time = kNever;
   while (!stop_token.stop_requested()) {
-    const Instant start_time = read_monotonic_clock();
+    const Instant start_time = read_unslewed_clock();
     if (wake_state_.exchange(WakeState::kRunning) == WakeState::kWakeRequested) ++wake_request_count_;
     const bool has_backlog = receive_datagrams(relay, start_time);
-    const Instant timeout = relay.poll(index_, read_monotonic_clock(), *this);
+    const Instant timeout = relay.poll(index_, read_unslewed_clock(), *this);
     send_batch_.flush_datagrams();
 
-    const Instant now = read_monotonic_clock();
+    const Instant now = read_unslewed_clock();
     if (has_backlog) backlog_time_ += now - start_time;
     ++pass_count_;
     max_lateness_ = std::max(max_lateness_, now - std::min(start_time, planned_time));
@@ -105,7 +105,7 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
 
 bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
   tls_datagrams_.drain_datagrams([&](const NetworkPath& source, MutableBytes datagram) {
-    relay.receive_datagram(index_, read_monotonic_clock(), source, datagram);
+    relay.receive_datagram(index_, read_unslewed_clock(), source, datagram);
   });
   bool has_backlog = false;
   for (size_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
@@ -114,7 +114,7 @@ bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
     do {
       const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(*sockets_[socket_index]);
       // Read after the system call: the clock bounds need a time that is not before the arrival.
-      now = read_monotonic_clock();
+      now = read_unslewed_clock();
       for (const ReceivedDatagram& datagram : datagrams)
         relay.receive_datagram(index_, now, datagram.source, datagram.payload);
       message_count_ += receive_batch_.get_message_count();

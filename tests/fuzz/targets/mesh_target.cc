@@ -70,7 +70,8 @@ class MeshSession {
                          relay->receive_datagram(0, network_.get_time(), source, datagram);
                        },
                        [this, relay, start_time](DatagramSink& sink) {
-                         relay->observe_wall_clock(network_.get_time(), kWallTime + (network_.get_time() - start_time));
+                         relay->observe_wall_clock(network_.get_time(), kWallTime + (network_.get_time() - start_time),
+                                                   2ms);
                          return relay->poll(0, network_.get_time(), sink);
                        }});
   }

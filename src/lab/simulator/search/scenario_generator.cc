@@ -24,7 +24,7 @@ constexpr int kMaxEventCount = 6;
 // Each statement draws at most once, because the order in which function arguments are evaluated is unspecified.
 class ScenarioGenerator {
  public:
-  ScenarioGenerator(uint64_t seed, bool adds_clock_faults) : random_(seed) {
+  ScenarioGenerator(uint64_t seed, bool adds_clock_faults) : random_(seed), has_truthful_kernels_(adds_clock_faults) {
     add_line("duration_s = {}\nwarmup_s = 3\nseed = {}", kDurationSeconds, seed);
     add_regions();
     add_mesh();
@@ -158,8 +158,9 @@ class ScenarioGenerator {
     } else {
       add_line("target = \"{}\"", stops_process && random_.draw_chance(0.25) ? draw_region() : draw_relay());
     }
-    if (action == "step_clock")
-      add_line("offset_ms = {}", draw_element<int>({-3'600'000, -300, -40, 40, 300, 3'600'000}));
+    if (action != "step_clock") return;
+    add_line("offset_ms = {}", draw_element<int>({-3'600'000, -300, -40, 40, 300, 3'600'000}));
+    if (has_truthful_kernels_) add_line("kernel_status = \"unsynchronized\"");
   }
 
   void add_event() {
@@ -198,10 +199,40 @@ class ScenarioGenerator {
     return earliest_tenths + draw_integer(1, 60);
   }
 
-  // One or two restarts, one after the other, so that a neighbour outlives each reboot.
   void add_clock_faults() {
     int time_tenths = draw_integer(10, 50);
+    if (random_.draw_chance(0.15)) add_unsynchronized_boot();
+    for (int count = draw_element<int>({0, 1, 2}); count > 0; --count) add_slew();
     for (int count = draw_integer(1, 2); count > 0; --count) time_tenths = add_wrong_clock_restart(time_tenths) + 30;
+  }
+
+  void add_clock_offset(const std::string& target) {
+    const int size_ms = random_.draw_chance(0.2) ? draw_element<int>({1500, 3'600'000}) : draw_integer(5, 300);
+    add_line("target = \"{}\"\noffset_ms = {}", target, random_.draw_chance(0.5) ? size_ms : -size_ms);
+  }
+
+  void add_step(const std::string& target, int start_tenths, std::optional<int> end_tenths) {
+    start_event("step_clock", start_tenths, end_tenths);
+    add_clock_offset(target);
+    add_line("kernel_status = \"unsynchronized\"");
+  }
+
+  void add_slew() {
+    const int region = random_.draw_below(relay_counts_.size());
+    const int start_tenths = draw_integer(0, 80);
+    start_event("slew_clock", start_tenths, draw_end_time(0.3, start_tenths));
+    add_clock_offset(random_.draw_chance(0.7) ? get_region_name(region) : draw_relay(region));
+    add_line("rate_ppm = {}", draw_element<int>({500, 5000, 20'000, 83'333}));
+    if (random_.draw_chance(0.5)) add_delay_near_deadline(region, start_tenths);
+  }
+
+  // The whole mesh reboots, and each region has its own wrong time until its kernels synchronize, if they do.
+  void add_unsynchronized_boot() {
+    for (int region = 0; region < static_cast<int>(relay_counts_.size()); ++region) {
+      add_step(get_region_name(region), 0, draw_end_time(0.4, 10));
+      start_event("kill", 1, 10);
+      add_line("target = \"{}\"\ndisk = \"empty\"", get_region_name(region));
+    }
   }
 
   // Returns the time at which the relays start again.
@@ -211,9 +242,7 @@ class ScenarioGenerator {
     const std::string target = random_.draw_chance(0.7) ? get_region_name(region) : draw_relay(region);
     for (int count = draw_element<int>({0, 1, 1, 1, 2}); count > 0; --count) {
       const int step_tenths = draw_integer(0, start_tenths - 1);
-      start_event("step_clock", step_tenths, draw_end_time(0.3, start_tenths));
-      const int size_ms = random_.draw_chance(0.2) ? draw_element<int>({1500, 3'600'000}) : draw_integer(5, 300);
-      add_line("target = \"{}\"\noffset_ms = {}", target, random_.draw_chance(0.5) ? size_ms : -size_ms);
+      add_step(target, step_tenths, draw_end_time(0.3, start_tenths));
     }
     const bool is_drain = random_.draw_chance(0.15);
     start_event(is_drain ? "drain" : "kill", stop_tenths, start_tenths);
@@ -242,6 +271,7 @@ class ScenarioGenerator {
   }
 
   Random random_;
+  const bool has_truthful_kernels_;
   std::string text_;
   std::vector<int> relay_counts_;
   std::vector<std::array<int, 2>> links_;

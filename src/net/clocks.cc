@@ -1,0 +1,45 @@
+#include "net/clocks.h"
+
+#include <sys/timex.h>
+
+#include <algorithm>
+#include <atomic>
+
+namespace wovenline {
+namespace {
+
+std::optional<Duration> read_error_bound() {
+  timex state{};
+  const int clock_state = adjtimex(&state);
+  if (clock_state < 0 || clock_state == TIME_ERROR || (state.status & STA_UNSYNC) != 0) return std::nullopt;
+  return Duration{state.maxerror};
+}
+
+}  // namespace
+
+Instant read_unslewed_clock() {
+  // A preemption between the two readings lowers their difference, so the largest one is the most accurate.
+  static std::atomic<Duration> max_suspended_time{Duration::min()};
+  const Instant boot_time = read_boot_clock();
+  const Duration suspended_time = boot_time - read_monotonic_clock();
+  Duration known_time = max_suspended_time.load(std::memory_order_relaxed);
+  while (known_time < suspended_time && !max_suspended_time.compare_exchange_weak(known_time, suspended_time)) {
+  }
+  return Instant{read_clock(CLOCK_MONOTONIC_RAW) + std::max(known_time, suspended_time)};
+}
+
+ClockReading read_clocks() {
+  constexpr Duration kMaxReadingTime = 100us;
+  for (;;) {
+    // The daemon may set the wall clock and its bound at any time, so the bounds from before and after both apply.
+    const std::optional<Duration> earlier_bound = read_error_bound();
+    ClockReading reading{read_unslewed_clock(), read_wall_clock()};
+    const Duration reading_time = read_unslewed_clock() - reading.now;
+    if (reading_time >= kMaxReadingTime) continue;
+    const std::optional<Duration> later_bound = read_error_bound();
+    if (earlier_bound && later_bound) reading.error_bound = std::max(*earlier_bound, *later_bound) + reading_time;
+    return reading;
+  }
+}
+
+}  // namespace wovenline
