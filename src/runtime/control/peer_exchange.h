@@ -41,7 +41,7 @@ class PeerExchange {
   struct Peer {
     bool has_pending_request = false;
     Instant reply_time = kDistantPast;
-    nlohmann::json status;
+    nlohmann::json::object_t status;
     // Of the last request, if it failed.
     std::string error;
   };

@@ -10,8 +10,8 @@ std::optional<HttpConnectionTable::Handle> HttpConnectionTable::add_connection(s
   const std::scoped_lock lock(mutex_);
   if (open_count_ >= max_count_) {
     std::list<Entry>& largest =
-        get_entries(std::ranges::max({kSilent, kUnauthenticated, kIdle}, {},
-                                     [this](HttpConnectionPhase phase) { return get_entries(phase).size(); }));
+        *std::max_element(entries_.begin(), entries_.begin() + static_cast<size_t>(kBusy),
+                          [](const auto& first, const auto& second) { return first.size() < second.size(); });
     if (largest.empty()) return std::nullopt;
     evict_oldest(largest);
   }
