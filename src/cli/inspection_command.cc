@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "common/input_error.h"
+#include "runtime/operator/call_view.h"
 #include "runtime/operator/mesh_views.h"
 
 namespace wovenline {
@@ -17,9 +18,21 @@ struct ViewArguments {
   bool prints_json = false;
   ViewFilter filter;
   std::string call_id;
+  std::vector<std::string> record_paths;
 };
 
 using ViewFetcher = std::function<json(ControlClient&, const ViewArguments&)>;
+
+json load_view(const ViewArguments& arguments, const ViewFetcher& fetch_view) {
+  if (!arguments.record_paths.empty()) return read_call_view(arguments.record_paths, arguments.call_id);
+  if (arguments.state_directory.empty() && !std::filesystem::exists(arguments.config_file)) {
+    throw InputError(arguments.config_file +
+                     " does not exist; pass --config with the operator.toml that `init` wrote, or --state-dir");
+  }
+  ControlClient client(arguments.state_directory.empty() ? load_operator_config(arguments.config_file)
+                                                         : load_lab_operator_config(arguments.state_directory));
+  return fetch_view(client, arguments);
+}
 
 // The command exits with status 1 if its view lists problems.
 std::shared_ptr<ViewArguments> register_view(Command& command, const ViewFetcher& fetch_view,
@@ -31,13 +44,7 @@ std::shared_ptr<ViewArguments> register_view(Command& command, const ViewFetcher
                      "Instead of --config: the directory of a cluster from `up`");
   command.add_flag("--json", arguments->prints_json, "Print JSON instead of tables");
   command.set_action([arguments, fetch_view, print_view] {
-    if (arguments->state_directory.empty() && !std::filesystem::exists(arguments->config_file)) {
-      throw InputError(arguments->config_file +
-                       " does not exist; pass --config with the operator.toml that `init` wrote, or --state-dir");
-    }
-    ControlClient client(arguments->state_directory.empty() ? load_operator_config(arguments->config_file)
-                                                            : load_lab_operator_config(arguments->state_directory));
-    const json view = fetch_view(client, *arguments);
+    const json view = load_view(*arguments, fetch_view);
     if (arguments->prints_json) {
       std::cout << view.dump(2) << '\n';
     } else {
@@ -68,11 +75,14 @@ void register_inspection_command(Command root) {
                          fetch_links_view, print_links_view);
   register_filtered_view(root.add_subcommand("routes", "Show the paths that carry flows"), fetch_routes_view,
                          print_routes_view);
-  Command call = root.add_subcommand("call", "Show a call's paths and their loss, and why a layer is shed");
+  Command call = root.add_subcommand("call", "Show a live or ended call: its paths, its quality and what degraded it");
   const auto arguments = register_view(
       call, [](ControlClient& client, const ViewArguments& given) { return fetch_call_view(client, given.call_id); },
       print_call_view);
   call.add_required_option("id", arguments->call_id, "The call_id of the control API");
+  call.add_option("--records", arguments->record_paths,
+                  "Instead of asking the control nodes, read this file of call records, or the *.jsonl files of this "
+                  "directory; repeats");
 }
 
 }  // namespace wovenline

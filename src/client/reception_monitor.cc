@@ -11,8 +11,9 @@ namespace {
 
 constexpr size_t kAudioIndex = to_index(Layer::kAudio);
 constexpr double kMaxLossFraction = 0.02;
-// 5 s, plus the variation of the clock bounds from which send times are derived.
-constexpr Duration kLossWindow = 5200ms;
+constexpr Duration kWindowDuration = 5s;
+// Allows for the variation of the clock bounds from which send times are derived.
+constexpr Duration kLossWindow = kWindowDuration + 200ms;
 // A missing packet that may be this old counts as lost, even if it may also be young enough to arrive. The packets
 // that a loss is compared with are older than this too, so they all lie within the window that is being judged.
 constexpr Duration kMaxUndecidedAge = 850ms;
@@ -113,14 +114,35 @@ void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t seque
   gap_start_time_ = now;
 }
 
+double ReceptionMonitor::get_max_loss_count(Instant now) const {
+  const double rate = sent_[kAudioIndex].get_rate(now - kMaxUndecidedAge).value_or(1s / kAssumedAudioInterval);
+  return kMaxLossFraction * rate * to_seconds(SentPacketCounter::kRateWindow);
+}
+
+void ReceptionMonitor::update_counts(Instant now) {
+  freezes_.record_counts(now, get_counts(now));
+  counts_.video_freeze_count = freezes_.get_count();
+  const Instant window_start = start_time_ + kSetUpTime + judged_window_count_ * kWindowDuration;
+  const Instant window_end = window_start + kWindowDuration;
+  if (now - window_end < kMaxUndecidedAge) return;
+  ++judged_window_count_;
+  if (window_end > end_time_) return;
+  const auto is_in_window = [&](const MissingPacket& packet) {
+    return packet.latest_send_time >= window_start && packet.latest_send_time < window_end;
+  };
+  double loss_count = static_cast<double>(std::count_if(missing_audio_.begin(), missing_audio_.end(), is_in_window));
+  loss_count += sent_[kAudioIndex].estimate_unreported_count(window_end);
+  const bool was_blocked = blocked_time_ > 0s && first_contact_time_ > window_start;
+  if (loss_count > get_max_loss_count(now) || was_blocked) ++counts_.bad_window_count;
+}
+
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
     return now - packet.latest_send_time > kLossLifetime ||
            (packet.latest_send_time >= peer_start_time_ && packet.latest_send_time < set_up_end_time_);
   });
   if (missing_audio_.empty()) return false;
-  const double rate = sent_[kAudioIndex].get_rate(now - kMaxUndecidedAge).value_or(1s / kAssumedAudioInterval);
-  const double max_loss_count = kMaxLossFraction * rate * to_seconds(SentPacketCounter::kRateWindow);
+  const double max_loss_count = get_max_loss_count(now);
   auto first = missing_audio_.begin();
   for (auto last = first; last != missing_audio_.end(); ++last) {
     if (now - last->latest_send_time < kDeliveryDeadline && now - last->earliest_send_time < kMaxUndecidedAge) break;

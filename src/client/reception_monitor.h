@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "client/freeze_counter.h"
 #include "client/sent_packet_counter.h"
 #include "wire/reception_counts.h"
 
@@ -28,6 +29,8 @@ class ReceptionMonitor {
   void record_blocked_time(Duration duration);
   // Nothing is expected while the call has ended. A peer that has closed the call may open it again.
   void set_call_ended(Instant now, bool has_ended) { end_time_ = has_ended ? std::min(end_time_, now) : kNever; }
+  // Counts bad windows and video freezes. Called at least every 50 ms.
+  void update_counts(Instant now);
 
   // Whether over 2% of the audio of some recent 5 s was not delivered.
   bool is_audio_degraded(Instant now);
@@ -47,6 +50,8 @@ class ReceptionMonitor {
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
   void estimate_unheard_packets(Instant now);
   void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
+  // The most audio packets that the window which is judged at now may miss.
+  double get_max_loss_count(Instant now) const;
 
   Instant start_time_;
   Instant end_time_ = kNever;
@@ -62,6 +67,8 @@ class ReceptionMonitor {
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;
   ReceptionCounts counts_;
+  FreezeCounter freezes_;
+  int64_t judged_window_count_ = 0;
   // The last delivery of audio or else the first contact, plus the time for which the peer has paused since.
   Instant gap_start_time_ = kNever;
   // When the peer sent its newest audio packet, and up to when the pause after it is excluded from the gap.

@@ -22,6 +22,7 @@ bool StatusMonitor::update_status(Instant now, const CallObservation& observatio
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now, observation);
+  monitor_.update_counts(now);
   const StatusWithReason status = compute_status(observation);
   return std::exchange(status_, status) != status;
 }

@@ -63,11 +63,15 @@ class AdmissionService::Implementation {
       : config(initial_config),
         entropy(entropy_source),
         quality_store(config.max_quality_records),
+        call_histories(now),
         ledger(make_empty_ledger()),
         planner(config, ledger, registry, now) {}
 
   Ledger make_empty_ledger() {
-    return Ledger([this](const CallRecord& record) { quality_store.add_call(record); });
+    return Ledger([this](const CallRecord& record) {
+      quality_store.add_call(record);
+      call_histories.add_deletion(record, leader_since.has_value());
+    });
   }
 
   bool is_overloaded() const {
@@ -236,6 +240,7 @@ class AdmissionService::Implementation {
   AdmissionConfig config;
   EntropySource& entropy;
   QualityStore quality_store;
+  CallHistoryTable call_histories;
   Ledger ledger;
   RelayRegistry registry;
   CapacityPlanner planner;
@@ -372,6 +377,8 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
   for (const CallQuality& quality : report.ended_calls) {
+    self.call_histories.add_session(now, report.contact.id, quality);
+    if (quality.session.end == SessionEnd::kMoved) continue;
     if (const CallEntry* entry = self.ledger.get_calls().find_by_id(quality.call_id)) {
       self.quality_store.add_call(entry->get_record());
     }
@@ -387,6 +394,10 @@ void AdmissionService::poll(Instant now) {
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
   if (is_leader()) implementation_->release_abandoned_calls(now);
+}
+
+EndedCalls AdmissionService::take_ended_calls(Instant now) {
+  return implementation_->call_histories.take_ended_calls(now, get_ledger());
 }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "control/admission_config.h"
+#include "control/call_history.h"
 #include "control/ledger.h"
 #include "control/quality_store.h"
 #include "control/relay_registry.h"
@@ -74,6 +75,8 @@ class AdmissionService {
   const Ledger& get_ledger() const;
   const RelayRegistry& get_relay_registry() const;
   const QualityStore& get_quality_store() const;
+  // See CallHistoryTable.
+  EndedCalls take_ended_calls(Instant now);
 
  private:
   class Implementation;

@@ -30,8 +30,8 @@ void QualityStore::add_call(const CallRecord& record) {
 void QualityStore::add_record(const CallQuality& quality) {
   if (auto found = by_id_.find(quality.call_id); found != by_id_.end()) {
     // A primary that the caller has left reports its older counts when the session times out, which can be later.
-    std::optional<CallQuality>& record = found->second->records[quality.participant % 2];
-    if (!record || record->counts.expected_packets <= quality.counts.expected_packets) record = quality;
+    std::optional<ReceptionCounts>& record = found->second->records[quality.participant % 2];
+    if (!record || record->expected_packets <= quality.counts.expected_packets) record = quality.counts;
   }
 }
 

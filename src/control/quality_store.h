@@ -15,7 +15,7 @@ struct CallQualityEntry {
   std::string call_name;
   std::array<std::string, 2> participant_ids;
   // nullopt until that participant has closed the call.
-  std::array<std::optional<CallQuality>, 2> records;
+  std::array<std::optional<ReceptionCounts>, 2> records;
 };
 
 // An entry without records.

@@ -45,7 +45,15 @@ void CallerSession::handle_open() { worker_.callers.add_session(*this); }
 
 void CallerSession::handle_close() {
   worker_.callers.remove_session(*this);
-  if (is_primary()) worker_.shared.board.add_quality_record({grant_.call_id, grant_.participant, heartbeat_.quality});
+  byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
+  finish_recording(SessionEnd::kLost);
+}
+
+void CallerSession::finish_recording(SessionEnd end) {
+  if (const auto recorder = std::move(recorder_)) {
+    worker_.shared.board.add_quality_record({grant_.call_id, grant_.participant, heartbeat_.quality,
+                                             recorder->take_summary(worker_.now, get_details(), end)});
+  }
 }
 
 bool CallerSession::handle_packet_message(Bytes message) {
@@ -152,6 +160,8 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (heartbeat.primary) mark_active();
   record_quality(heartbeat.quality);
   heartbeat_ = heartbeat;
+  if (is_primary() && !recorder_) recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
+  is_primary() ? recorder_->record_state(worker_.now, get_details()) : finish_recording(SessionEnd::kMoved);
   link_.set_background(heartbeat.background);
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
   if (!is_primary() && heartbeat.audio_shed) rank_.record_shedding(worker_.now);
@@ -189,6 +199,7 @@ void CallerSession::handle_request(const CallerLocation& location) {
 void CallerSession::handle_request(const Detach& detach) {
   record_quality(detach.quality);
   heartbeat_.quality = detach.quality;
+  finish_recording(SessionEnd::kClosed);
   close_connection(0s);
 }
 
@@ -216,7 +227,9 @@ Instant CallerSession::run_maintenance() {
     return kNever;
   }
   rank_.update_rank(worker_.now);
-  round_trip_time_ = link_.get_statistics().min_round_trip_time;
+  const LinkStatistics statistics = link_.get_statistics();
+  round_trip_time_ = statistics.min_round_trip_time;
+  byte_meter_.add_new_bytes(statistics, worker_.access_bytes);
   if (is_primary() && worker_.clock) {
     const MeshTime mesh_time = worker_.clock->get_ticket_time(worker_.now);
     if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_key_id_ != worker_.keys.get_active_key().id) {
@@ -242,6 +255,7 @@ void CallerSession::announce_drain() {
 
 void CallerSession::end_call() {
   send_message(CallEnded{});
+  finish_recording(SessionEnd::kClosed);
   close_connection(kControlMessageLifetime);
 }
 
@@ -287,12 +301,15 @@ CallerDetails CallerSession::get_details() const {
   return {.participant = grant_.participant,
           .primary = is_primary(),
           .degraded = is_degraded(),
+          .reason = heartbeat_.reason,
           .route = route_,
           .route_delay = route_delay_,
           .rates_kbit_s = grant_.rates_kbit_s,
+          .uplink_layer_count = heartbeat_.uplink_layer_count,
           .route_layer_count = service_.route_layer_count,
           .downlink_layer_count = service_.downlink_layer_count,
           .policed_packets = policed_packets_,
+          .downlink_bytes = statistics.sent_bytes,
           .access_round_trip_time = statistics.round_trip_time,
           .downlink_loss_fraction = statistics.loss_fraction,
           .quality = heartbeat_.quality};

@@ -3,7 +3,7 @@
 #include "relay/connection.h"
 #include "relay/flow_rank.h"
 #include "relay/recent_audio.h"
-#include "relay/relay_status.h"
+#include "relay/session_recorder.h"
 #include "wire/access_messages.h"
 #include "wire/header_compression.h"
 #include "wire/policer.h"
@@ -53,6 +53,8 @@ class CallerSession final : public Connection {
   void mark_active();
   bool may_defer_video(const MessageOptions& options) const;
   void record_quality(const ReceptionCounts& quality);
+  // Reports the time as the primary, if this relay is the primary.
+  void finish_recording(SessionEnd end);
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);
   void send_grant();
@@ -76,6 +78,9 @@ class CallerSession final : public Connection {
   Duration route_delay_{};
   Duration round_trip_time_;
   uint64_t policed_packets_ = 0;
+  SentByteMeter byte_meter_;
+  // Null on a standby.
+  std::unique_ptr<SessionRecorder> recorder_;
 };
 
 }  // namespace wovenline

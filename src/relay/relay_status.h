@@ -2,9 +2,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string_view>
 #include <vector>
 
+#include "relay/sent_bytes.h"
 #include "wire/load_report.h"
 
 namespace wovenline {
@@ -66,6 +68,9 @@ struct RelayStatus {
   // Since start: packets that this relay's callers expected, and those that they received on time.
   std::array<uint64_t, kLayerCount> expected_packets{};
   std::array<uint64_t, kLayerCount> on_time_packets{};
+  // Since start: to callers, and by region to other relays.
+  SentBytes access_bytes{};
+  std::map<std::string, SentBytes> trunk_bytes;
   std::vector<LinkMeasurement> links;
   std::vector<RouteUsage> routes;
 };
@@ -75,14 +80,17 @@ struct CallerDetails {
   ParticipantIndex participant = 0;
   bool primary = false;
   bool degraded = false;
+  StatusReason reason = StatusReason::kNone;
   // The route of the caller's newest packet; empty if it had none.
   Route route;
   Duration route_delay{};
   LayerRates rates_kbit_s{};
-  // How many layers, counted from audio, the route carries from this caller and the access link carries to it.
+  // How many layers, counted from audio, the uplink and the route carry from this caller, and the downlink to it.
+  uint8_t uplink_layer_count = 0;
   uint8_t route_layer_count = 0;
   uint8_t downlink_layer_count = 0;
   uint64_t policed_packets = 0;
+  uint64_t downlink_bytes = 0;
   Duration access_round_trip_time{};
   double downlink_loss_fraction = 0;
   ReceptionCounts quality;

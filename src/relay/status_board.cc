@@ -58,6 +58,8 @@ RelayStatus StatusBoard::merge_statuses() const {
     add_elements(total.counters, part.counters);
     add_elements(total.expected_packets, part.expected_packets);
     add_elements(total.on_time_packets, part.on_time_packets);
+    add_elements(total.access_bytes, part.access_bytes);
+    for (const auto& [region, bytes] : part.trunk_bytes) add_elements(total.trunk_bytes[region], bytes);
     total.routes.insert(total.routes.end(), part.routes.begin(), part.routes.end());
   }
   total.routes = merge_equal_routes(std::move(total.routes));
@@ -86,6 +88,7 @@ LoadReport StatusBoard::take_load_report() {
   report.degraded_caller_count = status.degraded_caller_count;
   report.expected_packets = status.expected_packets;
   report.on_time_packets = status.on_time_packets;
+  for (const auto& [region, bytes] : status.trunk_bytes) report.linked_regions.push_back(region);
   report.links = std::move(status.links);
   report.routes = std::move(status.routes);
   for (const WorkerStatus& worker : workers_) {

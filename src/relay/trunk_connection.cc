@@ -54,7 +54,13 @@ void TrunkConnection::handle_open() {
   report_measurement();
 }
 
+void TrunkConnection::count_sent_bytes() {
+  if (const RelayContact* neighbour = worker_.topology->find_contact(session_.key.neighbour))
+    byte_meter_.add_new_bytes(link_.get_statistics(), worker_.trunk_bytes[neighbour->region]);
+}
+
 void TrunkConnection::handle_close() {
+  count_sent_bytes();
   if (!worker_.trunks.remove_lane(*this)) return;
   worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.close_lane(key); });
 }
@@ -94,6 +100,7 @@ void TrunkConnection::check_overload() {
 }
 
 Instant TrunkConnection::run_maintenance() {
+  count_sent_bytes();
   const bool has_retired_key = worker_.keys.find_key(session_.key_id) == nullptr;
   if (get_suspect_duration() >= kLaneTimeout || (has_retired_key && worker_.now - worker_.keys_time > kLaneTimeout)) {
     close_connection(0s);

@@ -3,6 +3,7 @@
 #include "link/rate/default_link_policy.h"
 #include "relay/connection.h"
 #include "relay/overload_detector.h"
+#include "relay/sent_bytes.h"
 
 namespace wovenline {
 
@@ -50,6 +51,7 @@ class TrunkConnection final : public Connection {
   void check_overload() override;
   Instant run_maintenance() override;
 
+  void count_sent_bytes();
   void report_measurement();
   void report_bottleneck();
   void report_audio();
@@ -57,6 +59,7 @@ class TrunkConnection final : public Connection {
   DefaultLinkPolicy& policy_;
   const LaneSession session_;
   const Instant open_time_;
+  SentByteMeter byte_meter_;
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
   BottleneckSummary reported_summary_;

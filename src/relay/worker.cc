@@ -174,6 +174,8 @@ void Worker::publish_status() {
   if (clock) worker_status.status.clock_uncertainty = clock->is_proven ? clock->interval.get_width() : kMaxProvenWidth;
   const bool is_quiet = now - std::max(forwarder.get_last_media_time(), drain_start_time_) >= kDrainQuietTime;
   worker_status.drained = (is_quiet && callers.is_empty()) || now - drain_start_time_ >= shared.config.drain_timeout;
+  worker_status.status.access_bytes = access_bytes;
+  worker_status.status.trunk_bytes = trunk_bytes;
   callers.fill_status(worker_status);
   if (coordinator) coordinator->fill_status(worker_status.status);
   shared.board.publish_status(index, std::move(worker_status));

@@ -57,6 +57,9 @@ struct Worker {
   CpuLimit cpu_limit;
   HelloLimiter hello_limiter;
   PathSelector paths;
+  // See RelayStatus.
+  SentBytes access_bytes{};
+  std::map<std::string, SentBytes> trunk_bytes;
   ConnectionTable connections{*this};
   CallerTable callers{*this};
   TrunkTable trunks{*this};

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <string>
 
+#include "common/enum_name.h"
 #include "common/input_error.h"
 #include "sdk/call_driver.h"
 
@@ -104,11 +105,6 @@ void copy_statistics(wovenline_statistics source, wovenline_statistics* target) 
   std::memcpy(target, &source, std::min(source.struct_size, sizeof source));
 }
 
-template <size_t Count>
-const char* find_name(const std::array<const char*, Count>& names, size_t index) {
-  return index < Count ? names[index] : "unknown";
-}
-
 }  // namespace
 }  // namespace wovenline
 
@@ -207,9 +203,9 @@ const char* wovenline_get_last_error(void) { return last_error.data(); }
 const char* wovenline_get_version(void) { return WOVENLINE_VERSION_TEXT; }
 
 const char* wovenline_get_status_name(wovenline_status status) {
-  return find_name(std::array{"connecting", "connected", "degraded", "unreachable"}, read_enum(status));
+  return find_enum_name(std::array{"connecting", "connected", "degraded", "unreachable"}, read_enum(status));
 }
 
 const char* wovenline_get_reason_name(wovenline_reason reason) {
-  return find_name(kStatusReasonNames, read_enum(reason));
+  return find_enum_name(kStatusReasonNames, read_enum(reason));
 }

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "wire/call_quality.h"
 #include "wire/priority.h"
-#include "wire/reception_counts.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -41,15 +41,6 @@ struct ActiveCall {
 struct RouteUsage {
   Route route;
   uint32_t flow_count = 0;
-};
-
-// What a caller received during a whole call. It tells its relay when it closes the call.
-struct CallQuality {
-  CallId call_id = 0;
-  ParticipantIndex participant = 0;
-  ReceptionCounts counts;
-
-  bool operator==(const CallQuality&) const = default;
 };
 
 // How many calls operators can inspect at once. Every relay looks each up once per report.
@@ -95,7 +86,9 @@ struct LoadReport {
   std::vector<ActiveCall> active_calls;
   // ControlUpdate::membership_version as last applied.
   uint64_t membership_version = 0;
-  // The callers that closed their call here since the last report.
+  // The regions to which this relay has had a trunk since its start.
+  std::vector<std::string> linked_regions;
+  // The callers whose primary this relay has ceased to be since the last report.
   std::vector<CallQuality> ended_calls;
   std::vector<CallDescription> call_descriptions;
   NodeInventory inventory;

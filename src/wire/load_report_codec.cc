@@ -1,6 +1,9 @@
 #include "wire/load_report_codec.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "wire/message_codec.h"
 
 namespace wovenline {
 namespace {
@@ -100,22 +103,9 @@ void write_active_call(ByteWriter& writer, const ActiveCall& call) {
 }
 ActiveCall read_active_call(ByteReader& reader) { return {reader.read<CallId>(), reader.read<uint16_t>()}; }
 
-void write_quality(ByteWriter& writer, const CallQuality& quality) {
-  writer.write<CallId>(quality.call_id);
-  writer.write<ParticipantIndex>(quality.participant);
-  write_counts(writer, widen_counts(quality.counts.expected_packets));
-  write_counts(writer, widen_counts(quality.counts.on_time_packets));
-  write_duration(writer, quality.counts.longest_audio_gap_ms * 1ms);
-  writer.write<uint32_t>(quality.counts.failover_count);
-}
-
-// A relay widens the counts of its caller, so narrowing them again loses nothing.
 CallQuality read_quality(ByteReader& reader) {
-  CallQuality quality{.call_id = reader.read<CallId>(), .participant = reader.read<ParticipantIndex>()};
-  for (uint32_t& count : quality.counts.expected_packets) count = reader.read<uint64_t>();
-  for (uint32_t& count : quality.counts.on_time_packets) count = reader.read<uint64_t>();
-  quality.counts.longest_audio_gap_ms = read_duration(reader) / 1ms;
-  quality.counts.failover_count = reader.read<uint32_t>();
+  CallQuality quality;
+  codec::read_value(reader, quality);
   if (quality.participant > 1) reader.invalidate();
   return quality;
 }
@@ -211,7 +201,8 @@ ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
     writer.write<uint8_t>(report.slice_index);
     write_list(writer, report.active_calls, write_active_call);
     writer.write<uint64_t>(report.membership_version);
-    write_list(writer, report.ended_calls, write_quality);
+    write_list(writer, report.linked_regions, std::mem_fn(&ByteWriter::write_string));
+    write_list(writer, report.ended_calls, codec::write_value<CallQuality>);
     write_list(writer, report.call_descriptions, write_description);
     write_inventory(writer, report.inventory);
   });
@@ -234,6 +225,7 @@ std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& 
                     .slice_index = reader.read<uint8_t>(),
                     .active_calls = read_list(reader, read_active_call),
                     .membership_version = reader.read<uint64_t>(),
+                    .linked_regions = read_list(reader, std::mem_fn(&ByteReader::read_string)),
                     .ended_calls = read_list(reader, read_quality),
                     .call_descriptions = read_list(reader, read_description),
                     .inventory = read_inventory(reader)};

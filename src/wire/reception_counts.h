@@ -20,10 +20,16 @@ struct ReceptionCounts {
   std::array<uint32_t, kLayerCount> expected_packets{};
   std::array<uint32_t, kLayerCount> on_time_packets{};
   uint32_t longest_audio_gap_ms = 0;
-  uint16_t failover_count = 0;
+  // Spans of 5 s with under 98% of audio on time.
+  uint32_t bad_window_count = 0;
+  uint32_t video_freeze_count = 0;
+  uint32_t failover_count = 0;
 
   bool operator==(const ReceptionCounts&) const = default;
-  auto tie_fields() { return std::tie(expected_packets, on_time_packets, longest_audio_gap_ms, failover_count); }
+  auto tie_fields() {
+    return std::tie(expected_packets, on_time_packets, longest_audio_gap_ms, bad_window_count, video_freeze_count,
+                    failover_count);
+  }
 };
 
 }  // namespace wovenline

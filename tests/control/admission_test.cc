@@ -128,7 +128,7 @@ TEST_F(AdmissionTest, QualityRecordsOutliveTheCallButNotTheLimit) {
   }
   run_for(kLoadReportInterval);
   EXPECT_EQ(service_->get_quality_store().find_entry("call-0"), nullptr);
-  EXPECT_EQ(service_->get_quality_store().find_entry("call-2")->records[1].value().counts.failover_count, 3);
+  EXPECT_EQ(service_->get_quality_store().find_entry("call-2")->records[1].value().failover_count, 3);
 }
 
 TEST_F(AdmissionTest, MembersAreSentOnlyToARelayWithAnotherVersion) {

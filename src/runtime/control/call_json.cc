@@ -143,18 +143,21 @@ json describe_call(const CallRecord& record) {
       {"participants", {describe_participant(record.participants[0]), describe_participant(record.participants[1])}}};
 }
 
+json describe_reception(const ReceptionCounts& counts) {
+  return {
+      {"layers", describe_packet_counts(widen_counts(counts.expected_packets), widen_counts(counts.on_time_packets))},
+      {"longest_audio_gap_ms", to_milliseconds(counts.longest_audio_gap_ms * 1ms)},
+      {"bad_window_count", counts.bad_window_count},
+      {"video_freeze_count", counts.video_freeze_count},
+      {"failover_count", counts.failover_count}};
+}
+
 json describe_quality(const CallQualityEntry& entry) {
   json participants = json::array();
   for (size_t index = 0; index < entry.records.size(); ++index) {
-    json quality;
-    if (const std::optional<CallQuality>& record = entry.records[index]) {
-      const ReceptionCounts& counts = record->counts;
-      quality = {{"layers",
-                  describe_packet_counts(widen_counts(counts.expected_packets), widen_counts(counts.on_time_packets))},
-                 {"longest_audio_gap_ms", to_milliseconds(counts.longest_audio_gap_ms * 1ms)},
-                 {"failover_count", counts.failover_count}};
-    }
-    participants.push_back({{"id", entry.participant_ids[index]}, {"quality", std::move(quality)}});
+    const std::optional<ReceptionCounts>& counts = entry.records[index];
+    participants.push_back(
+        {{"id", entry.participant_ids[index]}, {"quality", counts ? describe_reception(*counts) : json()}});
   }
   return {{"call_id", entry.call_name}, {"participants", std::move(participants)}};
 }

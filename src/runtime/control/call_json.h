@@ -20,6 +20,7 @@ HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys);
 
 // The call without its tickets, and so without any secret.
 nlohmann::json describe_call(const CallRecord& record);
+nlohmann::json describe_reception(const ReceptionCounts& counts);
 nlohmann::json describe_quality(const CallQualityEntry& entry);
 
 // The key is the layer's name.

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "runtime/control/call_json.h"
+#include "runtime/control/call_record_log.h"
 #include "runtime/control/leader_api.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
@@ -69,6 +70,7 @@ class ControlNode {
         supervisor_workers_(kSupervisorThreadCount),
         supervisor_(config_),
         replicator_(config_, supervisor_),
+        call_records_(*config_.get_config(), replicator_),
         leader_api_(config_, replicator_, workers_),
         peer_exchange_(config_),
         status_pages_(config_, supervisor_, replicator_, peer_exchange_),
@@ -100,6 +102,7 @@ class ControlNode {
     is_listening_ = false;
     admin_server_.reset();
     server_.reset();
+    call_records_.stop_searches();
     workers_.stop_threads();
     supervisor_workers_.stop_threads();
   }
@@ -156,11 +159,12 @@ class ControlNode {
     };
     const std::string_view path = request.get_path();
     const ApiTarget target = match_api_path(path);
-    const bool is_local = path == "/v1/status" || path == "/v1/mesh";
+    const bool is_local = path == "/v1/status" || path == "/v1/mesh" || path == kCallRecordsPath;
     if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
+    if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
     if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
     workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
       respond(make_json_response(status_pages_.describe_mesh_view(include_details)));
@@ -221,6 +225,7 @@ class ControlNode {
   WorkerPool supervisor_workers_;
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
+  CallRecordLog call_records_;
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;
   NodeStatusPages status_pages_;

@@ -6,6 +6,7 @@
 
 #include "control/trunk_totals.h"
 #include "runtime/control/call_json.h"
+#include "runtime/operator/call_findings.h"
 #include "runtime/operator/node_inventory.h"
 
 namespace wovenline {
@@ -88,8 +89,11 @@ json describe_region_links(const MeshSnapshot& snapshot) {
   }
   // A relay stops reporting a trunk that stays down, but a cut link must remain visible.
   std::set<std::string_view> live_regions;
+  std::set<std::pair<std::string_view, std::string_view>> linked_pairs;
   for (const auto& [id, relay] : snapshot.relays) {
     if (is_current(relay)) live_regions.insert(relay.contact.region);
+    for (const std::string& region : relay.report.linked_regions)
+      linked_pairs.insert({{relay.contact.region, region}, {region, relay.contact.region}});
   }
   for (const std::string_view from : live_regions) {
     for (const std::string_view to : live_regions) {
@@ -97,8 +101,10 @@ json describe_region_links(const MeshSnapshot& snapshot) {
     }
   }
   json result = json::array();
-  for (const auto& [regions, totals] : links)
-    result.push_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
+  for (const auto& [regions, totals] : links) {
+    json& link = result.emplace_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
+    link["was_usable"] = link.at("usable") || linked_pairs.contains(regions);
+  }
   return result;
 }
 
@@ -184,6 +190,7 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
   call["callers"] = json::array();
   for (json caller : callers) {
     caller["route"] = list_relay_names(snapshot, caller.value("route", std::vector<RelayId>()));
+    caller["id"] = record.participants[caller.value("participant", 0U) % 2].id;
     call["callers"].push_back(std::move(caller));
   }
   call["routes"] = json::array();
@@ -205,6 +212,7 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
       call["routes"].push_back(std::move(route));
     }
   }
+  call["findings"] = list_call_findings(call);
   return call;
 }
 

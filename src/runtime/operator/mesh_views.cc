@@ -3,23 +3,16 @@
 #include <fmt/core.h>
 
 #include <set>
-#include <thread>
 
-#include "common/ids.h"
 #include "common/input_error.h"
+#include "runtime/operator/call_findings.h"
 #include "runtime/operator/mesh_problems.h"
 #include "runtime/operator/text_table.h"
-#include "wire/load_report.h"
 
 namespace wovenline {
 namespace {
 
 using nlohmann::json;
-
-// Loss below this is repaired without a visible effect.
-constexpr double kNotableLossPercent = 2;
-// Relays answer within two load reports. The rest allows for their distance.
-constexpr int kMaxCallFetchCount = 5;
 
 // A sum over relays of unknown state is null.
 json summarize_regions(const json& relays) {
@@ -60,13 +53,6 @@ json fetch_mesh(ControlClient& client, bool include_details) {
   });
 }
 
-void print_sentences(std::ostream& output, const json& sentences, const char* text_if_empty = nullptr) {
-  if (sentences.empty() && text_if_empty == nullptr) return;
-  output << '\n';
-  for (const json& sentence : sentences) output << sentence.get<std::string>() << '\n';
-  if (sentences.empty()) output << text_if_empty << '\n';
-}
-
 // The rows of the array key of mesh for which list_names gives a name that filter selects.
 json filter_rows(const json& mesh, const ViewFilter& filter, const char* key,
                  const std::function<json(const json&)>& list_names) {
@@ -87,6 +73,15 @@ json filter_rows(const json& mesh, const ViewFilter& filter, const char* key,
   return rows;
 }
 
+}  // namespace
+
+void print_sentences(std::ostream& output, const json& sentences, const char* text_if_empty = nullptr) {
+  if (sentences.empty() && text_if_empty == nullptr) return;
+  output << '\n';
+  for (const json& sentence : sentences) output << sentence.get<std::string>() << '\n';
+  if (sentences.empty()) output << text_if_empty << '\n';
+}
+
 void print_link_table(std::ostream& output, const json& links) {
   print_table(output,
               {{"FROM", "from"},
@@ -99,47 +94,6 @@ void print_link_table(std::ostream& output, const json& links) {
                {"SHEDS FROM", "shed_layer"}},
               links);
 }
-
-void add_link_findings(const json& link, std::set<std::string>& findings) {
-  const std::string name =
-      fmt::format("The trunk from {} to {}", format_cell(link.at("from")), format_cell(link.at("to")));
-  if (!link.at("usable")) {
-    findings.insert(name + " is down.");
-  } else if (!link.at("shed_layer").is_null()) {
-    findings.insert(fmt::format("{} sheds {} and above, because its capacity is {} kbit/s.", name,
-                                format_cell(link.at("shed_layer")), format_cell(link.at("capacity_kbit_s"))));
-  } else if (link.at("loss_percent") >= kNotableLossPercent) {
-    findings.insert(fmt::format("{} loses {}% before repair.", name, format_cell(link.at("loss_percent"))));
-  }
-}
-
-void add_caller_findings(const json& caller, const json& participants, std::set<std::string>& findings) {
-  const std::string name = format_cell(caller.at("id"));
-  const auto add_shed_finding = [&](const char* count_key, const json& sender, const std::string& cause) {
-    if (const size_t count = caller.at(count_key); count <= sender.at("video_kbit_s").size()) {
-      findings.insert(fmt::format("{} and above from {} is shed, because {}.", get_layer_name(kAllLayers.at(count)),
-                                  format_cell(sender.at("id")), cause));
-    }
-  };
-  const size_t index = caller.at("participant");
-  add_shed_finding("route_layer_count", participants.at(index), "its route through the mesh lacks capacity");
-  add_shed_finding("downlink_layer_count", participants.at(1 - index), "the downlink of " + name + " lacks capacity");
-  if (caller.at("policed_packets") > 0)
-    findings.insert(name + " has sent more than its ticket allows, and the excess was dropped.");
-  if (caller.at("degraded")) findings.insert(name + " is degraded.");
-}
-
-// Each caller as its primary relay sees it, with the participant's "id".
-json list_primary_callers(const json& call) {
-  json callers = json::array();
-  for (json caller : call.at("callers")) {
-    caller["id"] = call.at("participants").at(caller.at("participant").get<size_t>()).at("id");
-    if (caller.at("primary")) callers.push_back(std::move(caller));
-  }
-  return callers;
-}
-
-}  // namespace
 
 json fetch_status_view(ControlClient& client) {
   json mesh = fetch_mesh(client, false);
@@ -178,9 +132,11 @@ json fetch_links_view(ControlClient& client, const ViewFilter& filter) {
     return json::array({link.at("from"), link.at("to")});
   });
   const auto get_severity = [](const json& link) {
-    return std::tuple(!link.at("shed_layer").is_null(),
-                      link.at("usable") && link.at("loss_percent") >= kNotableLossPercent, !link.at("usable"),
-                      link.at("send_kbit_s").get<double>());
+    const bool is_usable = link.at("usable");
+    const bool was_usable = link.value("was_usable", true);
+    const double loss_percent = link.at("loss_percent");
+    return std::tuple(was_usable, !is_usable, !link.at("shed_layer").is_null(),
+                      loss_percent >= kNotableLossPercent ? loss_percent : 0, link.at("send_kbit_s").get<double>());
   };
   std::stable_sort(links.begin(), links.end(),
                    [&](const json& first, const json& second) { return get_severity(first) > get_severity(second); });
@@ -209,53 +165,6 @@ json fetch_routes_view(ControlClient& client, const ViewFilter& filter) {
 void print_routes_view(std::ostream& output, const json& view) {
   print_table(output, {{"FLOWS", "flow_count"}, {"PATH", "path"}}, view.at("routes"));
   print_sentences(output, view.at("problems"));
-}
-
-json fetch_call_view(ControlClient& client, const std::string& call_id) {
-  // The first request makes the leader ask the relays.
-  json call;
-  for (int attempt = 0; attempt < kMaxCallFetchCount; ++attempt) {
-    if (attempt > 0) std::this_thread::sleep_for(kLoadReportInterval);
-    call = client.fetch_json("/v1/calls/" + encode_percent_escapes(call_id) + "/diagnostics");
-    call["callers"] = list_primary_callers(call);
-    if (call["callers"].size() >= 2) break;
-  }
-  std::set<std::string> findings;
-  for (const json& route : call.at("routes")) {
-    for (const json& link : route.at("links")) add_link_findings(link, findings);
-  }
-  for (const json& caller : call.at("callers")) add_caller_findings(caller, call.at("participants"), findings);
-  if (call["callers"].size() < 2)
-    findings.insert(fmt::format("{} of the 2 callers are attached to a relay.", call["callers"].size()));
-  call["findings"] = findings;
-  return call;
-}
-
-void print_call_view(std::ostream& output, const json& view) {
-  print_table(output,
-              {{"PARTICIPANT", "id"},
-               {"REGION", "region"},
-               {"VIDEO KBIT/S", "video_kbit_s"},
-               {"RELAYS AT ADMISSION", "relays"}},
-              view.at("participants"));
-  if (!view.at("callers").empty()) {
-    output << '\n';
-    print_table(output,
-                {{"SENDER", "id"},
-                 {"ROUTE", "route"},
-                 {"ROUTE MS", "route_delay_ms"},
-                 {"ACCESS RTT MS", "access_round_trip_ms"},
-                 {"DOWNLINK LOSS %", "downlink_loss_percent"},
-                 {"LONGEST GAP MS", "longest_audio_gap_ms"},
-                 {"FAILOVERS", "failovers"}},
-                view.at("callers"));
-  }
-  for (const json& route : view.at("routes")) {
-    output << fmt::format("\nRoute {} carries {} flows between the call's relays:\n", format_cell(route.at("relays")),
-                          route.at("flow_count").dump());
-    print_link_table(output, route.at("links"));
-  }
-  print_sentences(output, view.at("findings"), "Nothing on these routes is shed or lossy.");
 }
 
 }  // namespace wovenline

@@ -27,8 +27,7 @@ void print_links_view(std::ostream& output, const nlohmann::json& view);
 nlohmann::json fetch_routes_view(ControlClient& client, const ViewFilter& filter);
 void print_routes_view(std::ostream& output, const nlohmann::json& view);
 
-// "findings" holds one sentence for each reason why a layer is shed or lost.
-nlohmann::json fetch_call_view(ControlClient& client, const std::string& call_id);
-void print_call_view(std::ostream& output, const nlohmann::json& view);
+void print_link_table(std::ostream& output, const nlohmann::json& links);
+void print_sentences(std::ostream& output, const nlohmann::json& sentences, const char* text_if_empty);
 
 }  // namespace wovenline

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/enum_name.h"
+
 namespace wovenline {
 namespace {
 
@@ -11,9 +13,11 @@ Json describe_caller(const CallerDetails& caller) {
   return {{"participant", caller.participant},
           {"primary", caller.primary},
           {"degraded", caller.degraded},
+          {"reason", find_enum_name(kStatusReasonNames, caller.reason)},
           {"route", std::vector(caller.route.begin(), caller.route.end())},
           {"route_delay_ms", to_milliseconds(caller.route_delay)},
           {"rates_kbit_s", caller.rates_kbit_s},
+          {"uplink_layer_count", caller.uplink_layer_count},
           {"route_layer_count", caller.route_layer_count},
           {"downlink_layer_count", caller.downlink_layer_count},
           {"policed_packets", caller.policed_packets},

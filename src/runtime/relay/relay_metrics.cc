@@ -19,6 +19,18 @@ void add_link_metrics(MetricsPage& page, const LinkMeasurement& link) {
   }
 }
 
+void add_byte_metrics(MetricsPage& page, const RelaySnapshot& snapshot) {
+  for (size_t index = 0; index < kBytePurposeNames.size(); ++index) {
+    const std::string& own_region = snapshot.contact.region;
+    page.add_counter("relay_access_sent_bytes_total", "IP bytes sent to callers.", snapshot.status.access_bytes[index],
+                     {{"from_region", own_region}, {"purpose", kBytePurposeNames[index]}});
+    for (const auto& [region, bytes] : snapshot.status.trunk_bytes) {
+      page.add_counter("relay_trunk_sent_bytes_total", "IP bytes sent to other relays.", bytes[index],
+                       {{"from_region", own_region}, {"to_region", region}, {"purpose", kBytePurposeNames[index]}});
+    }
+  }
+}
+
 void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_t index) {
   const MetricLabels labels{{"worker", std::to_string(index)}};
   page.add_gauge("worker_load_ratio", "The share of time that the worker is busy.", worker.cpu_load, labels);
@@ -70,6 +82,7 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
     page.add_gauge("relay_control_reachable", "1 if the control node accepted the last load report.", node.is_reachable,
                    {{"url", node.url}});
   }
+  add_byte_metrics(page, snapshot);
   for (const LinkMeasurement& link : status.links) add_link_metrics(page, link);
   for (size_t index = 0; index < snapshot.workers.size(); ++index)
     add_worker_metrics(page, snapshot.workers[index], index);

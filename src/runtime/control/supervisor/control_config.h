@@ -28,6 +28,12 @@ struct EtcdConfig {
   Duration get_write_timeout() const { return 1s + 2 * election_timeout; }
 };
 
+struct CallRecordConfig {
+  std::filesystem::path directory;
+  // Of all files together; 0 writes none.
+  uint64_t max_bytes = 0;
+};
+
 struct ControlConfig {
   std::string name;
   std::filesystem::path data_directory;
@@ -47,6 +53,7 @@ struct ControlConfig {
   std::vector<ControlNodeAddress> nodes;
   EtcdConfig etcd;
   AdmissionConfig admission;
+  CallRecordConfig call_records;
 
   const ControlNodeAddress* find_node(std::string_view node_name) const;
   const ControlNodeAddress& get_own_node() const { return *find_node(name); }

@@ -1,0 +1,44 @@
+// Counts the times for which no video was delivered although the peer sent some. The SDK does not know frames, so it
+// cannot count a picture that stands still because of one missing packet.
+#pragma once
+
+#include <numeric>
+
+#include "common/units.h"
+#include "wire/reception_counts.h"
+
+namespace wovenline {
+
+class FreezeCounter {
+ public:
+  // Called at least every 50 ms.
+  void record_counts(Instant now, const ReceptionCounts& counts) {
+    const int64_t delivered_count = sum_video_packets(counts.on_time_packets);
+    const int64_t missed_count = sum_video_packets(counts.expected_packets) - delivered_count;
+    if (now - delivery_time_ > kMinFreezeDuration && missed_count > missed_count_) {
+      ++freeze_count_;
+      delivery_time_ = kNever;
+    }
+    if (delivered_count == delivered_count_) return;
+    delivery_time_ = now;
+    delivered_count_ = delivered_count;
+    missed_count_ = missed_count;
+  }
+
+  uint32_t get_count() const { return freeze_count_; }
+
+ private:
+  static constexpr Duration kMinFreezeDuration = 500ms;
+
+  static int64_t sum_video_packets(const std::array<uint32_t, kLayerCount>& counts) {
+    return std::accumulate(counts.begin() + 1, counts.end(), int64_t{0});
+  }
+
+  // As of the last delivery. delivery_time_ is kNever before the first, and during a freeze.
+  Instant delivery_time_ = kNever;
+  int64_t delivered_count_ = 0;
+  int64_t missed_count_ = 0;
+  uint32_t freeze_count_ = 0;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,67 @@
+// Collects the sessions that relays report of each call, until the call has ended and its record can be written.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/ledger.h"
+#include "wire/call_quality.h"
+
+namespace wovenline {
+
+struct ReportedSession {
+  RelayId relay = kNoRelay;
+  Instant end_time;
+  CallQuality quality;
+};
+
+struct CallHistory {
+  // Set once the call is deleted.
+  std::unique_ptr<CallRecord> record;
+  Instant deletion_time;
+  // The newest of both participants, in the order of their arrival.
+  std::vector<ReportedSession> sessions;
+  uint32_t omitted_session_count = 0;
+};
+
+struct EndedCalls {
+  std::vector<CallHistory> calls;
+  bool has_more = false;
+  // Since start: the sessions and deletions that were ignored because the table was full.
+  uint64_t overflow_count = 0;
+};
+
+class CallHistoryTable {
+ public:
+  static constexpr size_t kMaxSessionsPerParticipant = 8;
+  // Four times the calls that await their last session at 8,000 deletions a second. Each takes about 1 KB.
+  static constexpr size_t kMaxCallCount = 500'000;
+
+  explicit CallHistoryTable(Instant now) : last_take_time_(now) {}
+
+  void add_session(Instant now, RelayId relay, const CallQuality& quality);
+  // The deletion is dated at the last take_ended_calls. A call without sessions is recorded only by its leader, because
+  // a follower cannot tell it from an old call in a log that it replays.
+  void add_deletion(const CallRecord& record, bool is_leader);
+  // The deleted calls whose sessions are complete, or are no longer expected. Called several times a second.
+  EndedCalls take_ended_calls(Instant now, const Ledger& ledger);
+
+ private:
+  struct Entry {
+    CallHistory history;
+    bool was_leader = false;
+    Instant check_time;
+  };
+
+  // Null if the table is full.
+  Entry* find_or_add_entry(CallId call_id);
+  void schedule_check(Instant now, CallId call_id, Entry& entry);
+
+  // A hash map would hold the service's lock for tens of milliseconds when it grows.
+  std::map<CallId, Entry> entries_;
+  std::set<std::pair<Instant, CallId>> checks_;
+  Instant last_take_time_;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace wovenline

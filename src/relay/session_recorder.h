@@ -1,0 +1,27 @@
+// Builds the summary of a caller's time on its primary, from the state that each heartbeat shows.
+#pragma once
+
+#include "relay/relay_status.h"
+
+namespace wovenline {
+
+class SessionRecorder {
+ public:
+  static constexpr size_t kMaxDegradationCount = 16;
+
+  SessionRecorder(Instant now, const CallerDetails& details);
+
+  void record_state(Instant now, const CallerDetails& details);
+  // No other call follows. A lost session ends at its last record_state.
+  SessionSummary take_summary(Instant now, const CallerDetails& details, SessionEnd end);
+
+ private:
+  void record_degradation(const Degradation& degradation);
+
+  const Instant start_time_;
+  const uint64_t initial_downlink_bytes_;
+  const uint64_t initial_policed_packets_;
+  SessionSummary summary_;
+};
+
+}  // namespace wovenline

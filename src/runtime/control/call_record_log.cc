@@ -1,0 +1,105 @@
+#include "runtime/control/call_record_log.h"
+
+#include <spdlog/sinks/rotating_file_sink.h>
+
+#include <fstream>
+
+#include "net/clocks.h"
+#include "runtime/control/call_json.h"
+#include "runtime/control/call_record_json.h"
+#include "runtime/operator/call_record_files.h"
+#include "runtime/support/logging.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Also the resolution of a record's end_time.
+constexpr Duration kWriteInterval = 200ms;
+constexpr Duration kLossLogInterval = 1min;
+constexpr size_t kFileCount = 8;
+// A search reads every file, which takes about a second per gigabyte.
+constexpr int kMaxWaitingSearchCount = 4;
+
+// A crash or a full disk can cut the last line short, and the next record must not continue it.
+void terminate_last_line(const fs::path& path) {
+  std::fstream file(path);
+  if (file.seekg(-1, std::ios::end) && file.get() != '\n') file.seekp(0, std::ios::end).put('\n');
+}
+
+}  // namespace
+
+CallRecordLog::CallRecordLog(const ControlConfig& config, LedgerReplicator& replicator)
+    : config_(config.call_records),
+      // Records stop well before admissions do.
+      min_free_disk_bytes_(2 * config.min_free_disk_bytes),
+      replicator_(replicator),
+      write_thread_([this] { return write_ended_calls(); }) {}
+
+Duration CallRecordLog::write_ended_calls() {
+  EndedCalls ended;
+  std::shared_ptr<const RelayDirectory> relays;
+  replicator_.modify_service([&](AdmissionService& service, Instant now) {
+    ended = service.take_ended_calls(now);
+    relays = service.get_ledger().get_directory();
+  });
+  try {
+    if (!ended.calls.empty() && config_.max_bytes > 0) write_records(ended.calls, *relays);
+  } catch (const std::exception& error) {
+    file_.reset();
+    unwritten_count_ += ended.calls.size();
+    last_error_ = error.what();
+  }
+  const uint64_t loss_count = unwritten_count_ + ended.overflow_count;
+  if (loss_count > logged_loss_count_ && read_monotonic_clock() - loss_log_time_ > kLossLogInterval) {
+    log_warning("call records were lost",
+                {{"count", std::to_string(loss_count - logged_loss_count_)},
+                 {"error", last_error_.empty() ? "calls end faster than their records are written" : last_error_}});
+    logged_loss_count_ = loss_count;
+    loss_log_time_ = read_monotonic_clock();
+    last_error_.clear();
+  }
+  return ended.has_more ? 0s : kWriteInterval;
+}
+
+void CallRecordLog::write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays) {
+  const fs::path path = config_.directory / "calls.jsonl";
+  // An operator may have moved or deleted the open file.
+  if (!file_ || !fs::exists(path)) {
+    terminate_last_line(path);
+    file_ =
+        std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, config_.max_bytes / kFileCount, kFileCount - 1);
+    file_->set_pattern("%v");
+  }
+  if (fs::space(config_.directory).available < min_free_disk_bytes_)
+    throw std::runtime_error(config_.directory.string() + " has less than twice min_free_disk_mib free");
+  const Instant now = read_monotonic_clock();
+  const MeshTime wall_time = read_wall_clock();
+  for (const CallHistory& call : calls) {
+    const std::string line = format_call_record(call, relays, now, wall_time);
+    file_->log({"", spdlog::level::info, line});
+  }
+  file_->flush();
+}
+
+void CallRecordLog::search_records(const HttpRequest& request, const HttpResponder& respond) {
+  const std::string call_name = request.find_query_parameter("call_id").value_or("");
+  if (call_name.empty())
+    return respond(make_error_response(400, "invalid_request", "the parameter call_id is required"));
+  if (waiting_search_count_ >= kMaxWaitingSearchCount)
+    return respond(make_error_response(503, "overloaded", "too many searches of the call records are waiting"));
+  ++waiting_search_count_;
+  search_thread_.post_task([this, call_name, respond] {
+    --waiting_search_count_;
+    try {
+      respond(make_json_response(
+          {{"records", fs::exists(config_.directory) ? find_call_records(config_.directory, call_name)
+                                                     : nlohmann::json::array()}}));
+    } catch (const std::exception& error) {
+      respond(make_error_response(500, "internal_error", error.what()));
+    }
+  });
+}
+
+}  // namespace wovenline

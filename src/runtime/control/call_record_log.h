@@ -1,0 +1,46 @@
+// Writes a record of each ended call to rotating files, and searches them. Records are no part of the ledger: a failure
+// here loses records, and never delays or fails an admission.
+#pragma once
+
+#include "runtime/control/ledger_replicator.h"
+#include "runtime/control/supervisor/periodic_thread.h"
+#include "runtime/control/worker_pool.h"
+#include "runtime/http/http_server.h"
+
+namespace spdlog::sinks {
+class sink;
+}
+
+namespace wovenline {
+
+inline constexpr std::string_view kCallRecordsPath = "/v1/call-records";
+
+class CallRecordLog {
+ public:
+  CallRecordLog(const ControlConfig& config, LedgerReplicator& replicator);
+
+  // Answers GET kCallRecordsPath from another thread.
+  void search_records(const HttpRequest& request, const HttpResponder& respond);
+  void stop_searches() { search_thread_.stop_threads(); }
+
+ private:
+  // Returns how long to wait before the next call.
+  Duration write_ended_calls();
+  // Throws if the disk is nearly full or the write fails.
+  void write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays);
+
+  const CallRecordConfig config_;
+  const uint64_t min_free_disk_bytes_;
+  LedgerReplicator& replicator_;
+  // Null before the first write and after a failed one.
+  std::shared_ptr<spdlog::sinks::sink> file_;
+  uint64_t unwritten_count_ = 0;
+  uint64_t logged_loss_count_ = 0;
+  std::string last_error_;
+  Instant loss_log_time_ = kDistantPast;
+  std::atomic<int> waiting_search_count_ = 0;
+  WorkerPool search_thread_{1};
+  PeriodicThread write_thread_;
+};
+
+}  // namespace wovenline

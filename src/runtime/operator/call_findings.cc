@@ -1,0 +1,65 @@
+#include "runtime/operator/call_findings.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "common/ids.h"
+#include "runtime/operator/text_table.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+
+void add_link_findings(const json& link, std::set<std::string>& findings) {
+  const std::string name =
+      fmt::format("The trunk from {} to {}", format_cell(link.at("from")), format_cell(link.at("to")));
+  if (!link.at("usable")) {
+    findings.insert(name + " is down.");
+  } else if (!link.at("shed_layer").is_null()) {
+    findings.insert(fmt::format("{} sheds {} and above, because its capacity is {} kbit/s.", name,
+                                format_cell(link.at("shed_layer")), format_cell(link.at("capacity_kbit_s"))));
+  } else if (link.at("loss_percent") >= kNotableLossPercent) {
+    findings.insert(fmt::format("{} loses {}% before repair.", name, format_cell(link.at("loss_percent"))));
+  }
+}
+
+void add_caller_findings(const json& caller, const json& participants, std::set<std::string>& findings) {
+  const std::string name = format_cell(caller.at("id"));
+  const auto add_shed_finding = [&](const char* count_key, const json& sender, const std::string& cause) {
+    if (const size_t count = caller.at(count_key); count <= sender.at("video_kbit_s").size()) {
+      findings.insert(fmt::format("{} and above from {} is shed, because {}.", get_layer_name(kAllLayers.at(count)),
+                                  format_cell(sender.at("id")), cause));
+    }
+  };
+  const size_t index = caller.at("participant");
+  add_shed_finding("uplink_layer_count", participants.at(index), "the uplink of " + name + " lacks capacity");
+  add_shed_finding("route_layer_count", participants.at(index), "its route through the mesh lacks bandwidth or CPU");
+  add_shed_finding("downlink_layer_count", participants.at(1 - index), "the downlink of " + name + " lacks capacity");
+  if (caller.at("policed_packets") > 0)
+    findings.insert(name + " has sent more than its ticket allows, and the excess was dropped.");
+  if (caller.at("degraded"))
+    findings.insert(fmt::format("{} is degraded, with the reason {}.", name, format_cell(caller.at("reason"))));
+}
+
+}  // namespace
+
+json list_call_findings(const json& call) try {
+  std::set<std::string> findings;
+  for (const json& route : call.at("routes")) {
+    for (const json& link : route.at("links")) add_link_findings(link, findings);
+  }
+  size_t primary_count = 0;
+  for (const json& caller : call.at("callers")) {
+    if (!caller.at("primary")) continue;
+    ++primary_count;
+    add_caller_findings(caller, call.at("participants"), findings);
+  }
+  if (primary_count < 2) findings.insert(fmt::format("{} of the 2 callers are attached to a relay.", primary_count));
+  return findings;
+} catch (const json::exception& error) {
+  return json::array({fmt::format("A relay's description of the call is malformed: {}", error.what())});
+}
+
+}  // namespace wovenline

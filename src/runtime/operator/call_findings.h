@@ -1,0 +1,13 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+namespace wovenline {
+
+// Loss below this is repaired without a visible effect.
+inline constexpr double kNotableLossPercent = 2;
+
+// Sentences on what harms a live call. call is the reply of GET /v1/calls/{call_id}/diagnostics.
+nlohmann::json list_call_findings(const nlohmann::json& call);
+
+}  // namespace wovenline

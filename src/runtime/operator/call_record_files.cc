@@ -1,0 +1,75 @@
+#include "runtime/operator/call_record_files.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "common/input_error.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+// A backend may reuse a call_id without limit.
+constexpr size_t kMaxRecordCount = 20;
+// Ten times the longest record.
+constexpr size_t kMaxLineSize = 1 << 20;
+
+size_t count_sessions(const json& record) {
+  size_t session_count = 0;
+  for (const json& participant : record.at("participants")) session_count += participant.at("sessions").size();
+  return session_count;
+}
+
+void search_file(const fs::path& path, const std::string& call_name, json& records) {
+  std::ifstream file(path);
+  if (!file) throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), std::strerror(errno)));
+  // Parsing every line would take a minute per gigabyte.
+  const std::string quoted_name = json(call_name).dump(-1, ' ', false, json::error_handler_t::replace);
+  std::string line(kMaxLineSize, '\0');
+  while (file.getline(line.data(), kMaxLineSize)) {
+    if (std::strstr(line.c_str(), quoted_name.c_str()) == nullptr) continue;
+    const json record = json::parse(line.c_str(), nullptr, false);
+    if (record.contains("internal_id") && record.value("call_id", json()) == call_name)
+      merge_call_records(records, json::array({record}));
+  }
+  if (!file.eof())
+    throw InputError(fmt::format("{} has a line of over {} bytes, or is unreadable", path.string(), kMaxLineSize));
+}
+
+}  // namespace
+
+json find_call_records(const fs::path& path, const std::string& call_name) try {
+  json records = json::array();
+  if (!fs::is_directory(path)) {
+    search_file(path, call_name, records);
+    return records;
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+    if (entry.path().extension() == ".jsonl") search_file(entry.path(), call_name, records);
+  }
+  return records;
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), error.code().message()));
+}
+
+void merge_call_records(json& records, const json& additions) {
+  for (const json& addition : additions) {
+    const auto same_call = std::find_if(records.begin(), records.end(), [&](const json& record) {
+      return record.at("internal_id") == addition.at("internal_id");
+    });
+    if (same_call == records.end()) {
+      records.push_back(addition);
+    } else if (count_sessions(addition) > count_sessions(*same_call)) {
+      *same_call = addition;
+    }
+  }
+  std::stable_sort(records.begin(), records.end(),
+                   [](const json& first, const json& second) { return first.at("end_time") < second.at("end_time"); });
+  while (records.size() > kMaxRecordCount) records.erase(0);
+}
+
+}  // namespace wovenline
