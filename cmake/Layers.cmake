@@ -44,12 +44,13 @@ function(wovenline_embed_text target file)
 endfunction()
 
 # Adds each test_* method of a Python unittest file as a process test. tests/support is on its module path.
+# Another python3 on PATH would not find the modules of Debian's packages.
 function(wovenline_add_python_tests suite file)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
   file(STRINGS ${file} definitions REGEX "^    def test_")
   foreach(definition IN LISTS definitions)
     string(REGEX REPLACE ".*def test_([a-z0-9_]+).*" "\\1" name "${definition}")
-    add_test(NAME ${suite}.${name} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${suite}.test_${name})
+    add_test(NAME ${suite}.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${suite}.test_${name})
     set_tests_properties(${suite}.${name} PROPERTIES LABELS process TIMEOUT 400 SKIP_REGULAR_EXPRESSION "skipped=1" ${ARGN}
       ENVIRONMENT "WOVENLINE_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support")
   endforeach()

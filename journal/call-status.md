@@ -1,26 +1,63 @@
-# When a call counts as degraded
+# What callers and operators are told
 
-**Problem.** Three invalid real-process runs of `control_faults`, with the emulator 0.8 to 2.1 s late, each had 4 to 12
-`silent_starvation` violations. Their records were not at hand, so the SDK was checked case by case. All figures are simulated.
+All figures are simulated unless marked.
 
-| Suspected cause | Finding |
+## Status by share
+
+`degraded` needed five missed packets in 5.8 s, which is 2% only at 20 ms frames. In
+`scenarios/extra/long_audio_frames.toml`, 8 of 16 flows had a bad window and stayed `connected`. Now none does.
+
+| Option | Verdict |
 |---|---|
-| Loss before the first packet heard | **Real.** Counting began at the first sequence number heard, and a call became `unreachable` only after 1,120 ms. A call first heard just before that had up to six uncounted losses in its first window. One flow in 24 scenarios with churn and outages of 0.1 to 2 s showed it: first heard at 1.09 s, 7 missed. |
-| The peer's set-up | **Possible.** A peer that started 400 ms later extended the exempt second by that much. Found by reading, and shown by a unit test. |
-| Video without audio | **Possible.** Any packet ended a silence, so video on another route hid the loss of all audio and reports. Seed 100622 had that for 1.15 s. |
-| An outage after four earlier losses | **Possible** by up to 110 ms on a path over 170 ms, because the timer allowed for five further losses. Found by reading. |
-| Late packets | No. They count as missing, and a packet over 1 s old counts as silence. |
-| The last window of a call | No. Senders stop 1.5 s before the end. |
-| A stalled process | It reports at its first poll. No design can do so sooner. |
+| Announce the frame length, and scale the count | Rejected: costs bytes, and DTX has no constant rate. |
+| Missed over sent in one trailing window | Rejected on paper. The send time of a missing packet is known only between its neighbours', and a loss is certain only after the deadline, so no single trailing window equals the checker's. |
+| Count losses over a span that contains any 5 s window, and packets over 4.4 s that it contains | Chosen. It errs toward `degraded`, at 1.8%, and keeps five packets at 20 ms. `ReceptionMonitorTest.EveryWindowUnder98Percent*` compares it with every alignment of the window. |
 
-That the real runs had the first cause is likely, since they start 100 calls a second, but it is not proven.
+The price: with DTX, one lost packet at the edge of a long pause degrades the call, because some window holds little else.
 
-**Chosen.** All audio between the end of the set-up and the first contact counts as lost, at 50 packets a second. Only a peer that
-starts over 500 ms later has a set-up of its own. Only audio and reports end a silence, and the timer runs from the newest one's send time.
+Reading the old code found a second fault of the kind. After an outage of 32,768 packets, 11 minutes, every sequence
+number looked old, and no loss was counted for as long again. The previous packet rate now resolves the wrap.
 
-**Statistics.** The packets before a late first contact are estimated from the rates of the second after it. Exact counts need
-the sender's first sequence numbers, and a new field of the report can only follow `audio_loss`, which is usually absent. The
-peer's uptime saturates at 2.55 s, so a longer wait is undercounted.
+With a whole lab on one core of a busy machine (real processes, invalid runs, load generator 0.3 to 13 s late), 2 to 57
+flows a run still counted as silently starved. In the eight that were read, the load generator had opened the call
+or run its loop seconds late, and `unreachable` came with its next turn or 1.2 s after the first packet. The SDK's second of
+set-up counts from `wovenline_open_call`, and the checker's from the admission. A shorter set-up time would cover only a
+delay of that size, and would degrade calls that connect slowly but in time, so it stays.
 
-**Not diagnosed:** the one falsely degraded call on some seeds of `world_320`. One candidate is the checker's definition: it drops a
-flow's last partial window, so a correct status for losses there has no window to justify it.
+## A path that is too slow
+
+Relays dropped every packet that could not arrive in time, so the receiver of a slow direction saw only silence. A
+sender can compare its route's delay with the deadline, but that does not reach the other caller on an asymmetric path.
+Relays now give a late report one transmission. Its age tells the receiver, which sets one bit in its own reports. Past
+1 s of delay a report is refused as a possible replay, and only the sender's route delay remains.
+
+## Outages in the counts
+
+Loss was derived from later sequence numbers, so an outage that did not end was never counted.
+
+| Option | Verdict |
+|---|---|
+| Count offered packets at the ingress and delivered ones at the egress | Exact for the mesh, but gives no share per relay or call, and misses a cut uplink. |
+| Count seconds in `unreachable` | A second figure; the share and its alert would stay false. |
+| The receiver extrapolates the peer's rate, and corrects it at the next contact | Chosen: one change fixes the SDK's statistics, records, metrics, alert and dashboard. |
+
+A call cut at 10 s and closed at 30 s now records a third on time and a 20 s gap. A correction can lower the expected
+count, so a relay adds only what exceeds the session's highest. A peer that crashes looks like an outage. A call that
+never connects counts only while the reason blames the mesh, since ringing is silent too.
+
+## Bytes
+
+Heartbeats gained a reason, the uplink's layer count and two counters. Sharing a byte among flags and writing counts as
+LEB128 more than pays for that: by the format, an audio call's heartbeat after a minute has 23 bytes, and had 47.
+
+## Call records
+
+| Choice | Rejected | Why |
+|---|---|---|
+| The primary derives degradations from heartbeats | The SDK sends a history when it closes | That datagram is lost in exactly the bad calls. |
+| Control nodes write | Relays write | A call has several relays, and none knows its `call_id`. |
+| Every node writes its own copy | Only the leader, or the ledger | An election would lose records, and they would multiply etcd's writes. |
+| A node searches its files for a substring | An index | Lookups are rare, and the operator's log store is the index. |
+
+"Never linked" is remembered by relays, as the regions that they have sent bytes to. A control node's own memory would
+hide a cut after its restart. If every relay of both regions restarts during a cut, it shows as never linked.

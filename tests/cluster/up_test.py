@@ -4,9 +4,12 @@ import json
 import re
 import signal
 import stat
+import time
 import unittest
 import urllib.error
+from datetime import datetime
 
+from browser import Browser
 from process_test_case import (SOURCE_DIRECTORY, ProcessTestCase, get_process_state, list_descendants, send_request,
                                wait_until)
 
@@ -21,8 +24,8 @@ events = [{ at_s = 0, action = "kill", target = "b" }]
 
 
 class UpTest(ProcessTestCase):
-    def start_cluster(self, name="state"):
-        (self.directory / "mesh.toml").write_text(SCENARIO)
+    def start_cluster(self, name="state", scenario=SCENARIO):
+        (self.directory / "mesh.toml").write_text(scenario)
         process = self.start_process(self.program, "up", "mesh.toml", "--state-dir", name)
         wait_until(lambda: (self.directory / name / "cluster.json").exists() or process.poll() is not None, name)
         self.cluster = self.read_cluster(name)
@@ -41,6 +44,12 @@ class UpTest(ProcessTestCase):
     def get_leader(self):
         return wait_until(lambda: [node for node in self.get_view("status")["control_nodes"] if node.get("is_leader")],
                           "a leader")[0]
+
+    def open_dashboard(self):
+        browser = self.enterContext(Browser())
+        browser.get(f"{self.cluster['control_urls'][1]}/dashboard#token={self.cluster['api_token']}")
+        browser.wait_for_text("#connection", "Updated at")
+        return browser
 
     def start_call(self):
         call = self.admit_call(self.cluster["control_urls"][0], self.cluster["api_token"], "test-call")
@@ -143,9 +152,9 @@ class UpTest(ProcessTestCase):
                    "the call's finding")
         self.assertRegex(self.run_wovenline("call", "test-call", "--state-dir", "state").stdout, r"pa +a-\d, .*b-0")
 
-        page = self.render_page(f"{self.cluster['control_urls'][1]}/dashboard#token={self.cluster['api_token']}")
-        self.assertIn("<strong>3 of 3</strong>", page)
-        self.assertRegex(page, r'<tr class="(bad|lossy)"><td>a → b</td>')
+        browser = self.open_dashboard()
+        browser.wait_for_text(".tile", "Relays ready\n3 of 3")
+        browser.wait_for_text("#links :is(.bad, .lossy)", "a → b")
 
         self.inject_event(action="set_link", between=["a", "b"], capacity_mbit_s=0.5, loss_percent=0)
         wait_until(lambda: "video0 and above from p0 is shed" in str([self.get_view("call", f"lab-{index}")
@@ -154,6 +163,53 @@ class UpTest(ProcessTestCase):
         self.inject_event(action="kill", target="a-1")
         wait_until(lambda: "Relay a-1 is down." in self.get_view("status")["problems"], "the relay to be down")
         self.run_wovenline("status", "--state-dir", "state", expected_status=1)
+
+    def test_uplink_shedding_is_named_during_a_call_and_in_its_record(self):
+        cluster_process = self.start_cluster()
+        self.inject_event(action="set_access", group="main", capacity_mbit_s=0.25, reverse_capacity_mbit_s=10)
+        finding = "video0 and above from p0 is shed, because the uplink of p0 lacks capacity."
+        wait_until(lambda: finding in self.run_wovenline("call", "lab-0", "--state-dir", "state",
+                                                         expected_status=None).stdout, "the finding")
+        browser = self.open_dashboard()
+
+        def look_up_call(call_id):
+            browser.submit_text("call-id", call_id)
+            browser.wait_for_text("#call", call_id)
+            return browser.list_texts("#call")[0]
+        wait_until(lambda: finding in look_up_call("lab-0"), "the finding on the dashboard")
+        self.assertRegex(browser.list_texts("#call")[0], r"a-\d → b-0")
+        self.assertIn("is not a live call", look_up_call("<b>a/b?&</b>"))
+
+        send_request(f"{self.cluster['control_urls'][0]}/v1/calls/lab-0", self.cluster["api_token"], method="DELETE")
+        wait_until(lambda: "uplink_shedding" in look_up_call("lab-0"), "the record on the dashboard")
+        [record] = self.get_view("call", "lab-0")["records"]
+        self.assertLess(record["start_time"], record["end_time"])
+        self.assertAlmostEqual(datetime.fromisoformat(record["end_time"]).timestamp(), time.time(), delta=100)
+        for participant in record["participants"]:
+            self.assertGreater(participant["quality"]["layers"]["audio"]["on_time_packets"], 0)
+            self.assertGreater(sum(session["downlink_bytes"] for session in participant["sessions"]), 0)
+
+        # An export with the copies of several nodes, and a line that a crash cut short.
+        lines = "".join(path.read_text() for path in self.directory.glob("state/nodes/*/disk/call-records/*.jsonl"))
+        (self.directory / "export.jsonl").write_text(f"{lines[:50]}\n{lines}{lines}")
+        cluster_process.terminate()
+        text = self.run_wovenline("call", "lab-0", "--records", "export.jsonl").stdout
+        self.assertEqual(text.count("Call lab-0 ended at"), 1)
+        self.assertRegex(text, r"p0 +uplink_shedding +video0")
+        for call_id, path, cause in [("lab", ".", "no record of the call"), ("lab-0", "absent", "No such file")]:
+            self.assertIn(cause, self.run_wovenline("call", call_id, "--records", path, expected_status=2).stderr)
+
+    def test_a_cut_link_is_told_from_regions_that_were_never_linked(self):
+        self.start_cluster(scenario=SCENARIO.replace("regions = [", 'regions = [{ name = "c", relays = 1 }, ')
+                           .replace("links = [", 'links = [{ between = ["b", "c"], delay_ms = 20 }, '))
+        wait_until(lambda: sum(link["usable"] for link in self.get_view("links")["links"]) == 4, "both links")
+        self.inject_event(action="cut_link", between=["b", "c"])
+
+        def list_link_states():
+            return [("".join(sorted([link["from"], link["to"]])), link["usable"], link["was_usable"])
+                    for link in self.get_view("links")["links"]]
+        expected_states = [("bc", False, True)] * 2 + [("ab", True, True)] * 2 + [("ac", False, False)] * 2
+        wait_until(lambda: list_link_states() == expected_states, "the cut link to come first")
 
     def test_every_metric_of_the_alert_rules_is_exported(self):
         self.start_cluster()

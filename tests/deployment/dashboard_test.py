@@ -1,15 +1,16 @@
 """The dashboard in Chromium, with a made-up /v1/mesh of 320 relays. tests/cluster shows it a real mesh."""
 
 import http.server
+import itertools
 import json
-import re
 import threading
 import unittest
 
+from browser import Browser
 from process_test_case import SOURCE_DIRECTORY, ProcessTestCase
 
 REGIONS = ["<i>markup</i>"] + [f"region {index}" for index in range(1, 40)]
-TOKEN = "test-token"
+TOKEN = "test+token"
 
 
 def make_mesh(poll_count):
@@ -22,12 +23,20 @@ def make_mesh(poll_count):
                 "state": "down" if index == 1 else "ready", "primary_callers": 100,
                 "degraded_callers": int(index < 4),
                 "layers": {"audio": counts, "video0": idle, "video1": idle, "video2": idle}}
-    links = [{"from": source, "to": destination, "usable": True, "delay_ms": 50, "send_kbit_s": 9000,
-              "loss_percent": 15 if (source, destination) == (REGIONS[30], REGIONS[31]) else 0,
-              "capacity_kbit_s": None, "shed_layer": None, "audio_kbit_s": 10}
-             for source in REGIONS for destination in REGIONS if source != destination]
+
+    def make_link(source, destination):
+        """Region 39 was never linked, the link from 20 to 21 is cut, and the lossier of two links has less load."""
+        loss_percent = {(28, 29): 13, (30, 31): 38}.get((source, destination), 0)
+        was_usable = 39 not in (source, destination)
+        return {"from": REGIONS[source], "to": REGIONS[destination], "was_usable": was_usable,
+                "usable": was_usable and (source, destination) != (20, 21), "delay_ms": 50,
+                "send_kbit_s": 9000 - loss_percent, "loss_percent": loss_percent, "capacity_kbit_s": None,
+                "shed_layer": None, "audio_kbit_s": 10}
+    links = [make_link(*pair) for pair in itertools.permutations(range(len(REGIONS)), 2)]
     return {"call_count": 16000, "relays": [make_relay(index) for index in range(320)], "region_links": links,
-            "region_routes": [{"regions": [link["from"], link["to"]], "flow_count": 20} for link in links]}
+            "region_routes": [{"regions": [link["from"], link["to"]], "flow_count": 20} for link in links],
+            "node": "control-0", "problems": [f"Relay {REGIONS[0]} is down."] * 50,
+            "control_nodes": [{"name": "control-0", "state": "serving", "is_leader": True}]}
 
 
 class MeshHandler(http.server.BaseHTTPRequestHandler):
@@ -42,6 +51,7 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
         elif self.server.poll_count == self.server.max_poll_count:
             status, body = 503, '{"error": {"message": "node is down"}}'
         else:
+            self.server.is_running.wait()
             self.server.poll_count += 1
             body = json.dumps(make_mesh(self.server.poll_count))
         self.send_response(status)
@@ -51,33 +61,60 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
 
 
 class DashboardTest(ProcessTestCase):
-    def render_dashboard(self, token, max_poll_count=None):
-        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), MeshHandler))
-        server.poll_count, server.max_poll_count = 0, max_poll_count
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.addCleanup(server.shutdown)
-        return self.render_page(f"http://127.0.0.1:{server.server_port}/dashboard#token={token}")
+    def open_dashboard(self, token, max_poll_count=None):
+        self.server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), MeshHandler))
+        self.server.poll_count, self.server.max_poll_count = 0, max_poll_count
+        self.server.is_running = threading.Event()
+        self.server.is_running.set()
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+        self.addCleanup(self.server.shutdown)
+        self.addCleanup(self.server.is_running.set)
+        browser = self.enterContext(Browser())
+        browser.get(f"http://127.0.0.1:{self.server.server_port}/dashboard#token={token}")
+        return browser
 
     def test_a_large_mesh_is_summarized_with_the_worst_first(self):
-        page = self.render_dashboard(TOKEN)
-        self.assertEqual(re.findall(r"<strong>(.*?)</strong>", page),
-                         ["319 of 320", "16,000", "3", "99.00%"] + ["–"] * 3)
-        self.assertRegex(page, r'Sheds from</th></tr><tr class="bad"><td>region 30 → region 31</td>')
-        self.assertEqual(page.count("<rect"), 40 * 39)
-        self.assertLessEqual(page.count("<path"), 200)
-        self.assertLessEqual(page.count("<tr"), 50)
-        self.assertIn("&lt;i&gt;markup&lt;/i&gt; →", page)
-        self.assertNotIn("<i>", re.sub(r'"[^"]*"', "", page))
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#tiles", "%")
+        self.assertEqual(browser.list_texts(".tile strong"),
+                         ["1 of 1", "319 of 320", "16,000", "3", "99.00%"] + ["–"] * 3)
+        self.assertEqual(browser.list_texts("#links tr:not(.good) td:first-child"),
+                         ["region 20 → region 21", "region 30 → region 31", "region 28 → region 29"])
+        self.assertEqual(len(browser.list_texts("rect")), 39 * 38)
+        self.assertLessEqual(len(browser.list_texts("path")), 200)
+        self.assertLessEqual(len(browser.list_texts("tr, li")), 50)
+        self.assertIn("<i>markup</i> →", browser.list_texts("#paths")[0])
+        self.assertEqual(browser.find_elements("tag name", "i"), [])
+        self.assertEqual(browser.list_unreadable_texts_on_phone(), [])
+        self.assertEqual(browser.list_script_errors(), [])
 
-    def test_a_bad_token_brings_back_the_form(self):
-        page = self.render_dashboard("another-token")
-        self.assertIn('<form id="login">', page)
-        self.assertIn("No current data: bad token", page)
+    def test_a_bad_token_brings_back_the_form_and_can_be_corrected(self):
+        browser = self.open_dashboard("another-token")
+        browser.wait_for_text("#login", "refuses the token. Paste one line of the node's api_token_file")
+        browser.submit_text("token", f"{TOKEN}”")
+        browser.wait_for_text("#login", "printable ASCII")
+        browser.submit_text("token", f"“{TOKEN}”")
+        browser.wait_for_text("#connection", "Updated at")
+        browser.get(f"{browser.current_url}#token=another-token")
+        browser.wait_for_text("#login", "refuses the token")
+        browser.get(f"{browser.current_url}#token={TOKEN}")
+        browser.wait_for_text("#connection", "Updated at")
+        self.assertEqual(browser.list_texts("#login"), [])
+        self.assertNotIn("token", browser.current_url)
 
-    def test_old_data_is_marked_when_the_node_stops_answering(self):
-        page = self.render_dashboard(TOKEN, max_poll_count=1)
-        self.assertIn('<main id="mesh" class="stale">', page)
-        self.assertIn("No current data: node is down", page)
+    def test_old_data_is_marked_when_the_node_fails(self):
+        browser = self.open_dashboard(TOKEN, max_poll_count=1)
+        browser.wait_for_text("#connection", "No current data: node is down")
+        self.assertTrue(browser.list_texts("main.stale"))
+
+    def test_old_data_is_marked_before_a_request_to_a_paused_node_times_out(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        self.server.is_running.clear()
+        browser.wait_for_text("#connection", "No current data: control-0 does not answer")
+        self.assertTrue(browser.list_texts("main.stale"))
+        self.server.is_running.set()
+        browser.wait_for_text("main:not(.stale)", "319 of 320")
 
 
 if __name__ == "__main__":

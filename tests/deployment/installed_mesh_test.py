@@ -1,5 +1,7 @@
 """Follows docs/deployment.md and docs/runbook.md with the installed program: TLS, no emulator, no checkout."""
 
+import base64
+import hashlib
 import json
 import re
 import shutil
@@ -8,6 +10,7 @@ import ssl
 import unittest
 import urllib.error
 
+from browser import Browser
 from process_test_case import BUILD_DIRECTORY, ProcessTestCase, send_request, wait_until
 
 RELAYS = ["a-0", "a-1", "b-0", "b-1"]
@@ -102,6 +105,29 @@ class InstalledMeshTest(ProcessTestCase):
         self.assert_no_loss_since(stream, first_number)
         self.run_wovenline("call", "before", "--config", "mesh/operator.toml")
         self.start_test_audio(self.admit_test_call("after"), 5006).wait_for_audio()
+
+    def test_the_dashboard_over_https_warns_when_the_quorum_is_lost(self):
+        self.install_with_cmake()
+        self.start_mesh()
+        # Chromium has no option for a CA file, so it is told to trust the node's own key.
+        certificate = ssl.get_server_certificate((self.ips["control-0"], 7401), ca_certs=self.directory / "mesh/ca.pem")
+        public_key = self.run_command("openssl", "x509", "-pubkey", "-noout", input=certificate).stdout
+        key_hash = hashlib.sha256(base64.b64decode("".join(public_key.splitlines()[1:-1]))).digest()
+        browser = self.enterContext(
+            Browser(f"--ignore-certificate-errors-spki-list={base64.b64encode(key_hash).decode()}"))
+        browser.get(f"https://{self.ips['control-0']}:7401/dashboard")
+        browser.submit_text("token", self.token)
+        browser.wait_for_text(".tile", "Control nodes\n3 of 3")
+        browser.wait_for_text("#control-nodes", "leader")
+        for name in CONTROLS[1:]:
+            self.nodes[name].kill()
+        for name in CONTROLS[1:]:
+            browser.wait_for_text("#problems", f"Control node {name} is unreachable")
+        browser.wait_for_text("#problems", "no control leader")
+        browser.wait_for_text(".tile.bad", "No leader")
+        browser.wait_for_text(".tile", "Admitted calls\n–")
+        browser.wait_for_text("#connection", "Updated at")
+        self.assertEqual(browser.list_script_errors(), [])
 
     def install_with_cmake(self):
         self.run_command("cmake", "--install", BUILD_DIRECTORY, "--component", "server", "--prefix", "prefix")

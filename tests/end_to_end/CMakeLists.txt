@@ -8,6 +8,5 @@ foreach(scenario IN ITEMS first_call hop_limit extra/demo)
 endforeach()
 
 add_test(NAME EndToEndTest.FfmpegMediaIsDecodedAfterLoss COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ffmpeg_call.sh ${binary})
-add_test(NAME EndToEndTest.ReportPageRendersInChromium COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/report_page.sh ${binary})
-set_tests_properties(EndToEndTest.FfmpegMediaIsDecodedAfterLoss EndToEndTest.ReportPageRendersInChromium
-                     PROPERTIES LABELS process TIMEOUT 300)
+set_tests_properties(EndToEndTest.FfmpegMediaIsDecodedAfterLoss PROPERTIES LABELS process TIMEOUT 300)
+wovenline_add_python_tests(ReportPageTest report_page_test.py)

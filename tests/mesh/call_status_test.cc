@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "mesh/memory_mesh.h"
 
 namespace wovenline {
@@ -62,19 +64,23 @@ TEST_F(CallStatusTest, CutThatLastsUntilTheCloseIsRecordedAsLossAndGap) {
     EXPECT_NEAR(counts.expected_packets[layer], 1500, 40);
   }
   EXPECT_NEAR(counts.longest_audio_gap_ms, 20'000, 100);
+  // The windows that start at 6, 11, 16 and 21 s.
+  EXPECT_EQ(counts.bad_window_count, 4);
+  EXPECT_EQ(counts.video_freeze_count, 1);
 }
 
 TEST_F(CallStatusTest, HoldIsNeitherLossNorGap) {
   for (const Duration hold_duration : {300ms, 25'000ms}) {
-    first.payload_sizes = {120};
+    first.payload_sizes = {120, 500};
     mesh.run_for(2s);
     first.payload_sizes = {};
     mesh.run_for(hold_duration);
   }
   EXPECT_LT(second.client->get_statistics().longest_audio_gap, 50ms);
-  first.payload_sizes = {120};
+  first.payload_sizes = {120, 500};
   mesh.run_for(1s);
   const ReceptionCounts counts = close_second_caller();
+  EXPECT_EQ(counts.bad_window_count + counts.video_freeze_count, 0);
   EXPECT_EQ(counts.on_time_packets, counts.expected_packets);
   EXPECT_LT(counts.longest_audio_gap_ms, 50);
 }
@@ -117,6 +123,27 @@ TEST_F(CallStatusTest, RelaysCountACallThatACutNeverLetsConnect) {
   cut_regions();
   mesh.run_for(11s);
   EXPECT_NEAR(count_missed_audio(), 900, 100);
+}
+
+TEST_F(CallStatusTest, SentBytesMatchTheNetworkByRegionAndIncludeRepair) {
+  constexpr size_t kIpAndUdpHeaderSize = 28;
+  Random random(1);
+  double access_bytes = 0;
+  double trunk_bytes = 0;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source != mesh.get_address(1)) return true;
+    const bool is_trunk = datagram.destination == mesh.get_address(2);
+    (is_trunk ? trunk_bytes : access_bytes) += static_cast<double>(datagram.bytes.size() + kIpAndUdpHeaderSize);
+    return !is_trunk || !random.draw_chance(0.1);
+  };
+  first.payload_sizes = {120, 700};
+  mesh.run_for(40s);
+  const RelayStatus status = mesh.get_relay(1).get_status();
+  const auto [original_bytes, retransmitted_bytes, redundant_bytes] = status.trunk_bytes.at("region-2");
+  EXPECT_NEAR(original_bytes + retransmitted_bytes + redundant_bytes, trunk_bytes, 0.04 * trunk_bytes);
+  EXPECT_GT(retransmitted_bytes + redundant_bytes, 0.07 * original_bytes);
+  EXPECT_NEAR(std::accumulate(status.access_bytes.begin(), status.access_bytes.end(), 0.0), access_bytes,
+              0.04 * access_bytes);
 }
 
 class SlowPathTest : public CallStatusTest, public testing::WithParamInterface<std::tuple<int, int, int>> {};

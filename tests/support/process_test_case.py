@@ -138,12 +138,3 @@ class ProcessTestCase(unittest.TestCase):
         stream = AudioStream(*addresses)
         self.addCleanup(stream.close)
         return stream
-
-    def render_page(self, url, *options):
-        """Returns the document after Chromium has run the page's scripts for 5 s of virtual time."""
-        with tempfile.TemporaryDirectory() as profile:
-            return self.run_command(
-                "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-                "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
-                f"--user-data-dir={profile}", *(["--no-sandbox"] if os.geteuid() == 0 else []),
-                "--virtual-time-budget=5000", "--dump-dom", *options, url).stdout

@@ -26,9 +26,13 @@ Timeline::Timeline(Duration duration)
 
 void Timeline::add_flow(const Scenario& scenario, const CallPlan& plan, const FlowTrace& flow) {
   const TimeSpan span = flow.counted_span.intersect_with({0s, plan.duration});
+  const size_t group_index = plan.get_call(flow.sender_index).group_index;
   for (Layer layer : kAllLayers) {
     for (const FrameOutcome& frame : flow.get_frames(layer, span)) {
-      points[frame.send_time / interval].on_time_packets[to_index(layer)] += {frame.on_time_count, frame.packet_count};
+      TimelinePoint& point = points[frame.send_time / interval];
+      const Share share{frame.on_time_count, frame.packet_count};
+      point.on_time_packets[to_index(layer)] += share;
+      point.group_on_time_packets[group_index][to_index(layer)] += share;
     }
   }
   std::vector<std::vector<uint32_t>*> route_counts;
@@ -47,6 +51,8 @@ void Timeline::merge_timeline(const Timeline& other) {
   for (size_t index = 0; index < points.size(); ++index) {
     for (size_t layer = 0; layer < kLayerCount; ++layer) {
       points[index].on_time_packets[layer] += other.points[index].on_time_packets[layer];
+      for (const auto& [group_index, shares] : other.points[index].group_on_time_packets)
+        points[index].group_on_time_packets[group_index][layer] += shares[layer];
     }
     points[index].audio_latency.merge_histogram(other.points[index].audio_latency);
   }

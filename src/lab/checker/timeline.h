@@ -10,8 +10,12 @@ namespace wovenline {
 // The regions of a flow's sender, of the relays that it crossed and of its receiver, without consecutive repeats.
 using RegionPath = std::vector<RegionIndex>;
 
+using LayerShares = std::array<Share, kLayerCount>;
+
 struct TimelinePoint {
-  std::array<Share, kLayerCount> on_time_packets;
+  LayerShares on_time_packets;
+  // By group index.
+  std::map<size_t, LayerShares> group_on_time_packets;
   DurationHistogram audio_latency;
 };
 

@@ -3,17 +3,22 @@
 
 const report = JSON.parse(document.getElementById("report").textContent);
 const timeline = report.timeline;
-const page = document.getElementById("page");
+const page = document.getElementById("page").appendChild(document.createElement("div"));
 const LAYERS = ["audio", "video0", "video1", "video2"];
 // The Okabe-Ito palette, which readers with colour blindness can tell apart.
 const COLORS = ["#0072b2", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#d55e00", "#000000", "#999999"];
-const CHART = { width: 1080, height: 170, left: 52, right: 12, top: 8, bottom: 22 };
+// drawPage sets width to that of a section, so that a unit is a pixel and text keeps its size on any screen.
+const CHART = { width: 0, height: 170, left: 44, right: 12, top: 8, bottom: 22 };
 const AUDIO_PACKETS_PER_SECOND = 50;
 const MAX_LISTED_PATHS = 14;
 // With more regions than this, names are set radially and idle links are left out.
 const MAX_SMALL_REGION_COUNT = 12;
+// The padding and borders of a section.
+const SECTION_INSET = 34;
+const MAX_NARROW_WIDTH = 560;
 // Each is called with the selected time in seconds.
-const timeListeners = [];
+let timeListeners = [];
+let selectedTime = report.duration_s * 0.4;
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -34,9 +39,10 @@ function formatNumber(value, unit = "") {
   return (Number.isInteger(value) ? value : Number(value.toPrecision(5))).toLocaleString("en", { maximumFractionDigits: 6 }) + unit;
 }
 
+// On a narrow screen, each cell of a table with over two columns shows its data-label.
 function createTable(headings, rows) {
-  const createRow = (tag, cells) => createHtml("tr", {}, ...cells.map((cell) => createHtml(tag, {}, cell)));
-  return createHtml("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+  const createRow = (tag, cells) => createHtml("tr", {}, ...cells.map((cell, index) => createHtml(tag, { "data-label": headings[index] }, cell)));
+  return createHtml("table", { class: headings.length > 2 ? "wide" : "" }, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
 }
 
 function addSection(title, ...children) {
@@ -48,8 +54,12 @@ function addCollapsedSection(title, ...children) {
 }
 
 function selectTime(seconds) {
-  const time = Math.max(0, Math.min(seconds, report.duration_s - 1e-6));
-  for (const listener of timeListeners) listener(time);
+  selectedTime = Math.max(0, Math.min(seconds, report.duration_s - 1e-6));
+  for (const listener of timeListeners) listener(selectedTime);
+}
+
+function shortenText(text, maxLength) {
+  return text.length > maxLength ? `${text.slice(0, maxLength - 1)}…` : text;
 }
 
 function formatPath(regions) {
@@ -77,13 +87,13 @@ function addOverview() {
 function addBounds() {
   const violations = Object.entries(report.violations).filter(([, count]) => count > 0)
     .map(([name, count]) => ({ field: `violations.${name}`, min: null, max: 0, value: count, met: false }));
-  const createRows = (bounds, kind, failure) => bounds.map((bound) => [
-    createHtml("span", { class: bound.met ? "met" : failure }, bound.met ? "met" : failure), kind, bound.field, formatNumber(bound.value),
-    [bound.min === null ? "" : `≥ ${formatNumber(bound.min)}`, bound.max === null ? "" : `≤ ${formatNumber(bound.max)}`].join(" "),
-  ]);
-  const rows = [...createRows(violations, "promise", "failed"), ...createRows(report.expect, "expect", "failed"),
-    ...createRows(report.target, "target", "missed")];
-  if (rows.length > 0) addSection("Bounds", createTable(["Result", "Kind", "Field", "Value", "Bound"], rows));
+  const labelBounds = (bounds, kind, failure) => bounds.map((bound) => ({ ...bound, kind, result: bound.met ? "met" : failure }));
+  const rows = [...labelBounds(violations, "promise", "failed"), ...labelBounds(report.expect, "expect", "failed"),
+    ...labelBounds(report.target, "target", "missed")]
+    .sort((first, second) => first.met - second.met)
+    .map((bound) => [bound.field, createHtml("span", { class: bound.result }, bound.result), bound.kind, formatNumber(bound.value),
+      [bound.min === null ? "" : `≥ ${formatNumber(bound.min)}`, bound.max === null ? "" : `≤ ${formatNumber(bound.max)}`].join(" ")]);
+  if (rows.length > 0) addSection("Bounds", createTable(["Field", "Result", "Kind", "Value", "Bound"], rows));
 }
 
 // Regions on a circle, each followed by its nearest remaining neighbour, so that most links are short chords.
@@ -106,12 +116,15 @@ function layOutRegions(radius) {
 }
 
 function createRegionName(name, { angle, x, y }, isSmall) {
+  if (isSmall && CHART.width <= MAX_NARROW_WIDTH) {
+    return createSvg("text", { class: "region-name", "text-anchor": "middle", x, y: y + (y < -1 ? -22 : 32) }, shortenText(name, 14));
+  }
   const isLeft = x < -1;
   const attributes = { class: "region-name", "text-anchor": isLeft ? "end" : "start", "dominant-baseline": "middle" };
   const rotation = isSmall ? 0 : angle * 180 / Math.PI + (isLeft ? 180 : 0);
   const distance = isSmall ? 26 : 16;
   attributes.transform = `translate(${x + distance * Math.cos(angle)} ${y + distance * Math.sin(angle)}) rotate(${rotation})`;
-  return createSvg("text", attributes, name.length > 22 ? `${name.slice(0, 21)}…` : name);
+  return createSvg("text", attributes, shortenText(name, 22));
 }
 
 function drawTopology(drawing, positions, paths, faults) {
@@ -149,8 +162,10 @@ function drawTopology(drawing, positions, paths, faults) {
 
 function addTopology() {
   const isSmall = timeline.regions.length <= MAX_SMALL_REGION_COUNT;
-  const positions = layOutRegions(isSmall ? 160 : 230);
-  const drawing = createSvg("svg", { id: "topology", viewBox: isSmall ? "-340 -210 680 420" : "-410 -410 820 820" });
+  const [radius, viewBox] = !isSmall ? [230, "-410 -410 820 820"] :
+    CHART.width <= MAX_NARROW_WIDTH ? [115, "-170 -155 340 310"] : [160, "-340 -210 680 420"];
+  const positions = layOutRegions(radius);
+  const drawing = createSvg("svg", { id: "topology", class: isSmall ? "" : "large", viewBox });
   const details = createHtml("div");
   const slider = createHtml("input", { type: "range", min: 0, max: report.duration_s, step: timeline.interval_s, "aria-label": "time" });
   slider.addEventListener("input", () => selectTime(Number(slider.value)));
@@ -171,7 +186,7 @@ function addTopology() {
   });
   addSection("Topology and paths in use",
     createHtml("div", { class: "muted" }, "Width shows the flows whose audio arrived over a link, and red marks a fault. Move the slider to select a time."),
-    slider, createHtml("div", { class: "topology" }, drawing, details));
+    slider, createHtml("div", { class: "topology" }, createHtml("div", {}, drawing), details));
 }
 
 function getChartX(seconds) {
@@ -192,7 +207,7 @@ function createTimeAxis(height) {
     drawing.append(createSvg("rect", { class: "fault-band", x, y: 0, width: Math.max(0, getChartX(fault.end_s) - x), height: bottom }),
       createSvg("line", { class: "fault-start", x1: x, x2: x, y1: 0, y2: bottom }));
   }
-  const step = getTickStep(report.duration_s, 15);
+  const step = getTickStep(report.duration_s, CHART.width / 60);
   for (let time = 0; time < report.duration_s; time += step) {
     drawing.append(createSvg("text", { x: getChartX(time), y: height - 6, "text-anchor": "middle" }, formatNumber(time, " s")));
   }
@@ -212,9 +227,11 @@ function createFaultChart() {
   const drawing = createTimeAxis(timeline.faults.length * rowHeight + CHART.bottom);
   [...timeline.faults].sort((first, second) => first.start_s - second.start_s).forEach((fault, row) => {
     const [start, end] = [getChartX(fault.start_s), getChartX(fault.end_s)];
-    const isLate = start > CHART.width * 0.6;
+    // A character is under 7 pixels wide on average.
+    const name = shortenText(fault.description, Math.floor(CHART.width / 7));
+    const nameX = Math.min(start + 4, CHART.width - 7 * name.length);
     drawing.append(createSvg("rect", { class: "fault-bar", x: start, y: row * rowHeight + 1, width: Math.max(3, end - start), height: rowHeight - 2 }),
-      createSvg("text", { class: "fault-name", x: start + (isLate ? -4 : 4), y: row * rowHeight + 13, "text-anchor": isLate ? "end" : "start" }, fault.description));
+      createSvg("text", { class: "fault-name", x: nameX, y: row * rowHeight + 13 }, name));
   });
   return [createHtml("h3", {}, "Faults"), drawing];
 }
@@ -249,11 +266,14 @@ function addCharts() {
   const interval = timeline.interval_s;
   const missedAudio = timeline.on_time_percent.audio.map((value) => value === null ? null : 100 - value);
   const getLinkSeries = (field) => timeline.link_loads.map((link) => [formatPath(link.regions), link[field]]);
+  const groups = Object.entries(timeline.group_on_time_percent);
   const hasDrops = timeline.link_loads.some((link) => link.drop_percent.some((value) => value > 0));
   addSection("Over time",
     createHtml("div", { class: "muted" }, "Packets count at the time that they were sent. Click a chart to select a time; the legends show its values."),
     ...(timeline.faults.length > 0 ? createFaultChart() : []),
     ...createLineChart("On time per layer", "%", Object.entries(timeline.on_time_percent), interval),
+    ...(groups.length > 1 ? groups : []).flatMap(([name, layers]) =>
+      createLineChart(`On time in group ${name}`, "%", Object.entries(layers), interval)),
     ...createLineChart("Audio missed", "%", [["audio", missedAudio]], interval),
     ...createLineChart("Audio latency", " ms", Object.entries(timeline.latency_ms), interval),
     ...createLineChart("Load offered to the busiest links", " Mbit/s", getLinkSeries("mbit_s"), 1),
@@ -288,11 +308,20 @@ function listFields(prefix, value) {
   return Object.entries(value).flatMap(([name, child]) => listFields(prefix ? `${prefix}.${name}` : name, child));
 }
 
-addOverview();
-addBounds();
-addTopology();
-addCharts();
-addBreakdown();
-addWorstFlows();
-addCollapsedSection("All fields", createTable(["Field", "Value"], listFields("", report)));
-selectTime(report.duration_s * 0.4);
+function drawPage() {
+  if (CHART.width === page.clientWidth - SECTION_INSET) return;
+  CHART.width = page.clientWidth - SECTION_INSET;
+  page.replaceChildren();
+  timeListeners = [];
+  addOverview();
+  addBounds();
+  addTopology();
+  addCharts();
+  addBreakdown();
+  addWorstFlows();
+  addCollapsedSection("All fields", createTable(["Field", "Value"], listFields("", report)));
+  selectTime(selectedTime);
+}
+
+drawPage();
+window.addEventListener("resize", drawPage);

@@ -70,6 +70,23 @@ Json describe_busiest_links(const Scenario& scenario, const WireCounters& wire) 
   return links;
 }
 
+void append_percents(Json& series, const LayerShares& shares) {
+  for (Layer layer : kAllLayers)
+    series[std::string(get_layer_name(layer))].push_back(round_value(shares[to_index(layer)].get_percent()));
+}
+
+Json describe_groups(const Scenario& scenario, const Timeline& timeline) {
+  Json groups = Json::object();
+  for (size_t index = 0; index < scenario.groups.size(); ++index) {
+    for (const TimelinePoint& point : timeline.points) {
+      const auto found = point.group_on_time_packets.find(index);
+      append_percents(groups[scenario.groups[index].name],
+                      found == point.group_on_time_packets.end() ? LayerShares{} : found->second);
+    }
+  }
+  return groups;
+}
+
 }  // namespace
 
 Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const WireCounters* wire) {
@@ -87,10 +104,7 @@ Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const
   Json on_time_percent;
   Json latency_ms;
   for (const TimelinePoint& point : timeline.points) {
-    for (Layer layer : kAllLayers) {
-      on_time_percent[std::string(get_layer_name(layer))].push_back(
-          round_value(point.on_time_packets[to_index(layer)].get_percent()));
-    }
+    append_percents(on_time_percent, point.on_time_packets);
     latency_ms["p50"].push_back(to_nullable(point.audio_latency.get_percentile_ms(50)));
     latency_ms["p99"].push_back(to_nullable(point.audio_latency.get_percentile_ms(99)));
     latency_ms["max"].push_back(to_nullable(point.audio_latency.get_percentile_ms(100)));
@@ -101,6 +115,7 @@ Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const
           {"faults", describe_faults(scenario)},
           {"paths", paths},
           {"on_time_percent", on_time_percent},
+          {"group_on_time_percent", describe_groups(scenario, timeline)},
           {"latency_ms", latency_ms},
           {"link_loads", wire != nullptr ? describe_busiest_links(scenario, *wire) : Json::array()}};
 }

@@ -1,51 +1,61 @@
-// Polls GET /v1/mesh and draws it. Names reach the page only as text nodes.
-import {LAYER_NAMES, LINK_STATES, buildModel, computeOnTimePercents, sumValues} from "/dashboard/mesh_model.js";
+// Polls GET /v1/mesh and draws it.
+import {fetchJson, getToken, watchToken} from "/dashboard/api.js";
+import {lookUpCall} from "/dashboard/call_lookup.js";
+import {createElement, fillList, fillTable, findElement, formatCount, formatMilliseconds, formatPath, formatPercent, formatRate}
+  from "/dashboard/elements.js";
+import {LAYER_NAMES, LINK_STATES, buildModel, compareLinks, computeOnTimePercents, sumValues} from "/dashboard/mesh_model.js";
 
 // Four load reports, so that every relay has new counters.
 const POLL_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 10000;
+// The page is marked as old when a reply is overdue by a second, long before its request times out.
+const MAX_DATA_AGE_MS = POLL_INTERVAL_MS + 1000;
 const HISTORY_LENGTH = 60;
-const MAX_ROW_COUNT = 10;
+const MAX_PROBLEM_COUNT = 6;
 const MAX_MAP_LINK_COUNT = 160;
-const MAX_LABEL_LENGTH = 18;
+const MAX_LABEL_WIDTH = 141;
+const CHARACTER_WIDTH_EM = 0.6;
 const MAP_RADIUS = 200;
 const MATRIX_SIZE = 640;
 // The promise for audio, and the CPU load at which a relay is about to shed.
 const MIN_ON_TIME_PERCENT = 98;
 const HIGH_CPU_LOAD = 0.8;
-const SVG_TAGS = new Set(["svg", "g", "path", "circle", "rect", "text", "title", "polyline"]);
+// With more regions, the drawings keep a readable size on a narrow screen, and scroll.
+const MAX_SMALL_REGION_COUNT = 8;
 
-const findElement = (id) => document.getElementById(id);
 let model = null;
 let previousRelaysById = new Map();
 let onTimeHistory = [];
 let pollTimer = 0;
+let pollCount = 0;
+let stalenessTimer = 0;
+let updateTimeText = "";
 
-function createElement(tag, attributes, ...children) {
-  const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
-const formatCount = (count) => count.toLocaleString("en");
-const formatPercent = (percent, digits = 1) => percent === null ? "–" : `${percent.toFixed(digits)}%`;
-const formatRate = (kbit) => kbit >= 1e6 ? `${(kbit / 1e6).toFixed(1)} Gbit/s` : `${(kbit / 1e3).toFixed(1)} Mbit/s`;
-const shortenLabel = (name) => name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH - 1)}…` : name;
-const countCallers = (relays, key) => sumValues(relays.filter((relay) => relay.state !== "down"), (relay) => relay[key]);
+const countCallers = (relays, key) => sumValues(relays.filter((relay) => relay.state !== "down"), (relay) => relay[key] ?? 0);
+const isKnown = (relay) => relay.state !== "unknown";
+const formatCallers = (relays, key) => formatCount(relays.some(isKnown) ? countCallers(relays, key) : null);
 const countReady = (relays) => relays.filter((relay) => relay.state === "ready").length;
+const drawTable = (id, ...content) => fillTable(findElement(id), ...content);
 const matchesFilter = (...regions) => !findElement("region-filter").value || regions.includes(findElement("region-filter").value);
+
+function shortenLabel(name) {
+  const maxLength = Math.floor(MAX_LABEL_WIDTH / parseFloat(getComputedStyle(findElement("map")).fontSize) / CHARACTER_WIDTH_EM);
+  return name.length > maxLength ? `${name.slice(0, maxLength - 1)}…` : name;
+}
 
 function describeLink(link) {
   const figures = link.state === "down" ? "down" : `${formatPercent(link.loss_percent)} loss, ${formatRate(link.send_kbit_s)}`;
   return createElement("title", {}, `${link.from} → ${link.to}: ${figures}`);
 }
 
-function compareLinks(first, second) {
-  return LINK_STATES.indexOf(first.state) - LINK_STATES.indexOf(second.state) || second.send_kbit_s - first.send_kbit_s;
+const formatReadyCount = (relays) => `${relays.length > 0 && !relays.some(isKnown) ? "?" : countReady(relays)} of ${relays.length}`;
+
+function formatHighestCpuLoad(relays) {
+  const loads = relays.filter((relay) => isKnown(relay) && relay.state !== "down").map((relay) => 100 * relay.cpu_load);
+  return formatPercent(loads.length > 0 ? Math.max(...loads) : null, 0);
 }
 
 function getRegionState(region) {
+  if (!region.relays.some(isKnown)) return "unknown";
   if (countReady(region.relays) === 0 || countCallers(region.relays, "degraded_callers") > 0) return "bad";
   return countReady(region.relays) < region.relays.length ? "lossy" : "good";
 }
@@ -65,10 +75,14 @@ function drawTiles() {
         createElement("svg", {viewBox: `0 0 ${Math.max(measured.length - 1, 1)} 20`, preserveAspectRatio: "none"},
             createElement("polyline", {points})));
   });
+  const servingCount = model.controlNodes.filter((node) => node.state === "serving").length;
+  const leader = model.controlNodes.find((node) => node.is_leader);
   findElement("tiles").replaceChildren(
-      createTile("Relays ready", `${countReady(relays)} of ${relays.length}`, countReady(relays) < relays.length ? "lossy" : ""),
+      createTile("Control nodes", `${servingCount} of ${model.controlNodes.length}`,
+          !leader ? "bad" : servingCount < model.controlNodes.length ? "lossy" : "", leader ? `${leader.name} leads` : "No leader"),
+      createTile("Relays ready", formatReadyCount(relays), countReady(relays) < relays.length ? "lossy" : ""),
       createTile("Admitted calls", formatCount(model.callCount), ""),
-      createTile("Degraded callers", formatCount(degradedCount), degradedCount > 0 ? "bad" : ""),
+      createTile("Degraded callers", formatCallers(relays, "degraded_callers"), degradedCount > 0 ? "bad" : ""),
       ...layerTiles);
 }
 
@@ -78,7 +92,7 @@ function drawMap() {
   const maxLoad = Math.max(1, ...model.links.map((link) => link.send_kbit_s));
   const matchingLinks = model.links.filter((link) => matchesFilter(link.from, link.to));
   const showsIdleLinks = matchingLinks.length <= MAX_MAP_LINK_COUNT;
-  const curves = matchingLinks.filter((link) => showsIdleLinks || link.audio_kbit_s > 0).sort(compareLinks)
+  const curves = matchingLinks.filter((link) => showsIdleLinks || link.audio_kbit_s > 0 || link.state === "down").sort(compareLinks)
       .slice(0, MAX_MAP_LINK_COUNT).reverse().map((link) => {
         const [[x1, y1], [x2, y2]] = [getPoint(link.from, MAP_RADIUS), getPoint(link.to, MAP_RADIUS)];
         // The sideways term separates the two directions.
@@ -94,7 +108,7 @@ function drawMap() {
     const callerCount = countCallers(region.relays, "primary_callers");
     const isLeft = angle > 90;
     const node = createElement("g", {class: getRegionState(region)},
-        createElement("title", {}, `${region.name}: ${formatCount(callerCount)} callers`),
+        createElement("title", {}, `${region.name}: ${formatCallers(region.relays, "primary_callers")} callers`),
         createElement("circle", {cx, cy, r: 4 + 9 * Math.sqrt(callerCount / maxCallers)}),
         createElement("text", {
           "transform": `translate(${getPoint(region.name, MAP_RADIUS + 17)}) rotate(${isLeft ? angle - 180 : angle})`,
@@ -110,7 +124,7 @@ function drawMap() {
 }
 
 function drawMatrix() {
-  const cellSize = MATRIX_SIZE / Math.max(model.regions.length, 8);
+  const cellSize = MATRIX_SIZE / Math.max(model.regions.length, MAX_SMALL_REGION_COUNT);
   const offsets = new Map(model.regions.map((region, index) => [region.name, index * cellSize]));
   const showsLoss = findElement("matrix-metric").value === "loss";
   const maxLoad = Math.max(1, ...model.links.map((link) => link.send_kbit_s));
@@ -119,7 +133,7 @@ function drawMatrix() {
     return createElement("rect", {
       class: showsLoss || link.state === "down" ? link.state : "good",
       x: offsets.get(link.to), y: offsets.get(link.from), width: 0.92 * cellSize, height: 0.92 * cellSize,
-      opacity: link.state === "down" ? 0.7 : 0.12 + 0.88 * Math.sqrt(intensity),
+      opacity: link.state === "down" ? 1 : 0.12 + 0.88 * Math.sqrt(intensity),
     }, describeLink(link));
   });
   const labels = model.regions.flatMap(({name}) => {
@@ -130,40 +144,33 @@ function drawMatrix() {
   findElement("matrix").replaceChildren(...cells, ...labels);
 }
 
-// describeItem returns a row's state, then its cells.
-function drawTable(id, headings, items, describeItem) {
-  const rows = items.slice(0, MAX_ROW_COUNT).map(describeItem).map(([state, ...cells]) =>
-    createElement("tr", {class: state}, ...cells.map((cell) => createElement("td", {}, cell))));
-  const hiddenCount = items.length - rows.length;
-  const note = hiddenCount > 0 ? `and ${formatCount(hiddenCount)} more` : "";
-  findElement(id).replaceChildren(createElement("caption", {}, items.length === 0 ? "None." : note),
-      createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading))), ...rows);
-}
-
 function drawTables() {
   drawTable("links", ["Link", "Delay", "Loss", "Load", "Capacity", "Sheds from"],
       model.links.filter((link) => matchesFilter(link.from, link.to)).sort(compareLinks),
-      (link) => [link.state, `${link.from} → ${link.to}`,
-        link.state === "down" ? "–" : `${link.delay_ms.toFixed(0)} ms`,
+      (link) => [link.state, formatPath([link.from, link.to]),
+        link.state === "down" ? "down" : formatMilliseconds(link.delay_ms),
         formatPercent(link.state === "down" ? null : link.loss_percent), formatRate(link.send_kbit_s),
         link.capacity_kbit_s === null ? "–" : formatRate(link.capacity_kbit_s), link.shed_layer ?? "–"]);
   drawTable("paths", ["Path", "Flows"], model.paths.filter((path) => matchesFilter(...path.regions)),
-      (path) => ["", path.regions.join(" → "), formatCount(path.flow_count)]);
+      (path) => ["", formatPath(path.regions), formatCount(path.flow_count)]);
   const regions = model.regions.filter((region) => matchesFilter(region.name)).sort((first, second) =>
     LINK_STATES.indexOf(getRegionState(first)) - LINK_STATES.indexOf(getRegionState(second)) ||
     countCallers(second.relays, "primary_callers") - countCallers(first.relays, "primary_callers"));
   drawTable("regions", ["Region", "Relays ready", "Callers", "Degraded", "Audio on time", "Highest CPU"], regions,
-      (region) => [getRegionState(region), region.name, `${countReady(region.relays)} of ${region.relays.length}`,
-        formatCount(countCallers(region.relays, "primary_callers")), formatCount(countCallers(region.relays, "degraded_callers")),
+      (region) => [getRegionState(region), region.name, formatReadyCount(region.relays),
+        formatCallers(region.relays, "primary_callers"), formatCallers(region.relays, "degraded_callers"),
         formatPercent(computeOnTimePercents(region.relays, previousRelaysById)[0], 2),
-        formatPercent(100 * Math.max(...region.relays.map((relay) => relay.cpu_load)), 0)]);
+        formatHighestCpuLoad(region.relays)]);
   const relays = regions.flatMap((region) => region.relays)
-      .filter((relay) => relay.state !== "ready" || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
+      .filter((relay) => relay.state !== "ready" || relay.is_stale || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
       .sort((first, second) => (first.state === "ready") - (second.state === "ready") || second.degraded_callers - first.degraded_callers);
   drawTable("relays", ["Relay", "State", "Callers", "Degraded", "CPU"], relays,
-      (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name, relay.state,
-        formatCount(countCallers([relay], "primary_callers")), formatCount(countCallers([relay], "degraded_callers")),
-        formatPercent(relay.state === "down" ? null : 100 * relay.cpu_load, 0)]);
+      (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name,
+        relay.state === "ready" && relay.is_stale ? "not reporting" : relay.state,
+        formatCallers([relay], "primary_callers"), formatCallers([relay], "degraded_callers"), formatHighestCpuLoad([relay])]);
+  drawTable("control-nodes", ["Node", "State", "Role", "Calls", "Version"], model.controlNodes,
+      (node) => [node.state === "serving" && !node.problem ? "" : "bad", node.name === model.nodeName ? `${node.name} (this page)` : node.name,
+        node.state, node.is_leader ? "leader" : "–", formatCount(node.call_count), node.version ?? "–"]);
 }
 
 function drawPage() {
@@ -174,55 +181,58 @@ function drawPage() {
     filter.replaceChildren(new Option("All", ""),
         ...model.regions.map(({name}) => new Option(name, name, false, name === selectedRegion)));
   }
+  findElement("mesh").classList.toggle("large", model.regions.length > MAX_SMALL_REGION_COUNT);
+  fillList(findElement("problems"), model.problems, MAX_PROBLEM_COUNT);
   drawTiles();
   drawMap();
   drawMatrix();
   drawTables();
+  if (!findElement("mesh").hidden) return;
   findElement("mesh").hidden = false;
+  const mapSection = findElement("map").parentElement;
+  mapSection.scrollLeft = (mapSection.scrollWidth - mapSection.clientWidth) / 2;
 }
 
 function showConnection(text, isError) {
   findElement("connection").textContent = text;
   findElement("connection").className = isError ? "bad" : "";
-  findElement("mesh").className = isError ? "stale" : "";
+  findElement("mesh").classList.toggle("stale", isError);
+}
+
+function showFailure(cause) {
+  clearTimeout(stalenessTimer);
+  showConnection(`No current data: ${cause}${model ? ` (last update at ${updateTimeText})` : ""}`, true);
+}
+
+function showMesh(mesh) {
+  previousRelaysById = model?.relaysById ?? new Map();
+  model = buildModel(mesh);
+  onTimeHistory = [...onTimeHistory, computeOnTimePercents(mesh.relays, previousRelaysById)].slice(-HISTORY_LENGTH);
+  drawPage();
+  updateTimeText = new Date().toLocaleTimeString("en-GB");
+  showConnection(`Updated at ${updateTimeText} from ${model.nodeName}`, false);
+  clearTimeout(stalenessTimer);
+  stalenessTimer = setTimeout(() => showFailure(`${model.nodeName} does not answer`), MAX_DATA_AGE_MS);
 }
 
 async function pollMesh() {
   clearTimeout(pollTimer);
-  const token = sessionStorage.getItem("token");
-  findElement("login").hidden = token !== null;
-  if (token === null) return;
+  // A new token starts a poll while an earlier one may be waiting, which then ends without effect.
+  const pollIndex = ++pollCount;
+  if (getToken() === null) return showFailure("enter the API token");
   try {
-    const response = await fetch("/v1/mesh?details=false", {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-    const body = await response.json();
-    if (response.status === 401) {
-      sessionStorage.removeItem("token");
-      findElement("login").hidden = false;
-    }
-    if (!response.ok) throw new Error(body.error.message);
-    previousRelaysById = model?.relaysById ?? new Map();
-    model = buildModel(body);
-    onTimeHistory = [...onTimeHistory, computeOnTimePercents(body.relays, previousRelaysById)].slice(-HISTORY_LENGTH);
-    drawPage();
-    showConnection(`Updated at ${new Date().toLocaleTimeString("en-GB")}`, false);
+    const mesh = await fetchJson("/v1/mesh?details=false");
+    if (pollIndex === pollCount) showMesh(mesh);
   } catch (error) {
-    showConnection(`No current data: ${error.message}`, true);
+    if (pollIndex === pollCount) showFailure(error.message);
   }
-  pollTimer = setTimeout(pollMesh, POLL_INTERVAL_MS);
+  if (pollIndex === pollCount) pollTimer = setTimeout(pollMesh, POLL_INTERVAL_MS);
 }
 
-function connectWithToken(token) {
-  if (token) sessionStorage.setItem("token", token.trim());
-  pollMesh();
-}
-
-findElement("login").addEventListener("submit", (event) => {
+findElement("call-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  connectWithToken(findElement("token").value);
+  lookUpCall(findElement("call-id").value);
 });
 findElement("region-filter").addEventListener("change", drawPage);
 findElement("matrix-metric").addEventListener("change", drawPage);
-// A URL fragment is never sent to a server. It is also removed from the address bar.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
-history.replaceState(null, "", location.pathname);
-connectWithToken(fragmentToken);
+watchToken(pollMesh);

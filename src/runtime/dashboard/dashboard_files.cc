@@ -11,7 +11,7 @@ struct DashboardFile {
   std::string_view text;
 };
 
-constexpr std::array<DashboardFile, 4> kFiles{{
+constexpr std::array<DashboardFile, 7> kFiles{{
     {
         "/dashboard",
         "text/html",
@@ -21,6 +21,21 @@ constexpr std::array<DashboardFile, 4> kFiles{{
         "/dashboard/dashboard.css",
         "text/css",
 #include "dashboard.css.inc"
+    },
+    {
+        "/dashboard/api.js",
+        "text/javascript",
+#include "api.js.inc"
+    },
+    {
+        "/dashboard/call_lookup.js",
+        "text/javascript",
+#include "call_lookup.js.inc"
+    },
+    {
+        "/dashboard/elements.js",
+        "text/javascript",
+#include "elements.js.inc"
     },
     {
         "/dashboard/mesh_model.js",
