@@ -1,8 +1,10 @@
 // The control API on real nodes. Every exchange is checked against docs/openapi.json.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <regex>
 #include <valijson/adapters/nlohmann_json_adapter.hpp>
 #include <valijson/schema_parser.hpp>
@@ -116,6 +118,18 @@ class ApiTest : public testing::Test {
                 HasSubstr(cause));
   }
 
+  // An open FIFO among the files blocks each search, as a stalled disk would.
+  void expect_refusal_while_searches_wait() {
+    const std::filesystem::path path = cluster_.get_data_directory(node_) / "call-records/blocked.jsonl";
+    ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+    const std::fstream writer(path);
+    cluster_.wait_until("the queue of searches is full", [&] {
+      return cluster_.send_request(node_, "GET", "/v1/call-records?call_id=one", "", 200ms).has_status(503);
+    });
+    expect_status(503, "GET", "/v1/call-records?call_id=one");
+    std::filesystem::remove(path);
+  }
+
   static Ticket get_ticket(const json& call, size_t index) {
     return decode_ticket(call["participants"][index]["ticket"].get<std::string>());
   }
@@ -156,6 +170,17 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
     return std::count(updates.revoked_calls.begin(), updates.revoked_calls.end(), call_id) >= 2 &&
            !updates.rate_updates.empty();
   });
+  cluster_.modify_mesh([&](SyntheticMesh& mesh) {
+    mesh.get_report(get_ticket(call, 1).relays[0].id).ended_calls = {{call_id, 0}};
+  });
+  json records;
+  cluster_.wait_until("the call's record is written", [&] {
+    records = expect_status(200, "GET", "/v1/call-records?call_id=one")["records"];
+    return !records.empty();
+  });
+  EXPECT_EQ(records[0]["participants"][1]["quality"], quality["participants"][1]["quality"]);
+  expect_status(400, "GET", "/v1/call-records");
+  expect_refusal_while_searches_wait();
 
   EXPECT_EQ(expect_status(200, "GET", "/v1/calls")["calls"].size(), 1);
   expect_status(400, "GET", "/v1/calls?limit=0");
@@ -166,7 +191,7 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   expect_status(204, "DELETE", "/v1/relays/99");
   expect_status(400, "DELETE", "/v1/relays/first");
   for (const char* method : {"PUT", "PATCH"}) expect_status(413, method, "/v1/calls/one", std::string(20'000, ' '));
-  for (const char* path : {"/v1/status", "/v1/mesh"}) expect_status(401, "GET", path, "", "wrong");
+  for (const char* path : {"/v1/status", "/v1/mesh", "/v1/call-records"}) expect_status(401, "GET", path, "", "wrong");
 
   const std::vector<std::array<std::string, 3>> call_requests{
       {"PUT", "", make_call_body()}, {"PATCH", "", patch},       {"GET", "", ""}, {"DELETE", "", ""},

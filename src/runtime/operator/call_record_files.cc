@@ -48,9 +48,12 @@ json find_call_records(const fs::path& path, const std::string& call_name) try {
     search_file(path, call_name, records);
     return records;
   }
-  for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
-    if (entry.path().extension() == ".jsonl") search_file(entry.path(), call_name, records);
+  // A rotation during the search then renames files only to names that are read later.
+  std::map<fs::path, fs::path> files_by_stem;
+  for (const fs::path& file : fs::directory_iterator(path)) {
+    if (file.extension() == ".jsonl") files_by_stem[file.stem()] = file;
   }
+  for (const auto& [stem, file] : files_by_stem) search_file(file, call_name, records);
   return records;
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), error.code().message()));
