@@ -213,6 +213,26 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   EXPECT_FALSE(checker_.matches_schema({{"schema", {{"$ref", "#/components/schemas/Call"}}}}, {{"call_id", "one"}}));
 }
 
+TEST_F(ApiTest, CallRecordsResumeAfterAFailedWrite) {
+  const auto end_call = [&](const std::string& name) {
+    const CallId call_id = get_ticket(expect_status(201, "PUT", "/v1/calls/" + name, make_call_body()), 0).call_id;
+    cluster_.modify_mesh([&](SyntheticMesh& mesh) { mesh.get_report(1).ended_calls = {{call_id, 0}, {call_id, 1}}; });
+    expect_status(204, "DELETE", "/v1/calls/" + name);
+  };
+  const std::filesystem::path directory = cluster_.get_data_directory(node_) / "call-records";
+  write_file_atomically(directory, "not a directory");
+  end_call("lost");
+  cluster_.wait_until("the loss is logged", [&] {
+    return read_file(cluster_.get_directory() / (cluster_.get_name(node_) + ".log")).find("call records were lost") !=
+           std::string::npos;
+  });
+  std::filesystem::remove(directory);
+  end_call("%22kept%22");
+  cluster_.wait_until("the next record is written", [&] {
+    return !expect_status(200, "GET", "/v1/call-records?call_id=%22kept%22")["records"].empty();
+  });
+}
+
 TEST_F(ApiTest, InvalidRequestsNameTheirCause) {
   const auto make_body = [](const std::string& second) {
     return R"({"participants": [{"id": "p1", "region": "a"}, )" + second + "]}";
