@@ -9,33 +9,48 @@ namespace wovenline {
 
 class AudioHistory {
  public:
-  struct Entry {
-    PacketHeader header;
-    ByteVector body;
-    MessageOptions options{.latest_departure = kDistantPast};
-  };
-
-  void add_packet(const PacketHeader& header, Bytes body, const MessageOptions& options) {
-    Entry& entry = entries_[next_index_];
-    next_index_ = (next_index_ + 1) % entries_.size();
-    entry.header = header;
-    entry.body.assign(body.begin(), body.end());
+  void add_packet(Instant now, const Packet& packet, const MessageOptions& options) {
+    newest_sequence_ = packet.header.sequence;
+    Entry& entry = get_entry(newest_sequence_);
+    entry.header = packet.header;
+    entry.body.assign(packet.body.begin(), packet.body.end());
     entry.options = options;
+    entry.send_time = now;
+    entry.copy_relays = {};
   }
 
-  // Visits the packets that can still arrive in time, oldest first.
-  template <typename Visitor>
-  void visit_packets(Instant now, Visitor visitor) const {
-    for (size_t offset = 0; offset < entries_.size(); ++offset) {
-      const Entry& entry = entries_[(next_index_ + offset) % entries_.size()];
-      if (entry.options.latest_departure > now) visitor(entry);
+  void record_copy(uint16_t sequence, RelayId relay) { get_entry(sequence).copy_relays.push_back(relay); }
+  void clear_copies() {
+    for (Entry& entry : entries_) entry.copy_relays = {};
+  }
+
+  // Calls send_packet, oldest first, for the packets after sent_after that can still arrive in time and of which relay
+  // has no copy. It returns whether it has sent one.
+  template <typename Sender>
+  void replay_packets(Instant now, Instant sent_after, RelayId relay, Sender send_packet) {
+    for (size_t offset = 1; offset <= entries_.size(); ++offset) {
+      Entry& entry = get_entry(newest_sequence_ + offset);
+      if (entry.options.latest_departure > now && entry.send_time > sent_after && !entry.copy_relays.contains(relay) &&
+          send_packet(Packet{entry.header, entry.body}, entry.options)) {
+        entry.copy_relays.push_back(relay);
+      }
     }
   }
 
  private:
-  // At 50 packets a second, the deadline minus the shortest usual path of 40 ms.
-  std::array<Entry, 18> entries_;
-  size_t next_index_ = 0;
+  struct Entry {
+    PacketHeader header;
+    ByteVector body;
+    MessageOptions options{.latest_departure = kDistantPast};
+    Instant send_time;
+    AttachmentList copy_relays;
+  };
+
+  Entry& get_entry(size_t sequence) { return entries_[sequence % entries_.size()]; }
+
+  // At 100 packets a second, the deadline minus a short path. The size divides the range of sequence numbers.
+  std::array<Entry, 32> entries_;
+  uint16_t newest_sequence_ = 0;
 };
 
 }  // namespace wovenline

@@ -23,6 +23,12 @@ struct CallContext {
   CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;
+
+  // The relay on which the control nodes reserved the call, and its region.
+  RelayId get_assigned_relay() const { return ticket.relays.empty() ? kNoRelay : ticket.relays.front().id; }
+  const std::string& get_home_region() const {
+    return ticket.relays.empty() ? ticket.region : ticket.relays.front().region;
+  }
 };
 
 }  // namespace wovenline

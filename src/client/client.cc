@@ -2,9 +2,10 @@
 
 #include "client/flow_sender.h"
 #include "client/location_publisher.h"
-#include "client/primary_selector.h"
 #include "client/status_monitor.h"
+#include "client/video_allocator.h"
 #include "wire/policer.h"
+#include "wire/video_limit.h"
 
 namespace wovenline {
 namespace {
@@ -41,16 +42,20 @@ class Client::Implementation final : private RelayListener {
     }
     statistics.offered_packets[to_index(layer)] += payloads.size();
     if (has_ended_ || !is_enabled(layer)) return SendResult::kDropped;
-    // Audio is sent even when it is shed, so that it resumes at once. The uplink sheds for itself.
-    const bool is_shed = layer != Layer::kAudio && to_index(layer) >= remote_layer_count_;
-    bool is_carried = !is_shed && policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
-    if (layer != Layer::kAudio && !is_carried) {
+    size_t frame_size = 0;
+    for (const Bytes payload : payloads) frame_size += payload.size();
+    const bool is_admitted = policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
+    if (is_admitted && fits_uplink(frame_size)) allocator_.record_offered_bytes(layer, frame_size);
+    // Audio that a trunk sheds is still sent, so that it resumes at once.
+    if (layer == Layer::kAudio ? is_call_shed() || (peer.is_report_fresh() && peer.get_report().call_shed)
+                               : !is_admitted || !is_active(layer) || !fits_uplink(frame_size)) {
       sender.skip_packets(layer, payloads.size());
       return SendResult::kDropped;
     }
+    bool is_carried = is_admitted;
     has_sent_since_poll_ = true;
     if (layer == Layer::kAudio) last_audio_time_ = context.now;
-    if (!is_carried) sender.record_excess_audio();
+    if (!is_admitted) router.record_excess_audio();
     for (const Bytes payload : payloads) {
       const bool is_sent = sender.send_payload(to_stream(layer), payload);
       statistics.sent_packets[to_index(layer)] += is_sent;
@@ -66,10 +71,13 @@ class Client::Implementation final : private RelayListener {
       return kNever;
     }
     sender.flush_pending();
-    const bool has_moved = attachments.get_failover_count() != context.heartbeat.quality.failover_count;
     const Duration slack = std::exchange(has_sent_since_poll_, false) ? Duration{} : kMaintenanceInterval;
-    if (has_moved || context.now >= maintenance_time_ + slack) run_maintenance();
-    return std::min(attachments.poll(sink), maintenance_time_ + kMaintenanceInterval);
+    if (has_moved() || context.now >= maintenance_time_ + slack) run_maintenance();
+    // Suspicion of the primary starts in its poll, and the next poll sends what the failover has queued.
+    const Instant link_timeout = attachments.poll(sink);
+    const Instant selector_timeout = selector.poll();
+    if (router.replay_audio() || has_moved()) return context.now;
+    return std::min({link_timeout, selector_timeout, maintenance_time_ + kMaintenanceInterval});
   }
 
   void close_call(DatagramSink& sink) {
@@ -105,10 +113,11 @@ class Client::Implementation final : private RelayListener {
   CallContext context;
   AttachmentSet attachments{context, *this};
   PeerTracker peer{context};
-  PathRecovery recovery{context, attachments, peer};
-  PrimarySelector selector{context, attachments, peer};
+  InterruptionMonitor interruption{context, attachments, peer};
+  RelaySelector selector{context, attachments, peer, interruption};
+  PacketRouter router{context, attachments, peer, interruption, selector};
   LocationPublisher location_publisher{context, attachments, peer};
-  FlowSender sender{context, attachments, peer, recovery};
+  FlowSender sender{context, attachments, peer, router};
   FlowReceiver receiver{context};
   StatusMonitor status{receiver.get_monitor()};
   SendTarget target;
@@ -138,7 +147,7 @@ class Client::Implementation final : private RelayListener {
     }
     if (report.peer_silent && !previous.peer_silent) request_maintenance();
     if (!report.audio_loss) return;
-    if (report.audio_loss->black_hole != kNoRelay) attachments.avoid_relay(report.audio_loss->black_hole);
+    if (report.audio_loss->black_hole != kNoRelay) selector.avoid_relay(report.audio_loss->black_hole);
     // The peer may have moved, and its missing audio has little time left.
     if (report.relays != previous.relays) request_maintenance();
   }
@@ -157,9 +166,9 @@ class Client::Implementation final : private RelayListener {
 
   void run_maintenance() {
     maintenance_time_ = context.now + kMaintenanceInterval;
-    recovery.run_maintenance();
-    selector.run_maintenance(status.get_status() >= CallStatus::kDegraded,
-                             recovery.get_state() == RecoveryState::kSuspended);
+    interruption.run_maintenance();
+    selector.run_maintenance(status.get_status() >= CallStatus::kDegraded);
+    router.run_maintenance();
     location_publisher.run_maintenance();
     sender.run_maintenance();
     update_status();
@@ -179,19 +188,35 @@ class Client::Implementation final : private RelayListener {
     return !paused[to_index(layer)] && context.ticket.rates_kbit_s[to_index(layer)] != 0;
   }
 
-  SendTarget compute_target() {
-    remote_layer_count_ = std::min(get_service().route_layer_count, peer.get_report().downlink_layer_count);
+  bool is_active(Layer layer) const { return (target.active_layer_mask >> to_index(layer) & 1) != 0; }
+  bool has_moved() const { return attachments.get_failover_count() != context.heartbeat.quality.failover_count; }
+  // Whether the primary has no CPU for this call, so that receiving its audio would take CPU from others.
+  bool is_call_shed() const { return get_service().relay_overloaded && get_service().route_layer_count == 0; }
+
+  bool fits_uplink(size_t frame_size) const {
     const RelayConnection* primary = attachments.get_primary();
-    const Priority uplink_limit = primary != nullptr ? primary->get_link()->get_priority_limit() : kNoPriorityLimit;
-    context.heartbeat.uplink_layer_count = count_carried_layers(uplink_limit);
-    const size_t layer_count = std::min(remote_layer_count_, context.heartbeat.uplink_layer_count);
-    SendTarget new_target;
-    for (Layer layer : kAllLayers) {
-      if (!is_enabled(layer) || (layer != Layer::kAudio && to_index(layer) >= layer_count)) continue;
-      new_target.active_layer_mask |= 1U << to_index(layer);
-      new_target.rate_kbit_s += context.ticket.rates_kbit_s[to_index(layer)];
+    const std::optional<DataRate> capacity = primary != nullptr ? primary->get_policy().get_capacity() : std::nullopt;
+    return !capacity || static_cast<double>(frame_size) <= capacity->get_bytes_in(kDeliveryDeadline);
+  }
+
+  LayerRates get_enabled_rates() const {
+    LayerRates rates_kbit_s = context.ticket.rates_kbit_s;
+    for (size_t index = 0; index < kLayerCount; ++index) rates_kbit_s[index] *= paused[index] ? 0 : 1;
+    return rates_kbit_s;
+  }
+
+  SendTarget compute_target() {
+    const LayerRates rates_kbit_s = get_enabled_rates();
+    VideoLimits limits{get_service().route_layer_count, decode_rate_limit(peer.get_report().downlink_video_limit)};
+    if (const RelayConnection* primary = attachments.get_primary()) {
+      primary->get_policy().set_video_demand(sum_video_rates(rates_kbit_s));
+      const std::optional<DataRate> uplink_rate = primary->get_policy().get_video_payload_rate();
+      context.heartbeat.uplink_layer_count = count_fitting_layers(rates_kbit_s, uplink_rate);
+      if (uplink_rate) limits.rate = std::min(limits.rate.value_or(*uplink_rate), *uplink_rate);
+      limits.layer_count =
+          std::min(limits.layer_count, count_carried_layers(primary->get_link()->get_priority_limit()));
     }
-    return new_target;
+    return allocator_.update_target(context.now, rates_kbit_s, limits);
   }
 
   void update_status() {
@@ -212,6 +237,7 @@ class Client::Implementation final : private RelayListener {
 
   void update_heartbeat() {
     context.heartbeat.reason = status.get_reason();
+    context.heartbeat.peer_rates_kbit_s = peer.get_report().rates_kbit_s;
     context.heartbeat.audio_shed = get_service().route_layer_count == 0;
     context.heartbeat.quality = receiver.get_monitor().get_counts(context.now);
     context.heartbeat.quality.failover_count = attachments.get_failover_count();
@@ -220,14 +246,17 @@ class Client::Implementation final : private RelayListener {
   PeerReport build_report() const {
     std::optional<AudioLoss> audio_loss;
     if (const std::optional<AudioWindow> window = peer.find_audio_loss())
-      audio_loss = {*window, attachments.get_black_hole(), recovery.is_locally_congested()};
+      audio_loss = {*window, selector.get_black_hole(), attachments.is_trunk_congested()};
     return {.relays = attachments.list_relays(),
             .heard_ingress_relays = peer.list_heard_ingress_relays(),
             .reception = status.get_reception(),
             .peer_silent = peer.is_peer_silent(),
             .closed = has_ended_,
             .path_too_slow = status.is_receive_path_too_slow(),
-            .downlink_layer_count = get_service().downlink_layer_count,
+            .call_shed = is_call_shed(),
+            .access_congested = interruption.has_own_access_congestion(),
+            .downlink_video_limit = get_service().downlink_video_limit,
+            .rates_kbit_s = get_enabled_rates(),
             .access_round_trip_time = sender.get_access_round_trip_time(),
             .last_sequences = sender.get_last_sequences(),
             .key_frame_counters = key_frame_counters,
@@ -240,11 +269,11 @@ class Client::Implementation final : private RelayListener {
     const bool has_muted =
         context.now - last_audio_time_ >= kMuteTime && last_report_time_ < last_audio_time_ + kMuteTime;
     if (elapsed < kMinReportInterval) return false;
-    const Duration interval = recovery.get_probe_interval().value_or(kReportInterval);
+    const Duration interval = router.get_probe_interval().value_or(kReportInterval);
     if (elapsed >= interval - kMaintenanceInterval || has_muted) return true;
     const auto tie_urgent_fields = [](const PeerReport& report) {
-      return std::tie(report.relays, report.reception, report.peer_silent, report.downlink_layer_count,
-                      report.key_frame_counters);
+      return std::tie(report.relays, report.reception, report.peer_silent, report.call_shed, report.access_congested,
+                      report.downlink_video_limit, report.key_frame_counters);
     };
     return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
   }
@@ -262,8 +291,7 @@ class Client::Implementation final : private RelayListener {
   std::optional<uint32_t> peer_epoch_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
-  // How many layers, counted from audio, the mesh and the peer's downlink carry.
-  uint8_t remote_layer_count_ = kLayerCount;
+  VideoAllocator allocator_;
   PeerReport last_report_;
   Instant last_report_time_ = kDistantPast;
   Instant last_audio_time_ = kDistantPast;

@@ -11,17 +11,14 @@ constexpr Duration kMaxSendTimeRegression = 500ms;
 constexpr Duration kClockErrorAllowance = 10ms;
 // The delays ahead are estimates, so every packet gets at least this long for its first transmission.
 constexpr Duration kMinDepartureTime = 20ms;
-// The time in which a policer refills.
-constexpr Duration kExcessHoldTime = 1s;
 
 }  // namespace
 
-FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer,
-                       const PathRecovery& recovery)
+FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer, PacketRouter& router)
     : context_(context),
       attachments_(attachments),
       peer_(peer),
-      recovery_(recovery),
+      router_(router),
       cipher_(context.ticket.end_to_end_key, context.ticket.call_id, context.ticket.participant),
       epoch_(context.entropy.draw_integer()) {
   for (uint16_t& sequence : last_sequences_) sequence = context.random();
@@ -53,35 +50,7 @@ void FlowSender::run_maintenance() {
     MessageBuffer buffer;
     send_payload(Stream::kReport, encode_message(*offer, buffer));
   }
-  access_round_trip_time_ = primary->get_link()->get_statistics().min_round_trip_time;
-  const std::pair primaries{primary->get_contact().id, peer_.get_primary_relay()};
-  if (std::exchange(primaries_, primaries) != primaries) resend_audio_after_move();
-  resend_audio_to_new_standbys();
-}
-
-void FlowSender::resend_audio_after_move() {
-  const AudioLoss* loss = peer_.get_reported_loss();
-  // The mesh itself resends what a crashed relay has not acknowledged, and a congested path has no room for more.
-  const bool has_left_black_hole =
-      attachments_.get_black_hole() != kNoRelay || (loss != nullptr && loss->black_hole != kNoRelay);
-  if (!has_left_black_hole && (loss == nullptr || recovery_.is_path_congested())) return;
-  const CopyRoute route{attachments_.get_primary(), recovery_.list_targets()};
-  history_.visit_packets(context_.now, [&](const AudioHistory::Entry& entry) {
-    if (loss == nullptr || loss->window.is_missing(entry.header.sequence))
-      send_copy(route, entry.header, entry.body, entry.options);
-  });
-}
-
-// A standby that starts to get audio during an interruption also gets the audio since it began.
-void FlowSender::resend_audio_to_new_standbys() {
-  const RelayIdList previous_relays = std::exchange(audio_relays_, recovery_.get_audio_relays());
-  if (recovery_.get_state() == RecoveryState::kSettling || !recovery_.has_spare_capacity()) return;
-  for (const CopyRoute& route : recovery_.list_audio_copies()) {
-    if (previous_relays.contains(route.connection->get_contact().id)) continue;
-    history_.visit_packets(context_.now, [&](const AudioHistory::Entry& entry) {
-      send_copy(route, entry.header, entry.body, entry.options);
-    });
-  }
+  access_round_trip_time_ = primary->get_policy().get_base_round_trip_time();
 }
 
 std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t sequence,
@@ -106,8 +75,7 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
                             .epoch = epoch_,
                             .sequence = sequence,
                             .send_time_ms = static_cast<uint16_t>(to_whole_milliseconds(send_time)),
-                            .delay_ahead = peer_access_delay + kClockErrorAllowance / 2,
-                            .alternates = recovery_.list_targets()};
+                            .delay_ahead = peer_access_delay + kClockErrorAllowance / 2};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
   cipher_.seal_payload(header, send_time, payload, body, scale);
@@ -119,23 +87,7 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   const MessageOptions options{.priority = header.get_priority(),
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1)};
-  const SendResult result =
-      attachments_.send_packet({header, body}, options) ? SendResult::kAccepted : SendResult::kDropped;
-  if (is_video(stream)) return result;
-  if (stream == Stream::kAudio) {
-    if (context_.now - excess_time_ < kExcessHoldTime) return result;
-    history_.add_packet(header, body, options);
-  }
-  for (const CopyRoute& route :
-       stream == Stream::kAudio ? recovery_.list_audio_copies() : recovery_.list_report_copies(sequence)) {
-    send_copy(route, header, body, options);
-  }
-  return result;
-}
-
-void FlowSender::send_copy(const CopyRoute& route, PacketHeader header, Bytes body, const MessageOptions& options) {
-  header.alternates = route.targets;
-  route.connection->send_packet({header, body}, options);
+  return router_.send_packet({header, body}, options) ? SendResult::kAccepted : SendResult::kDropped;
 }
 
 std::array<uint16_t, kLayerCount> FlowSender::get_last_sequences() const {

@@ -22,9 +22,8 @@ class LinkQuality {
   Duration get_cost() const { return round_trip_time_ + from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
   bool is_too_costly() const { return get_cost() > kMaxCost; }
   // Whether the link loses or queues packets, so that further traffic on its path would probably harm the call.
-  bool is_congested() const {
-    return loss_fraction_ > kCongestedLossFraction || get_queue_delay() > kCongestedQueueDelay;
-  }
+  bool is_congested() const { return loss_fraction_ > kCongestedLossFraction || has_queue(); }
+  bool has_queue() const { return get_queue_delay() > kCongestedQueueDelay; }
   // Whether the link's queue alone makes most audio late.
   bool is_overloaded() const { return get_queue_delay() > kOverloadedQueueDelay && round_trip_time_ > kMaxCost; }
 

@@ -40,6 +40,11 @@ class RelayCandidates {
     if (Candidate* candidate = find_candidate(id)) candidate->failure_count = 0;
   }
 
+  bool has_failed(RelayId id) {
+    const Candidate* candidate = find_candidate(id);
+    return candidate != nullptr && candidate->failure_count > 0;
+  }
+
   // Of the contacts that is_eligible accepts and that are due by `time`, the one whose retry time is earliest.
   template <typename Predicate>
   const RelayContact* choose_contact(Instant time, Predicate is_eligible) const {

@@ -9,7 +9,9 @@ namespace {
 // fail once in 2,000 dials. After them, about 500 ms, a first dial tries TLS too.
 constexpr int kFastHelloCount = 6;
 constexpr Duration kFastHelloInterval = 80ms;
+// Later hellos back off from the first interval to the second.
 constexpr Duration kSlowHelloInterval = 250ms;
+constexpr Duration kMaxHelloInterval = 2s;
 // After this long without an answer the relay has probably lost the session, or UDP is blocked.
 constexpr Duration kRedialDelay = 300ms;
 // How often a link over TLS checks whether UDP works again.
@@ -64,6 +66,8 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   link_ = std::move(link);
   compressor_ = {};
   link_->set_background(background_);
+  get_policy().set_role(primary_ ? AccessRole::kPrimary : AccessRole::kStandby);
+  reported_link_bytes_ = 0;
   link_id_ = keys.local_id;
   link_start_time_ = next_heartbeat_time_ = context_.now;
   dial_.reset();
@@ -101,13 +105,29 @@ void RelayConnection::handle_state(const RelayNotice& state) {
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
 }
 
-void RelayConnection::run_maintenance() {
-  if (!link_) return;
+size_t RelayConnection::run_maintenance() {
+  const size_t hello_bytes = std::exchange(unreported_hello_bytes_, 0);
+  if (!link_) return hello_bytes;
   const LinkStatistics statistics = link_->get_statistics();
   const double downlink_loss_fraction = state_.downlink_loss_percent / 100.0;
   quality_.record_measurement(statistics.round_trip_time,
                               std::max(statistics.recent_loss_fraction, downlink_loss_fraction));
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
+  if (state_.service.relay_overloaded) overload_time_ = context_.now;
+  return hello_bytes + statistics.sent_bytes - std::exchange(reported_link_bytes_, statistics.sent_bytes);
+}
+
+RelayScore RelayConnection::get_known_faults() const {
+  RelayScore faults = 0;
+  if (!is_answering()) faults |= kFaultSilent;
+  if (echo_.is_black_hole()) faults |= kFaultBlackHole;
+  if (!state_.service.has_route) faults |= kFaultNoRoute;
+  if (state_.service.draining) faults |= kFaultDraining;
+  if (state_.service.relay_overloaded) faults |= kFaultOverloaded;
+  if (is_impaired()) faults |= kFaultSlowLink;
+  if (!is_home_) faults |= kFaultAway;
+  if (contact_.id != context_.get_assigned_relay()) faults |= kFaultUnassigned;
+  return faults;
 }
 
 void RelayConnection::send_heartbeat() {
@@ -172,6 +192,7 @@ void RelayConnection::send_echo_probe() {
 
 void RelayConnection::set_primary(bool primary) {
   primary_ = primary;
+  if (link_) get_policy().set_role(primary ? AccessRole::kPrimary : AccessRole::kStandby);
   send_heartbeat();
 }
 
@@ -223,10 +244,15 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;
     sink.send_datagram({address}, hello);
+    unreported_hello_bytes_ += hello.size() + address.ip.get_header_size();
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }
   hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
-  const Duration interval = hello_count_ <= kFastHelloCount ? kFastHelloInterval : kSlowHelloInterval;
+  Duration interval = kFastHelloInterval;
+  if (const int slow_count = hello_count_ - kFastHelloCount; slow_count > 0) {
+    interval = std::min(kSlowHelloInterval * (1 << std::min(slow_count - 1, 8)), kMaxHelloInterval);
+    interval = context_.random.draw_duration(interval / 2, interval);
+  }
   next_hello_time_ = context_.now + (is_healthy() ? kUdpRetryInterval : interval);
   if (background_) next_hello_time_ = context_.now + draw_background_interval();
 }

@@ -3,7 +3,9 @@
 #include "client/call_context.h"
 #include "client/echo_monitor.h"
 #include "client/link_quality.h"
+#include "client/relay_fault.h"
 #include "link/link.h"
+#include "link/rate/access_policy.h"
 #include "wire/handshake.h"
 #include "wire/header_compression.h"
 
@@ -33,8 +35,8 @@ class RelayConnection final : private MessageHandler {
   // Returns false if datagram is not authentic.
   bool receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram);
   // Updates the link's quality, and sends a heartbeat if one is due. The caller times this so that the heartbeat shares
-  // a datagram with media.
-  void run_maintenance();
+  // a datagram with media. Returns the IP bytes that the connection has sent since the last call.
+  size_t run_maintenance();
   void send_heartbeat();
   // Returns the next timeout. allow_tls is set while no relay answers over UDP.
   Instant poll(DatagramSink& sink, bool allow_tls);
@@ -56,16 +58,22 @@ class RelayConnection final : private MessageHandler {
   const RelayContact& get_contact() const { return contact_; }
   // Null until the first handshake completes.
   Link* get_link() const { return link_.get(); }
+  // Needs a link.
+  AccessPolicy& get_policy() const { return static_cast<AccessPolicy&>(link_->get_policy()); }
   // Whether the relay has answered a heartbeat on the current link, and the link is not suspect.
   bool is_answering() const { return state_.sequence != 0 && !link_->is_suspect(); }
   bool is_healthy() const { return is_answering() && !echo_.is_black_hole(); }
-  bool can_serve() const { return state_.service.has_route && !state_.service.draining; }
+  // The faults that this connection shows by itself, without the peer's reports.
+  RelayScore get_known_faults() const;
+  // When the relay last reported that it is short of CPU.
+  Instant get_overload_time() const { return overload_time_; }
+  bool is_home() const { return is_home_; }
   // Whether a packet of the peer has recently arrived through this relay.
   bool is_delivering() const { return context_.now - last_delivery_time <= kEvidenceWindow; }
   // As of the last maintenance.
   const LinkQuality& get_quality() const { return quality_; }
   // Whether the relay is outside the caller's region, so that its link crosses links between regions.
-  bool is_remote() const { return contact_.region != context_.ticket.region; }
+  bool is_remote() const { return is_remote_; }
   // Whether the link to a remote relay is too slow or lossy for the deadline. The relays of the caller's region differ
   // only in the caller's own access link, which no other relay avoids.
   bool is_impaired() const { return is_remote() && quality_.is_too_costly(); }
@@ -84,6 +92,8 @@ class RelayConnection final : private MessageHandler {
   Instant demotion_time = kDistantPast;
   // Set when the connection is being left; it carries what is under way until then.
   Instant close_time = kNever;
+  // The last connection to this relay failed.
+  bool is_retry = false;
 
  private:
   void handle_message(Bytes message) override;
@@ -98,6 +108,8 @@ class RelayConnection final : private MessageHandler {
   CallContext& context_;
   const RelayContact contact_;
   RelayListener& listener_;
+  const bool is_home_ = contact_.region == context_.get_home_region();
+  const bool is_remote_ = contact_.region != context_.ticket.region;
   std::unique_ptr<Link> link_;
   // Part of the state of link_.
   mutable HeaderCompressor compressor_;
@@ -111,6 +123,10 @@ class RelayConnection final : private MessageHandler {
   bool was_healthy_ = false;
   Instant health_change_time_;
   Instant link_start_time_;
+  Instant overload_time_ = kDistantPast;
+  // What run_maintenance has reported of the link's bytes, and has yet to report of hellos.
+  uint64_t reported_link_bytes_ = 0;
+  size_t unreported_hello_bytes_ = 0;
   RelayNotice state_;
   LinkQuality quality_;
   EchoMonitor echo_;

@@ -8,6 +8,11 @@ constexpr Duration kMaxHomeRetryDelay = 4s;
 constexpr Duration kMaxOutsideRetryDelay = 30s;
 // A search dials another relay of a region when one has not answered for this long.
 constexpr Duration kDialTimeout = 300ms;
+// Each dial costs a relay a handshake, and the last mile about 1 KB. A burst covers the regions of one relay list.
+constexpr double kMaxDialsPerSecond = 4;
+constexpr double kMaxDialBurst = 8;
+// A search over a narrow link is charged this many times for each dial.
+constexpr double kNarrowSearchDialCost = 3;
 // The first list of relays is requested after the call's set-up, so that a search can start without any relay.
 constexpr Duration kFirstListRequestDelay = 1s;
 constexpr Duration kListRequestInterval = 10s;
@@ -18,13 +23,29 @@ RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedC
     : context_(context),
       listener_(listener),
       connections_(connections),
-      home_region_(context.ticket.relays.empty() ? context.ticket.region : context.ticket.relays.front().region),
+
       next_list_request_time_(context.now + kFirstListRequestDelay) {
   candidates_.add_contacts(context.ticket.relays);
 }
 
+bool RelayDialler::dial_relay(const RelayContact& contact, bool is_search) {
+  const bool is_narrow = !connections_.empty() && connections_.front()->get_link() != nullptr &&
+                         connections_.front()->get_policy().is_narrow();
+  if (!dial_bucket_.take_tokens(context_.now, is_search && is_narrow ? kNarrowSearchDialCost : 1, kMaxDialsPerSecond,
+                                kMaxDialBurst))
+    return false;
+  connections_.push_back(std::make_unique<RelayConnection>(context_, contact, listener_));
+  connections_.back()->is_retry = candidates_.has_failed(contact.id);
+  if (connections_.size() == 1) connections_.front()->set_primary(true);
+  return true;
+}
+
 void RelayDialler::add_connections() {
   if (!add_missing_connections() || !has_requested_list_) request_relay_list(context_.ticket.peer_relays);
+  const RelayContact* assigned = candidates_.choose_contact(context_.now, [this](const RelayContact& contact) {
+    return contact.id == context_.get_assigned_relay() && !is_attached_to(contact);
+  });
+  if (assigned != nullptr && connections_.size() < kMaxConnectionCount) dial_relay(*assigned);
 }
 
 // Returns false if the known relays are too few.
@@ -51,8 +72,7 @@ bool RelayDialler::add_missing_connections() {
     if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
     if (contact == nullptr) break;
     ++(is_home(*contact) ? home_count : outside_count);
-    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
-    if (connections_.size() == 1) connections_.front()->set_primary(true);
+    if (!dial_relay(*contact)) return true;
   }
   return false;
 }
@@ -61,7 +81,7 @@ bool RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
   request_relay_list(peer_relays);
   while (const RelayContact* contact = choose_search_contact(peer_relays)) {
     if (connections_.size() >= kMaxConnectionCount) return false;
-    connections_.push_back(std::make_unique<RelayConnection>(context_, *contact, listener_));
+    if (!dial_relay(*contact, /*is_search=*/true)) break;
   }
   return true;
 }
@@ -98,7 +118,7 @@ void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
   if (context_.now < next_list_request_time_ && !is_urgent) return;
   for (const auto& connection : connections_) {
     if (!connection->is_answering()) continue;
-    connection->send_message(RelayListRequest{home_region_, peer_relays});
+    connection->send_message(RelayListRequest{context_.get_home_region(), peer_relays});
     next_list_request_time_ = context_.now + kListRequestInterval;
     has_requested_list_ = true;
     return;

@@ -3,6 +3,7 @@
 
 #include "client/relay_candidates.h"
 #include "client/relay_connection.h"
+#include "common/token_bucket.h"
 
 namespace wovenline {
 
@@ -18,7 +19,7 @@ class RelayDialler {
   // The dialler only appends to connections; their owner reorders and removes them.
   RelayDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections);
 
-  // Dials until there are two relays in the home region and one outside it, as far as candidates are known.
+  // Dials the assigned relay, and others until there are two in the home region and one outside it.
   void add_connections();
   // Dials peer_relays, a second home relay and one relay in each other known region. Returns false if
   // kMaxConnectionCount prevented a dial.
@@ -31,10 +32,12 @@ class RelayDialler {
   // Lets failed relays be dialled, and a new list of relays be requested, at once.
   void retry_failed_relays();
 
-  bool is_home(const RelayContact& contact) const { return contact.region == home_region_; }
+  bool is_home(const RelayContact& contact) const { return contact.region == context_.get_home_region(); }
   bool has_healthy_relay() const;
 
  private:
+  // Returns false if the budget of dials is exhausted.
+  bool dial_relay(const RelayContact& contact, bool is_search = false);
   bool add_missing_connections();
   const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
   bool is_attached_to(const RelayContact& contact) const;
@@ -43,8 +46,7 @@ class RelayDialler {
   CallContext& context_;
   RelayListener& listener_;
   OwnedConnections& connections_;
-  // The region of the ticket's first relay.
-  const std::string home_region_;
+  TokenBucket dial_bucket_;
   RelayCandidates candidates_;
   Instant next_list_request_time_;
   bool has_requested_list_ = false;

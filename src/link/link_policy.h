@@ -52,6 +52,8 @@ struct LinkSummary {
   DataRate partial_audio_rate;
   // The message bytes that the pacers or the in-flight bound held back in the last flush.
   size_t backlog_bytes = 0;
+  // Of all datagrams after the newest acknowledged one.
+  size_t bytes_in_flight = 0;
   // The send times of the oldest ack-eliciting datagram without a report (kNever if none), and of the newest one sent.
   Instant oldest_unacknowledged_time;
   Instant last_eliciting_time;

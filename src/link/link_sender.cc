@@ -136,6 +136,7 @@ LinkSummary LinkSender::make_summary(Instant now) const {
           .partial_audio_rate = DataRate::from_bytes(
               static_cast<double>(counters_.audio_bytes - rate_interval_start_audio_bytes_), kRateInterval),
           .backlog_bytes = paced_backlog_bytes_,
+          .bytes_in_flight = detector_.get_bytes_in_flight(),
           .oldest_unacknowledged_time = detector_.get_oldest_unacknowledged_time(),
           .last_eliciting_time = last_eliciting_time_,
           .last_media_time = last_media_time_,
@@ -238,7 +239,7 @@ void LinkSender::run_probe_timers(Instant now) {
   }
   liveness_.set_idle_trunk(now - last_media_time_ > kRateInterval * 4);
   const uint32_t timeout_count = liveness_.get_timeout_count();
-  if (liveness_.take_probe(now)) owes_probe_ = true;
+  if (liveness_.take_probe(now) && !can_wait_for_audio(now)) owes_probe_ = true;
   const bool has_timed_out = liveness_.get_timeout_count() > timeout_count;
   if (has_timed_out || liveness_.is_suspect() != was_suspect) update_policy(now);
   if (const TimeoutRepeat repeat = decision_.repair.timeout_repeat; has_timed_out && is_repairable()) {

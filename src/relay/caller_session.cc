@@ -134,7 +134,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   }
   if (!is_video(header.stream)) {
     ServiceState service = service_;
-    service.downlink_layer_count = count_carried_layers(link_.get_priority_limit());
+    service.downlink_video_limit = encode_rate_limit(get_policy().get_video_payload_rate());
     update_service(service);
   }
   return true;
@@ -163,6 +163,13 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (is_primary() && !recorder_) recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
   is_primary() ? recorder_->record_state(worker_.now, get_details()) : finish_recording(SessionEnd::kMoved);
   link_.set_background(heartbeat.background);
+  AccessPolicy& policy = get_policy();
+  policy.set_role(heartbeat.primary ? AccessRole::kPrimary : AccessRole::kStandby);
+  policy.set_video_demand(sum_video_rates(heartbeat.peer_rates_kbit_s));
+  if (heartbeat.primary && heartbeat.downlink_kbit_s != 0) {
+    policy.adopt_capacity(worker_.now, DataRate::from_kbit_s(heartbeat.downlink_kbit_s));
+    service_.downlink_video_limit = encode_rate_limit(policy.get_video_payload_rate());
+  }
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
   if (!is_primary() && heartbeat.audio_shed) rank_.record_shedding(worker_.now);
   // No packets renew a standby's state, and its caller waits for a route to return to it.
@@ -227,9 +234,8 @@ Instant CallerSession::run_maintenance() {
     return kNever;
   }
   rank_.update_rank(worker_.now);
-  const LinkStatistics statistics = link_.get_statistics();
-  round_trip_time_ = statistics.min_round_trip_time;
-  byte_meter_.add_new_bytes(statistics, worker_.access_bytes);
+  round_trip_time_ = get_policy().get_base_round_trip_time();
+  byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {
     const MeshTime mesh_time = worker_.clock->get_ticket_time(worker_.now);
     if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_key_id_ != worker_.keys.get_active_key().id) {
@@ -275,12 +281,14 @@ void CallerSession::update_service(const ServiceState& service) {
 
 void CallerSession::send_state(uint32_t heartbeat_sequence) {
   const double loss_fraction = link_.get_statistics().recent_loss_fraction;
-  RelayNotice state{.sequence = ++state_sequence_,
-                    .service = service_,
-                    .route_delay = route_delay_,
-                    .route_length = static_cast<uint8_t>(route_.size()),
-                    .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
-                    .allows_bypass = allows_bypass_};
+  RelayNotice state{
+      .sequence = ++state_sequence_,
+      .service = service_,
+      .route_delay = route_delay_,
+      .route_length = static_cast<uint8_t>(route_.size()),
+      .downlink_kbit_s = static_cast<uint32_t>(get_policy().get_capacity().value_or(DataRate()).to_kbit_s()),
+      .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
+      .allows_bypass = allows_bypass_};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;
@@ -298,21 +306,22 @@ void CallerSession::send_message(const DownlinkMessage& message) {
 
 CallerDetails CallerSession::get_details() const {
   const LinkStatistics statistics = link_.get_statistics();
-  return {.participant = grant_.participant,
-          .primary = is_primary(),
-          .degraded = is_degraded(),
-          .reason = heartbeat_.reason,
-          .route = route_,
-          .route_delay = route_delay_,
-          .rates_kbit_s = grant_.rates_kbit_s,
-          .uplink_layer_count = heartbeat_.uplink_layer_count,
-          .route_layer_count = service_.route_layer_count,
-          .downlink_layer_count = service_.downlink_layer_count,
-          .policed_packets = policed_packets_,
-          .downlink_bytes = statistics.sent_bytes,
-          .access_round_trip_time = statistics.round_trip_time,
-          .downlink_loss_fraction = statistics.loss_fraction,
-          .quality = heartbeat_.quality};
+  return {
+      .participant = grant_.participant,
+      .primary = is_primary(),
+      .degraded = is_degraded(),
+      .reason = heartbeat_.reason,
+      .route = route_,
+      .route_delay = route_delay_,
+      .rates_kbit_s = grant_.rates_kbit_s,
+      .uplink_layer_count = heartbeat_.uplink_layer_count,
+      .route_layer_count = service_.route_layer_count,
+      .downlink_layer_count = count_fitting_layers(heartbeat_.peer_rates_kbit_s, get_policy().get_video_payload_rate()),
+      .policed_packets = policed_packets_,
+      .downlink_bytes = statistics.sent_bytes,
+      .access_round_trip_time = statistics.round_trip_time,
+      .downlink_loss_fraction = statistics.loss_fraction,
+      .quality = heartbeat_.quality};
 }
 
 }  // namespace wovenline

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/rate/access_policy.h"
 #include "relay/connection.h"
 #include "relay/flow_rank.h"
 #include "relay/recent_audio.h"
@@ -49,6 +50,7 @@ class CallerSession final : public Connection {
   void handle_request(const Detach& detach);
 
   bool send_compressed_packet(Packet& packet, const MessageOptions& options);
+  AccessPolicy& get_policy() const { return static_cast<AccessPolicy&>(link_.get_policy()); }
   void echo_probe(const Packet& packet);
   void mark_active();
   bool may_defer_video(const MessageOptions& options) const;

@@ -4,7 +4,7 @@
 #include "wire/message_codec.h"
 #include "wire/reception_counts.h"
 #include "wire/status_reason.h"
-#include "wire/ticket.h"
+#include "wire/video_limit.h"
 
 namespace wovenline {
 
@@ -24,12 +24,17 @@ struct CallerHeartbeat {
   StatusReason reason = StatusReason::kNone;
   // How many layers, counted from audio, the caller's uplink carries.
   uint8_t uplink_layer_count = kLayerCount;
+  // PeerReport::rates_kbit_s of the peer, up to which the relay probes the downlink.
+  LayerRates peer_rates_kbit_s{};
+  // For a new primary, the capacity that the former one measured; otherwise 0.
+  uint32_t downlink_kbit_s = 0;
   ReceptionCounts quality;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   std::optional<RelayId> avoided_relay;
 
   auto tie_fields() {
-    return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, quality, avoided_relay);
+    return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
+                    downlink_kbit_s, quality, avoided_relay);
   }
 };
 
@@ -43,14 +48,17 @@ struct ServiceState {
   bool route_overloaded = false;
   // A trunk of the relay is shedding. The path to a relay in another region may cross the same bottleneck.
   bool trunk_congested = false;
-  // How many layers, counted from audio, the mesh carries from this caller and the access link carries to it.
+  // The relay is short of CPU.
+  bool relay_overloaded = false;
+  // How many layers, counted from audio, the mesh carries from this caller .
   uint8_t route_layer_count = kLayerCount;
-  uint8_t downlink_layer_count = kLayerCount;
+  // The payload rate that the link to this caller has left for video.
+  RateLimit downlink_video_limit = kNoRateLimit;
 
   bool operator==(const ServiceState&) const = default;
   auto tie_fields() {
-    return std::tie(draining, has_route, route_suspect, route_overloaded, trunk_congested, route_layer_count,
-                    downlink_layer_count);
+    return std::tie(draining, has_route, route_suspect, route_overloaded, trunk_congested, relay_overloaded,
+                    route_layer_count, downlink_video_limit);
   }
 };
 
@@ -66,6 +74,8 @@ struct RelayNotice {
   ServiceState service;
   Duration route_delay{};
   uint8_t route_length = 0;
+  // The capacity of the link to the caller, or 0 without a limit.
+  uint32_t downlink_kbit_s = 0;
   // The recent loss of the relay's datagrams to the caller.
   uint8_t downlink_loss_percent = 0;
   // The relay's congested trunks carry so little that its callers may try their own link to the peer's relay.
@@ -73,7 +83,7 @@ struct RelayNotice {
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
-                    route_length, downlink_loss_percent, allows_bypass);
+                    route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass);
   }
 };
 

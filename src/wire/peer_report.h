@@ -2,6 +2,7 @@
 
 #include "wire/message_codec.h"
 #include "wire/route.h"
+#include "wire/video_limit.h"
 
 namespace wovenline {
 
@@ -63,7 +64,13 @@ struct PeerReport {
   bool closed = false;
   // The peer's packets arrive, but after their deadline.
   bool path_too_slow = false;
-  uint8_t downlink_layer_count = kLayerCount;
+  // This caller's relay has no CPU for the call, so the peer should send no audio either.
+  bool call_shed = false;
+  // This caller's own link has recently had a queue, which explains late and lost audio in both directions.
+  bool access_congested = false;
+  RateLimit downlink_video_limit = kNoRateLimit;
+  // Of the layers that this caller has to send, whether or not they are carried.
+  LayerRates rates_kbit_s{};
   Duration access_round_trip_time{};
   // The sequence number of the newest packet that the application offered in each layer, sent or not.
   std::array<uint16_t, kLayerCount> last_sequences{};
@@ -75,8 +82,9 @@ struct PeerReport {
   std::optional<AudioLoss> audio_loss;
 
   auto tie_fields() {
-    return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, path_too_slow, downlink_layer_count,
-                    access_round_trip_time, last_sequences, key_frame_counters, uptime, audio_loss);
+    return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
+                    access_congested, downlink_video_limit, rates_kbit_s, access_round_trip_time, last_sequences,
+                    key_frame_counters, uptime, audio_loss);
   }
 };
 

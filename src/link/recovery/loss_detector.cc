@@ -53,6 +53,7 @@ void LossDetector::record_datagram(SentDatagram datagram) {
   datagram.first_fragment_index = std::exchange(next_fragment_index_, sent_fragments_.get_end_index());
   datagram.fragment_count = next_fragment_index_ - datagram.first_fragment_index;
   sent_.push_back(datagram);
+  bytes_in_flight_ += datagram.ip_size;
 }
 
 bool LossDetector::process_ack(Instant now, const AckFrame& frame, bool ends_outage) {
@@ -109,6 +110,7 @@ void LossDetector::process_new_numbers(Instant now, const RangeList& received, b
   const uint64_t known_begin = received[received.size() - 1].begin;
   for (; unreported_begin_ < received[0].end; ++unreported_begin_) {
     const SentDatagram& datagram = sent_[unreported_begin_];
+    bytes_in_flight_ -= datagram.ip_size;
     const bool is_received = cursor.contains(unreported_begin_);
     const bool is_known = unreported_begin_ >= known_begin && !datagram.is_mtu_probe;
     if (is_received) {
@@ -217,6 +219,7 @@ void LossDetector::run_timers(Instant now) {
 void LossDetector::remove_old_records(Instant now) {
   for (; sent_.contains(unreported_begin_); ++unreported_begin_) {
     if (now - sent_[unreported_begin_].send_time < kMaxUnreportedTime) break;
+    bytes_in_flight_ -= sent_[unreported_begin_].ip_size;
     if (unreported_begin_ >= outage_end_number_) declare_fragments_lost(now, sent_[unreported_begin_]);
   }
   gaps_.erase(gaps_.begin(), std::find_if(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {

@@ -61,6 +61,7 @@ class LossDetector {
   void record_local_stall(Instant now) { stall_end_time_ = now; }
   void set_retransmits_media(bool value) { retransmits_media_ = value; }
   Instant get_last_acknowledged_send_time() const { return feedback_.send_time; }
+  size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   Duration get_reorder_window() const { return std::max(reorder_window_, previous_reorder_window_); }
   const RoundTripEstimator& get_round_trip() const { return round_trip_; }
   const LossEstimator& get_loss() const { return loss_; }
@@ -99,6 +100,7 @@ class LossDetector {
   RingBuffer<SentFragment> sent_fragments_;
   uint64_t next_fragment_index_ = 0;
   uint64_t unreported_begin_;
+  size_t bytes_in_flight_ = 0;
   // detect_outage_losses has handed the fragments of the unreported datagrams below this back to the queue.
   uint64_t outage_end_number_ = 0;
   // The acknowledgements so far cover all parity for the datagrams below this.

@@ -1,0 +1,89 @@
+#include "client/interruption_monitor.h"
+
+namespace wovenline {
+namespace {
+
+// Recovery continues for this long after the last failure.
+constexpr Duration kRecoveryHoldTime = 1s;
+// A congested route loses the probes that report its limit, and then appears free.
+constexpr Duration kCongestionHoldTime = 2s;
+// On a congested path, a shorter interruption is a full queue.
+constexpr Duration kCongestedRecoveryDelay = 250ms;
+// The mesh moves a flow off a lossy path within this time.
+constexpr Duration kLossRecoveryDelay = 500ms;
+
+}  // namespace
+
+void InterruptionMonitor::run_maintenance() {
+  const Instant now = context_.now;
+  if (const RelayConnection* primary = attachments_.get_primary()) {
+    const ServiceState& service = primary->get_state().service;
+    if (service.route_overloaded || service.relay_overloaded) overload_time_ = now;
+    if (!primary->is_remote() && primary->is_answering() &&
+        now - attachments_.get_primary_change_time() > kCongestionHoldTime)
+      is_access_limited_ = primary->get_policy().get_capacity() || service.downlink_video_limit != kNoRateLimit;
+    // The queue on the way to a remote relay may lie beyond the last mile.
+    const LinkQuality& quality = primary->get_quality();
+    if (is_access_limited_ ? quality.is_congested()
+                           : quality.has_queue() && (!primary->is_remote() || attachments_.is_own_link_congested()))
+      access_congestion_time_ = now;
+    // The replay of a failover fills a narrow link before any round trip can show it.
+    if (primary->get_link()->is_suspect() && is_access_limited_ && primary->get_policy().is_narrow())
+      access_congestion_time_ = now;
+  }
+  const AudioLoss* reported_loss = peer_.get_reported_loss();
+  if (has_access_congestion() || attachments_.is_trunk_congested() ||
+      (reported_loss != nullptr && reported_loss->congested))
+    congestion_time_ = now;
+
+  if (is_interrupted_) duration_ += now - update_time_;
+  update_time_ = now;
+  const bool is_silent = peer_.is_either_caller_silent();
+  is_interrupted_ = !peer_.get_report().closed && !(peer_.is_report_fresh() && peer_.get_report().call_shed) &&
+                    (is_silent || (peer_.is_call_settled() && peer_.is_either_flow_lossy()));
+  if (is_interrupted_ || (needs_recovery_ && is_primary_bypassed())) failure_time_ = now;
+  const bool has_failed = now - failure_time_ < kRecoveryHoldTime;
+  if (!has_failed) duration_ = {};
+
+  Duration delay = is_congested() && attachments_.has_healthy_relay() ? kCongestedRecoveryDelay : 0ms;
+  if (!needs_recovery_ && !is_silent) delay = kLossRecoveryDelay;
+  needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
+  // Every relay lies behind an access link's queue. While late packets still arrive, nothing else has failed.
+  if (has_access_congestion() && !peer_.is_peer_silent() && !peer_.get_report().peer_silent) needs_recovery_ = false;
+}
+
+// A new silence after lasting loss is a new failure.
+bool InterruptionMonitor::is_lasting() const {
+  return is_interrupted_ &&
+         (peer_.is_either_caller_silent() ? peer_.get_silence_duration() : duration_) >= kLongSilenceTime;
+}
+
+bool InterruptionMonitor::is_overloaded() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr || !primary->is_healthy()) return false;
+  return get_time_since_overload() < kCongestionHoldTime ||
+         (!primary->is_remote() && primary->get_quality().is_overloaded());
+}
+
+bool InterruptionMonitor::has_own_access_congestion() const {
+  return context_.now - access_congestion_time_ < kRecoveryHoldTime;
+}
+
+bool InterruptionMonitor::has_access_congestion() const {
+  return has_own_access_congestion() ||
+         (peer_.get_report().access_congested && context_.now - peer_.get_report_time() < kCongestionHoldTime);
+}
+
+bool InterruptionMonitor::is_congested() const { return context_.now - congestion_time_ <= kCongestionHoldTime; }
+
+bool InterruptionMonitor::is_primary_bypassed() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr || !peer_.is_report_fresh()) return false;
+  const auto lacks_relay = [](const AttachmentList& delivering_relays, RelayId relay) {
+    return !delivering_relays.empty() && !delivering_relays.contains(relay);
+  };
+  return lacks_relay(peer_.list_confirmed_relays(), primary->get_contact().id) ||
+         lacks_relay(peer_.list_heard_ingress_relays(), peer_.get_primary_relay());
+}
+
+}  // namespace wovenline

@@ -1,0 +1,54 @@
+// Tells whether the callers have stopped hearing each other, and whether congestion explains that.
+#pragma once
+
+#include "client/attachment_set.h"
+#include "client/peer_tracker.h"
+
+namespace wovenline {
+
+class InterruptionMonitor {
+ public:
+  InterruptionMonitor(const CallContext& context, const AttachmentSet& attachments, const PeerTracker& peer)
+      : context_(context), attachments_(attachments), peer_(peer) {}
+
+  // Called every few tens of milliseconds.
+  void run_maintenance();
+
+  // Whether either direction is silent or lossy.
+  bool is_interrupted() const { return is_interrupted_; }
+  // The total of the interruptions since the call was last whole for a second.
+  Duration get_duration() const { return duration_; }
+  // The peer has probably left, or no relay avoids the fault.
+  bool is_lasting() const;
+  // Whether other relays should be tried. This outlasts an interruption, until the primaries carry the call again.
+  bool needs_recovery() const { return needs_recovery_; }
+  // Whether a relay, its route or the caller's own link has reported an overload, to which any recovery would add.
+  bool is_overloaded() const;
+  Duration get_time_since_overload() const { return context_.now - overload_time_; }
+  // Whether this caller's own link has recently had a queue in either direction.
+  bool has_own_access_congestion() const;
+  // The same for the link of either caller.
+  bool has_access_congestion() const;
+  // Whether that is so, or a trunk of either primary has recently shed.
+  bool is_congested() const;
+  // Whether either caller receives the other only through a standby.
+  bool is_primary_bypassed() const;
+
+ private:
+  const CallContext& context_;
+  const AttachmentSet& attachments_;
+  const PeerTracker& peer_;
+  bool is_interrupted_ = false;
+  bool needs_recovery_ = false;
+  // The last primary in the caller's own region has shown a limit of the last mile.
+  bool is_access_limited_ = false;
+  Duration duration_{};
+  Instant update_time_;
+  // When the call was last interrupted, or depended on copies.
+  Instant failure_time_ = kDistantPast;
+  Instant congestion_time_ = kDistantPast;
+  Instant access_congestion_time_ = kDistantPast;
+  Instant overload_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

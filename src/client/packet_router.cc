@@ -1,0 +1,265 @@
+#include "client/packet_router.h"
+
+namespace wovenline {
+namespace {
+
+// The time in which a policer refills.
+constexpr Duration kExcessHoldTime = 1s;
+// One round trip between the callers, which shows whether a pair of relays carries the call.
+constexpr Duration kAttemptTime = 350ms;
+constexpr Duration kProbeInterval = 100ms;
+// Copies that the peer has not confirmed end after this, so that they cannot sustain a congestion that no relay
+// reports.
+constexpr Duration kMaxSpeculationTime = 1500ms;
+// While an interruption lasts, one report in this many is copied.
+constexpr uint16_t kLastingReportDivisor = 3;
+constexpr Duration kLastingEchoInterval = 4s;
+// Of round trip time, beyond that of the best standby. It costs two of the replayed packets.
+constexpr Duration kMaxFailoverDetour = 35ms;
+// About the transmission time of a small datagram on two narrow links.
+constexpr Duration kNarrowReplayMargin = 25ms;
+// The headers of a datagram and of a packet.
+constexpr size_t kCopyOverheadSize = 65;
+
+// Makes relay the first of targets. If it is not among them, it replaces the last.
+void move_to_front(AttachmentList& targets, RelayId relay) {
+  if (!targets.contains(relay)) {
+    targets.truncate(AttachmentList::kCapacity - 1);
+    targets.push_back(relay);
+  }
+  auto* position = std::find(targets.begin(), targets.end(), relay);
+  std::rotate(targets.begin(), position, position + 1);
+}
+
+}  // namespace
+
+bool PacketRouter::send_packet(Packet packet, const MessageOptions& options) {
+  PacketHeader& header = packet.header;
+  header.alternates = list_targets();
+  const RelayConnection& primary = *attachments_.get_primary();
+  const bool is_audio = header.stream == Stream::kAudio;
+  if (is_video(header.stream) || (is_audio && context_.now - excess_time_ < kExcessHoldTime))
+    return primary.send_packet(packet, options);
+  if (is_audio) history_.add_packet(context_.now, packet, options);
+  const bool is_copied =
+      send_copies(is_audio ? list_audio_standbys() : list_report_standbys(header.sequence), packet, options);
+  // A primary that is down gets what the budget leaves, like any other speculative route.
+  if (is_copied && selector_.is_primary_down() &&
+      (attachments_.is_narrow() || !attachments_.charge_recovery(packet.body.size())))
+    return true;
+  return primary.send_packet(packet, options) || is_copied;
+}
+
+// If the budget does not cover all connections, they take turns.
+bool PacketRouter::send_copies(const ConnectionList& connections, const Packet& packet, const MessageOptions& options) {
+  bool is_sent = false;
+  for (size_t offset = 0; offset < connections.size(); ++offset) {
+    const size_t first_index = selector_.is_primary_down() ? 0 : packet.header.sequence;
+    is_sent = send_copy(*connections[(first_index + offset) % connections.size()], packet, options) || is_sent;
+  }
+  return is_sent;
+}
+
+bool PacketRouter::send_copy(const RelayConnection& connection, Packet packet, const MessageOptions& options) {
+  if (!attachments_.charge_recovery(packet.body.size() + kCopyOverheadSize)) return false;
+  PacketHeader& header = packet.header;
+  const bool is_audio = header.stream == Stream::kAudio;
+  if (is_audio) history_.record_copy(header.sequence, connection.get_contact().id);
+  // With two standbys on each side, four attempts try every pair.
+  const size_t attempt = interruption_.get_duration() / kAttemptTime;
+  header.alternates = list_copy_targets(connection, is_audio ? attempt + attempt / 2 : header.sequence);
+  return connection.send_packet(packet, options);
+}
+
+bool PacketRouter::replay_audio() {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr) return false;
+  const bool is_down = selector_.is_primary_down();
+  if (is_down && primary->get_contact().id == peer_.get_primary_relay()) {
+    failure_time_ = context_.now;
+    failed_relay_ = primary->get_contact().id;
+  }
+  const ConnectionList standbys = is_down ? list_audio_standbys() : ConnectionList{};
+  const RelayId failover_relay = standbys.empty() ? kNoRelay : standbys.front()->get_contact().id;
+  const bool has_failed = std::exchange(failover_relay_, failover_relay) != failover_relay && is_down;
+  if (has_failed) {
+    acknowledged_time_ = primary->get_link()->get_last_acknowledged_send_time();
+    for (const RelayConnection* standby : standbys) replay_missing_audio(*standby, acknowledged_time_);
+  }
+  const std::pair primaries{primary->get_contact().id, peer_.get_primary_relay()};
+  const auto previous = std::exchange(primaries_, primaries);
+  if (previous != primaries) {
+    // The mesh itself resends what a crashed relay of the peer has not acknowledged.
+    const AudioLoss* loss = peer_.get_reported_loss();
+    const bool was_dropped = selector_.get_black_hole() != kNoRelay ||
+                             (loss != nullptr && (loss->black_hole != kNoRelay || !interruption_.is_congested()));
+    if (was_dropped && previous.second != primaries.second) history_.clear_copies();
+    replay_missing_audio(*primary, was_dropped ? kDistantPast : acknowledged_time_);
+  }
+  if (!is_down) acknowledged_time_ = kNever;
+  return has_failed || previous != primaries;
+}
+
+// These packets share datagrams, so they are charged no overhead.
+void PacketRouter::replay_missing_audio(const RelayConnection& connection, Instant sent_after) {
+  const AudioLoss* loss = peer_.get_reported_loss();
+  const bool is_probe = &connection != attachments_.get_primary();
+  const AttachmentList targets = is_probe ? list_copy_targets(connection, 0) : list_targets();
+  // On a narrow link, packets that turn out late would delay the others.
+  const Duration margin = attachments_.is_narrow() ? kNarrowReplayMargin : 0ms;
+  history_.replay_packets(context_.now + margin, sent_after, connection.get_contact().id,
+                          [&](Packet packet, const MessageOptions& options) {
+                            if (loss != nullptr && !loss->window.is_missing(packet.header.sequence)) return false;
+                            packet.header.alternates = targets;
+                            return attachments_.charge_recovery(packet.body.size()) &&
+                                   connection.send_packet(packet, options);
+                          });
+}
+
+void PacketRouter::run_maintenance() {
+  const bool is_recovering = interruption_.needs_recovery();
+  has_recovery_started_ = !std::exchange(was_recovering_, is_recovering) && is_recovering && peer_.has_heard_peer();
+  if (has_recovery_started_) attachments_.restore_standbys();
+  const RelayId previous_relay = audio_relay_;
+  const ConnectionList standbys = is_recovering ? list_audio_standbys() : ConnectionList{};
+  audio_relay_ = standbys.size() == 1 ? standbys.front()->get_contact().id : kNoRelay;
+  if (!is_recovering) return;
+  const bool is_uncongested = peer_.is_call_settled() && !interruption_.is_congested();
+  if (is_uncongested && interruption_.is_interrupted() && audio_relay_ != kNoRelay && audio_relay_ != previous_relay)
+    replay_missing_audio(*standbys.front(), kDistantPast);
+  if (!is_uncongested && !attachments_.is_searching()) return;
+  for (RelayConnection* standby : list_probed_standbys())
+    standby->check_forwarding(interruption_.is_lasting() ? kLastingEchoInterval : kEvidenceWindow);
+}
+
+// A burst of new calls overloads a link before any relay reports it.
+bool PacketRouter::allows_speculative_copies() const {
+  return peer_.is_call_settled() && !interruption_.is_congested() && interruption_.get_duration() < kMaxSpeculationTime;
+}
+
+std::optional<Duration> PacketRouter::get_probe_interval() const {
+  if (!interruption_.needs_recovery() || !interruption_.is_interrupted()) return std::nullopt;
+  if (has_recovery_started_ && peer_.is_call_settled()) return 0ms;
+  return allows_speculative_copies() ? std::optional(kProbeInterval) : std::nullopt;
+}
+
+// The relays of a remote region are reached over one path, which copies to all of them could fill.
+ConnectionList PacketRouter::list_probed_standbys() const {
+  RelayConnection* primary = attachments_.get_primary();
+  const bool is_primary_healthy = primary != nullptr && primary->is_healthy();
+  const bool is_primary_congested = is_primary_healthy && primary->get_quality().is_congested();
+  ConnectionList probed;
+  for (RelayConnection* standby : attachments_.list_linked_standbys()) {
+    const auto shares_path = [&](const RelayConnection* other) {
+      return standby->is_remote() && other->get_contact().region == standby->get_contact().region;
+    };
+    if (!standby->get_state().service.relay_overloaded && !(is_primary_congested && shares_path(primary)) &&
+        std::ranges::none_of(probed, shares_path)) {
+      probed.push_back(standby);
+    }
+  }
+  // Without a standby, a copy can still avoid the peer's primary.
+  if (probed.empty() && is_primary_healthy && !is_primary_congested && peer_.get_relays().size() >= 2)
+    probed.push_back(primary);
+  return probed;
+}
+
+ConnectionList PacketRouter::list_failover_standbys() const {
+  ConnectionList standbys = attachments_.list_standbys();
+  // The link to a remote standby may cross the bottleneck that sheds audio.
+  const bool is_overloaded = attachments_.get_first().get_state().service.route_overloaded;
+  if (standbys.empty() || (!is_overloaded && !attachments_.is_narrow())) return standbys;
+  // A near standby in another region is the best choice: it survives the loss of the region too.
+  const Duration max_round_trip_time = standbys.front()->get_policy().get_base_round_trip_time() + kMaxFailoverDetour;
+  return {std::ranges::max(standbys, {}, [&](const RelayConnection* standby) {
+    const bool is_near = standby->get_policy().get_base_round_trip_time() <= max_round_trip_time;
+    return std::pair(!is_overloaded && !standby->is_home() && is_near, selector_.has_answered_since_outage(*standby));
+  })};
+}
+
+// Audio takes one standby that the peer has confirmed, or else those that may work.
+ConnectionList PacketRouter::list_audio_standbys() const {
+  if (selector_.is_primary_down()) return list_failover_standbys();
+  const RelayConnection* primary = attachments_.get_primary();
+  if (!interruption_.needs_recovery() || primary == nullptr) return {};
+  const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
+  if (interruption_.is_congested() && confirmed_relays.contains(primary->get_contact().id)) return {};
+  // While the primaries deliver some audio, copies could overflow a detour that the mesh has just taken.
+  const bool is_silent = peer_.is_either_caller_silent() && !interruption_.is_lasting();
+  if (!is_silent && !interruption_.is_primary_bypassed()) return {};
+
+  const ConnectionList standbys = list_probed_standbys();
+  ConnectionList routing_standbys;
+  RelayConnection* confirmed = nullptr;
+  for (RelayConnection* standby : standbys) {
+    const RelayId relay = standby->get_contact().id;
+    if (standby->get_state().service.has_route) routing_standbys.push_back(standby);
+    if (standby != primary && confirmed_relays.contains(relay) && (confirmed == nullptr || relay == audio_relay_))
+      confirmed = standby;
+  }
+  if (confirmed != nullptr) return {confirmed};
+  if (!allows_speculative_copies() || standbys.empty()) return {};
+  if (attachments_.is_searching()) return routing_standbys;
+  const auto* delivering = std::ranges::find_if(standbys, &RelayConnection::is_delivering);
+  if (delivering != standbys.end()) return {*delivering};
+  return {standbys[interruption_.get_duration() / kAttemptTime % standbys.size()]};
+}
+
+ConnectionList PacketRouter::list_report_standbys(uint16_t sequence) const {
+  if (selector_.is_primary_down()) return list_audio_standbys();
+  if (interruption_.is_overloaded() || attachments_.get_first().get_state().service.route_layer_count == 0) return {};
+  if (attachments_.is_searching()) return list_probed_standbys();
+  if (!interruption_.needs_recovery() || (interruption_.is_lasting() && sequence % kLastingReportDivisor != 0)) {
+    ConnectionList standbys = attachments_.list_standbys();
+    standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);
+    return standbys;
+  }
+  const ConnectionList standbys = list_probed_standbys();
+  if (standbys.empty() || (peer_.is_call_settled() && !interruption_.is_congested())) return standbys;
+  return {standbys[interruption_.get_duration() / kAttemptTime % standbys.size()]};
+}
+
+// The peer's primary first, unless only another relay of the peer delivers, or that primary is this caller's failed
+// one.
+AttachmentList PacketRouter::list_targets() const {
+  AttachmentList targets = peer_.get_relays();
+  if (interruption_.needs_recovery()) {
+    const AttachmentList delivering_relays = peer_.list_heard_ingress_relays();
+    if (!delivering_relays.empty()) move_to_front(targets, delivering_relays.front());
+  }
+  // Callers of one region often share their relays, and then learn of a crash before they hear of each other's move.
+  if (context_.now - failure_time_ < kAttemptTime) {
+    const RelayId primary = attachments_.get_first().get_contact().id;
+    if (!selector_.is_primary_down() && targets.contains(primary)) move_to_front(targets, primary);
+    if (targets.size() > 1 && (selector_.is_primary_down() || primary != failed_relay_))
+      targets.remove_element(failed_relay_);
+  }
+  return targets;
+}
+
+// A standby sends a copy to the first two targets. So that the copy avoids both callers' primaries, it names a standby
+// of the peer first, unless the peer's packets have shown a pair of relays that works.
+AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection, size_t attempt) const {
+  AttachmentList targets = list_targets();
+  const RelayId relay = connection.get_contact().id;
+  if (selector_.is_primary_down()) {
+    if (context_.now - failure_time_ < kAttemptTime && targets.contains(relay)) move_to_front(targets, relay);
+    return targets;
+  }
+  const RelayConnection* first_target = targets.empty() ? nullptr : attachments_.find_connection(targets.front());
+  const bool has_peer_moved =
+      first_target != nullptr && (first_target->get_known_faults() & (kFaultBlackHole | kFaultSlowLink)) != 0;
+  // The peer's own search may have found this relay, although its last report does not list it.
+  const bool may_meet_peer = targets.contains(relay) || (!connection.is_delivering() && attempt % 2 == 0);
+  if (has_peer_moved || (attachments_.is_searching() && may_meet_peer)) {
+    // A relay that both callers are attached to needs no route. If the peer is not there, it tries the next target.
+    move_to_front(targets, relay);
+  } else if (connection.is_delivering() && &connection != attachments_.get_primary()) {
+    move_to_front(targets, connection.last_ingress);
+  } else if (targets.size() >= 2) {
+    std::rotate(targets.begin(), targets.begin() + 1 + attempt % (targets.size() - 1), targets.end());
+  }
+  return targets;
+}
+
+}  // namespace wovenline

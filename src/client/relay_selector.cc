@@ -1,0 +1,387 @@
+#include "client/relay_selector.h"
+
+#include <bit>
+
+namespace wovenline {
+namespace {
+
+// Less than suspicion takes after a crash, and more than a full datagram takes at 0.2 Mbit/s.
+constexpr Duration kRecentReceiveTime = 62ms;
+constexpr Duration kStandbyProbeInterval = 40ms;
+// An outage of the caller's own link silences every relay. So the primary is replaced only if it stays silent for this
+// long after a standby has answered.
+constexpr Duration kPromotionDelay = 45ms;
+// A primary that is still heard is behind a full queue, and one in its first handshake may have lost a few hellos.
+constexpr Duration kSlowPromotionDelay = 300ms;
+// A standby disproves a black hole with an echo of at most this age.
+constexpr Duration kMaxEchoAge = 200ms;
+// The mesh's own probes have found a black hole after this long.
+constexpr Duration kAvoidanceTime = 1500ms;
+// The primary gets an echo probe after three audio intervals without a packet, or else after a report interval.
+constexpr Duration kAudioEchoDelay = 60ms;
+constexpr Duration kReportEchoDelay = 300ms;
+// For how long after the peer's last packet the shorter delay applies.
+constexpr Duration kAudioEchoTime = 500ms;
+
+// The mesh's own detours use standbys for less than this long.
+constexpr Duration kMinNotCarryingTime = 350ms;
+// Reports and measurements from this long after a move describe the new primary.
+constexpr Duration kMoveSettlingTime = 600ms;
+// The savings for which a distant primary and a slow link are left. Both exceed the noise of their estimates.
+constexpr Duration kMinPathCostGain = 50ms;
+constexpr Duration kMinLinkCostGain = 100ms;
+// A relay that the caller has left may have a good link and no route, so its link alone does not bring the caller back.
+constexpr Duration kDemotionHoldTime = 5s;
+
+// A route's loss has ended after two report intervals without any.
+constexpr Duration kRouteLossHoldTime = 500ms;
+// The mesh moves a flow off a lossy path within about this time after the peer has reported the loss.
+constexpr Duration kRerouteTime = 300ms;
+// If both callers moved to the other's relay, they would swap. So participant 1 waits for the news of its peer's move.
+constexpr Duration kSecondParticipantDelay = 400ms;
+// The link to the peer's relay may share the route's bottleneck, so the interval between such moves doubles.
+constexpr Duration kMinBypassInterval = 500ms;
+constexpr Duration kMaxBypassInterval = 16s;
+// A shared bottleneck shows on a remote standby's link only until the trunks have backed off.
+constexpr Duration kSharedCongestionMemory = 30s;
+
+// A relay must have been healthy for a time in this range before a caller returns to it.
+constexpr Duration kMinReturnDelay = 2s;
+constexpr Duration kMaxReturnDelay = 10s;
+// A caller that left a relay which answered but did not carry its call does not return for this long.
+constexpr Duration kReturnHoldTime = 60s;
+
+// A search starts after an interruption of this length. With a fault that the primary reports, a failover to a standby
+// has ended by then. Without one, copies have had a round trip. Loss and congestion may end by themselves.
+constexpr Duration kFaultSearchDelay = 100ms;
+constexpr Duration kSilenceSearchDelay = 250ms;
+constexpr Duration kSlowSearchDelay = 600ms;
+// The first handshake has time for a long round trip and a lost hello.
+constexpr Duration kFirstSearchDelay = 550ms;
+// A collapsing link hides its overload for seconds at a time, and one search per call would keep it collapsed.
+constexpr Duration kOverloadSearchHoldTime = 10s;
+// While an interruption lasts, searches dial for kSearchDialTime, at an interval that grows with its duration.
+constexpr Duration kSearchDialTime = 350ms;
+constexpr Duration kMinSearchInterval = 3s;
+constexpr Duration kMaxSearchInterval = 30s;
+
+// The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
+Duration get_path_cost(const RelayConnection& connection) {
+  return connection.get_quality().get_cost() + connection.get_state().route_delay;
+}
+
+}  // namespace
+
+RelaySelector::RelaySelector(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer,
+                             const InterruptionMonitor& interruption)
+    : context_(context),
+      attachments_(attachments),
+      peer_(peer),
+      interruption_(interruption),
+      return_delay_(context.random.draw_duration(kMinReturnDelay, kMaxReturnDelay)) {}
+
+void RelaySelector::run_maintenance(bool is_degraded) {
+  const Instant now = context_.now;
+  if (now >= avoidance_end_time_) context_.heartbeat.avoided_relay.reset();
+  if (RelayConnection* primary = attachments_.get_primary()) {
+    const bool expects_audio = (peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime) ||
+                               peer_.get_reported_loss() != nullptr;
+    if (!primary->get_state().service.relay_overloaded)
+      primary->check_forwarding(expects_audio && !interruption_.has_access_congestion() ? kAudioEchoDelay
+                                                                                        : kReportEchoDelay);
+    const bool is_not_carrying =
+        !interruption_.is_overloaded() && (interruption_.needs_recovery() || !interruption_.is_congested()) &&
+        std::ranges::any_of(attachments_.list_standbys(),
+                            [this](const auto* standby) { return carries_call_alone(*standby); });
+    not_carrying_start_time_ = is_not_carrying ? std::min(not_carrying_start_time_, now) : kNever;
+    track_route_loss(*primary);
+    select_primary();
+  }
+  if (!interruption_.is_lasting() || now >= next_search_time_ + kSearchDialTime)
+    next_search_time_ = now + std::clamp(interruption_.get_duration() / 4, kMinSearchInterval, kMaxSearchInterval);
+  if (is_search_due(is_degraded)) attachments_.search_relays(peer_.get_relays());
+  if (!interruption_.needs_recovery() || interruption_.is_lasting()) attachments_.leave_surplus_standby();
+}
+
+Instant RelaySelector::poll() {
+  if (attachments_.empty()) return kNever;
+  const Instant previous_probe_time = probe_time_;
+  track_outage();
+  if (context_.now >= promotion_time_ || attachments_.get_first().get_echo_monitor().is_echo_missing()) {
+    // Only the best standby is checked, because probes to another region share links with the calls.
+    if (const ConnectionList standbys = attachments_.list_standbys(); !standbys.empty() && promotion_time_ == kNever)
+      standbys.front()->check_forwarding(kMaxEchoAge);
+    select_primary();
+    if (context_.now >= promotion_time_) promotion_time_ = kNever;
+  }
+  return probe_time_ != previous_probe_time ? context_.now : std::min(promotion_time_, next_probe_time_);
+}
+
+RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
+  RelayScore score = primary.get_known_faults() & ~(kFaultOverloaded | kFaultSlowLink);
+  if (primary.get_link() == nullptr) return score;
+  if (context_.now - not_carrying_start_time_ >= kMinNotCarryingTime) score |= kFaultNotCarrying;
+  if (has_slow_link(primary)) score |= kFaultSlowLink;
+  if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
+  if (is_too_distant(primary)) score |= kFaultDistant;
+  return score;
+}
+
+RelayScore RelaySelector::score_standby(const RelayConnection& standby, RelayScore primary_score) const {
+  RelayScore score = standby.get_known_faults();
+  for (RelayScore faults = primary_score & ~score; faults != 0; faults &= faults - 1) {
+    const auto fault = static_cast<RelayFault>(1U << std::countr_zero(faults));
+    if (!disproves_fault(standby, fault)) score |= fault;
+  }
+  return score;
+}
+
+bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault fault) const {
+  const RelayConnection& primary = attachments_.get_first();
+  const Instant now = context_.now;
+  const bool is_confirmed = peer_.list_confirmed_relays().contains(standby.get_contact().id);
+  switch (fault) {
+    case kFaultSilent:
+      return now >= promotion_time_ && has_answered_since_outage(standby);
+    case kFaultBlackHole:
+      return now - standby.get_echo_monitor().get_forwarding_time() < kMaxEchoAge;
+    case kFaultNoRoute:
+      return standby.is_delivering();
+    case kFaultNotCarrying:
+      return carries_call_alone(standby);
+    case kFaultSlowLink:
+      // The relays of one region are reached over the same path.
+      return standby.get_contact().region != primary.get_contact().region &&
+             get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary) &&
+             now - standby.demotion_time >= kDemotionHoldTime;
+    case kFaultLossyRoute:
+      return standby.get_contact().id == peer_.get_primary_relay() && !standby.get_quality().is_congested() &&
+             standby.get_quality().get_cost() + peer_.get_report().access_round_trip_time + kMinPathCostGain <=
+                 kDeliveryDeadline &&
+             !attachments_.is_own_link_congested();
+    case kFaultDistant:
+      // Only a standby that has carried a packet knows its route.
+      return is_confirmed && standby.get_state().route_length > 0 &&
+             get_path_cost(standby) + kMinPathCostGain < get_path_cost(primary) &&
+             now - attachments_.get_primary_change_time() >= kMoveSettlingTime;
+    case kFaultAway:
+    case kFaultUnassigned:
+      return is_confirmed && is_return_due(standby);
+    case kFaultDraining:
+    case kFaultOverloaded:
+      break;
+  }
+  return true;
+}
+
+void RelaySelector::select_primary() {
+  const RelayConnection& primary = attachments_.get_first();
+  const RelayScore primary_score = score_primary(primary);
+  if (primary_score == 0) return;
+  RelayConnection* best = nullptr;
+  RelayScore best_score = primary_score;
+  for (RelayConnection* standby : attachments_.list_standbys()) {
+    if (const RelayScore score = score_standby(*standby, primary_score); score < best_score) {
+      best = standby;
+      best_score = score;
+    }
+  }
+  if (best == nullptr) return;
+  // Even a black hole is no worse than a primary through which nothing can arrive in time.
+  const RelayScore avoided_faults = primary_score & ~best_score;
+  const bool needs_echo = (avoided_faults & (kFaultSilent | kFaultNotCarrying)) == 0 &&
+                          primary.get_quality().get_round_trip_time() <= kDeliveryDeadline;
+  if (!needs_echo || best->verify_forwarding()) move_call(*best, avoided_faults);
+}
+
+void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_faults) {
+  const Instant now = context_.now;
+  const RelayScore fault = std::bit_floor(avoided_faults);
+  if (fault == kFaultBlackHole) {
+    black_hole_ = attachments_.get_first().get_contact().id;
+    black_hole_time_ = now;
+    avoid_relay(black_hole_);
+  } else if ((fault & (kFaultSilent | kFaultDraining | kPlacementFaults)) == 0) {
+    return_time_ = now + kReturnHoldTime;
+  }
+  if (fault == kFaultLossyRoute) {
+    const bool is_repeated = now - next_bypass_time_ < kMaxBypassInterval;
+    bypass_interval_ = is_repeated ? std::min(2 * bypass_interval_, kMaxBypassInterval) : kMinBypassInterval;
+    next_bypass_time_ = now + bypass_interval_;
+  }
+  not_carrying_start_time_ = bypass_time_ = kNever;
+  attachments_.promote_standby(standby);
+  track_outage();
+}
+
+void RelaySelector::track_outage() {
+  const RelayConnection& primary = attachments_.get_first();
+  const Instant now = context_.now;
+  const Link* link = primary.get_link();
+  const Instant receive_time = link != nullptr ? link->get_last_receive_time() : kDistantPast;
+  // A narrow link has room for copies to one standby only, so it finds out early which of them answer.
+  const bool expects_datagrams = link != nullptr && primary.get_policy().is_narrow() &&
+                                 peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime &&
+                                 !interruption_.has_access_congestion();
+  const bool is_silent_early = expects_datagrams && now - receive_time >= kRecentReceiveTime;
+  if (primary.is_answering() && !is_silent_early) {
+    outage_start_time_ = promotion_time_ = kNever;
+    next_probe_time_ = expects_datagrams ? receive_time + kRecentReceiveTime : kNever;
+    is_primary_down_ = false;
+    return;
+  }
+  if (outage_start_time_ == kNever) outage_start_time_ = next_probe_time_ = now;
+  const ConnectionList standbys = attachments_.list_standbys();
+  const bool is_suspect = link != nullptr && link->is_suspect();
+  // A relay that was heard when the outage began is more likely behind a queue than down.
+  const bool is_silent =
+      is_suspect && receive_time + kRecentReceiveTime <= std::max(outage_start_time_, now - kSlowPromotionDelay);
+  if (now >= next_probe_time_) {
+    for (RelayConnection* standby : standbys) {
+      if (is_suspect || is_silent_early) standby->get_link()->request_probe(now);
+    }
+    probe_time_ = now;
+    next_probe_time_ =
+        now + kStandbyProbeInterval * (is_silent || is_silent_early ? 1 : 2) + (now - outage_start_time_) / 2;
+  }
+  const bool has_answer =
+      std::ranges::any_of(standbys, [this](const auto* standby) { return has_answered_since_outage(*standby); });
+  is_primary_down_ = is_silent || (is_suspect && has_answer);
+  // Copies carry the audio meanwhile.
+  if (has_answer && !primary.is_answering())
+    promotion_time_ = std::min(promotion_time_, now + (is_silent ? kPromotionDelay : kSlowPromotionDelay));
+}
+
+bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) const {
+  return standby.get_link()->get_last_acknowledged_send_time() >= outage_start_time_;
+}
+
+// A link that is merely long is no fault: its relay may be the only one with a route.
+bool RelaySelector::has_slow_link(const RelayConnection& primary) const {
+  const LinkQuality& quality = primary.get_quality();
+  if (interruption_.has_own_access_congestion()) return false;
+  return primary.is_impaired() || (primary.is_remote() && quality.is_congested() &&
+                                   get_link_cost(primary) - quality.get_lowest_round_trip_time() >= kMinLinkCostGain);
+}
+
+// An idle standby shows a loss on the caller's own link late, so loss counts only while it interrupts the call.
+Duration RelaySelector::get_link_cost(const RelayConnection& connection) const {
+  const bool counts_loss =
+      peer_.has_heard_peer() && interruption_.is_interrupted() && !attachments_.is_own_link_congested();
+  return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
+}
+
+bool RelaySelector::is_too_distant(const RelayConnection& primary) const {
+  return primary.is_remote() && !interruption_.has_access_congestion() &&
+         get_path_cost(primary) + peer_.get_report().access_round_trip_time + kMinPathCostGain > kDeliveryDeadline;
+}
+
+// Whether either direction passes through standby and not through the primary.
+bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
+  if (peer_.get_report_time() - attachments_.get_primary_change_time() < kMoveSettlingTime) return false;
+  const RelayConnection& primary = attachments_.get_first();
+  const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
+  return (confirmed_relays.contains(standby.get_contact().id) &&
+          !confirmed_relays.contains(primary.get_contact().id)) ||
+         (standby.is_delivering() && standby.last_delivery_time - primary.last_delivery_time > kEvidenceWindow);
+}
+
+// The link to the peer's relay usually crosses the route's bottleneck, where nothing sheds it. So a caller takes it
+// only if its relay allows that, if it uses such a link already, or if the link works while no trunk sheds.
+void RelaySelector::track_route_loss(const RelayConnection& primary) {
+  const Instant now = context_.now;
+  const RelayNotice& notice = primary.get_state();
+  for (const RelayConnection* standby : attachments_.list_standbys()) {
+    if (standby->is_remote() && standby->get_quality().is_congested()) shared_congestion_time_ = now;
+  }
+  const bool loses_sent_audio = notice.service.route_layer_count == 0 || peer_.is_sent_audio_lossy() ||
+                                (peer_.is_report_fresh() && peer_.get_report().peer_silent);
+  const bool loses_received_audio = peer_.is_peer_silent() || peer_.is_audio_lossy();
+  const bool has_loss =
+      loses_sent_audio || (primary.is_remote() && notice.service.trunk_congested && loses_received_audio) ||
+      (notice.allows_bypass && (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded));
+  if (interruption_.has_access_congestion()) next_bypass_time_ = std::max(next_bypass_time_, now + kDemotionHoldTime);
+  if (has_loss && now - std::exchange(last_route_loss_time_, now) >= kRouteLossHoldTime) route_loss_start_time_ = now;
+
+  const RelayId peer_relay = peer_.get_primary_relay();
+  const bool is_lasting = now - route_loss_start_time_ >= kRerouteTime;
+  const bool is_allowed =
+      primary.is_remote()
+          ? notice.allows_bypass || is_lasting || (notice.service.route_overloaded && !primary.is_home())
+          : (notice.allows_bypass && now - shared_congestion_time_ >= kSharedCongestionMemory) ||
+                (is_lasting && !notice.service.trunk_congested && peer_.is_call_settled() &&
+                 peer_.list_confirmed_relays().contains(peer_relay));
+  if (!has_loss || !is_allowed || now < next_bypass_time_ || peer_relay == primary.get_contact().id ||
+      peer_.get_report().closed || notice.service.relay_overloaded) {
+    bypass_time_ = kNever;
+    return;
+  }
+  const bool may_peer_move = context_.ticket.participant == 1 && (loses_received_audio || !loses_sent_audio);
+  bypass_time_ = std::min(bypass_time_, now + (may_peer_move ? kSecondParticipantDelay : 0ms));
+}
+
+bool RelaySelector::is_return_due(const RelayConnection& standby) const {
+  return context_.now >= return_time_ && !attachments_.is_searching() &&
+         context_.now -
+                 std::max({standby.get_health_change_time(), standby.get_overload_time(), standby.demotion_time}) >=
+             return_delay_;
+}
+
+bool RelaySelector::awaits_confirmation(const RelayConnection& standby) const {
+  return standby.get_known_faults() < (attachments_.get_first().get_known_faults() & kPlacementFaults) &&
+         is_return_due(standby);
+}
+
+bool RelaySelector::is_search_due(bool is_degraded) const {
+  if (peer_.get_report().closed) return false;
+  if (bypass_time_ != kNever && attachments_.find_connection(peer_.get_primary_relay()) == nullptr) return true;
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary != nullptr && !(primary->is_answering() && attachments_.is_own_link_congested())) {
+    // A caller that has left its home region has met one fault already, and its standbys often share the next one.
+    if (!primary->is_home() && !primary->is_answering() && !interruption_.has_own_access_congestion()) return true;
+    if (is_degraded && !interruption_.is_overloaded() && is_too_distant(*primary)) return true;
+    if (primary->is_impaired() && !interruption_.has_own_access_congestion() && peer_.has_heard_peer() &&
+        interruption_.is_interrupted() && !interruption_.is_lasting())
+      return true;
+  }
+  if (!interruption_.needs_recovery() || !interruption_.is_interrupted()) return false;
+  if (interruption_.is_lasting() && context_.now < next_search_time_) return false;
+  return interruption_.get_duration() >= choose_search_delay();
+}
+
+Duration RelaySelector::choose_search_delay() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (!attachments_.has_healthy_relay() && peer_.has_heard_peer()) return 0ms;
+  if (interruption_.has_own_access_congestion()) return kSlowSearchDelay;
+  if (primary == nullptr || !primary->is_healthy()) return kFaultSearchDelay;
+  if (interruption_.get_time_since_overload() < kOverloadSearchHoldTime) return Duration::max();
+  const ServiceState& service = primary->get_state().service;
+  if (!service.has_route) return kFaultSearchDelay;
+  const Duration primary_age =
+      context_.now - std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
+  // A peer that has not joined yet is silent too, so only a fault of the route counts.
+  if (!peer_.has_heard_peer()) {
+    const bool has_fault = (service.route_suspect && !primary->is_home()) ||
+                           (primary->get_state().route_length == 0 && primary_age > kFirstSearchDelay);
+    return has_fault ? kFaultSearchDelay : Duration::max();
+  }
+  // An overload between regions moves no caller, so an interruption after a move is a second fault.
+  const bool has_moved = attachments_.get_failover_count() > 0 && primary_age < kLongSilenceTime / 2;
+  if (has_moved && service.route_suspect) return kFaultSearchDelay;
+  if (!peer_.is_call_settled() || interruption_.is_congested())
+    return peer_.is_either_caller_silent() ? kSlowSearchDelay : Duration::max();
+  if (!peer_.is_either_caller_silent()) return kSlowSearchDelay;
+  return service.route_suspect || (has_moved && !primary->is_home()) ? kFaultSearchDelay : kSilenceSearchDelay;
+}
+
+void RelaySelector::avoid_relay(RelayId relay) {
+  avoidance_end_time_ = context_.now + kAvoidanceTime;
+  if (std::exchange(context_.heartbeat.avoided_relay, relay) != relay && attachments_.get_primary() != nullptr)
+    attachments_.get_primary()->send_heartbeat();
+}
+
+RelayId RelaySelector::get_black_hole() const {
+  return context_.now - black_hole_time_ < kAvoidanceTime ? black_hole_ : kNoRelay;
+}
+
+}  // namespace wovenline

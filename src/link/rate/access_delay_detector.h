@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "link/rate/access_sample.h"
+#include "link/rate/recent_minimum.h"
+
+namespace wovenline {
+
+// Finds spans in which the queue of an access link stood and grew by more than jitter explains. The throughput of such
+// a span is the link's capacity. A delay that is high but steady, as after a change of the path, yields no span.
+class AccessDelayDetector {
+ public:
+  void add_sample(const AccessSample& sample);
+  // Growth counts from the next sample on.
+  void restart_detection();
+
+  // The first sample of the span, if the queue has grown up to the newest sample.
+  std::optional<AccessSample> find_growth_start() const;
+  bool has_queue() const { return span_starts_.has_value(); }
+  // Of the newest sample, above the lowest recent delay.
+  Duration get_queue_delay() const { return newest_.get_delay() - get_base_delay(); }
+  Duration get_smoothed_delay() const { return smoothed_delay_; }
+  // About a quarter of the range of uniform jitter.
+  Duration get_jitter() const { return jitter_; }
+
+ private:
+  Duration get_base_delay() const { return base_delay_.get_minimum(); }
+  Duration get_growth_threshold() const;
+  void update_jitter(Duration delay_change);
+
+  AccessSample newest_;
+  RecentMinimum base_delay_;
+  // The lowest delay since restart_detection.
+  Duration reference_delay_ = Duration::max();
+  Duration smoothed_delay_{};
+  Duration jitter_ = 5ms;
+  Duration last_delay_change_{};
+  // While the queue stands: the start of the span, and the sample that replaces it when the span gets long.
+  std::optional<std::array<AccessSample, 2>> span_starts_;
+};
+
+}  // namespace wovenline

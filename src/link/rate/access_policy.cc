@@ -1,0 +1,314 @@
+#include "link/rate/access_policy.h"
+
+#include <utility>
+
+#include "common/datagram.h"
+
+namespace wovenline {
+namespace {
+
+// An unconstrained link gets few calls, which keeps its policy out of the CPU's cache.
+constexpr Duration kUpdateInterval = 10ms;
+constexpr Duration kUnconstrainedUpdateInterval = 100ms;
+constexpr Duration kDeferredFeedbackTolerance = 5ms;
+constexpr Duration kDemandInterval = 200ms;
+constexpr Duration kDemandAveragingTime = 1s;
+// A rise by more than a key frame causes is the start of a flow, which an average follows at once.
+constexpr double kStartFactor = 4;
+constexpr Duration kBaseRoundTripWindow = 10s;
+// Short, so that video does not wait for long after the path has become longer.
+constexpr Duration kRecentRoundTripWindow = 150ms;
+// The headers and acknowledgements of 50 datagrams a second, and control messages.
+constexpr DataRate kOverheadRate = DataRate::from_kbit_s(30);
+// Offered bytes per payload byte of video: the seal, and the headers of packet, chunk and datagram.
+constexpr double kVideoHeaderFactor = 1.08;
+// Offered sizes assume full datagrams, and few are.
+constexpr double kVideoPackingFactor = 1.03;
+// Repair of video sends this many bytes per lost byte.
+constexpr double kVideoRepairPerLoss = 1.4;
+// The share of the capacity that media may use on average. A backlog drains at the rest of the pacing rate.
+constexpr double kMediaUtilization = 0.89;
+// Each change of the video rate costs a notice, a report and an event of the application.
+constexpr double kVideoRateTolerance = 0.04;
+constexpr DataRate kMinVideoRateChange = DataRate::from_kbit_s(10);
+// This many copies of each audio packet take precedence over video.
+constexpr double kReservedCopyCount = 1.3;
+// Without a known capacity, copies may raise the rate to this multiple of the highest throughput so far.
+constexpr double kUnprovenRateGain = 1.3;
+// With one, they fill this share of the pacing rate.
+constexpr double kCopyUtilization = 0.97;
+// The credit for copies holds this long of their rate, and at least eight audio packets.
+constexpr Duration kCopyCreditTime = 60ms;
+constexpr double kMinCopyCreditBytes = 1200;
+// Each further copy of a message leaves this share of the credit to the first copies of later ones.
+constexpr double kCopyReserveShare = 0.2;
+constexpr double kMaxCopyReserveShare = 0.6;
+// A copy that waits this long shares the datagram of the next audio packet, and otherwise needs its own headers.
+constexpr Duration kPiggybackTime = 25ms;
+constexpr double kDatagramHeaderBytes = 55;
+// From this spare rate on, extra acknowledgements, probes and repeats cannot congest the link.
+constexpr DataRate kAmpleSpareRate = DataRate::from_kbit_s(300);
+// A link is probed for that rate once it has carried audio for this long, which is after the burst of a call's start.
+constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
+constexpr Duration kFirstProbeDelay = 1500ms;
+// Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
+constexpr uint32_t kMaxOutageRepeatCount = 6;
+constexpr Duration kMaxOutageTime = 100ms;
+// Repair covers this much loss beyond what the controller has accepted as random.
+constexpr double kMaxUnverifiedLoss = 0.17;
+
+// Absorbs a wake-up that is 2 ms late.
+constexpr Duration kBurstTime = 3ms;
+// Audio may run ahead of the pacer by one datagram of video and three packets.
+constexpr double kAudioLeadBytes = 600;
+// Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
+constexpr Duration kMaxDatagramTime = 15ms;
+constexpr double kMinDatagramBytes = 600;
+// A datagram must fit the bucket of a strict policer. The minimum holds one audio packet and its copy.
+constexpr Duration kMaxPolicedDatagramTime = 4ms;
+constexpr double kMinPolicedDatagramBytes = 400;
+// While audio alone exceeds the capacity, a longer backlog would make all of it late.
+constexpr double kAudioOverloadShare = 0.9;
+constexpr double kMaxOverloadedAudioBacklogBytes = 300;
+// The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
+// further millisecond adds two to the queue.
+constexpr Duration kMaxRoundTripGrowth = 15ms;
+// Once acknowledgements are this late, audio leaves in batches.
+constexpr Duration kMinBatchingOverdueTime = 250ms;
+constexpr Duration kOverdueBatchDelay = 50ms;
+// Beyond the round trip, its jitter and the peer's acknowledgement delay: one lost acknowledgement.
+constexpr Duration kOverdueMargin = 25ms;
+
+}  // namespace
+
+void AccessPolicy::RateAverage::finish_interval(Duration elapsed) {
+  const DataRate sample = DataRate::from_bytes(std::exchange(pending_bytes, 0), elapsed);
+  const double weight =
+      sample > rate * kStartFactor ? 1 : std::min(to_seconds(elapsed) / to_seconds(kDemandAveragingTime), 1.0);
+  rate += (sample - rate) * weight;
+  if (rate < DataRate::from_kbit_s(1)) rate = {};
+}
+
+AccessPolicy::AccessPolicy(const LinkConfig& config, Instant now, uint64_t seed)
+    : seed_(seed),
+      controller_(seed),
+      repair_(config),
+      tuning_(config.tuning),
+      interval_start_time_(now),
+      update_time_(now) {}
+
+void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*is_duplicate*/) {
+  const Layer layer = get_priority_layer(priority);
+  const auto byte_count = static_cast<double>(size);
+  shedder_.record_offered_bytes(layer, size);
+  (layer == Layer::kAudio ? offered_audio_ : offered_video_).pending_bytes += byte_count;
+  if (layer != Layer::kAudio && to_index(layer) < shedder_.get_layer_count())
+    carried_video_.pending_bytes += byte_count;
+}
+
+void AccessPolicy::record_feedback(const LinkSummary& /*summary*/, Instant receive_time, const LinkFeedback& feedback) {
+  recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
+  // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
+  if (!is_standby()) controller_.record_feedback(receive_time, feedback);
+}
+
+void AccessPolicy::set_role(AccessRole role) {
+  if (is_standby() && role != role_) controller_ = AccessRateController(seed_);
+  role_ = role;
+}
+
+void AccessPolicy::record_local_stall(Instant now, Duration /*duration*/) { controller_.discard_pending_feedback(now); }
+
+void AccessPolicy::adopt_capacity(Instant now, DataRate capacity) {
+  controller_.adopt_capacity(now, capacity);
+  update_video_payload_rate();
+}
+
+void AccessPolicy::charge_external_bytes(Instant now, size_t size) {
+  controller_.record_external_bytes(now, size);
+  external_bytes_ += size;
+  copy_credit_bytes_ = std::max(copy_credit_bytes_ - static_cast<double>(size), 0.0);
+}
+
+void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& decision) {
+  const Instant now = summary.now;
+  if (now - interval_start_time_ >= kDemandInterval) update_demand(summary);
+  // Unpaced video has a backlog only if late acknowledgements have held it.
+  if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
+                                    now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
+    controller_.record_late_feedback(now);
+  const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
+  shedder_.update_backlogs(now, get_video_rate());
+  update_video_payload_rate();
+  decide_rate(summary, rate, decision.rate);
+  base_round_trip_time_.add_sample(now, summary.round_trip.get_minimum(), kBaseRoundTripWindow);
+  queue_delay_ = summary.round_trip.get_minimum() - get_base_round_trip_time();
+  const bool may_be_outage = repair_.expects_outages() && summary.timeout_count <= kMaxOutageRepeatCount;
+  is_feedback_overdue_ = now - summary.oldest_unacknowledged_time >
+                         decision.rate.max_unacknowledged_time + (may_be_outage ? kMaxOutageTime : kOverdueMargin);
+  refill_copy_credit(now, rate);
+  decide_repair(summary, decision);
+  const bool is_unconstrained = rate.pacing_rate == DataRate() && !controller_.is_measuring() && !is_feedback_overdue_;
+  decision.update_interval = is_unconstrained ? kUnconstrainedUpdateInterval : kUpdateInterval;
+  decision.deferred_feedback_tolerance = is_unconstrained ? kDeferredFeedbackTolerance : 0ms;
+}
+
+void AccessPolicy::update_demand(const LinkSummary& summary) {
+  const Duration elapsed = summary.now - std::exchange(interval_start_time_, summary.now);
+  for (RateAverage* average : {&offered_audio_, &offered_video_, &carried_video_, &requested_copies_})
+    average->finish_interval(elapsed);
+  repair_.finish_rate_interval(elapsed, summary.send_rate);
+  const DataRate video_rate = std::max(offered_video_.rate, video_demand_ * (is_standby() ? 0 : kVideoHeaderFactor));
+  demand_ = {.essential_rate = offered_audio_.rate * (1 + controller_.get_random_loss_fraction()) + kOverheadRate,
+             .reserved_copy_rate = std::min(requested_copies_.rate, offered_audio_.rate * kReservedCopyCount),
+             .copy_rate = requested_copies_.rate,
+             .video_rate = video_rate * get_video_repair_factor(),
+             .carried_video_rate = carried_video_.rate * get_video_repair_factor()};
+  if (role_ != AccessRole::kPrimary || offered_audio_.rate < kMinProbingAudioRate) audio_start_time_ = summary.now;
+  if (summary.now - audio_start_time_ >= kFirstProbeDelay && summary.is_repairable)
+    demand_.recovery_rate = kAmpleSpareRate;
+}
+
+double AccessPolicy::get_video_repair_factor() const {
+  return kVideoPackingFactor + kVideoRepairPerLoss * controller_.get_random_loss_fraction();
+}
+
+// In offered bytes.
+std::optional<DataRate> AccessPolicy::get_video_rate() const {
+  const std::optional<DataRate> capacity = controller_.get_confirmed_capacity();
+  if (!capacity) return std::nullopt;
+  const DataRate rate = *capacity * kMediaUtilization - demand_.essential_rate - demand_.reserved_copy_rate;
+  return std::max(rate * (1 / get_video_repair_factor()), DataRate());
+}
+
+void AccessPolicy::update_video_payload_rate() {
+  const std::optional<DataRate> rate = get_video_rate();
+  if (!rate) return video_payload_rate_.reset();
+  const DataRate payload_rate = *rate * (1 / kVideoHeaderFactor);
+  const DataRate tolerance = payload_rate * kVideoRateTolerance + kMinVideoRateChange;
+  if (!video_payload_rate_ || payload_rate > *video_payload_rate_ + tolerance ||
+      payload_rate < *video_payload_rate_ - tolerance)
+    video_payload_rate_ = payload_rate;
+}
+
+bool AccessPolicy::is_narrow() const { return get_capacity() && get_spare_rate() < kAmpleSpareRate; }
+
+bool AccessPolicy::has_ample_rate() const {
+  return !is_standby() && !is_feedback_overdue_ && get_spare_rate() >= kAmpleSpareRate;
+}
+
+void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rate, RateDecision& decision) {
+  const bool is_policed = controller_.is_policed();
+  decision.capacity = get_capacity();
+  decision.rate = rate.pacing_rate;
+  decision.burst_bytes = rate.pacing_rate.get_bytes_in(is_policed ? kBurstTime / 3 : kBurstTime);
+  decision.audio_lead_bytes = is_policed ? 0
+                              : decision.capacity
+                                  ? std::min<double>(decision.max_datagram_size, kMaxDatagramSize) + kAudioLeadBytes
+                                  : kUnlimitedBytes;
+  decision.max_debt_bytes = 2 * kMaxDatagramSize;
+  decision.external_bytes += std::exchange(external_bytes_, 0);
+  decision.padding_rate = rate.is_probing && !is_standby() && !summary.is_suspect ? rate.pacing_rate : DataRate();
+  decision.priority_limit = shedder_.get_layer_count() * kRanksPerLayer;
+  decision.max_unacknowledged_time =
+      std::min(summary.round_trip.get_smoothed(),
+               std::min(recent_round_trip_time_.get_minimum(), summary.round_trip.get_smoothed()) +
+                   4 * controller_.get_jitter() + kMaxRoundTripGrowth) +
+      2 * controller_.get_jitter() + kMaxAckDelay;
+  const double datagram_size =
+      is_policed ? std::max(rate.pacing_rate.get_bytes_in(kMaxPolicedDatagramTime), kMinPolicedDatagramBytes)
+                 : std::max(decision.capacity.value_or(DataRate()).get_bytes_in(kMaxDatagramTime), kMinDatagramBytes);
+  decision.max_datagram_size = decision.capacity ? static_cast<size_t>(datagram_size) : SIZE_MAX;
+  // The replay of a failover must not wait for the transmission of whole large datagrams on both callers' links.
+  if (is_standby() && video_demand_ == DataRate()) decision.max_datagram_size = kMinPolicedDatagramBytes;
+  const bool is_audio_overloaded = decision.capacity && rate.pacing_rate < demand_.essential_rate * kAudioOverloadShare;
+  decision.max_audio_backlog_bytes = is_audio_overloaded ? kMaxOverloadedAudioBacklogBytes : kUnlimitedBytes;
+  // Two audio packets in each datagram save a sixth of the bytes.
+  const Duration overdue_time = summary.now - summary.oldest_unacknowledged_time - decision.max_unacknowledged_time;
+  decision.batch_delay = overdue_time > kMinBatchingOverdueTime && !is_standby() ? kOverdueBatchDelay : 0ms;
+  decision.control_waits_for_audio = is_audio_overloaded || is_feedback_overdue_ || (is_policed && !has_ample_rate());
+}
+
+void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
+  const DataRate video_rate = demand_.carried_video_rate;
+  const DataRate total_rate = get_capacity() ? std::min(rate.pacing_rate, *get_capacity()) * kCopyUtilization
+                                             : controller_.get_proven_rate() * kUnprovenRateGain + video_rate;
+  const DataRate spare_rate = std::max(total_rate - demand_.essential_rate, DataRate());
+  copy_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, offered_audio_.rate * kReservedCopyCount));
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  if (is_feedback_overdue_) copy_rate_ = {};
+  copy_credit_bytes_ = std::min(copy_credit_bytes_ + copy_rate_.get_bytes_in(elapsed), get_max_copy_credit());
+}
+
+double AccessPolicy::get_max_copy_credit() const {
+  return std::max(copy_rate_.get_bytes_in(kCopyCreditTime), kMinCopyCreditBytes);
+}
+
+void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decision) {
+  const bool is_ample = has_ample_rate();
+  const bool may_repeat = is_ample && !controller_.is_policed() && summary.timeout_count <= kMaxOutageRepeatCount;
+  AckDecision& acks = decision.acks;
+  acks.sends_redundant_acks = is_ample;
+  acks.paces_acks = controller_.is_policed();
+  acks.sends_tail_probes = is_ample && summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
+  acks.requests_immediate_audio_ack =
+      (may_repeat && repair_.expects_outages()) || decision.rate.padding_rate > DataRate();
+  acks.detects_outage_losses = repair_.expects_outages() && !controller_.is_measuring();
+  acks.sends_mtu_probes = is_ample || !get_capacity();
+
+  // A loss is reported once its outage has ended, unless the peer's report of the silence reveals it sooner.
+  const Duration burst_duration = summary.loss.get_burst_duration();
+  const Duration detection_delay = summary.reorder_window + std::min(summary.send_gap, kMaxAckDelay) +
+                                   burst_duration / (acks.detects_outage_losses ? 5 : 1);
+  RepairConditions conditions{
+      .burst_duration = burst_duration,
+      .round_duration = summary.round_trip.get_smoothed() + summary.round_trip.get_variation() + detection_delay + 1us,
+      .send_gap = summary.send_gap};
+  if (summary.is_repairable && !is_standby()) {
+    conditions.audio_loss_fraction = summary.loss.get_recent_loss_fraction();
+    conditions.loss_fraction = std::min(conditions.audio_loss_fraction, controller_.get_random_loss_fraction() +
+                                                                            (get_capacity() ? 0 : kMaxUnverifiedLoss));
+    conditions.is_audio_cheap = is_ample;
+  }
+  repair_.set_conditions(conditions);
+  repair_.fill_decision(decision.repair);
+  decision.repair.max_copy_backlog_bytes = is_ample ? kUnlimitedBytes : kMinCopyCreditBytes / 2;
+  decision.repair.splits_messages =
+      conditions.loss_fraction < tuning_.max_splitting_loss_fraction || repair_.is_parity_dominant(summary.send_rate);
+  decision.repair.timeout_repeat = !tuning_.uses_retransmission              ? TimeoutRepeat::kNone
+                                   : may_repeat && repair_.has_had_outages() ? TimeoutRepeat::kUntilAcknowledged
+                                                                             : TimeoutRepeat::kOnce;
+}
+
+RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
+  if (is_standby()) return {};
+  RepairRequest request = original_request;
+  // The other caller's link may have a queue as well.
+  request.slack = std::max(request.slack - 2 * queue_delay_, std::min(request.slack, 2 * kPiggybackTime));
+  RepairPlan plan = repair_.plan_transmission(request);
+  const bool is_audio = request.traffic_class == TrafficClass::kAudio;
+  if (request.is_duplicate || (!is_audio && !has_ample_rate())) plan.copy_count = 0;
+  if (plan.copy_count == 0) return plan;
+  if (is_audio && !has_ample_rate()) {
+    const Duration max_interval = request.slack / (plan.copy_count + (request.hops_ahead > 0 ? 1 : 0));
+    if (max_interval >= kPiggybackTime * 3 / 5)
+      plan.copy_grace = kPiggybackTime - std::min<Duration>(plan.copy_spacing, 5ms);
+  }
+  const bool shares_datagram = plan.copy_spacing + plan.copy_grace >= kPiggybackTime;
+  const double cost = static_cast<double>(request.size) + (shares_datagram ? 5 : kDatagramHeaderBytes);
+  if (is_audio) requested_copies_.pending_bytes += cost * plan.copy_count;
+  // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill.
+  if (is_narrow() && !request.is_retransmission && copy_rate_ < demand_.copy_rate * 0.5 &&
+      request.slack > 2 * repair_.get_conditions().round_duration)
+    plan.copy_count = 0;
+  const uint8_t requested_count = std::exchange(plan.copy_count, 0);
+  for (; plan.copy_count < requested_count; ++plan.copy_count) {
+    const double reserve_share =
+        is_audio ? std::min(kCopyReserveShare * plan.copy_count, kMaxCopyReserveShare) : kMaxCopyReserveShare;
+    if (copy_credit_bytes_ <= get_max_copy_credit() * reserve_share) break;
+    copy_credit_bytes_ -= cost;
+  }
+  return plan;
+}
+
+}  // namespace wovenline

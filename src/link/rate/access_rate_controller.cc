@@ -1,0 +1,315 @@
+#include "link/rate/access_rate_controller.h"
+
+#include <cmath>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Of arrival time. Acknowledgements of gaps can follow each other more closely.
+constexpr Duration kMinSampleSpacing = 10ms;
+// Enough for acknowledgements and half of the audio.
+constexpr DataRate kMinCapacity = DataRate::from_kbit_s(48);
+constexpr DataRate kMaxCapacity = DataRate::from_mbit_s(1000);
+// The share of the capacity that is paced between probes; the rest covers the error of the estimate.
+constexpr double kHoldGain = 0.93;
+constexpr Duration kThroughputSpan = 200ms;
+
+// A queue is the link's own if throughput falls this far below the send rate, or the send rate is this near the
+// capacity. TCP in congestion avoidance fills a queue more slowly, and backing off would only hand it the link.
+constexpr double kMaxOverloadedThroughput = 0.85;
+constexpr double kMinSaturatedUtilization = 0.85;
+constexpr double kMinYieldingCopyShare = 0.2;
+// A link without a limit may queue a key frame for this long.
+constexpr Duration kMaxBurstQueueDelay = 35ms;
+
+// The rate falls by the capacity times the predicted queue over kDrainTime.
+constexpr Duration kDrainTime = 150ms;
+constexpr double kMinDrainGain = 0.1;
+// Audio that fills the link leaves this much to drain it.
+constexpr double kMaxEssentialDrainGain = 0.85;
+// Behind a measured queue of the first length audio is late anyway, and yields until the second is predicted.
+constexpr Duration kLateQueueDelay = 250ms;
+constexpr Duration kTimelyQueueDelay = 80ms;
+
+// For the rate of TCP Reno, by the formula of Mathis et al., and the advantage of CUBIC over it.
+constexpr double kTcpSegmentSize = 1500;
+constexpr double kCubicGain = 1.2;
+// About 300 to 900 ms.
+constexpr uint64_t kMinLossTestSampleCount = 14;
+constexpr double kMaxLossTestSampleCount = 45;
+// Between the two predictions. It is under a half because the run that raised the signal was selected for its loss.
+constexpr double kLossTestThreshold = 0.35;
+// Only a queue this long shows that audio alone exceeds the capacity. A shorter one may be that of other traffic.
+constexpr Duration kMinAudioOverloadDelay = 170ms;
+
+// A frame that is lost behind this much queue has overflowed it.
+constexpr Duration kMinOverflowDelay = 13ms;
+// A capacity that falls by more than this factor is probed again soon: the fall may be brief, or caused by other
+// traffic.
+constexpr double kMaxSteadyCapacityRatio = 1.25;
+
+// Probing ends at these multiples of the demand. Key frames need more than the mean rate of video.
+constexpr double kAudioHeadroom = 1.2;
+constexpr double kVideoHeadroom = 2.5;
+// A link that has had that headroom for this long sends each frame at once again.
+constexpr Duration kLimitLifetime = 8s;
+
+}  // namespace
+
+void AccessRateController::record_feedback(Instant now, const LinkFeedback& feedback) {
+  totals_.delivered_bytes += feedback.delivered_bytes + feedback.delivered_passive_bytes;
+  totals_.lost_bytes += feedback.lost_bytes;
+  const bool is_first = sample_.send_time == kDistantPast;
+  if (!is_first && feedback.peer_arrival_time - sample_.arrival_time < kMinSampleSpacing) return;
+  if (external_bytes_ > 0 && !is_first) {
+    const double share = to_seconds(feedback.send_time - sample_.send_time) /
+                         to_seconds(std::max(external_time_ - sample_.send_time, 1us));
+    const auto size = static_cast<uint64_t>(static_cast<double>(external_bytes_) * std::clamp(share, 0.0, 1.0));
+    external_bytes_ -= size;
+    totals_.delivered_bytes += size;
+  }
+  totals_.send_time = feedback.send_time;
+  totals_.arrival_time = feedback.peer_arrival_time;
+  ++totals_.index;
+  const AccessSample previous = std::exchange(sample_, totals_);
+  if (is_first) {
+    delay_.add_sample(sample_);
+    restart_detection();
+  } else {
+    process_sample(now, previous, feedback.round_trip_time);
+  }
+}
+
+void AccessRateController::process_sample(Instant now, const AccessSample& previous, Duration round_trip_time) {
+  const AccessSpan span(previous, sample_);
+  const Duration smoothed_delay = delay_.get_smoothed_delay();
+  delay_.add_sample(sample_);
+  if (!measurement_) share_with_cross_traffic(now, span, round_trip_time);
+  if (prober_.needs_sample(sample_)) {
+    const auto result =
+        prober_.add_sample(now, sample_, smoothed_delay, get_random_loss_fraction(), has_cross_traffic_);
+    if (result) apply_probe_result(now, *result);
+  } else if (sample_.send_time <= signal_time_) {
+    if (measurement_) continue_measurement(now);
+  } else if (previous.send_time <= signal_time_) {
+    if (measurement_) finish_measurement();
+    restart_detection();
+    if (loss_test_) loss_test_->start = sample_;
+  } else {
+    raise_capacity();
+    smoother_.add_sample(now, sample_.send_time, span, get_excess_delay() > kMinOverflowDelay);
+    detect_congestion(now, previous);
+  }
+}
+
+// Delay says little beside TCP, so the call is bounded by what a TCP flow gets at the loss that the sharing causes.
+void AccessRateController::share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time) {
+  cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
+  has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
+  if (!has_cross_traffic_) unshared_loss_fraction_ = get_random_loss_fraction();
+  const double loss_fraction = get_random_loss_fraction() - unshared_loss_fraction_;
+  if (loss_fraction <= 0) return;
+  const double window_bytes = kTcpSegmentSize * std::sqrt(1.5 / loss_fraction);
+  const DataRate fair_rate = demand_.essential_rate + demand_.reserved_copy_rate +
+                             DataRate::from_bytes(window_bytes * kCubicGain, std::max<Duration>(round_trip_time, 1ms));
+  if (fair_rate >= std::min(capacity_, demand_.essential_rate + demand_.video_rate)) return;
+  capacity_ = fair_rate;
+  is_limited_ = true;
+}
+
+void AccessRateController::restart_detection() {
+  delay_.restart_detection();
+  throughput_start_ = sample_;
+}
+
+void AccessRateController::record_external_bytes(Instant now, size_t size) {
+  external_bytes_ += size;
+  if (size > 0) external_time_ = now;
+}
+
+void AccessRateController::raise_capacity() {
+  const AccessSpan span(throughput_start_, sample_);
+  if (span.send_duration < kThroughputSpan) return;
+  throughput_start_ = sample_;
+  capacity_ = std::max(capacity_, span.get_throughput(get_random_loss_fraction()));
+}
+
+void AccessRateController::detect_congestion(Instant now, const AccessSample& previous) {
+  if (const auto start = delay_.find_growth_start();
+      start && (is_saturated({*start, sample_}) || has_steep_growth({*start, sample_}))) {
+    loss_test_.reset();
+    is_policed_ = false;
+    start_measurement(now, {.start = *start,
+                            .min_capacity = demand_.essential_rate * kAudioHeadroom,
+                            .needs_queue = true,
+                            .is_tentative = !is_saturated({*start, sample_})});
+  } else if (loss_test_) {
+    continue_loss_test();
+  } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
+    handle_excess_loss(now, *run_start);
+  }
+}
+
+bool AccessRateController::is_saturated(const AccessSpan& span) const {
+  if (get_excess_delay() > kMaxForeignQueueDelay) return true;
+  if (has_cross_traffic_) return false;
+  // Copies can yield at no cost to the media.
+  if (!is_limited_ && demand_.copy_rate > span.get_send_rate() * kMinYieldingCopyShare) return true;
+  return is_limited_ && span.get_send_rate() > capacity_ * kMinSaturatedUtilization;
+}
+
+bool AccessRateController::has_steep_growth(const AccessSpan& span) const {
+  return to_seconds(span.send_duration) < to_seconds(span.arrival_duration - get_jitter()) * kMaxOverloadedThroughput &&
+         delay_.get_queue_delay() > kMaxBurstQueueDelay + 2 * get_jitter();
+}
+
+void AccessRateController::handle_excess_loss(Instant now, const AccessSample& start) {
+  // Copies share the datagrams of audio, so they gain more than they cost even if the loss is congestion.
+  DataRate min_capacity = demand_.essential_rate * kAudioHeadroom + demand_.reserved_copy_rate;
+  if (!is_limited_ && lifted_capacity_ > DataRate()) {
+    // Unpaced frames overflow a short queue whose capacity has not changed.
+    min_capacity = lifted_capacity_;
+  } else {
+    loss_test_ = {.former_capacity = get_capacity()};
+  }
+  is_policed_ = get_excess_delay() <= kMaxBurstQueueDelay;
+  start_measurement(now, {.start = start, .min_capacity = min_capacity});
+}
+
+void AccessRateController::start_measurement(Instant now, const Measurement& measurement) {
+  const DataRate max_capacity = get_capacity().value_or(kMaxCapacity);
+  measurement_ = measurement;
+  measurement_->signal = sample_;
+  measurement_->was_limited = std::exchange(is_limited_, true);
+  measurement_->former_capacity = capacity_;
+  signal_time_ = now;
+  loss_.discard_run();
+  continue_measurement(now);
+  prober_.postpone_pulses(now, capacity_ * kMaxSteadyCapacityRatio < max_capacity);
+}
+
+void AccessRateController::continue_measurement(Instant now) {
+  if (measurement_->needs_queue && !delay_.has_queue()) return finish_measurement();
+  measurement_->peak_queue_delay = std::max(measurement_->peak_queue_delay, delay_.get_queue_delay());
+  const AccessSpan span(measurement_->start, sample_);
+  DataRate throughput = span.get_throughput(get_random_loss_fraction());
+  // The span's first bytes may have passed before the capacity fell, so its later part gives an upper bound.
+  if (const AccessSpan later(measurement_->signal, sample_); later.arrival_duration > kThroughputSpan / 2) {
+    const double max_error = to_seconds(4 * get_jitter()) / to_seconds(later.arrival_duration);
+    throughput = std::min(throughput, later.get_throughput(get_random_loss_fraction()) * (1.1 + max_error));
+  }
+  if (delay_.get_queue_delay() > kMinAudioOverloadDelay) measurement_->min_capacity = kMinCapacity;
+  capacity_ = std::min(std::max({throughput, measurement_->min_capacity, kMinCapacity}),
+                       measurement_->was_limited ? measurement_->former_capacity : kMaxCapacity);
+  drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
+  cross_traffic_.record_own_queue(now, delay_.get_queue_delay() - 4 * get_jitter());
+
+  if (loss_test_) {
+    loss_test_->loss_fraction = span.get_loss_fraction();
+    loss_test_->delivery_rate = span.get_throughput(0);
+  }
+}
+
+// The estimate of the jitter has by now followed an onset of it.
+void AccessRateController::finish_measurement() {
+  const Measurement measurement = *std::exchange(measurement_, std::nullopt);
+  if (measurement.is_tentative && sample_.lost_bytes == measurement.start.lost_bytes &&
+      measurement.peak_queue_delay <= kMaxBurstQueueDelay + 3 * get_jitter()) {
+    is_limited_ = measurement.was_limited;
+    capacity_ = measurement.former_capacity;
+  }
+}
+
+// Random loss stays at its fraction, whereas a bottleneck keeps its delivery rate. The nearer prediction wins, and the
+// margin that it needs shrinks as samples accumulate.
+void AccessRateController::continue_loss_test() {
+  const AccessSpan span(loss_test_->start, sample_);
+  if (span.sample_count < kMinLossTestSampleCount) return;
+  const double bottleneck_loss =
+      std::max(1 - loss_test_->delivery_rate / span.get_send_rate(), get_random_loss_fraction());
+  const double threshold = std::lerp(bottleneck_loss, loss_test_->loss_fraction, kLossTestThreshold);
+  const double progress = static_cast<double>(span.sample_count) / kMaxLossTestSampleCount;
+  const bool is_random = span.get_loss_fraction() >= threshold;
+  if (!is_random && progress < 1 && span.get_loss_fraction() > std::lerp(bottleneck_loss, threshold, progress)) return;
+  const LossTest test = *std::exchange(loss_test_, std::nullopt);
+  if (!is_random) return;
+  loss_.set_random_loss_fraction((span.get_loss_fraction() + test.loss_fraction) / 2);
+  is_policed_ = false;
+  is_limited_ = test.former_capacity.has_value();
+  capacity_ = std::max(capacity_, test.former_capacity.value_or(DataRate()));
+}
+
+void AccessRateController::adopt_capacity(Instant now, DataRate capacity) {
+  capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity);
+  is_limited_ = true;
+  signal_time_ = now;
+  // The replay of the failover has yet to drain.
+  prober_.postpone_pulses(now + 2 * kDeliveryDeadline, /*has_capacity_changed=*/false);
+  measurement_.reset();
+  loss_test_.reset();
+}
+
+AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& demand, size_t bytes_in_flight) {
+  demand_ = demand;
+  if (is_limited_ || capacity_ < demand.essential_rate + demand.recovery_rate) update_probing(now);
+  if (const DataRate pulse_rate = prober_.get_pulse_rate(now); pulse_rate > DataRate()) return {pulse_rate, true};
+
+  DataRate rate = kMaxCapacity;
+  const DataRate audio_rate = demand.essential_rate + demand.copy_rate;
+  if (is_limited_) {
+    rate = now < drain_end_time_ && !is_policed_ ? get_drain_rate(now, bytes_in_flight) : capacity_ * kHoldGain;
+  } else if (const auto gain = smoother_.get_resumption_gain(now); gain && demand.carried_video_rate > DataRate()) {
+    rate = audio_rate + demand.carried_video_rate * *gain;
+  }
+  if (const auto gain = smoother_.get_overflow_gain(now); gain && demand.video_rate > DataRate())
+    rate = std::min(rate, (audio_rate + demand.video_rate) * *gain);
+  return {rate < kMaxCapacity ? rate : DataRate()};
+}
+
+void AccessRateController::update_probing(Instant now) {
+  if (prober_.is_active() || measurement_ || loss_test_ || now < drain_end_time_) return;
+  const bool has_video = demand_.video_rate > DataRate();
+  const bool needs_recovery_rate = demand_.recovery_rate > DataRate();
+  DataRate goal = needs_recovery_rate ? demand_.essential_rate + demand_.recovery_rate : DataRate();
+  if (is_limited_)
+    goal = std::max(
+        goal, (demand_.essential_rate + demand_.copy_rate) * kAudioHeadroom + demand_.video_rate * kVideoHeadroom);
+  if (capacity_ < goal) {
+    const DataRate media_rate =
+        demand_.essential_rate + (has_video ? demand_.reserved_copy_rate + demand_.video_rate : DataRate());
+    if (prober_.is_pulse_due(now, capacity_ < media_rate * kAudioHeadroom, has_cross_traffic_))
+      prober_.start_pulse(now, std::max(capacity_, kMinCapacity), is_limited_);
+  } else if (is_limited_ && (has_video || needs_recovery_rate) && now - signal_time_ >= kLimitLifetime) {
+    is_limited_ = false;
+    lifted_capacity_ = capacity_;
+  }
+}
+
+void AccessRateController::apply_probe_result(Instant now, const AccessProbeResult& result) {
+  restart_detection();
+  if (get_excess_delay() > kMaxForeignQueueDelay)
+    return start_measurement(now, {.start = result.start, .min_capacity = demand_.essential_rate * kAudioHeadroom});
+  if (!result.is_conclusive) return;
+  capacity_ = std::clamp(capacity_, result.min_capacity,
+                         std::max(result.max_capacity, demand_.essential_rate * kAudioHeadroom));
+  if (result.has_succeeded) return;
+  drain_end_time_ = now + kDrainTime;
+  cross_traffic_.record_own_queue(now, get_excess_delay());
+  is_limited_ = is_limited_ || result.has_queue;
+}
+
+// Feedback is a round trip and a queue old, so the present queue is predicted from what was sent since.
+DataRate AccessRateController::get_drain_rate(Instant now, size_t bytes_in_flight) const {
+  const Duration measured_delay = delay_.get_queue_delay();
+  const Duration predicted_delay = measured_delay - 2 * get_jitter() +
+                                   capacity_.get_time_for(static_cast<double>(bytes_in_flight)) -
+                                   (now - sample_.send_time);
+  const double gain =
+      std::clamp(kHoldGain - to_seconds(predicted_delay) / to_seconds(kDrainTime), kMinDrainGain, kHoldGain);
+
+  if (measured_delay > kLateQueueDelay && predicted_delay > kTimelyQueueDelay) return capacity_ * gain;
+  return std::max(capacity_ * gain, std::min(demand_.essential_rate, capacity_ * kMaxEssentialDrainGain));
+}
+
+}  // namespace wovenline

@@ -1,0 +1,134 @@
+// The rate of one direction of a caller's last mile. docs/congestion.md explains the method. Rates are in IP bytes.
+#pragma once
+
+#include "link/link_feedback.h"
+#include "link/rate/access_delay_detector.h"
+#include "link/rate/access_loss_detector.h"
+#include "link/rate/access_prober.h"
+#include "link/rate/cross_traffic_detector.h"
+#include "link/rate/frame_smoother.h"
+
+namespace wovenline {
+
+// What the call would send without a limit.
+struct AccessDemand {
+  // Original audio with its retransmissions, headers, acknowledgements and control messages.
+  DataRate essential_rate;
+  // The copies of audio that take precedence over video, and all that the repair policy asks for.
+  DataRate reserved_copy_rate;
+  DataRate copy_rate;
+  // Of all video, and of the layers that are being sent.
+  DataRate video_rate;
+  DataRate carried_video_rate;
+  // What a failover could add. A link is probed up to that, even if it has shown no limit.
+  DataRate recovery_rate;
+};
+
+struct AccessRate {
+  // Bounds every byte. Zero means unpaced.
+  DataRate pacing_rate;
+  // Padding should fill the pacing rate.
+  bool is_probing = false;
+};
+
+class AccessRateController {
+ public:
+  explicit AccessRateController(uint64_t seed) : prober_(seed) {}
+
+  void record_feedback(Instant now, const LinkFeedback& feedback);
+  // What the caller's other links sent through the same bottleneck counts as this link's throughput.
+  void record_external_bytes(Instant now, size_t size);
+  // Feedback on the datagrams that were sent until now yields no signal.
+  void discard_pending_feedback(Instant now) { signal_time_ = now; }
+  // Video is waiting because acknowledgements are late.
+  void record_late_feedback(Instant now) { smoother_.record_late_feedback(now); }
+  // Takes over what another link has measured of the same last mile.
+  void adopt_capacity(Instant now, DataRate capacity);
+  // bytes_in_flight were sent after the newest acknowledged datagram.
+  AccessRate update_rate(Instant now, const AccessDemand& demand, size_t bytes_in_flight);
+
+  // nullopt while the link has shown no limit that matters to the call.
+  std::optional<DataRate> get_capacity() const { return is_limited_ ? std::optional(capacity_) : std::nullopt; }
+  // The capacity, or without one the highest throughput so far.
+  DataRate get_proven_rate() const { return capacity_; }
+  // As get_capacity, but a reduction for loss counts only once the loss has proven to depend on the rate.
+  std::optional<DataRate> get_confirmed_capacity() const {
+    return loss_test_ ? loss_test_->former_capacity : get_capacity();
+  }
+  // Whether each acknowledgement is needed as a sample of its own.
+  bool is_measuring() const { return prober_.is_active() || delay_.has_queue(); }
+  // The bottleneck drops datagrams without queueing them first.
+  bool is_policed() const { return is_limited_ && is_policed_; }
+  double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
+  Duration get_jitter() const { return delay_.get_jitter(); }
+
+ private:
+  // Runs from a signal until the datagrams that were in flight at that time have been reported.
+  struct Measurement {
+    AccessSample start;
+    AccessSample signal;
+    DataRate min_capacity;
+    // It ends early with the queue.
+    bool needs_queue = false;
+    // The signal rests on steep growth of the delay alone, and is withdrawn if jitter explains its peak.
+    bool is_tentative = false;
+    Duration peak_queue_delay{};
+    bool was_limited = false;
+    DataRate former_capacity;
+  };
+  // Checks whether loss falls with the rate.
+  struct LossTest {
+    std::optional<DataRate> former_capacity;
+    double loss_fraction = 0;
+    DataRate delivery_rate;
+    // The last sample at the former rate.
+    AccessSample start;
+  };
+
+  void process_sample(Instant now, const AccessSample& previous, Duration round_trip_time);
+  void share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time);
+  void restart_detection();
+  void raise_capacity();
+  void detect_congestion(Instant now, const AccessSample& previous);
+  bool is_saturated(const AccessSpan& span) const;
+  bool has_steep_growth(const AccessSpan& span) const;
+  void handle_excess_loss(Instant now, const AccessSample& start);
+  void start_measurement(Instant now, const Measurement& measurement);
+  void continue_measurement(Instant now);
+  void finish_measurement();
+  void continue_loss_test();
+
+  void update_probing(Instant now);
+  void apply_probe_result(Instant now, const AccessProbeResult& result);
+  DataRate get_drain_rate(Instant now, size_t bytes_in_flight) const;
+  // The queue that jitter cannot explain.
+  Duration get_excess_delay() const { return delay_.get_queue_delay() - 4 * get_jitter(); }
+
+  AccessSample totals_;
+  AccessSample sample_;
+  // The start of the span whose throughput may raise the capacity.
+  AccessSample throughput_start_;
+  // External bytes that were sent after sample_, up to that time.
+  uint64_t external_bytes_ = 0;
+  Instant external_time_ = kDistantPast;
+  AccessDemand demand_;
+  DataRate capacity_;
+  // The capacity when the limit was last lifted.
+  DataRate lifted_capacity_;
+  bool is_limited_ = false;
+  bool is_policed_ = false;
+  // As of the newest sample, and the random loss before that traffic began.
+  bool has_cross_traffic_ = false;
+  double unshared_loss_fraction_ = 0;
+  Instant signal_time_ = kDistantPast;
+  Instant drain_end_time_ = kDistantPast;
+  AccessDelayDetector delay_;
+  AccessLossDetector loss_;
+  CrossTrafficDetector cross_traffic_;
+  FrameSmoother smoother_;
+  AccessProber prober_;
+  std::optional<Measurement> measurement_;
+  std::optional<LossTest> loss_test_;
+};
+
+}  // namespace wovenline
