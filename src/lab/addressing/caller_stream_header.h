@@ -7,6 +7,10 @@
 
 namespace wovenline {
 
+// With multiplexed callers, each thread of the emulator and of the load generator runs this often. Waking a thread of
+// a virtual machine costs as much as several datagrams (journal/emulator.md).
+inline constexpr Duration kMultiplexedPassInterval = 1ms;
+
 struct CallerStreamHeader {
   // Toward the emulator: when the caller sent the datagram, on the monotonic clock.
   Instant send_time;

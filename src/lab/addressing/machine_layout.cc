@@ -89,9 +89,23 @@ bool MachineLayout::has_callers(MachineIndex machine) const {
   return has_attached_callers(machine) || std::binary_search(caller_machines_.begin(), caller_machines_.end(), machine);
 }
 
-// Round robin spreads the relays of a busy region over all machines.
+// A relay's traffic goes to its plane and its region. So the machines form a grid with a column for each plane, and a
+// machine has busy tunnels only to its row and its column (journal/several-machines.md). Round robin gives that grid
+// only if the machine count is a multiple of the plane count.
+size_t MachineLayout::get_relay_machine_position(const Scenario& scenario, RelayIndex relay) const {
+  const size_t machine_count = relay_machines_.size();
+  const RegionIndex region = scenario.relays[relay].region;
+  const size_t plane_count = scenario.regions[region].relay_count;
+  const bool is_grid = plane_count * scenario.regions.size() == scenario.relays.size() &&
+                       plane_count <= machine_count && machine_count < scenario.relays.size();
+  if (!is_grid) return relay % machine_count;
+  const size_t plane = relay - scenario.regions[region].first_relay;
+  const size_t row_count = (machine_count - plane + plane_count - 1) / plane_count;
+  return region % row_count * plane_count + plane;
+}
+
 MachineIndex MachineLayout::get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const {
-  if (node_index < scenario.relays.size()) return relay_machines_[node_index % relay_machines_.size()];
+  if (node_index < scenario.relays.size()) return relay_machines_[get_relay_machine_position(scenario, node_index)];
   return control_machines_[(node_index - scenario.relays.size()) % control_machines_.size()];
 }
 

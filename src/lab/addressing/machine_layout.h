@@ -55,6 +55,8 @@ class MachineLayout {
 
  private:
   void add_machine(const std::string& description);
+  // The index in relay_machines_.
+  size_t get_relay_machine_position(const Scenario& scenario, RelayIndex relay) const;
 
   std::vector<std::string> descriptions_;
   std::vector<SocketAddress> addresses_;

@@ -12,6 +12,8 @@ constexpr size_t kMaxBacklogSize = 32 << 20;
 constexpr size_t kReadBufferSize = 256 << 10;
 // A peer that acknowledges nothing for this long is lost.
 constexpr int kConnectionTimeoutMs = 5000;
+// Every process may select it, and it does not pace. BBR, the default of some hosts, spreads each batch over time.
+constexpr std::string_view kCongestionControl = "reno";
 // Far above the time between two machines' connect and accept, which follow the same barrier.
 constexpr timeval kAcceptTimeout{.tv_sec = 30};
 
@@ -28,6 +30,7 @@ FileDescriptor open_blocking_socket(const SocketAddress& address) {
 RecordStream::RecordStream(FileDescriptor socket) : socket_(std::move(socket)), input_(kReadBufferSize) {
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeoutMs);
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
 }
 
 void RecordStream::append_bytes(Bytes header, Bytes payload, Instant flush_time) {
@@ -58,6 +61,10 @@ bool RecordStream::flush_records(Instant now) {
       send(socket_.get(), sending_.data() + sent_size_, sending_.size() - sent_size_, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) has_failed_ = true;
   sent_size_ += std::max<ssize_t>(size, 0);
+  if (size > 0) {
+    ++write_count_;
+    written_size_ += size;
+  }
   has_unsent_data_ = sent_size_ < sending_.size();
   return has_unsent_data_ || flush_time_.load() != kNever;
 }

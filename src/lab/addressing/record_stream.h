@@ -22,6 +22,9 @@ class RecordStream {
   bool has_failed() const { return has_failed_; }
   // The records discarded because a live peer read too slowly.
   uint64_t get_overflow_count() const { return has_failed_ ? 0 : overflow_count_.load(); }
+  // Each write is at least one packet.
+  uint64_t get_write_count() const { return write_count_; }
+  uint64_t get_written_size() const { return written_size_; }
 
   // The record waits for others until flush_time. header.payload_size is payload.size().
   template <typename Header>
@@ -55,6 +58,8 @@ class RecordStream {
   FileDescriptor socket_;
   std::atomic<bool> has_failed_ = false;
   std::atomic<uint64_t> overflow_count_ = 0;
+  std::atomic<uint64_t> write_count_ = 0;
+  std::atomic<uint64_t> written_size_ = 0;
 
   // Appending never waits for a system call: a flush swaps appended_ with sending_.
   std::mutex append_mutex_;

@@ -53,6 +53,7 @@ MachineUsage read_machine_usage(Cluster& cluster) {
     }
   }
   read_system_times(usage);
+  cluster.get_emulator().post_request("/tunnels").get_to(usage.tunnel_counters);
   return usage;
 }
 
@@ -60,6 +61,9 @@ json describe_machine(Cluster& cluster, const MachineUsage& start, const Machine
   const double seconds = to_seconds(cluster.get_scenario().duration);
   const double core_seconds = seconds * sysconf(_SC_NPROCESSORS_ONLN);
   const double relay_seconds = end.relays.cpu_seconds - start.relays.cpu_seconds;
+  json tunnels;
+  for (const auto& [name, count] : end.tunnel_counters)
+    tunnels[name + "_per_s"] = (count - start.tunnel_counters.at(name)) / seconds;
   return {{"relay_cpu_seconds", relay_seconds},
           {"max_relay_mib", end.relays.max_memory_mib},
           {"clock_error_ms", to_milliseconds(cluster.get_machines().get_max_clock_error())},
@@ -67,6 +71,7 @@ json describe_machine(Cluster& cluster, const MachineUsage& start, const Machine
           {"usage",
            {{"busy_percent", 100 * (end.busy_seconds - start.busy_seconds) / core_seconds},
             {"steal_percent", 100 * (end.steal_seconds - start.steal_seconds) / core_seconds},
+            {"tunnels", tunnels},
             {"relay_cores", relay_seconds / seconds},
             {"emulator_cores", (end.emulator_seconds - start.emulator_seconds) / seconds},
             {"load_generator_cores", (end.load_generator_seconds - start.load_generator_seconds) / seconds}}}};

@@ -15,6 +15,7 @@ struct MachineUsage {
   // Of all cores: the time that they ran anything, and the time that the hypervisor withheld.
   double busy_seconds = 0;
   double steal_seconds = 0;
+  std::map<std::string, double> tunnel_counters;
 };
 
 MachineUsage read_machine_usage(Cluster& cluster);

@@ -35,6 +35,17 @@ bool TunnelSet::flush_tunnels(Instant now) {
   return has_backlog;
 }
 
+TunnelCounters TunnelSet::get_counters() const {
+  TunnelCounters counters;
+  for (const auto& tunnel : tunnels_) {
+    if (!tunnel) continue;
+    counters.write_count += tunnel->stream.get_write_count();
+    counters.written_size += tunnel->stream.get_written_size();
+    counters.max_write_count = std::max(counters.max_write_count, tunnel->stream.get_write_count());
+  }
+  return counters;
+}
+
 uint64_t TunnelSet::get_overflow_count() const {
   uint64_t count = 0;
   for (const auto& tunnel : tunnels_) count += tunnel ? tunnel->stream.get_overflow_count() : 0;

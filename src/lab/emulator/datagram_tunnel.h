@@ -33,6 +33,14 @@ struct Tunnel : PollTarget {
   RecordStream stream;
 };
 
+// What one machine has sent through its tunnels.
+struct TunnelCounters {
+  uint64_t write_count = 0;
+  uint64_t written_size = 0;
+  // Of the tunnel with the most.
+  uint64_t max_write_count = 0;
+};
+
 class TunnelSet {
  public:
   // Listens if there are several machines. machines outlives the set.
@@ -47,6 +55,7 @@ class TunnelSet {
   // Returns whether data is still waiting.
   bool flush_tunnels(Instant now);
   uint64_t get_overflow_count() const;
+  TunnelCounters get_counters() const;
 
  private:
   const MachineLayout& machines_;

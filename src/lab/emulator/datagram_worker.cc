@@ -10,10 +10,9 @@
 namespace wovenline {
 namespace {
 
-// While datagrams flow, a worker polls at this interval instead of blocking on its sockets. That takes about a sixth
-// less CPU, and kernel timestamps keep the wait out of the emulated delay. See journal/emulator.md.
-constexpr Duration kPollInterval = 250us;
-// After this long without input it blocks, so that an idle emulator uses no CPU. Zero makes it always block.
+// Shorter than the default slice of any other thread.
+constexpr Duration kTimeSlice = 250us;
+// After this long without input a worker blocks, so that an idle emulator uses no CPU. Zero makes it always block.
 constexpr Duration kPollingDuration = 2ms;
 constexpr Duration kMaxBlockingDuration = 20ms;
 // The mapping timeout of a typical NAT.
@@ -39,7 +38,7 @@ void request_short_time_slice() {
     uint64_t flags = 0;
     int32_t nice = getpriority(PRIO_PROCESS, 0);
     uint32_t priority = 0;
-    uint64_t runtime_ns = std::chrono::nanoseconds(kPollInterval).count();
+    uint64_t runtime_ns = std::chrono::nanoseconds(kTimeSlice).count();
     uint64_t deadline_ns = 0;
     uint64_t period_ns = 0;
   } attributes;
@@ -67,7 +66,7 @@ bool is_valid_peer(const Peer& peer, const EmulatorContext& context) {
 }  // namespace
 
 DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
-                               CallerStreamSet& caller_streams, Poller& poller)
+                               CallerStreamSet& caller_streams, Poller& poller, Duration poll_interval)
     : index_(index),
       context_(context),
       local_machine_(context.config.machines.get_local_index()),
@@ -75,6 +74,7 @@ DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable
       tunnels_(tunnels),
       caller_streams_(caller_streams),
       poller_(poller),
+      poll_interval_(poll_interval),
       shard_(context.model),
       random_(combine_hashes(context.scenario.seed, uint64_t{local_machine_} << 32 | index)),
       queue_(read_monotonic_clock(), kQueueCapacity) {
@@ -137,7 +137,7 @@ void DatagramWorker::run_loop() {
     }
     now_ = read_monotonic_clock();
     if (now_ < polling_end_time) {
-      std::this_thread::sleep_for(pass_start_time + kPollInterval - now_);
+      std::this_thread::sleep_for(pass_start_time + poll_interval_ - now_);
       timeout = 0us;
     } else {
       timeout = queue_.find_next_due_time(now_ + kMaxBlockingDuration) - now_;
@@ -147,9 +147,19 @@ void DatagramWorker::run_loop() {
 
 void DatagramWorker::handle_event(PollTarget& target) {
   switch (target.kind) {
-    case PollTarget::Kind::kPortSocket:
-      receive_datagrams(static_cast<PortSocket&>(target));
+    case PollTarget::Kind::kRelaySocket: {
+      const RelaySocket& relay = static_cast<RelaySocket&>(target);
+      receive_datagrams(relay.socket, [&](const IpAddress&) { return &relay.peer; });
       break;
+    }
+    case PollTarget::Kind::kCallerSocket: {
+      const CallerSocket& callers = static_cast<CallerSocket&>(target);
+      receive_datagrams(callers.socket, [&](const IpAddress& ip) {
+        const auto entry = callers.peers.find(ip.to_ipv4());
+        return entry == callers.peers.end() ? nullptr : &entry->second;
+      });
+      break;
+    }
     case PollTarget::Kind::kTunnel: {
       Tunnel& tunnel = static_cast<Tunnel&>(target);
       tunnel.stream.read_records<TunnelHeader>(
@@ -174,16 +184,19 @@ void DatagramWorker::handle_event(PollTarget& target) {
   }
 }
 
-void DatagramWorker::receive_datagrams(PortSocket& socket) {
+template <typename FindDestination>
+void DatagramWorker::receive_datagrams(const UdpSocket& socket, FindDestination&& find_destination) {
   Instant read_time;
   do {
-    const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(socket.socket);
+    const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(socket);
     read_time = read_monotonic_clock();
     Channel* channel = nullptr;
     for (const ReceivedDatagram& datagram : datagrams) {
+      const Peer* destination = find_destination(datagram.source.local);
+      if (destination == nullptr) continue;
       Instant send_time{datagram.kernel_time.time_since_epoch() - wall_clock_offset_};
       if (send_time > read_time || send_time < read_time - kMaxTimestampAge) send_time = read_time;
-      channel = start_transit(send_time, datagram.source.remote, socket.port.peer, datagram.payload, channel);
+      channel = start_transit(send_time, datagram.source.remote, *destination, datagram.payload, channel);
     }
   } while (receive_batch_.was_full() && read_time < now_ + kMaxReceiveDuration);
 }
@@ -209,7 +222,9 @@ DatagramWorker::Channel* DatagramWorker::start_transit(Instant send_time, const 
   Transit transit(clock_.to_scenario_time(send_time), payload.size() + source_address.ip.get_header_size());
   const Peer source{*endpoint, source_address, static_cast<uint16_t>(local_machine_),
                     rebinds_->get_generation(*endpoint, transit.send_time)};
-  if (channel == nullptr || channel->source->peer != source) channel = find_channel(source, destination);
+  if (channel == nullptr || channel->source->peer != source || channel->destination->peer != destination) {
+    channel = find_channel(source, destination);
+  }
   ++health_.packet_count;
   if (channel == nullptr || payload.size() > kMaxDatagramSize) return channel;
   if (endpoint->is_caller())
@@ -298,7 +313,6 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
   NetworkShard::finish_transit(transit, channel.order);
   const Instant due_time = clock_.to_instant(transit.arrival_time);
   channel.active_until = std::max(channel.active_until, due_time);
-  const auto& source_sockets = channel.source->sockets;
   Random corruption_random(random_());
   for (size_t copy = 0; copy < transit.copy_count; ++copy) {
     DelayedDatagram* datagram = queue_.push_datagram(due_time);
@@ -306,8 +320,8 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
       ++health_.lost_packet_count;
       return;
     }
-    datagram->socket = &source_sockets[index_ % source_sockets.size()]->socket;
-    datagram->destination = destination.address;
+    datagram->socket = &channel.source->get_socket(index_);
+    datagram->path = {.remote = destination.address, .local = channel.source->ip};
     datagram->size = payload.size();
     std::copy(payload.begin(), payload.end(), datagram->payload.begin());
     if (Random same_bit = corruption_random; transit.corrupted) flip_random_bit(datagram->get_payload(), same_bit);
@@ -339,16 +353,16 @@ bool DatagramWorker::deliver_due_datagrams() {
   if (datagrams.empty()) return has_backlog;
   // This makes the datagrams of a channel adjacent, for GSO, and keeps their order.
   std::stable_sort(datagrams.begin(), datagrams.end(), [](const DelayedDatagram* first, const DelayedDatagram* second) {
-    return std::pair(first->socket->get_fd(), first->destination.ip.to_ipv4()) <
-           std::pair(second->socket->get_fd(), second->destination.ip.to_ipv4());
+    return std::pair(first->socket->get_fd(), first->path.remote.ip.to_ipv4()) <
+           std::pair(second->socket->get_fd(), second->path.remote.ip.to_ipv4());
   });
   for (DelayedDatagram* datagram : datagrams) {
-    if (caller_streams_.send_datagram(datagram->socket->get_local_address(), datagram->destination,
+    if (caller_streams_.send_datagram(datagram->socket->get_local_address(), datagram->path.remote,
                                       datagram->get_payload())) {
       continue;
     }
     send_batch_.select_socket(*datagram->socket);
-    send_batch_.send_datagram({.remote = datagram->destination}, datagram->get_payload());
+    send_batch_.send_datagram(datagram->path, datagram->get_payload());
   }
   send_batch_.flush_datagrams();
   has_backlog |= caller_streams_.flush_streams();

@@ -15,9 +15,10 @@ namespace wovenline {
 
 class DatagramWorker {
  public:
-  // All arguments outlive the worker. Starts its thread.
+  // All arguments outlive the worker. Starts its thread. While datagrams flow, it runs every poll_interval instead of
+  // blocking on its sockets; kernel timestamps keep that wait out of the emulated delay.
   DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
-                 CallerStreamSet& caller_streams, Poller& poller);
+                 CallerStreamSet& caller_streams, Poller& poller, Duration poll_interval);
   ~DatagramWorker() { stop_thread(); }
 
   void stop_thread();
@@ -40,9 +41,11 @@ class DatagramWorker {
   void start_measurement();
   uint64_t count_send_drops() const;
   void handle_event(PollTarget& target);
-  void receive_datagrams(PortSocket& socket);
+  // find_destination(const IpAddress&) returns the peer whose public port has that address, or null.
+  template <typename FindDestination>
+  void receive_datagrams(const UdpSocket& socket, FindDestination&& find_destination);
   void receive_from_caller_stream(uint16_t stream_index, const CallerStreamHeader& header, Bytes payload);
-  // channel is that of the previous datagram to destination, or null. Returns the one of this datagram, or null.
+  // channel is that of the previous datagram, or null. Returns the one of this datagram, or null.
   Channel* start_transit(Instant send_time, const SocketAddress& source_address, const Peer& destination, Bytes payload,
                          Channel* channel);
   void receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload);
@@ -62,6 +65,7 @@ class DatagramWorker {
   TunnelSet& tunnels_;
   CallerStreamSet& caller_streams_;
   Poller& poller_;
+  const Duration poll_interval_;
   NetworkShard shard_;
   Random random_;
   ReceiveBatch receive_batch_;

@@ -14,7 +14,7 @@ class UdpSocket;
 struct DelayedDatagram {
   Instant due_time;
   UdpSocket* socket = nullptr;
-  SocketAddress destination;
+  NetworkPath path;
   uint16_t size = 0;
   DelayedDatagram* next = nullptr;
   std::array<uint8_t, kMaxDatagramSize> payload;

@@ -3,6 +3,12 @@
 #include "lab/emulator/datagram_worker.h"
 
 namespace wovenline {
+namespace {
+
+// A datagram is delivered half of this late on average. See journal/emulator.md.
+constexpr Duration kPollInterval = 250us;
+
+}  // namespace
 
 Emulator::Emulator(const Scenario& scenario, EmulatorConfig config)
     : context_(scenario, std::move(config)),
@@ -20,7 +26,8 @@ void Emulator::start_workers(bool expects_caller_streams) {
       std::span(pollers_).first(expects_caller_streams ? (pollers_.size() + 1) / 2 : pollers_.size()));
   for (size_t index = 0; index < pollers_.size(); ++index) {
     workers_.push_back(
-        std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, *caller_streams_, pollers_[index]));
+        std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, *caller_streams_, pollers_[index],
+                                         expects_caller_streams ? kMultiplexedPassInterval : kPollInterval));
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/checker/tool_health.h"
+#include "lab/emulator/datagram_tunnel.h"
 #include "lab/emulator/emulator_context.h"
 #include "lab/emulator/stream_proxy.h"
 
@@ -11,7 +12,6 @@ class CallerStreamSet;
 class DatagramWorker;
 class Poller;
 class PortTable;
-class TunnelSet;
 
 struct EmulatorResults {
   WireCounters wire;
@@ -32,6 +32,7 @@ class Emulator {
   EmulatorResults stop_workers();
 
   EmulatorContext& get_context() { return context_; }
+  TunnelCounters get_tunnel_counters() const { return tunnels_->get_counters(); }
   StreamProxy& get_stream_proxy() { return stream_proxy_; }
 
  private:

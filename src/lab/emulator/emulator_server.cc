@@ -101,6 +101,11 @@ std::optional<json> apply_request(Emulator& emulator, std::string_view path, con
     const auto node_index = body.at("node_index").get<LabNodeIndex>();
     if (node_index >= get_node_count(context.scenario)) throw InputError("node_index is out of range");
     emulator.get_stream_proxy().set_node_process(node_index, body.at("pid"));
+  } else if (path == "/tunnels") {
+    const TunnelCounters counters = emulator.get_tunnel_counters();
+    return json{{"writes", counters.write_count},
+                {"bytes", counters.written_size},
+                {"busiest_tunnel_writes", counters.max_write_count}};
   } else if (path == "/results") {
     const EmulatorResults results = emulator.stop_workers();
     return json{{"wire", results.wire.to_json()},

@@ -1,5 +1,7 @@
 #include "lab/emulator/port_table.h"
 
+#include <net/if.h>
+
 #include "net/socket_calls.h"
 
 namespace wovenline {
@@ -7,10 +9,12 @@ namespace {
 
 // Enough sockets per worker to even out the load when one relay is much busier than the rest.
 constexpr size_t kRelaySocketsPerWorker = 64;
+// A buffer of 4 MiB then holds 200 ms of three video layers for each.
+constexpr size_t kCallersPerSocket = 64;
 
 uint64_t count_receive_drops(const PublicPort& port) {
   uint64_t drop_count = 0;
-  for (const auto& socket : port.sockets) drop_count += socket->socket.get_receive_drop_count();
+  for (const auto& socket : port.relay_sockets) drop_count += socket->socket.get_receive_drop_count();
   return drop_count;
 }
 
@@ -22,13 +26,21 @@ Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t 
           .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(context.scenario, relay))};
 }
 
-PortSocket::PortSocket(PublicPort& port, const UdpSocketOptions& options)
-    : PollTarget{Kind::kPortSocket}, port(port), socket(options) {
+RelaySocket::RelaySocket(const Peer& peer, const UdpSocketOptions& options)
+    : PollTarget{Kind::kRelaySocket}, peer(peer), socket(options) {
   set_socket_option(socket.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
 }
 
+// Without GSO, because an access network hands a relay one datagram at a time.
+CallerSocket::CallerSocket()
+    : PollTarget{Kind::kCallerSocket}, socket({.address = {IpAddress::from_ipv4(INADDR_ANY)}, .use_gso = false}) {
+  set_socket_option(socket.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+  // Before Linux 5.7 this needs a privilege. A datagram from another interface then arrives, and matches no peer.
+  set_socket_option(socket.get_fd(), SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(if_nametoindex("lo")));
+}
+
 PortTable::PortTable(const EmulatorContext& context, std::vector<Poller>& pollers)
-    : context_(context), pollers_(pollers) {
+    : context_(context), pollers_(pollers), caller_sockets_(pollers.size()) {
   const Scenario& scenario = context.scenario;
   const size_t port_count = std::max<size_t>(scenario.relays.size() * context.config.relay_udp_ports.size(), 1);
   const size_t socket_count =
@@ -37,26 +49,34 @@ PortTable::PortTable(const EmulatorContext& context, std::vector<Poller>& poller
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
     for (const uint16_t port : context.config.relay_udp_ports) {
       const Peer peer = make_relay_peer(context, relay, port);
-      open_sockets(*(ports_[peer] = std::make_shared<PublicPort>(peer)), next_worker, socket_count);
+      open_relay_sockets(*(ports_[peer] = std::make_shared<PublicPort>(peer)), next_worker, socket_count);
       next_worker += socket_count;
     }
   }
 }
 
-void PortTable::open_sockets(PublicPort& port, size_t first_worker, size_t socket_count) {
-  const AddressPlan& addresses = context_.config.addresses;
-  const Peer& peer = port.peer;
-  const bool is_caller = peer.endpoint.is_caller();
-  const UdpSocketOptions options{
-      .address = is_caller ? SocketAddress{addresses.get_translated_ip(translation_count_++), 0}
-                           : SocketAddress{addresses.get_advertised_ip(peer.endpoint.index), peer.address.port},
-      .reuse_port = socket_count > 1,
-      // An access network hands a relay one datagram at a time.
-      .use_gso = !is_caller};
+void PortTable::open_relay_sockets(PublicPort& port, size_t first_worker, size_t socket_count) {
+  const IpAddress ip = context_.config.addresses.get_advertised_ip(port.peer.endpoint.index);
+  const UdpSocketOptions options{.address = {ip, port.peer.address.port}, .reuse_port = socket_count > 1};
   for (size_t index = 0; index < socket_count; ++index) {
-    PortSocket& socket = *port.sockets.emplace_back(std::make_unique<PortSocket>(port, options));
+    RelaySocket& socket = *port.relay_sockets.emplace_back(std::make_unique<RelaySocket>(port.peer, options));
     pollers_[(first_worker + index) % pollers_.size()].add_fd(socket.socket.get_fd(), socket.to_token());
   }
+  port.ip = ip;
+}
+
+void PortTable::assign_caller_socket(PublicPort& port, size_t worker_index) {
+  std::list<CallerSocket>& sockets = caller_sockets_[worker_index];
+  auto socket = std::find_if(sockets.begin(), sockets.end(),
+                             [](const CallerSocket& other) { return other.peers.size() < kCallersPerSocket; });
+  if (socket == sockets.end()) {
+    socket = sockets.emplace(sockets.begin());
+    pollers_[worker_index].add_fd(socket->socket.get_fd(), socket->to_token());
+  }
+  do {
+    port.ip = context_.config.addresses.get_translated_ip(translation_count_++);
+  } while (!socket->peers.try_emplace(port.ip.to_ipv4(), port.peer).second);
+  port.caller_socket = &*socket;
 }
 
 std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_index, bool needs_socket) {
@@ -66,9 +86,9 @@ std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_
     port = std::make_shared<PublicPort>(peer);
     port->owner_index = worker_index;
   }
-  if (needs_socket && port->sockets.empty()) {
+  if (needs_socket && port->ip.is_unspecified()) {
     port->owner_index = worker_index;
-    open_sockets(*port, worker_index, 1);
+    peer.endpoint.is_caller() ? assign_caller_socket(*port, worker_index) : open_relay_sockets(*port, worker_index, 1);
   }
   return port;
 }
@@ -79,6 +99,7 @@ void PortTable::close_unused_ports(size_t worker_index) {
   absl::erase_if(ports_, [&](const auto& entry) {
     if (entry.second.use_count() > 1 || entry.second->owner_index != worker_index) return false;
     closed_port_drop_count_ += count_receive_drops(*entry.second);
+    if (CallerSocket* socket = entry.second->caller_socket) socket->peers.erase(entry.second->ip.to_ipv4());
     unused_ports.push_back(entry.second);
     return true;
   });
@@ -88,6 +109,9 @@ uint64_t PortTable::get_receive_drop_count() const {
   const std::lock_guard lock(mutex_);
   uint64_t drop_count = closed_port_drop_count_;
   for (const auto& entry : ports_) drop_count += count_receive_drops(*entry.second);
+  for (const std::list<CallerSocket>& sockets : caller_sockets_) {
+    for (const CallerSocket& socket : sockets) drop_count += socket.socket.get_receive_drop_count();
+  }
   return drop_count - ignored_drop_count_;
 }
 

@@ -1,8 +1,10 @@
-// The emulator's address translation. Each UDP socket of a relay or caller has a public port, which is a socket of
+// The emulator's address translation. Each UDP socket of a relay or caller has a public port, an address of
 // the emulator: datagrams for the peer arrive there, and the peer's datagrams are delivered from there.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
+#include <list>
 
 #include "lab/emulator/emulator_context.h"
 #include "net/poller.h"
@@ -32,32 +34,49 @@ Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t 
 
 // What a token of a worker's Poller points to.
 struct PollTarget {
-  enum class Kind : uint8_t { kPortSocket, kTunnel, kCallerStreamListener, kCallerStream, kStopEvent };
+  enum class Kind : uint8_t { kRelaySocket, kCallerSocket, kTunnel, kCallerStreamListener, kCallerStream, kStopEvent };
   Kind kind;
 
   uint64_t to_token() { return reinterpret_cast<uint64_t>(this); }
   static PollTarget& from_token(uint64_t token) { return *reinterpret_cast<PollTarget*>(token); }
 };
 
-struct PublicPort;
+// Of one relay port.
+struct RelaySocket : PollTarget {
+  RelaySocket(const Peer& peer, const UdpSocketOptions& options);
 
-struct PortSocket : PollTarget {
-  PortSocket(PublicPort& port, const UdpSocketOptions& options);
+  Peer peer;
+  UdpSocket socket;
+};
 
-  PublicPort& port;
+// Bound to all loopback addresses, so that one system call serves many callers. Only its worker reads it, and uses
+// peers.
+struct CallerSocket : PollTarget {
+  CallerSocket();
+
+  // By the IPv4 address of their public ports.
+  absl::flat_hash_map<uint32_t, Peer> peers;
   UdpSocket socket;
 };
 
 struct PublicPort {
   explicit PublicPort(const Peer& peer) : peer(peer), access_link(peer.endpoint) {}
 
+  UdpSocket& get_socket(size_t worker_index) const {
+    return caller_socket != nullptr ? caller_socket->socket
+                                    : relay_sockets[worker_index % relay_sockets.size()]->socket;
+  }
+
   Peer peer;
-  AccessLink access_link;
-  // A relay's port is an SO_REUSEPORT group with sockets on several workers. The kernel selects one by the source
-  // address, so the datagrams of each source stay in order.
-  std::vector<std::unique_ptr<PortSocket>> sockets;
+  // Unspecified while the port has no socket.
+  IpAddress ip;
+  CallerSocket* caller_socket = nullptr;
+  // An SO_REUSEPORT group with sockets on several workers. The kernel selects one by the source address, so the
+  // datagrams of each source stay in order.
+  std::vector<std::unique_ptr<RelaySocket>> relay_sockets;
   // The worker that opened it and closes it; nullopt for a port that stays open.
   std::optional<size_t> owner_index;
+  AccessLink access_link;
 };
 
 // Thread-safe. Workers use it once per pair of peers, not per datagram.
@@ -76,12 +95,15 @@ class PortTable {
   void reset_receive_drop_count() { ignored_drop_count_ += get_receive_drop_count(); }
 
  private:
-  void open_sockets(PublicPort& port, size_t first_worker, size_t socket_count);
+  void open_relay_sockets(PublicPort& port, size_t first_worker, size_t socket_count);
+  void assign_caller_socket(PublicPort& port, size_t worker_index);
 
   const EmulatorContext& context_;
   std::vector<Poller>& pollers_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<Peer, std::shared_ptr<PublicPort>> ports_;
+  // By worker. They stay open.
+  std::vector<std::list<CallerSocket>> caller_sockets_;
   uint64_t translation_count_ = 0;
   uint64_t closed_port_drop_count_ = 0;
   std::atomic<uint64_t> ignored_drop_count_ = 0;

@@ -52,8 +52,9 @@ void MediaWorker::run_loop() {
   if (const std::optional<SocketAddress>& address = context_.config.caller_stream_address) {
     poller_.add_fd(stream_.emplace(connect_stream(address->ip, *address)).get_fd(), kStreamToken);
   }
+  const Duration pass_interval = stream_ ? kMultiplexedPassInterval : kPassInterval;
   for (bool has_backlog = false; !stop_requested_;) {
-    const bool is_batching = callers_.size() >= kMinBatchedCallerCount;
+    const bool is_batching = callers_.size() >= (stream_ ? 1 : kMinBatchedCallerCount);
     Duration timeout = is_batching ? 0us : has_backlog ? kPassInterval : kIdleTimeout;
     if (!timers_.empty()) timeout = std::min(timeout, timers_.top().first - context_.read_time());
     const std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
@@ -71,7 +72,7 @@ void MediaWorker::run_loop() {
     has_backlog = stream_ && stream_->flush_records(kDistantPast);
     context_.progress.offered_audio += std::exchange(thread_state_.offered_audio_count, 0);
     context_.progress.delivered_audio += std::exchange(thread_state_.delivered_audio_count, 0);
-    if (is_batching) std::this_thread::sleep_for(pass_start_time + kPassInterval - context_.read_time());
+    if (is_batching) std::this_thread::sleep_for(pass_start_time + pass_interval - context_.read_time());
   }
 }
 
