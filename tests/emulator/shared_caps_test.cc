@@ -31,9 +31,8 @@ Outcome offer_rates(const std::vector<int>& offered_mbit_s) {
     for (MachineIndex index = 0; index < machines.size(); ++index) {
       if (time % kRateReportInterval == 0us) {
         const ByteVector report = machines[index].update_rates(Instant{time});
-        for (SharedCaps& other : machines) {
-          if (&other != &machines[index]) other.receive_report(Instant{time}, index, report);
-        }
+        if (index != 0)
+          machines[index].receive_report(Instant{time}, 0, machines[0].receive_report(Instant{time}, index, report));
       }
       if (time % (Duration{8 * kDatagramSize} / offered_mbit_s[index]) != 0us) continue;
       const double fraction = machines[index].offer_datagram(0, kDatagramSize, capacity);

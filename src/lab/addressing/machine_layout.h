@@ -20,6 +20,12 @@ inline LabNodeIndex get_control_node_index(const Scenario& scenario, uint32_t co
 }
 std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index);
 
+// The share of the work to expect on the busiest of machine_count machines. With regions of Zipf sizes it is about
+// twice the mean.
+inline double estimate_peak_share(size_t machine_count) {
+  return std::min(1.0, 2.0 / static_cast<double>(machine_count));
+}
+
 // A machine listens on four consecutive TCP ports, from the port in its description.
 enum class MachinePort : uint16_t { kCoordination, kDatagramTunnel, kStreamTunnel, kCallHandover };
 

@@ -127,7 +127,8 @@ void DatagramWorker::run_loop() {
     if (!tokens.empty()) polling_end_time = now_ + kPollingDuration;
     for (const uint64_t token : tokens) handle_event(PollTarget::from_token(token));
     if (now_ >= report_time) {
-      report_offered_rates();
+      const ByteVector report = context_.shared_caps.update_rates(now_);
+      if (local_machine_ != 0) send_rate_report(0, report);
       report_time = now_ + kRateReportInterval;
     }
     if (deliver_due_datagrams()) polling_end_time = now_ + kPollingDuration;
@@ -233,23 +234,22 @@ DatagramWorker::Channel* DatagramWorker::start_transit(Instant send_time, const 
   return channel;
 }
 
-void DatagramWorker::report_offered_rates() {
-  const ByteVector report = context_.shared_caps.update_rates(now_);
-  for (Bytes rest = report; !rest.empty();) {
-    const Bytes payload = rest.first(std::min(rest.size(), SharedCaps::kMaxReportSize));
-    rest = rest.subspan(payload.size());
+void DatagramWorker::send_rate_report(MachineIndex machine, Bytes report) {
+  while (!report.empty()) {
+    const Bytes payload = report.first(std::min(report.size(), SharedCaps::kMaxReportSize));
+    report = report.subspan(payload.size());
     const TunnelHeader header{.payload_size = static_cast<uint16_t>(payload.size()),
                               .kind = TunnelRecordKind::kOfferedRates};
-    for (MachineIndex machine = 0; machine < context_.config.machines.get_machine_count(); ++machine) {
-      if (machine != local_machine_)
-        tunnels_.get_stream(machine).append_record(header, payload, now_ + kRateReportInterval / kTunnelHoldDivisor);
-    }
+    tunnels_.get_stream(machine).append_record(header, payload, now_);
   }
 }
 
 void DatagramWorker::receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload) {
-  if (header.kind == TunnelRecordKind::kOfferedRates)
-    return context_.shared_caps.receive_report(now_, machine, payload);
+  if (header.kind == TunnelRecordKind::kOfferedRates) {
+    const ByteVector reply = context_.shared_caps.receive_report(now_, machine, payload);
+    if (local_machine_ == 0) send_rate_report(machine, reply);
+    return;
+  }
   if (!is_valid_peer(header.source, context_) || !is_valid_peer(header.destination, context_)) return;
   Channel* channel = find_channel(header.source, header.destination);
   if (channel == nullptr) return;

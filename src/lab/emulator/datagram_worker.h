@@ -49,7 +49,7 @@ class DatagramWorker {
   Channel* start_transit(Instant send_time, const SocketAddress& source_address, const Peer& destination, Bytes payload,
                          Channel* channel);
   void receive_from_tunnel(MachineIndex machine, const TunnelHeader& header, Bytes payload);
-  void report_offered_rates();
+  void send_rate_report(MachineIndex machine, Bytes report);
   Channel* find_channel(const Peer& source, const Peer& destination);
   void cross_mesh(Channel& channel, Transit transit, Bytes payload);
   void schedule_delivery(Channel& channel, Transit transit, Bytes payload);

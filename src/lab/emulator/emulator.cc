@@ -22,8 +22,7 @@ Emulator::~Emulator() = default;
 
 void Emulator::start_workers(bool expects_caller_streams) {
   if (!workers_.empty()) return;
-  tunnels_->connect_tunnels(
-      std::span(pollers_).first(expects_caller_streams ? (pollers_.size() + 1) / 2 : pollers_.size()));
+  tunnels_->connect_tunnels(pollers_);
   for (size_t index = 0; index < pollers_.size(); ++index) {
     workers_.push_back(
         std::make_unique<DatagramWorker>(index, context_, *ports_, *tunnels_, *caller_streams_, pollers_[index],

@@ -26,7 +26,7 @@ class Emulator {
 
   // Starts carrying datagrams. With several machines, it blocks until all their emulators have called it.
   // Scenario time is negative, so that no event applies, until get_context().clock.set_start_time.
-  // With expects_caller_streams, tunnels use half of the workers, so that a busy tunnel and a stream do not share one.
+  // With expects_caller_streams, workers run every kMultiplexedPassInterval.
   void start_workers(bool expects_caller_streams = false);
   // Stops carrying datagrams.
   EmulatorResults stop_workers();

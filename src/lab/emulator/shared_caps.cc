@@ -21,6 +21,11 @@ struct ReportEntry {
 };
 static_assert(SharedCaps::kMaxReportSize % sizeof(ReportEntry) == 0);
 
+ByteVector encode_report(const std::vector<ReportEntry>& entries) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(entries.data());
+  return {bytes, bytes + entries.size() * sizeof(ReportEntry)};
+}
+
 }  // namespace
 
 double SharedCaps::offer_datagram(size_t link, size_t ip_size, DataRate capacity) {
@@ -37,11 +42,9 @@ ByteVector SharedCaps::update_rates(Instant now) {
   const double elapsed_seconds = to_seconds(std::max<Duration>(now - std::exchange(update_time_, now), 1us));
   const double weight = std::min(elapsed_seconds / to_seconds(kSmoothingTime), 1.0);
   std::vector<double> remote_rates(links_.size());
-  {
-    const std::lock_guard lock(mutex_);
-    absl::erase_if(reports_, [&](const auto& entry) { return entry.second.time + kReportLifetime < now; });
-    for (const auto& [key, report] : reports_) remote_rates[key.first] += report.bytes_per_second;
-  }
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(reports_, [&](const auto& entry) { return entry.second.time + kReportLifetime < now; });
+  for (const auto& [key, report] : reports_) remote_rates[key.first] += report.bytes_per_second;
   std::vector<ReportEntry> entries;
   for (uint32_t index = 0; index < links_.size(); ++index) {
     Link& link = links_[index];
@@ -50,17 +53,23 @@ ByteVector SharedCaps::update_rates(Instant now) {
     link.remote_rate = remote_rates[index];
     if (rate >= kNegligibleRate) entries.push_back({index, static_cast<float>(rate)});
   }
-  const auto* bytes = reinterpret_cast<const uint8_t*>(entries.data());
-  return {bytes, bytes + entries.size() * sizeof(ReportEntry)};
+  return encode_report(entries);
 }
 
-void SharedCaps::receive_report(Instant now, MachineIndex machine, Bytes report) {
+ByteVector SharedCaps::receive_report(Instant now, MachineIndex machine, Bytes report) {
   const std::lock_guard lock(mutex_);
+  std::vector<ReportEntry> other_rates;
   for (ReportEntry entry{}; report.size() >= sizeof entry; report = report.subspan(sizeof entry)) {
     std::memcpy(&entry, report.data(), sizeof entry);
-    if (entry.link < links_.size() && entry.bytes_per_second >= 0)
-      reports_[{entry.link, machine}] = {now, entry.bytes_per_second};
+    if (entry.link >= links_.size() || !std::isfinite(entry.bytes_per_second) || entry.bytes_per_second < 0) continue;
+    Link& link = links_[entry.link];
+    Report& stored = reports_[{entry.link, machine}];
+    const double other_remote_rate = std::max(link.remote_rate - stored.bytes_per_second, 0.0);
+    stored = {now, entry.bytes_per_second};
+    link.remote_rate = other_remote_rate + entry.bytes_per_second;
+    other_rates.push_back({entry.link, static_cast<float>(link.local_rate + other_remote_rate)});
   }
+  return encode_report(other_rates);
 }
 
 }  // namespace wovenline

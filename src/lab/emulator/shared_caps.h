@@ -1,8 +1,8 @@
 // Divides the large caps among the emulators of several machines, so that no one machine has to carry a whole link.
 //
 // A first-in, first-out queue gives each sender a part of its capacity in proportion to what it offers, and all that
-// the others leave. So the machines report their offered rates to each other, and each runs the link's queue on its own
-// datagrams with that part of the capacity.
+// the others leave. So each machine reports its offered rates to machine 0, learns the sum of the others' in reply, and
+// runs the link's queue on its own datagrams with that part of the capacity.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,9 +31,10 @@ class SharedCaps {
 
   // Counts a local datagram, and returns the fraction of capacity that this machine may use.
   double offer_datagram(size_t link, size_t ip_size, DataRate capacity);
-  // For one thread, every kRateReportInterval. Returns the report for the other machines.
+  // For one thread, every kRateReportInterval. Returns the report of the local rates.
   ByteVector update_rates(Instant now);
-  void receive_report(Instant now, MachineIndex machine, Bytes report);
+  // Returns, for each link of report, the rate of all machines other than machine, as a report.
+  ByteVector receive_report(Instant now, MachineIndex machine, Bytes report);
 
  private:
   struct Link {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "lab/addressing/machine_layout.h"
 #include "wire/route.h"
 
 namespace wovenline {
@@ -74,7 +75,7 @@ size_t choose_worker_count(const Scenario& scenario, size_t machine_count, size_
     message_rate +=
         2 * group.count * group.media.rate_multiplier * (access_rate + count_hops(scenario, group) * hop_rate);
   }
-  return std::clamp<size_t>(std::ceil(message_rate / machine_count / kMessagesPerWorker), 1,
+  return std::clamp<size_t>(std::ceil(message_rate * estimate_peak_share(machine_count) / kMessagesPerWorker), 1,
                             std::max<size_t>(core_count / 2, 2));
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "lab/addressing/machine_layout.h"
 #include "lab/load/admission_driver.h"
 #include "lab/load/call_handover.h"
 #include "lab/load/media_worker.h"
@@ -30,8 +31,9 @@ size_t choose_thread_count(const CallPlan& plan, const LoadConfig& config) {
   }
   const auto max_thread_count =
       static_cast<size_t>(std::max(1.0, config.max_core_share * std::thread::hardware_concurrency()));
-  return std::min(1 + static_cast<size_t>(frames_per_second / config.player_count / kFramesPerSecondPerThread),
-                  max_thread_count);
+  return std::min(
+      1 + static_cast<size_t>(frames_per_second * estimate_peak_share(config.player_count) / kFramesPerSecondPerThread),
+      max_thread_count);
 }
 
 }  // namespace
