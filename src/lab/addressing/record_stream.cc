@@ -63,6 +63,7 @@ bool RecordStream::flush_records(Instant now) {
   sent_size_ += std::max<ssize_t>(size, 0);
   if (size > 0) {
     ++write_count_;
+    last_write_time_ = now;
     written_size_ += size;
   }
   has_unsent_data_ = sent_size_ < sending_.size();

@@ -24,6 +24,8 @@ class RecordStream {
   uint64_t get_overflow_count() const { return has_failed_ ? 0 : overflow_count_.load(); }
   // Each write is at least one packet.
   uint64_t get_write_count() const { return write_count_; }
+  // The now of the last flush_records that wrote.
+  Instant get_last_write_time() const { return last_write_time_; }
   uint64_t get_written_size() const { return written_size_; }
 
   // The record waits for others until flush_time. header.payload_size is payload.size().
@@ -59,6 +61,7 @@ class RecordStream {
   std::atomic<bool> has_failed_ = false;
   std::atomic<uint64_t> overflow_count_ = 0;
   std::atomic<uint64_t> write_count_ = 0;
+  std::atomic<Instant> last_write_time_ = kDistantPast;
   std::atomic<uint64_t> written_size_ = 0;
 
   // Appending never waits for a system call: a flush swaps appended_ with sending_.

@@ -26,6 +26,8 @@ constexpr Duration kMaxReceiveDuration = 1ms;
 // is left for the real network. See journal/several-machines.md.
 constexpr int kTunnelHoldDivisor = 2;
 constexpr Duration kMaxTunnelHoldTime = 16ms;
+// Datagrams within a region have no delay to spend, and would each take a segment. This wait counts as lateness.
+constexpr Duration kMinTunnelWriteInterval = 3ms;
 // A larger age of a timestamp means that the wall clock was stepped.
 constexpr Duration kMaxTimestampAge = 10s;
 
@@ -336,13 +338,16 @@ void DatagramWorker::send_to_machine(MachineIndex machine, TunnelRecordKind kind
     remaining_delay +=
         shard_.get_state(transit.send_time).get_access_conditions(destination.endpoint, LinkDirection::kReverse).delay;
   }
+  RecordStream& stream = tunnels_.get_stream(machine);
+  const Duration hold_time = std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
   // A cap must see datagrams promptly, or it takes a held batch for a burst.
-  const Duration hold_time =
-      kind == TunnelRecordKind::kMeshLink ? 0us : std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
+  const Instant flush_time = kind == TunnelRecordKind::kMeshLink
+                                 ? now_
+                                 : std::max(now_ + hold_time, stream.get_last_write_time() + kMinTunnelWriteInterval);
   shift_transit(transit, clock_.start_time);
-  tunnels_.get_stream(machine).append_record(
+  stream.append_record(
       TunnelHeader{channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), kind}, payload,
-      now_ + hold_time);
+      flush_time);
 }
 
 // Returns whether a tunnel or a stream has a backlog.
