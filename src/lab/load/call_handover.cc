@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/random.h"
 #include "lab/addressing/http_endpoints.h"
 #include "wire/ticket.h"
 
@@ -20,11 +21,11 @@ CallHandover::CallHandover(const LoadContext& context, std::function<void(Admitt
                   [this](const HttpRequest& request, const HttpResponder& respond) { respond(receive_call(request)); });
 }
 
-// The participants alternate, so that the machines of both regions get calls.
+// A hash selects the participant, so that the machines of both regions get calls.
 void CallHandover::start_call(AdmittedCall call) {
   const std::vector<std::string>& urls = context_.config.handover_urls;
   if (urls.empty()) return play_call_once(std::move(call));
-  const Ticket ticket = decode_ticket(call.tickets[call.call_index % 2]);
+  const Ticket ticket = decode_ticket(call.tickets[mix_bits(call.call_index) % 2]);
   const size_t relay = ticket.relays.empty() ? urls.size() : to_relay_index(ticket.relays.front().id);
   if (relay >= urls.size() || urls[relay].empty()) return play_call_once(std::move(call));
   const nlohmann::json body{{"call_index", call.call_index}, {"tickets", call.tickets}};
