@@ -42,6 +42,7 @@ void RecordStream::append_bytes(Bytes header, Bytes payload, Instant flush_time)
   }
   appended_.insert(appended_.end(), header.begin(), header.end());
   appended_.insert(appended_.end(), payload.begin(), payload.end());
+  pending_size_.store(appended_.size(), std::memory_order_relaxed);
   if (flush_time < flush_time_.load()) flush_time_ = flush_time;
 }
 
@@ -55,6 +56,7 @@ bool RecordStream::flush_records(Instant now) {
     sent_size_ = 0;
     const std::lock_guard lock(append_mutex_);
     sending_.swap(appended_);
+    pending_size_ = 0;
     flush_time_ = kNever;
   }
   const ssize_t size =

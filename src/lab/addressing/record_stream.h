@@ -26,6 +26,7 @@ class RecordStream {
   uint64_t get_write_count() const { return write_count_; }
   // The now of the last flush_records that wrote.
   Instant get_last_write_time() const { return last_write_time_; }
+  size_t get_pending_size() const { return pending_size_; }
   uint64_t get_written_size() const { return written_size_; }
 
   // The record waits for others until flush_time. header.payload_size is payload.size().
@@ -67,6 +68,7 @@ class RecordStream {
   // Appending never waits for a system call: a flush swaps appended_ with sending_.
   std::mutex append_mutex_;
   ByteVector appended_;
+  std::atomic<size_t> pending_size_ = 0;
   std::atomic<Instant> flush_time_ = kNever;
 
   std::mutex send_mutex_;

@@ -1,6 +1,17 @@
 #include "lab/emulator/datagram_tunnel.h"
 
 namespace wovenline {
+namespace {
+
+// Longer holds would make bursts of hundreds of kilobytes.
+constexpr Duration kMaxHoldTime = 16ms;
+// Datagrams within a region have no delay to spend, and would each take a segment. This wait counts as lateness.
+constexpr Duration kMinWriteInterval = 3ms;
+// With more machines, most writes are to tunnels that have less than kSparseBatchSize waiting.
+constexpr size_t kMaxDenseMachineCount = 32;
+constexpr size_t kSparseBatchSize = 4096;
+
+}  // namespace
 
 TunnelSet::TunnelSet(const MachineLayout& machines) : machines_(machines), tunnels_(machines.get_machine_count()) {
   if (!machines.is_distributed()) return;
@@ -27,6 +38,14 @@ void TunnelSet::connect_tunnels(std::span<Poller> pollers) {
     if (machine && *machine > local_machine && !tunnels_[*machine]) add_tunnel(*machine, std::move(socket));
   }
   listener_ = {};
+}
+
+// Half of the delay is left for the real network. A sparse tunnel leaves none, and so its first datagram is late.
+Instant TunnelSet::choose_flush_time(MachineIndex machine, Instant now, Duration remaining_delay) const {
+  const RecordStream& stream = tunnels_[machine]->stream;
+  const bool is_sparse = tunnels_.size() > kMaxDenseMachineCount && stream.get_pending_size() < kSparseBatchSize;
+  const Duration hold_time = std::min(is_sparse ? remaining_delay : remaining_delay / 2, kMaxHoldTime);
+  return std::max(now + hold_time, stream.get_last_write_time() + kMinWriteInterval);
 }
 
 bool TunnelSet::flush_tunnels(Instant now) {

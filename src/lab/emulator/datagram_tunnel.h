@@ -52,6 +52,8 @@ class TunnelSet {
 
   // The methods below are thread-safe. machine is not the local one.
   RecordStream& get_stream(MachineIndex machine) { return tunnels_[machine]->stream; }
+  // Until when a datagram that is due after remaining_delay waits to share a TCP segment with others.
+  Instant choose_flush_time(MachineIndex machine, Instant now, Duration remaining_delay) const;
   // Returns whether data is still waiting.
   bool flush_tunnels(Instant now);
   uint64_t get_overflow_count() const;

@@ -22,12 +22,6 @@ constexpr Duration kCleanupInterval = 1s;
 constexpr size_t kQueueCapacity = 400'000;
 // Bounds the time for which input can hold up deliveries.
 constexpr Duration kMaxReceiveDuration = 1ms;
-// A datagram spends half of its emulated delay, up to 16 ms, waiting to share a TCP segment with others. The rest
-// is left for the real network. See journal/several-machines.md.
-constexpr int kTunnelHoldDivisor = 2;
-constexpr Duration kMaxTunnelHoldTime = 16ms;
-// Datagrams within a region have no delay to spend, and would each take a segment. This wait counts as lateness.
-constexpr Duration kMinTunnelWriteInterval = 3ms;
 // A larger age of a timestamp means that the wall clock was stepped.
 constexpr Duration kMaxTimestampAge = 10s;
 
@@ -338,14 +332,11 @@ void DatagramWorker::send_to_machine(MachineIndex machine, TunnelRecordKind kind
     remaining_delay +=
         shard_.get_state(transit.send_time).get_access_conditions(destination.endpoint, LinkDirection::kReverse).delay;
   }
-  RecordStream& stream = tunnels_.get_stream(machine);
-  const Duration hold_time = std::min(remaining_delay / kTunnelHoldDivisor, kMaxTunnelHoldTime);
   // A cap must see datagrams promptly, or it takes a held batch for a burst.
-  const Instant flush_time = kind == TunnelRecordKind::kMeshLink
-                                 ? now_
-                                 : std::max(now_ + hold_time, stream.get_last_write_time() + kMinTunnelWriteInterval);
+  const Instant flush_time =
+      kind == TunnelRecordKind::kMeshLink ? now_ : tunnels_.choose_flush_time(machine, now_, remaining_delay);
   shift_transit(transit, clock_.start_time);
-  stream.append_record(
+  tunnels_.get_stream(machine).append_record(
       TunnelHeader{channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), kind}, payload,
       flush_time);
 }
