@@ -47,6 +47,8 @@ void register_search_faults_command(Command root) {
   command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
   command.add_flag("--clock-faults", arguments->options.adds_clock_faults,
                    "Add slews and restarts with wrong wall clocks, which the kernels report, to each scenario");
+  command.add_flag("--cpu-faults", arguments->options.adds_cpu_faults,
+                   "Add stalls, CPU limits and pauses of all relays to each scenario");
   command.set_action([arguments] { return run_search(*arguments); });
 }
 

@@ -22,6 +22,7 @@ ConnectionId ConnectionTable::allocate_id() {
 
 void ConnectionTable::accept_connection(const Hello& hello, const NetworkPath& source, const SecretKey& shared_key,
                                         Factory factory) {
+  worker_.increment_counter(RelayCounter::kHandshakes);
   AcceptedHello accepted =
       accept_hello(hello, shared_key, allocate_id(), worker_.shared.lane_count, worker_.shared.entropy);
   pending_.insert_entry(worker_.now, accepted.keys.local_id, {accepted.keys, worker_.now, std::move(factory)});
@@ -39,28 +40,31 @@ void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagra
   if (queued_datagrams_.size() < kMaxPendingCount) queued_datagrams_.emplace_back(path, std::move(datagram));
 }
 
-void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram) {
+void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
+                                   Duration socket_delay) {
   if (const auto entry = connections_.find(id); entry != connections_.end()) {
     entry->second->prefetch_state(true);
-    pass_datagram(*entry->second, source, datagram);
+    pass_datagram(*entry->second, source, datagram, socket_delay);
   } else {
-    receive_first_data(id, source, datagram);
+    receive_first_data(id, source, datagram, socket_delay);
   }
 }
 
-void ConnectionTable::receive_first_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram) {
+void ConnectionTable::receive_first_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
+                                         Duration socket_delay) {
   PendingConnection* pending = pending_.find_entry(id);
   if (pending == nullptr) return worker_.increment_counter(RelayCounter::kUnknownConnectionDatagrams);
   // If the first data datagram was lost, the time since the reply overstates the round trip.
   std::unique_ptr<Connection> connection =
       pending->factory(pending->keys, source, std::min(worker_.now - pending->accept_time, kDeliveryDeadline));
-  if (!pass_datagram(*connection, source, datagram)) return;
+  if (!pass_datagram(*connection, source, datagram, socket_delay)) return;
   pending_.erase_entry(id);
   connections_.emplace(id, std::move(connection));
 }
 
 // Returns whether the connection has seen an authentic datagram.
-bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram) {
+bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram,
+                                    Duration /*socket_delay*/) {
   switch (connection.link_.receive_datagram(worker_.now, source, datagram, connection)) {
     case ReceiveResult::kAccepted:
       connection.open_connection();

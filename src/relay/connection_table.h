@@ -24,7 +24,7 @@ class ConnectionTable {
   // Queues a handshake datagram for the next poll.
   void queue_datagram(const NetworkPath& path, ByteVector datagram);
 
-  void receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram);
+  void receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void mark_connection(Connection& connection) {
     if (!std::exchange(connection.marked_, true)) marked_.push_back(&connection);
   }
@@ -39,8 +39,8 @@ class ConnectionTable {
   };
   using Timer = std::pair<Instant, ConnectionId>;
 
-  void receive_first_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram);
-  bool pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram);
+  void receive_first_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
+  bool pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void poll_connection(Connection& connection, DatagramSink& sink);
   void schedule_connection(Connection& connection);
   Instant mark_due_connections();

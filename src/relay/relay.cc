@@ -34,16 +34,21 @@ Relay::Relay(const RelayConfig& config, Instant now, MeshTime wall_time, Entropy
 
 Relay::~Relay() = default;
 
-void Relay::receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram) {
-  implementation_->workers[worker_index]->receive_datagram(now, source, datagram);
+void Relay::receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
+                             Duration socket_delay) {
+  implementation_->workers[worker_index]->receive_datagram(now, source, datagram, socket_delay);
 }
 
 Instant Relay::poll(size_t worker_index, Instant now, DatagramSink& sink) {
   return implementation_->workers[worker_index]->poll(now, sink);
 }
 
-void Relay::set_cpu_load(size_t worker_index, double load) {
-  implementation_->workers[worker_index]->cpu_limit.record_load(load);
+void Relay::record_load(size_t worker_index, const LoadSample& sample) {
+  implementation_->workers[worker_index]->cpu_limit.record_load(sample.load);
+}
+
+const RelayCounters& Relay::get_counters(size_t worker_index) const {
+  return implementation_->workers[worker_index]->get_counters();
 }
 
 void Relay::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {

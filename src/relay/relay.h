@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/datagram.h"
+#include "relay/load_meter.h"
 #include "relay/relay_config.h"
 #include "relay/relay_status.h"
 
@@ -19,12 +20,14 @@ class Relay {
   ~Relay();
 
   // Any worker accepts any datagram, but one for another worker is copied (see kSteeringByteOffset).
-  // The driver calls poll after each batch of datagrams.
-  void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram);
+  // The driver calls poll after each batch of datagrams. socket_delay is the time since the kernel received it.
+  void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
+                        Duration socket_delay = {});
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
-  // The share of the last 100 ms or so that the worker was busy. Near 1, the worker sheds video.
-  void set_cpu_load(size_t worker_index, double load);
+  // Takes each sample of the worker's LoadMeter.
+  void record_load(size_t worker_index, const LoadSample& sample);
+  const RelayCounters& get_counters(size_t worker_index) const;
 
   // Called at the start and a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as
   // synchronized.

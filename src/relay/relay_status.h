@@ -30,6 +30,8 @@ enum class RelayCounter : uint8_t {
   kUnroutablePackets,
   kUndeliverablePackets,
   kMailboxOverflows,
+  kHandshakes,
+  kSearchedLinks,
 };
 
 inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
@@ -51,6 +53,8 @@ inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
     "unroutable_packets",
     "undeliverable_packets",
     "mailbox_overflows",
+    "handshakes",
+    "searched_links",
 });
 
 using RelayCounters = std::array<uint64_t, kRelayCounterNames.size()>;

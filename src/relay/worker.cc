@@ -39,7 +39,7 @@ void Worker::advance_time(Instant time) {
   if (now > clock_expiry_time_) clock.reset();
 }
 
-void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBytes datagram) {
+void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBytes datagram, Duration socket_delay) {
   advance_time(time);
   increment_counter(RelayCounter::kReceivedDatagrams);
   ByteReader reader(datagram);
@@ -48,13 +48,13 @@ void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBy
   if (!header || datagram.size() > kMaxDatagramSize) return increment_counter(RelayCounter::kMalformedDatagrams);
   const size_t owner_index = shared.get_steered_worker(datagram[kSteeringByteOffset]);
   if (owner_index != index) return hand_off_datagram(owner_index, source, datagram);
-  dispatch_datagram(source, datagram);
+  dispatch_datagram(source, datagram, socket_delay);
 }
 
-void Worker::dispatch_datagram(const NetworkPath& source, MutableBytes datagram) {
+void Worker::dispatch_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) {
   ByteReader reader(datagram);
   const auto [type, connection_id] = read_datagram_header(reader).value_or(DatagramHeader{});
-  if (type == DatagramType::kData) return connections.receive_data(connection_id, source, datagram);
+  if (type == DatagramType::kData) return connections.receive_data(connection_id, source, datagram, socket_delay);
   if (type == DatagramType::kAccept || type == DatagramType::kReject) {
     return trunks.receive_reply(connection_id, source, datagram);
   }
@@ -76,6 +76,7 @@ Instant Worker::poll(Instant time, DatagramSink& sink) {
   forwarder.poll();
   const Instant dial_timeout = trunks.poll();
   const Instant connection_timeout = connections.poll(sink);
+  counters_[static_cast<size_t>(RelayCounter::kSearchedLinks)] = paths.get_searched_link_count();
   if (status_timeout_ <= now) publish_status();
   flush_outboxes();
   if (!outboxes_[index].is_empty()) return now;
@@ -96,7 +97,7 @@ void Worker::run_batch(MailBatch& batch) {
     const MutableBytes bytes = remaining.subspan(sizeof header, header.size);
     remaining = remaining.subspan(sizeof header + header.size);
     if (header.is_datagram) {
-      dispatch_datagram(header.source, bytes);
+      dispatch_datagram(header.source, bytes, {});
     } else if (std::optional<Packet> packet = parse_packet(bytes)) {
       forwarder.forward_packet(*packet);
     }

@@ -17,7 +17,7 @@ namespace wovenline {
 struct Worker {
   Worker(SharedState& shared_state, size_t worker_index, Instant start_time, MeshTime wall_time);
 
-  void receive_datagram(Instant time, const NetworkPath& source, MutableBytes datagram);
+  void receive_datagram(Instant time, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   Instant poll(Instant time, DatagramSink& sink);
 
   // Mail is delivered in order, at the end of the current or next poll. A worker may post to itself.
@@ -41,6 +41,7 @@ struct Worker {
   // Rounds a periodic timeout to this relay's 100 ms grid, so that an idle relay wakes rarely.
   Instant align_timeout(Instant timeout) const;
   void increment_counter(RelayCounter counter) { ++counters_[static_cast<size_t>(counter)]; }
+  const RelayCounters& get_counters() const { return counters_; }
 
   SharedState& shared;
   const size_t index;
@@ -73,7 +74,7 @@ struct Worker {
   static constexpr Duration kCongestionMemory = 5s;
 
   void advance_time(Instant time);
-  void dispatch_datagram(const NetworkPath& source, MutableBytes datagram);
+  void dispatch_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void append_record(size_t worker_index, const NetworkPath* source, Bytes header, Bytes body);
   void run_batch(MailBatch& batch);
   void run_own_tasks();

@@ -159,7 +159,9 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
       link_count += expand_label(index, destination_node, penalties);
     }
   }
-  budget_full_time_ += kChargePerLink * static_cast<int>(link_count + nodes_.size() / 4);
+  link_count += nodes_.size() / 4;
+  searched_link_count_ += link_count;
+  budget_full_time_ += kChargePerLink * static_cast<int>(link_count);
   if (cost_bound_ == kInfiniteCost) return std::nullopt;
   Route route = crossed;
   for (uint32_t index = bound_label_index_; index != 0; index = labels_[index].parent) {

@@ -55,6 +55,7 @@ class PathFinder {
   std::optional<Route> find_route(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   // route starts with this relay.
   PathMetrics evaluate_route(const Route& route) const;
+  uint64_t get_searched_link_count() const { return searched_link_count_; }
 
  private:
   struct Label {
@@ -89,6 +90,7 @@ class PathFinder {
   // The lowest total cost of a label at the destination.
   float cost_bound_ = kInfiniteCost;
   uint32_t bound_label_index_ = 0;
+  uint64_t searched_link_count_ = 0;
   // The state of the token bucket of search work: it is full again at this time.
   Instant budget_full_time_ = kDistantPast;
 };

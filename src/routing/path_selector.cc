@@ -186,6 +186,7 @@ class PathSelector::Implementation {
   }
 
   Instant get_next_timeout() const { return next_tick_time_; }
+  const PathFinder& get_finder() const { return finder_; }
 
  private:
   Egress* find_egress(RelayId relay) const { return relay < egress_by_id_.size() ? egress_by_id_[relay] : nullptr; }
@@ -335,5 +336,9 @@ void PathSelector::record_probe_result(Instant now, const PathProbeResult& resul
 }
 void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) { implementation_->poll(now, probes); }
 Instant PathSelector::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+uint64_t PathSelector::get_searched_link_count() const {
+  return implementation_->get_finder().get_searched_link_count();
+}
 
 }  // namespace wovenline

@@ -117,6 +117,7 @@ class PathSelector {
   void poll(Instant now, std::vector<PathProbe>& probes);
   // Cheap; kNever while no path is in use.
   Instant get_next_timeout() const;
+  uint64_t get_searched_link_count() const;
 
  private:
   class Implementation;

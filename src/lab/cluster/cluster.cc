@@ -126,14 +126,15 @@ void Cluster::start_nodes() {
       if (!is_relay) emulator_->post_request("/process", {{"node_index", node}, {"pid", pid}});
     };
     nodes_[node] = std::make_unique<NodeProcess>(
-        directory_, NodeProcess::Config{node, is_relay, is_relay ? relay_niceness : 0, register_process});
+        directory_, NodeProcess::Config{node, is_relay, is_relay ? relay_niceness : 0, register_process,
+                                        combine_hashes(scenario_.seed, node)});
   }
   supervise_processes();
 }
 
-void Cluster::apply_event(LabNodeIndex node, const Event& event, bool is_undo) {
+void Cluster::apply_event(LabNodeIndex node, const Event& event, bool is_undo, double busiest_use) {
   if (!nodes_[node]) return;
-  nodes_[node]->apply_event(event, is_undo);
+  nodes_[node]->apply_event(event, is_undo, busiest_use);
   if (is_undo) nodes_[node]->start_if_due();
   if (event.action != EventAction::kBlackHole) return;
   // A relay that is down or restarts has no such fault, so a failure needs no handling.

@@ -22,7 +22,7 @@ class Cluster {
   // Restarts the nodes whose faults have ended, notices crashes and keeps the clocks aligned. Call it every 20 ms.
   void supervise_processes();
   // Does nothing for a node of another machine.
-  void apply_event(LabNodeIndex node, const Event& event, bool is_undo);
+  void apply_event(LabNodeIndex node, const Event& event, bool is_undo, double busiest_use);
 
   // When measured time starts, on this machine's clock.
   Instant get_start_time() const { return Instant{start_time_ - clock_offsets_.monotonic}; }

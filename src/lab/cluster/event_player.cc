@@ -1,5 +1,7 @@
 #include "lab/cluster/event_player.h"
 
+#include <fmt/core.h>
+
 namespace wovenline {
 
 EventPlayer::EventPlayer(Cluster& cluster, std::function<void(const std::string&)> observe_step)
@@ -42,10 +44,12 @@ void EventPlayer::play_step(ActiveEvent& active, Duration time, bool is_undo) {
   }
   if (!is_undo && event.action >= EventAction::kKill) active.targets = resolve_target(event.target);
   std::string line = (is_undo ? "end of " : "") + event.description;
+  const double busiest_use = event.action == EventAction::kLimitCpu && !is_undo ? find_busiest_use(active.targets) : 0;
+  if (busiest_use > 0) line += fmt::format(" ({:.3f} cores each)", busiest_use / event.cpu_load);
   for (const LabNodeIndex node : active.targets) {
     if (node >= scenario.relays.size()) control_fault_counts_[node - scenario.relays.size()] += is_undo ? -1 : 1;
     if (event.target.kind > NodeSelector::Kind::kControl) line += " (" + get_node_name(scenario, node) + ")";
-    cluster_.apply_event(node, event, is_undo);
+    cluster_.apply_event(node, event, is_undo, busiest_use);
   }
   observe_step_(line);
 }
@@ -55,6 +59,19 @@ std::vector<LabNodeIndex> EventPlayer::resolve_target(const NodeSelector& target
   if (!target.is_control()) return scenario.list_relays(target);
   const uint32_t index = target.kind == NodeSelector::Kind::kControl ? target.index : choose_control_node(target.kind);
   return {get_control_node_index(scenario, index)};
+}
+
+double EventPlayer::find_busiest_use(const std::vector<LabNodeIndex>& targets) {
+  double use = 0;
+  for (const LabNodeIndex node : targets) {
+    if (const NodeProcess* process = cluster_.find_node(node)) use = std::max(use, process->get_mean_cpu_use());
+  }
+  MachineGroup& machines = cluster_.get_machines();
+  const std::string key = "choice-" + std::to_string(choice_count_++);
+  for (const auto& value : machines.gather_values(key, std::to_string(use))) {
+    if (value) use = std::max(use, std::stod(*value));
+  }
+  return std::stod(machines.broadcast_value(key, std::to_string(use)));
 }
 
 // Machine 0 chooses for all. If the leader is already down, the first running node stands in for its successor.

@@ -27,6 +27,8 @@ class EventPlayer {
 
   void play_step(ActiveEvent& active, Duration time, bool is_undo);
   std::vector<LabNodeIndex> resolve_target(const NodeSelector& target);
+  // In cores, over the targets of all machines.
+  double find_busiest_use(const std::vector<LabNodeIndex>& targets);
   uint32_t choose_control_node(NodeSelector::Kind role);
 
   Cluster& cluster_;

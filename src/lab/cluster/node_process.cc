@@ -35,12 +35,14 @@ std::optional<int> NodeProcess::reconcile_process() {
   if (process_ && wait_until_readable(process_->get_fd(), 0us)) {
     // The CPU time is readable only until the process is reaped.
     ended_cpu_time_ = read_cpu_time();
+    throttle_.set_process(0);
     const std::optional<int> status = process_->wait_for_exit(0us);
     has_crashed_ = !is_draining_;
     if (!is_draining_ || status != 0) unexpected_status = status;
     release_process();
   }
   write_clock_offset();
+  cpu_usage_.record_cpu_time(read_clock(CLOCK_MONOTONIC), read_cpu_time());
   start_if_due();
   return unexpected_status;
 }
@@ -53,10 +55,13 @@ void NodeProcess::start_if_due() {
                     config_.is_relay ? "relay" : "control", "--config", directory_.get_config_file(config_.index)},
       .log_file = directory_.get_log_file(config_.index)});
   if (pause_count_ > 0) signal_processes(SIGSTOP);
+  throttle_.set_process(process_->get_pid());
   config_.observe_start(process_->get_pid());
 }
 
-void NodeProcess::apply_event(const Event& event, bool is_undo) {
+void NodeProcess::apply_event(const Event& event, bool is_undo, double busiest_use) {
+  throttle_.apply_event(event, is_undo, busiest_use);
+  if (event.is_cpu_event()) return;
   const int change = is_undo ? -1 : 1;
   if (event.action == EventAction::kPause) {
     pause_count_ += change;
@@ -110,6 +115,7 @@ void NodeProcess::kill_processes() {
 }
 
 void NodeProcess::release_process() {
+  throttle_.set_process(0);
   process_.reset();
   is_draining_ = false;
 }

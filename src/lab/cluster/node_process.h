@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "lab/cluster/cluster_directory.h"
+#include "lab/cluster/process_throttle.h"
 #include "lab/scenario/clock_faults.h"
 #include "runtime/support/child_process.h"
 
@@ -20,6 +21,8 @@ class NodeProcess {
     int niceness = 0;
     // Gets the pid of each new process.
     std::function<void(pid_t)> observe_start;
+    // Varies the times of stalls.
+    uint64_t seed = 0;
   };
 
   // directory outlives the node.
@@ -32,7 +35,8 @@ class NodeProcess {
   // then stays down until a kill or drain is undone.
   std::optional<int> reconcile_process();
 
-  void apply_event(const Event& event, bool is_undo);
+  // busiest_use is for CpuFaults::apply_event.
+  void apply_event(const Event& event, bool is_undo, double busiest_use);
   // The part of the relay's wall clock offset that aligns this machine with machine 0.
   void set_machine_clock_offset(Duration offset);
   // Copies a control node's disk, for kill events with disk = "old". The node is paused meanwhile.
@@ -45,6 +49,7 @@ class NodeProcess {
   // Of all its processes so far, from the kernel: user and system time, and the peak resident size.
   Duration read_cpu_time();
   double read_peak_memory_mib();
+  double get_mean_cpu_use() const { return cpu_usage_.get_mean_use(); }
 
  private:
   void signal_processes(int signal_number) const;
@@ -56,6 +61,8 @@ class NodeProcess {
   const ClusterDirectory& directory_;
   const Config config_;
   std::unique_ptr<ChildProcess> process_;
+  ProcessThrottle throttle_{config_.seed};
+  CpuUsageHistory cpu_usage_;
   // The active kill and drain events, pause events and black_hole events.
   int stop_count_ = 0;
   int pause_count_ = 0;

@@ -40,11 +40,13 @@ enum class EventAction : uint8_t {
   kStepClock,
   kSlewClock,
   kBlackHole,
+  kStall,
+  kLimitCpu,
 };
 
 inline constexpr auto kEventActionNames =
     std::to_array<std::string_view>({"set_link", "cut_link", "brownout", "partition", "set_access", "rebind", "kill",
-                                     "pause", "drain", "step_clock", "slew_clock", "black_hole"});
+                                     "pause", "drain", "step_clock", "slew_clock", "black_hole", "stall", "limit_cpu"});
 
 enum class DiskState : uint8_t { kKeep, kEmpty, kOld };
 
@@ -84,10 +86,16 @@ struct Event {
   bool is_kernel_synchronized = true;
   // slew_clock.
   double slew_rate_ppm = 0;
+  // stall: the length of one stall, and the share of the time that stalls take.
+  Duration stall_duration{};
+  double stall_fraction = 0;
+  // limit_cpu: the busiest target's CPU use before the event, over the CPU that each target gets.
+  double cpu_load = 0;
   // For reports and logs, such as "cut_link a - b".
   std::string description;
 
   bool is_network_event() const { return action <= EventAction::kSetAccess; }
+  bool is_cpu_event() const { return action == EventAction::kStall || action == EventAction::kLimitCpu; }
 };
 
 // The start or the end of an event.

@@ -115,6 +115,18 @@ std::string read_target(const TomlTable& table, const Scenario& scenario, Event&
   if (event.action == EventAction::kStepClock || event.action == EventAction::kSlewClock) {
     read_clock_fault(table, event);
   }
+  if (event.action == EventAction::kStall) {
+    const double percent = table.get_number("percent", 0.001, 100);
+    const double stall_ms = table.get_number("stall_ms", 1, 60'000);
+    event.stall_fraction = percent / 100;
+    event.stall_duration = from_milliseconds(stall_ms);
+    name += fmt::format(" for {} ms, {}% of the time", stall_ms, percent);
+  }
+  if (event.action == EventAction::kLimitCpu) {
+    const double percent = table.get_number("load_percent", 1, 10'000);
+    event.cpu_load = percent / 100;
+    name += fmt::format(" to a load of {}%", percent);
+  }
   return name;
 }
 

@@ -53,7 +53,7 @@ void SimulatedCaller::set_stopped(bool is_stopped) {
 
 const Client* SimulatedCaller::get_client() const { return call_ && call_->client ? &*call_->client : nullptr; }
 
-void SimulatedCaller::process_datagram(const NetworkPath& source, MutableBytes datagram) {
+void SimulatedCaller::process_datagram(const NetworkPath& source, MutableBytes datagram, Duration /*socket_delay*/) {
   if (!call_ || !call_->client) return;
   call_->client->receive_datagram(get_local_time(), source, datagram);
   poll_client();

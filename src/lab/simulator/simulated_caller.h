@@ -28,7 +28,7 @@ class SimulatedCaller final : public SimulatedProcess {
  private:
   struct Call;
 
-  void process_datagram(const NetworkPath& source, MutableBytes datagram) override;
+  void process_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) override;
   void process_timer() override;
   void poll_client();
 

@@ -1,19 +1,14 @@
 #include "lab/simulator/simulated_process.h"
 
 namespace wovenline {
-namespace {
-
-// A relay's default socket buffer, of which the kernel charges each datagram its size and about this much overhead.
-constexpr size_t kSocketBufferSize = 4 << 20;
-constexpr size_t kBufferOverheadPerDatagram = 768;
-
-}  // namespace
 
 void SimulatedProcess::pause_process() { ++pause_count_; }
 
 void SimulatedProcess::resume_process() {
   if (--pause_count_ > 0) return;
-  for (auto& [source, bytes] : std::exchange(buffered_datagrams_, {})) process_datagram(source, bytes);
+  for (auto& [arrival_time, source, bytes] : std::exchange(buffered_datagrams_, {})) {
+    process_datagram(source, bytes, get_time() - arrival_time);
+  }
   buffered_size_ = 0;
   set_timer(get_time());
 }
@@ -30,10 +25,10 @@ Duration SimulatedProcess::to_true_time(Instant timeout) const {
 }
 
 void SimulatedProcess::receive_datagram(const NetworkPath& source, MutableBytes datagram) {
-  if (pause_count_ == 0) return process_datagram(source, datagram);
-  if (buffered_size_ >= kSocketBufferSize) return;
-  buffered_size_ += datagram.size() + kBufferOverheadPerDatagram;
-  buffered_datagrams_.emplace_back(source, ByteVector(datagram.begin(), datagram.end()));
+  if (pause_count_ == 0) return process_datagram(source, datagram, {});
+  if (buffered_size_ >= kSimulatedSocketSize) return;
+  buffered_size_ += datagram.size() + kSocketOverheadPerDatagram;
+  buffered_datagrams_.emplace_back(get_time(), source, ByteVector(datagram.begin(), datagram.end()));
 }
 
 void SimulatedProcess::handle_timer() {

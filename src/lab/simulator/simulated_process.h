@@ -8,6 +8,12 @@ namespace wovenline {
 // The wall clock reading at scenario time zero: 2030-01-01 00:00:00 UTC.
 inline constexpr MeshTime kSimulationEpoch{1'893'456'000s};
 
+// A relay's default socket buffer, of which the kernel charges each datagram its size and about this much overhead.
+inline constexpr size_t kSimulatedSocketSize = 4 << 20;
+inline constexpr size_t kSocketOverheadPerDatagram = 768;
+// From a datagram or a timeout to the poll: the wake-up of a real worker. What arrives meanwhile joins the batch.
+inline constexpr Duration kWakeUpDelay = 50us;
+
 // What relays and callers have in common: a clock, entropy, and a socket that buffers while the process is paused.
 class SimulatedProcess : public SimulatedNode {
  public:
@@ -18,7 +24,7 @@ class SimulatedProcess : public SimulatedNode {
  protected:
   SimulatedProcess(const SkewedClock& clock, uint64_t seed) : entropy_(seed), clock_(clock) {}
 
-  virtual void process_datagram(const NetworkPath& source, MutableBytes datagram) = 0;
+  virtual void process_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) = 0;
   virtual void process_timer() = 0;
 
   // For a process that ends.
@@ -35,7 +41,7 @@ class SimulatedProcess : public SimulatedNode {
 
   SkewedClock clock_;
   int pause_count_ = 0;
-  std::vector<std::pair<NetworkPath, ByteVector>> buffered_datagrams_;
+  std::vector<std::tuple<Duration, NetworkPath, ByteVector>> buffered_datagrams_;
   size_t buffered_size_ = 0;
 };
 

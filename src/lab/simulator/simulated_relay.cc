@@ -6,8 +6,6 @@
 namespace wovenline {
 namespace {
 
-// From a datagram or a timeout to the poll: the wake-up of a real worker. What arrives meanwhile joins the batch.
-constexpr Duration kWakeUpDelay = 50us;
 // How often a relay process reads its wall clock and checks whether its drain is over.
 constexpr Duration kPeriodicWorkInterval = 250ms;
 
@@ -26,6 +24,7 @@ void SimulatedRelay::start_relay() {
   periodic_work_time_ = report_time_ = clock_save_time_ = get_time() + kPeriodicWorkInterval;
   relay_ = std::make_unique<Relay>(config, get_local_time(), get_wall_time(), entropy_,
                                    [this](size_t worker_index) { wake_worker(worker_index); });
+  if (cpu_model_) cpu_model_->set_relay(get_time(), relay_.get(), config.worker_count);
   relay_->set_black_hole(black_hole_count_ > 0);
   observe_wall_clock();
   update_timer();
@@ -33,11 +32,16 @@ void SimulatedRelay::start_relay() {
 
 void SimulatedRelay::stop_relay() {
   relay_.reset();
+  if (cpu_model_) cpu_model_->set_relay(get_time(), nullptr, 0);
   is_draining_ = false;
   close_socket();
 }
 
-void SimulatedRelay::apply_event(const Event& event, bool is_undo) {
+void SimulatedRelay::apply_event(const Event& event, bool is_undo, double busiest_use) {
+  if (cpu_model_ && (event.is_cpu_event() || event.action == EventAction::kPause)) {
+    cpu_model_->apply_event(get_time(), event, is_undo, busiest_use);
+    return set_timer(get_time());
+  }
   const int sign = is_undo ? -1 : 1;
   switch (event.action) {
     case EventAction::kKill:
@@ -69,23 +73,33 @@ void SimulatedRelay::apply_event(const Event& event, bool is_undo) {
   }
 }
 
-void SimulatedRelay::process_datagram(const NetworkPath& source, MutableBytes datagram) {
+void SimulatedRelay::process_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) {
   if (!relay_) return;
   const size_t steering_byte = datagram.size() > kSteeringByteOffset ? datagram[kSteeringByteOffset] : 0;
   const size_t worker_index = steering_byte % worker_poll_times_.size();
-  relay_->receive_datagram(worker_index, get_local_time(), source, datagram);
+  if (cpu_model_) {
+    cpu_model_->queue_datagram(get_time(), worker_index, source, datagram);
+    return update_timer();
+  }
+  relay_->receive_datagram(worker_index, get_local_time(), source, datagram, socket_delay);
   wake_worker(worker_index);
 }
 
 void SimulatedRelay::wake_worker(size_t worker_index) {
+  if (cpu_model_) {
+    cpu_model_->wake_worker(get_time(), worker_index);
+    return update_timer();
+  }
   if (worker_poll_times_[worker_index] <= get_time() + kWakeUpDelay) return;
   worker_poll_times_[worker_index] = get_time() + kWakeUpDelay;
   update_timer();
 }
 
 void SimulatedRelay::process_timer() {
+  if (relay_ && cpu_model_ && !cpu_model_->run_workers(get_time())) return update_timer();
   if (relay_ && get_time() >= periodic_work_time_) run_periodic_work();
   if (!relay_) return;
+  if (cpu_model_) return update_timer();
   for (size_t worker_index = 0; worker_index < worker_poll_times_.size(); ++worker_index) {
     Duration& poll_time = worker_poll_times_[worker_index];
     if (poll_time > get_time()) continue;
@@ -124,6 +138,7 @@ void SimulatedRelay::save_clock_state() {
 }
 
 void SimulatedRelay::update_timer() {
+  if (cpu_model_) return set_timer(std::max(get_time(), cpu_model_->get_next_run_time(periodic_work_time_)));
   set_timer(std::min(periodic_work_time_, *std::min_element(worker_poll_times_.begin(), worker_poll_times_.end())));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/scenario/clock_faults.h"
+#include "lab/simulator/cpu_model.h"
 #include "lab/simulator/simulated_process.h"
 #include "relay/relay.h"
 
@@ -18,15 +19,18 @@ class SimulatedRelay final : public SimulatedProcess {
 
   // Starts the relay unless it runs, or a kill or drain event still holds it down.
   void start_relay();
-  // event is a kill, pause, drain, step_clock, slew_clock or black_hole.
-  void apply_event(const Event& event, bool is_undo);
+  // event acts on a process. busiest_use is for CpuFaults::apply_event.
+  void apply_event(const Event& event, bool is_undo, double busiest_use = 0);
+  // Before the start. Without the model, processing takes no time.
+  void enable_cpu_model(const SkewedClock& clock, uint64_t seed) { cpu_model_.emplace(clock, seed, *this); }
+  const std::optional<CpuModel>& get_cpu_model() const { return cpu_model_; }
 
   // Null while the process does not run.
   Relay* get_relay() { return relay_.get(); }
   const Relay* get_relay() const { return relay_.get(); }
 
  private:
-  void process_datagram(const NetworkPath& source, MutableBytes datagram) override;
+  void process_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) override;
   void process_timer() override;
   void stop_relay();
   void run_periodic_work();
@@ -39,6 +43,7 @@ class SimulatedRelay final : public SimulatedProcess {
   std::function<RelayConfig()> make_config_;
   ReportCallback send_report_;
   std::unique_ptr<Relay> relay_;
+  std::optional<CpuModel> cpu_model_;
   std::vector<Duration> worker_poll_times_;
   Duration periodic_work_time_{};
   Duration report_time_{};

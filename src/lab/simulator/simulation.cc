@@ -57,6 +57,7 @@ void Simulation::add_relay(RelayIndex relay, Random& random) {
   };
   const auto make_config = [this, relay] { return make_relay_config(relay); };
   engine_.attach_node(relay, relays_.emplace_back(clock, random(), make_config, send_report));
+  if (std::ranges::any_of(scenario_.events, &Event::is_cpu_event)) relays_.back().enable_cpu_model(clock, random());
   schedule_relay_action(relay, get_time() + random.draw_duration(0s, kRelayStartSpread), &SimulatedRelay::start_relay);
 }
 
@@ -95,8 +96,16 @@ void Simulation::apply_event(const Event& event, bool is_undo) {
                              [generation](SimulatedCaller& node) { node.set_address_generation(generation); });
     }
   } else if (!event.is_network_event()) {
-    for (const RelayIndex relay : scenario_.list_relays(event.target)) {
-      schedule_relay_action(relay, now, [&event, is_undo](SimulatedRelay& node) { node.apply_event(event, is_undo); });
+    const std::vector<RelayIndex> targets = scenario_.list_relays(event.target);
+    double busiest_use = 0;
+    for (const RelayIndex relay : targets) {
+      if (const auto& model = relays_[relay].get_cpu_model())
+        busiest_use = std::max(busiest_use, model->get_mean_use());
+    }
+    for (const RelayIndex relay : targets) {
+      schedule_relay_action(relay, now, [&event, is_undo, busiest_use](SimulatedRelay& node) {
+        node.apply_event(event, is_undo, busiest_use);
+      });
     }
   }
 }
@@ -146,9 +155,15 @@ Json Simulation::finish_run() {
   }
   const WireCounters wire = engine_.collect_wire_counters();
   results_.wire = &wire;
+  Duration cpu_time{};
+  for (const SimulatedRelay& relay : relays_) {
+    if (const auto& model = relay.get_cpu_model()) cpu_time += model->get_cpu_time();
+  }
   results_.notes = {
-      "Simulated on virtual time, with real payloads and ciphers. Processing takes no time, and etcd is a model."};
-  results_.extra_fields = {{"simulation", {{"datagrams", count_sent_datagrams()}}}};
+      std::string("Simulated on virtual time, with real payloads and ciphers. ") +
+      (cpu_time > 0us ? "The relays' CPU and etcd are models." : "Processing takes no time, and etcd is a model.")};
+  results_.extra_fields = {
+      {"simulation", {{"datagrams", count_sent_datagrams()}, {"relay_cpu_seconds", to_seconds(cpu_time)}}}};
   Json report = build_report(scenario_, plan_, results_, thread_count_);
   results_.wire = nullptr;
   return report;

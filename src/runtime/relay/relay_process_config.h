@@ -2,6 +2,7 @@
 #pragma once
 
 #include "net/udp_socket.h"
+#include "relay/load_meter.h"
 #include "relay/relay_config.h"
 #include "runtime/http/http_client.h"
 
@@ -13,7 +14,7 @@ struct RelayProcessConfig {
   // For every listen address; its own address is unused.
   UdpSocketOptions socket_options;
   // How long a busy worker lets datagrams accumulate between passes (journal/worker_loop.md).
-  Duration receive_batch_delay = 1ms;
+  Duration receive_batch_delay = kDefaultReceiveBatchDelay;
   bool has_tls_fallback = true;
   std::filesystem::path key_file;
   std::vector<std::string> control_urls;

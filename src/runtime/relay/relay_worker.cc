@@ -10,37 +10,21 @@
 namespace wovenline {
 namespace {
 
-// How often the CPU load is measured and the choice between batching and waiting is made.
-constexpr Duration kMeasurementInterval = 100ms;
-// An idle worker still updates its statistics this often, which the liveness check relies on.
-constexpr Duration kMaxWaitTime = 500ms;
-// Under overload, a pass stops reading after this long, so that timers, acknowledgements and shedding keep running.
-constexpr Duration kMaxReceiveTime = 2ms;
-// Between these loads the batch delay grows to kMaxDelayFactor times the configured one: near saturation, capacity is
-// worth more than a millisecond.
-constexpr double kLowBatchingLoad = 0.7;
-constexpr double kHighBatchingLoad = 0.9;
-constexpr double kMaxDelayFactor = 3;
-constexpr double kLoadSmoothing = 0.25;
 // A neighbour suspects a relay after about 80 ms without an acknowledgement, of which 25 ms is the usual delay.
 constexpr Duration kStallDuration = 50ms;
-// Batching saves wake-ups only once more than one event arrives per batch delay.
-constexpr double kMinEventsPerBatch = 1.5;
-// A timeout at least kCoarseTimeout away is rounded up to a multiple of kTimerGranularity, so that the probe timers of
-// many trunks share wake-ups.
-constexpr Duration kCoarseTimeout = 16ms;
-constexpr Duration kTimerGranularity = 2ms;
 
 }  // namespace
 
 RelayWorker::RelayWorker(size_t index, UdpSockets sockets, Duration receive_batch_delay, TlsListener* tls_listener)
     : index_(index),
       sockets_(std::move(sockets)),
-      receive_batch_delay_(receive_batch_delay),
       tls_listener_(tls_listener),
-      interval_start_time_(read_unslewed_clock()),
-      statistics_{.update_time = interval_start_time_} {
-  for (const auto& socket : sockets_) poll_entries_.push_back({socket->get_fd(), POLLIN, POLLIN});
+      load_meter_(read_unslewed_clock(), receive_batch_delay),
+      statistics_{.update_time = read_unslewed_clock()} {
+  for (const auto& socket : sockets_) {
+    set_socket_option(socket->get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+    poll_entries_.push_back({socket->get_fd(), POLLIN, POLLIN});
+  }
   poll_entries_.push_back({wake_event_.get_fd(), POLLIN});
 }
 
@@ -63,8 +47,14 @@ void RelayWorker::deliver_tls_datagram(const NetworkPath& source, Bytes datagram
 WorkerStatistics RelayWorker::get_statistics() const {
   const std::scoped_lock lock(statistics_mutex_);
   WorkerStatistics statistics = statistics_;
-  for (const auto& socket : sockets_) statistics.receive_drops += socket->get_receive_drop_count();
+  statistics.receive_drops = count_receive_drops();
   return statistics;
+}
+
+uint64_t RelayWorker::count_receive_drops() const {
+  uint64_t drop_count = 0;
+  for (const auto& socket : sockets_) drop_count += socket->get_receive_drop_count();
+  return drop_count;
 }
 
 void RelayWorker::commit_datagram(const NetworkPath& path, size_t size) {
@@ -81,25 +71,26 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
   Instant planned_time = kNever;
   while (!stop_token.stop_requested()) {
     const Instant start_time = read_unslewed_clock();
-    if (wake_state_.exchange(WakeState::kRunning) == WakeState::kWakeRequested) ++wake_request_count_;
+    const bool was_woken = wake_state_.exchange(WakeState::kRunning) == WakeState::kWakeRequested;
+    const uint64_t earlier_message_count = message_count_;
+    load_meter_.begin_pass(start_time);
     const bool has_backlog = receive_datagrams(relay, start_time);
     const Instant timeout = relay.poll(index_, read_unslewed_clock(), *this);
     send_batch_.flush_datagrams();
 
     const Instant now = read_unslewed_clock();
-    if (has_backlog) backlog_time_ += now - start_time;
     ++pass_count_;
     max_lateness_ = std::max(max_lateness_, now - std::min(start_time, planned_time));
-    if (now - interval_start_time_ >= kMeasurementInterval) publish_statistics(relay, now);
-    if (!has_backlog && !is_batching_) {
-      planned_time = std::max(timeout, now);
-      wait_for_work(now, timeout);
-      continue;
+    if (load_meter_.end_pass(now, message_count_ - earlier_message_count + (was_woken ? 1 : 0))) {
+      publish_statistics(relay, now);
     }
     planned_time = now;
-    // Nothing wakes a batching worker, so neither it nor the threads and interrupts that feed it pay for wake-ups.
-    if (!has_backlog) std::this_thread::sleep_for(start_time + pass_interval_ - now);
     for (pollfd& entry : poll_entries_) entry.revents = POLLIN;
+    if (has_backlog) continue;
+    drain_time_ = start_time;
+    const LoadMeter::Wait wait = load_meter_.begin_wait(now, timeout);
+    planned_time = wait.end_time;
+    wait.is_batching ? std::this_thread::sleep_for(wait.end_time - now) : wait_for_work(wait.end_time - now);
   }
 }
 
@@ -115,8 +106,13 @@ bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
       const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(*sockets_[socket_index]);
       // Read after the system call: the clock bounds need a time that is not before the arrival.
       now = read_unslewed_clock();
-      for (const ReceivedDatagram& datagram : datagrams)
-        relay.receive_datagram(index_, now, datagram.source, datagram.payload);
+      const MeshTime wall_time = read_wall_clock();
+      for (const ReceivedDatagram& datagram : datagrams) {
+        // The kernel stamps with the wall clock, which can step.
+        const Duration socket_delay = std::clamp(wall_time - datagram.kernel_time, 0us, now - drain_time_);
+        load_meter_.record_arrival(now, now - socket_delay);
+        relay.receive_datagram(index_, now, datagram.source, datagram.payload, socket_delay);
+      }
       message_count_ += receive_batch_.get_message_count();
     } while (receive_batch_.was_full() && now - pass_start_time < kMaxReceiveTime);
     has_backlog |= receive_batch_.was_full();
@@ -124,39 +120,26 @@ bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
   return has_backlog;
 }
 
-void RelayWorker::wait_for_work(Instant now, Instant timeout) {
-  timeout = std::min(timeout, now + kMaxWaitTime);
-  if (timeout - now >= kCoarseTimeout) timeout += kTimerGranularity - timeout.time_since_epoch() % kTimerGranularity;
+void RelayWorker::wait_for_work(Duration timeout) {
   WakeState expected_state = WakeState::kRunning;
   const bool may_block = wake_state_.compare_exchange_strong(expected_state, WakeState::kWaiting);
-  wait_until_ready(poll_entries_, may_block ? timeout - now : Duration::zero());
+  wait_until_ready(poll_entries_, may_block ? timeout : Duration::zero());
   if (poll_entries_.back().revents != 0) wake_event_.clear_event();
 }
 
 void RelayWorker::publish_statistics(Relay& relay, Instant now) {
-  const double interval_seconds = to_seconds(now - std::exchange(interval_start_time_, now));
-  // Time that other processes take from the worker counts only if it makes the worker fall behind.
-  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_time_;
-  cpu_time_ += cpu_time;
-  const Duration busy_time = std::max(cpu_time, std::exchange(backlog_time_, {}));
-  const double cpu_load = std::min(to_seconds(busy_time) / interval_seconds, 1.0);
-  relay.set_cpu_load(index_, cpu_load);
-  const double events_per_second = (message_count_ + std::exchange(wake_request_count_, 0)) / interval_seconds;
-  is_batching_ = events_per_second * to_seconds(receive_batch_delay_) >= kMinEventsPerBatch;
-  smoothed_load_ += kLoadSmoothing * (cpu_load - smoothed_load_);
-  const double pressure =
-      std::clamp((smoothed_load_ - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
-  pass_interval_ = from_seconds(to_seconds(receive_batch_delay_) * std::lerp(1.0, kMaxDelayFactor, pressure));
+  const LoadSample sample = load_meter_.take_sample(now, read_clock(CLOCK_THREAD_CPUTIME_ID), count_receive_drops());
+  relay.record_load(index_, sample);
 
   const std::scoped_lock lock(statistics_mutex_);
   statistics_.update_time = now;
-  statistics_.cpu_load = cpu_load;
+  statistics_.cpu_load = sample.load;
   statistics_.passes += std::exchange(pass_count_, 0);
   statistics_.received_messages += std::exchange(message_count_, 0);
   if (const Duration lateness = std::exchange(max_lateness_, {}); lateness >= kStallDuration) {
     ++statistics_.stalls;
     statistics_.last_stall_duration = lateness;
-    statistics_.last_stall_cpu_time = cpu_time;
+    statistics_.last_stall_cpu_time = sample.cpu_time;
   }
   statistics_.sent = send_batch_.get_counters();
 }

@@ -16,7 +16,7 @@ namespace wovenline {
 // Counts are since the start.
 struct WorkerStatistics {
   Instant update_time;
-  // The busy share of the last measurement interval.
+  // LoadSample::load of the last sample.
   double cpu_load = 0;
   uint64_t passes = 0;
   // Passes that ended so late that neighbours may have failed over, and of the last one its lateness and the CPU time
@@ -50,12 +50,12 @@ class RelayWorker final : DatagramSink {
   void run_loop(const std::stop_token& stop_token, Relay& relay);
   // Returns whether the sockets still hold datagrams.
   bool receive_datagrams(Relay& relay, Instant pass_start_time);
-  void wait_for_work(Instant now, Instant timeout);
+  void wait_for_work(Duration timeout);
+  uint64_t count_receive_drops() const;
   void publish_statistics(Relay& relay, Instant now);
 
   const size_t index_;
   const UdpSockets sockets_;
-  const Duration receive_batch_delay_;
   TlsListener* const tls_listener_;
   ReceiveBatch receive_batch_;
   SendBatch send_batch_;
@@ -64,19 +64,13 @@ class RelayWorker final : DatagramSink {
   // The sockets, then wake_event_.
   std::vector<pollfd> poll_entries_;
 
-  // The thread's CPU time at the last publish_statistics, and counts since then.
-  Duration cpu_time_{};
-  // Spent in passes that left datagrams unread.
-  Duration backlog_time_{};
+  LoadMeter load_meter_;
+  // The sockets were empty at or after this time.
+  Instant drain_time_ = kDistantPast;
+  // Since the last publish_statistics.
   Duration max_lateness_{};
   uint64_t pass_count_ = 0;
   uint64_t message_count_ = 0;
-  uint64_t wake_request_count_ = 0;
-  Instant interval_start_time_;
-
-  double smoothed_load_ = 0;
-  bool is_batching_ = false;
-  Duration pass_interval_{};
 
   enum class WakeState : uint8_t { kRunning, kWakeRequested, kWaiting };
   // Other threads write it, so it has a cache line of its own.

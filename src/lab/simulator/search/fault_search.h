@@ -12,6 +12,7 @@ struct FaultSearchOptions {
   // It exists, and gets seed-N.toml for each failing seed.
   std::filesystem::path output_directory;
   bool adds_clock_faults = false;
+  bool adds_cpu_faults = false;
 };
 
 // Plays one scenario on one thread.

@@ -12,6 +12,8 @@ constexpr DataRate kAudioFlowRate = DataRate::from_kbit_s(200);
 constexpr DataRate kControlRate = DataRate::from_kbit_s(200);
 // The smallest MTU that the product supports: that which every IPv4 host must accept.
 constexpr uint32_t kMinSupportedMtu = 576;
+// A relay that had too little CPU restores its calls within this time.
+constexpr Duration kCpuRecoveryTime = 2s;
 
 bool meets_requirement(const LinkConditions& conditions, const PathRequirement& requirement, DataRate needed_rate) {
   return conditions.loss_fraction + conditions.corrupt_fraction <= requirement.max_loss_fraction &&
@@ -38,6 +40,7 @@ PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
   for (const Event& event : scenario.events) {
     change_times_.push_back(event.start_time);
     if (event.end_time) change_times_.push_back(*event.end_time);
+    if (event.end_time && event.is_cpu_event()) change_times_.push_back(*event.end_time + kCpuRecoveryTime);
     // A relay whose callers cannot leave carries them until its timeout, and then its exit is like a crash.
     if (event.action != EventAction::kDrain) continue;
     for (const RelayIndex relay : scenario.list_relays(event.target))
@@ -72,11 +75,12 @@ std::vector<TimeSpan> PathOracle::list_spans_with_path(CallerIndex sender, const
 bool PathOracle::is_relay_working(RelayIndex relay, const TimeSpan& span) const {
   return std::none_of(scenario_.events.begin(), scenario_.events.end(), [&](const Event& event) {
     if (event.action != EventAction::kKill && event.action != EventAction::kPause &&
-        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole) {
+        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole && !event.is_cpu_event()) {
       return false;
     }
     // A drained relay restarts only after it has exited.
     Duration end_time = event.end_time.value_or(scenario_.duration);
+    if (event.is_cpu_event()) end_time += kCpuRecoveryTime;
     if (event.action == EventAction::kDrain)
       end_time = std::max(end_time, find_drain_deadline(scenario_, event, relay));
     const std::vector<RelayIndex> relays = scenario_.list_relays(event.target);

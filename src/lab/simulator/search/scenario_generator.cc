@@ -24,7 +24,8 @@ constexpr int kMaxEventCount = 6;
 // Each statement draws at most once, because the order in which function arguments are evaluated is unspecified.
 class ScenarioGenerator {
  public:
-  ScenarioGenerator(uint64_t seed, bool adds_clock_faults) : random_(seed), has_truthful_kernels_(adds_clock_faults) {
+  ScenarioGenerator(uint64_t seed, bool adds_clock_faults, bool adds_cpu_faults)
+      : random_(seed), has_truthful_kernels_(adds_clock_faults) {
     add_line("duration_s = {}\nwarmup_s = 3\nseed = {}", kDurationSeconds, seed);
     add_regions();
     add_mesh();
@@ -33,6 +34,7 @@ class ScenarioGenerator {
     for (int group = 0; group < group_count_; ++group) add_group(group);
     for (int count = draw_integer(1, kMaxEventCount); count > 0; --count) add_event();
     if (adds_clock_faults) add_clock_faults();
+    for (int count = adds_cpu_faults ? draw_integer(1, 2) : 0; count > 0; --count) add_cpu_fault();
   }
 
   const std::string& get_text() const { return text_; }
@@ -270,6 +272,18 @@ class ScenarioGenerator {
     }
   }
 
+  void add_cpu_fault() {
+    const auto action = draw_element<std::string_view>({"stall", "stall", "limit_cpu", "limit_cpu", "pause"});
+    const int start_tenths = draw_integer(10, 80);
+    start_event(action, start_tenths, start_tenths + draw_integer(2, action == "pause" ? 20 : 60));
+    const int scope = action == "pause" ? 0 : draw_integer(0, 2);
+    add_line("target = \"{}\"", scope == 0 ? "*" : scope == 1 ? draw_region() : draw_relay());
+    if (action == "limit_cpu") add_line("load_percent = {}", draw_element<int>({65, 100, 170, 300, 600}));
+    if (action != "stall") return;
+    add_line("percent = {}", draw_element<int>({5, 10, 20, 50}));
+    add_line("stall_ms = {}", draw_element<int>({5, 50, 100, 150, 500}));
+  }
+
   Random random_;
   const bool has_truthful_kernels_;
   std::string text_;
@@ -282,8 +296,8 @@ class ScenarioGenerator {
 
 }  // namespace
 
-std::string generate_scenario(uint64_t seed, bool adds_clock_faults) {
-  return ScenarioGenerator(seed, adds_clock_faults).get_text();
+std::string generate_scenario(uint64_t seed, bool adds_clock_faults, bool adds_cpu_faults) {
+  return ScenarioGenerator(seed, adds_clock_faults, adds_cpu_faults).get_text();
 }
 
 }  // namespace wovenline

@@ -1,0 +1,37 @@
+// What each kind of work costs a relay. The CPU budget and the simulator's CPU model both read this table.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+
+namespace wovenline {
+
+using CpuTime = std::chrono::duration<double, std::micro>;
+
+enum class CpuWork : uint8_t {
+  // One iteration of a worker's loop, with its wake-up and the cache misses after it.
+  kPass,
+  // Messages through the kernel, each of one or more datagrams, and their bytes in either direction.
+  kReceivedMessage,
+  kSentMessage,
+  kByte,
+  kForwardedPacket,
+  // The rest is recovery work, which draws on the RecoveryBudget. A copy includes its share of a message.
+  kCopy,
+  kDetour,
+  // One link that a path search examines.
+  kSearchedLink,
+  // Building or authenticating one hello.
+  kHello,
+  // Deriving keys and creating the session.
+  kHandshake,
+};
+
+// Measured on real processes by bench/cpu/calibrate.py; see docs/cpu.md.
+constexpr CpuTime get_cpu_cost(CpuWork work) {
+  constexpr std::array kMicroseconds{50.0, 2.0, 13.0, 0.0015, 0.5, 4.0, 4.0, 0.29, 3.0, 22.0};
+  return CpuTime{kMicroseconds[static_cast<size_t>(work)]};
+}
+
+}  // namespace wovenline

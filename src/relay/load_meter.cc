@@ -1,0 +1,70 @@
+#include "relay/load_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+// Timer slack and the wake-up of an idle core, which are no sign of load.
+constexpr Duration kWakeUpLatency = 150us;
+// Between these loads the batch delay grows to kMaxDelayFactor times the configured one: near saturation, capacity is
+// worth more than a millisecond.
+constexpr double kLowBatchingLoad = 0.7;
+constexpr double kHighBatchingLoad = 0.9;
+constexpr double kMaxDelayFactor = 3;
+constexpr double kLoadSmoothing = 0.15;
+// Batching saves wake-ups only once more than one event arrives per batch delay.
+constexpr double kMinEventsPerBatch = 1.5;
+// An idle worker still takes a sample this often, which the liveness check relies on.
+constexpr Duration kMaxWaitTime = 500ms;
+// A timeout at least kCoarseTimeout away is rounded up to a multiple of kTimerGranularity, so that the probe timers of
+// many trunks share wake-ups.
+constexpr Duration kCoarseTimeout = 16ms;
+constexpr Duration kTimerGranularity = 2ms;
+
+}  // namespace
+
+void LoadMeter::begin_pass(Instant now) {
+  pass_start_time_ = now;
+  first_arrival_time_ = kNever;
+}
+
+bool LoadMeter::end_pass(Instant now, uint64_t event_count) {
+  const Instant ready_time = pass_interval_ > 0us ? wait_end_time_ : std::min(wait_end_time_, first_arrival_time_);
+  const Instant idle_end_time = std::min(pass_start_time_, ready_time + kWakeUpLatency);
+  idle_time_ += std::max(idle_end_time - std::exchange(wait_start_time_, kNever), 0us);
+  event_count_ += event_count;
+  return now - sample_start_time_ >= kSampleInterval;
+}
+
+LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t total_dropped_count) {
+  const Duration interval = now - std::exchange(sample_start_time_, now);
+  const LoadSample sample{
+      .interval = interval,
+      .cpu_time = total_cpu_time - std::exchange(total_cpu_time_, total_cpu_time),
+      .load = 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval),
+      .queue_delay = std::exchange(queue_delay_sum_, {}) / std::max<int64_t>(received_count_, 1),
+      .received_count = std::exchange(received_count_, 0),
+      .dropped_count = total_dropped_count -
+                       std::min(std::exchange(total_dropped_count_, total_dropped_count), total_dropped_count)};
+  smoothed_load_ += kLoadSmoothing * (sample.load - smoothed_load_);
+  const double pressure =
+      std::clamp((smoothed_load_ - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
+  const double delay_seconds = to_seconds(receive_batch_delay_) * std::lerp(1.0, kMaxDelayFactor, pressure);
+  const double events_per_batch = std::exchange(event_count_, 0) * delay_seconds / to_seconds(interval);
+  pass_interval_ = events_per_batch >= kMinEventsPerBatch ? from_seconds(delay_seconds) : 0us;
+  return sample;
+}
+
+LoadMeter::Wait LoadMeter::begin_wait(Instant now, Instant timeout) {
+  timeout = std::clamp(timeout, now, now + kMaxWaitTime);
+  if (timeout - now >= kCoarseTimeout) timeout += kTimerGranularity - timeout.time_since_epoch() % kTimerGranularity;
+  wait_start_time_ = now;
+  wait_end_time_ = pass_interval_ > 0us ? std::max(pass_start_time_ + pass_interval_, now) : timeout;
+  return {wait_end_time_, pass_interval_ > 0us};
+}
+
+}  // namespace wovenline
