@@ -84,6 +84,7 @@ void CallerSession::handle_packet(Packet& packet) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   mark_active();
+  if (worker_.forwarder.drop_if_expired(header)) return;
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
@@ -101,6 +102,7 @@ void CallerSession::handle_packet(Packet& packet) {
   service.route_layer_count =
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
   service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
+  service.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
   service.route_overloaded = result.priority_limit < kFirstCopyRank;
   update_service(service);
 }
@@ -142,7 +144,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
 
 // The wait must leave time for two retransmissions.
 bool CallerSession::may_defer_video(const MessageOptions& options) const {
-  return worker_.cpu_limit.get_smoothed_load() > worker_.shared.config.link_tuning.video_deferral_cpu_load &&
+  return worker_.cpu.get_load() > worker_.shared.config.link_tuning.video_deferral_cpu_load &&
          options.latest_departure - worker_.now > 3 * round_trip_time_ + kDeferralLimit;
 }
 
@@ -178,6 +180,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
       service_.has_route || std::any_of(peer_relays_.begin(), peer_relays_.end(), [&](RelayId relay) {
         return relay == start.front() || worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
       });
+  service_.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
   send_state(heartbeat.sequence);
 }
 

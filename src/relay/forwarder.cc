@@ -56,13 +56,13 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
         }
       }
     }
-    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu_limit.get_limit()),
+    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu.get_limit()),
                                path.is_egress_suspect};
 
     const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
-    const Priority limit = std::min(std::max(path.priority_limit, kOriginalAudioLimit), worker_.cpu_limit.get_limit());
-    if (header.get_priority() >= limit || is_needless_copy) {
+    if (header.get_priority() >= std::max(path.priority_limit, kOriginalAudioLimit) || !admit_packet(header) ||
+        is_needless_copy) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
     }
@@ -70,7 +70,9 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
     header.hop_index = 0;
     if (!is_video_packet && header.get_priority() < path.priority_limit) {
       const IngressState state{get_time_left(header), is_from_standby, find_suspicion(path)};
-      execute_sends(decide_at_ingress(header, path, state, make_view()), packet.body);
+      const SendList sends = decide_at_ingress(header, path, state, make_view());
+      if (sends.size() > 1) worker_.cpu.recovery.charge_work(CpuWork::kCopy);
+      execute_sends(sends, packet.body);
       return result;
     }
     header.route = path.route;
@@ -82,7 +84,14 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
   return {};
 }
 
-ForwardingView Forwarder::make_view() const { return {worker_.now, *worker_.topology, worker_.paths}; }
+// The reports of a shed call still pass, because they tell the peer to stop sending.
+bool Forwarder::admit_packet(const PacketHeader& header) {
+  return header.stream == Stream::kReport || worker_.cpu.admit_packet(header.get_priority());
+}
+
+ForwardingView Forwarder::make_view() const {
+  return {worker_.now, *worker_.topology, worker_.paths, worker_.cpu.allows_copies(worker_.now)};
+}
 
 EgressSuspicion Forwarder::find_suspicion(const PathChoice& path) const {
   const RelayId egress = path.route.back();
@@ -108,9 +117,8 @@ void Forwarder::route_from_trunk(Packet& packet) {
   const PacketHeader& header = packet.header;
   if (header.stream != Stream::kRelay) {
     last_media_time_ = worker_.now;
-    if (header.get_priority() >= worker_.cpu_limit.get_limit()) {
-      return worker_.increment_counter(RelayCounter::kShedPackets);
-    }
+    if (drop_if_expired(header)) return;
+    if (!admit_packet(header)) return worker_.increment_counter(RelayCounter::kShedPackets);
     if (header.hop_index + 1U < header.route.size()) worker_.increment_counter(RelayCounter::kTransitPackets);
   }
   forward_packet(packet);
@@ -197,6 +205,7 @@ SendList Forwarder::resolve_fault(const Packet& packet, const HopResult& hop) {
       send_on_lane(*hop.lane, staying, worker_.trunks.get_neighbour(header.route[header.hop_index + 1]).delay);
     } else {
       worker_.increment_counter(RelayCounter::kDetouredPackets);
+      worker_.cpu.recovery.charge_work(CpuWork::kDetour);
       detours.push_back(send);
     }
   }
@@ -239,6 +248,7 @@ void Forwarder::replay_unacknowledged(Link& link) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
     PacketHeader& header = packet->header;
+    if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kDetour)) return;
     --header.hop_index;
     first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
     const Duration delay =
@@ -278,19 +288,21 @@ Duration Forwarder::get_time_left(const PacketHeader& header) const {
   return worker_.clock->is_proven ? time_left : std::max(time_left, Duration{});
 }
 
+bool Forwarder::drop_if_expired(const PacketHeader& header) {
+  // A late report tells its receiver that the path is too slow.
+  if (get_time_left(header) >= -kExpiryTolerance || header.stream == Stream::kReport) return false;
+  worker_.increment_counter(RelayCounter::kExpiredPackets);
+  return true;
+}
+
 std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader& header) {
   const Instant now = worker_.now;
   MessageOptions options{.latest_departure = now + kDeliveryDeadline};
   if (header.stream == Stream::kRelay) return options;
   options.priority = header.get_priority();
   options.hops_ahead = header.route.size() - header.hop_index - 1;
-  const Duration time_left = get_time_left(header);
-  // A late report tells its receiver that the path is too slow.
-  if (time_left < -kExpiryTolerance && header.stream != Stream::kReport) {
-    worker_.increment_counter(RelayCounter::kExpiredPackets);
-    return std::nullopt;
-  }
-  options.latest_departure = now + std::max(time_left, kMinQueueTime);
+  if (drop_if_expired(header)) return std::nullopt;
+  options.latest_departure = now + std::max(get_time_left(header), kMinQueueTime);
   return options;
 }
 

@@ -43,6 +43,8 @@ class Forwarder {
   // The time that the packet can spend on repair and detours.
   Duration get_time_left(const PacketHeader& header) const;
   Instant get_last_media_time() const { return last_media_time_; }
+  // Counts the packet and returns true if it cannot arrive in time.
+  bool drop_if_expired(const PacketHeader& header);
 
  private:
   // What keeps a packet from leaving without a decision.
@@ -57,6 +59,7 @@ class Forwarder {
     ByteVector body;
   };
 
+  bool admit_packet(const PacketHeader& header);
   ForwardingView make_view() const;
   EgressSuspicion find_suspicion(const PathChoice& path) const;
   bool is_egress_alive(const EgressSuspicion& suspicion) const;

@@ -44,7 +44,8 @@ Instant Relay::poll(size_t worker_index, Instant now, DatagramSink& sink) {
 }
 
 void Relay::record_load(size_t worker_index, const LoadSample& sample) {
-  implementation_->workers[worker_index]->cpu_limit.record_load(sample.load);
+  Worker& worker = *implementation_->workers[worker_index];
+  worker.cpu.record_load(worker.now, sample);
 }
 
 const RelayCounters& Relay::get_counters(size_t worker_index) const {

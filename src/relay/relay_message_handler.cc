@@ -52,14 +52,13 @@ bool RelayMessageHandler::pass_probe(Packet& packet, const Link* next_link, Mess
     return false;
   }
   request->priority_limit =
-      std::min({request->priority_limit, next_link->get_priority_limit(), worker_.cpu_limit.get_limit()});
+      std::min({request->priority_limit, next_link->get_priority_limit(), worker_.cpu.get_limit()});
   packet.body = encode_message(*message, buffer);
   return true;
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const ProbeRequest& request) {
-  send_reply(header,
-             ProbeReply{request.probe_id, true, std::min(request.priority_limit, worker_.cpu_limit.get_limit())});
+  send_reply(header, ProbeReply{request.probe_id, true, std::min(request.priority_limit, worker_.cpu.get_limit())});
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const ProbeReply& reply) {

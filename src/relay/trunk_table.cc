@@ -50,7 +50,8 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
         worker_.shared.entropy);
   }
   for (const SocketAddress& address : dial.contact.addresses) {
-    if (address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) {
+    if ((address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) &&
+        worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello)) {
       worker_.connections.queue_datagram({address}, dial.initiator->build_hello(worker_.now));
     }
   }

@@ -8,6 +8,8 @@ constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kClockReadingLifetime = 1s;
 constexpr Duration kPathRequestInterval = 100ms;
 constexpr size_t kMaxPathRequestCount = 1024;
+// The sender of an older hello has sent another, or has given up.
+constexpr Duration kMaxHelloDelay = 300ms;
 // A draining worker is done when it has no callers and has seen no media for this long, which covers pending repair.
 constexpr Duration kDrainQuietTime = 500ms;
 
@@ -31,6 +33,7 @@ Worker::Worker(SharedState& shared_state, size_t worker_index, Instant start_tim
       grid_origin_(start_time - random.draw_duration(0s, kTimerGrid)),
       path_requests_(kMaxPathRequestCount, kPathRequestInterval),
       outboxes_(shared.config.worker_count) {
+  paths.set_recovery_budget(cpu.recovery);
   if (index == 0) coordinator = std::make_unique<Coordinator>(*this, wall_time);
 }
 
@@ -60,7 +63,10 @@ void Worker::dispatch_datagram(const NetworkPath& source, MutableBytes datagram,
   }
   const std::optional<Hello> hello = parse_hello(datagram);
   if (!hello) return increment_counter(RelayCounter::kMalformedDatagrams);
-  if (hello_limiter.is_over_limit(now, *hello)) return increment_counter(RelayCounter::kRejectedHandshakes);
+  if (hello_limiter.is_over_limit(now, *hello) || socket_delay > kMaxHelloDelay ||
+      !cpu.recovery.try_spend(now, CpuWork::kHello)) {
+    return increment_counter(RelayCounter::kRejectedHandshakes);
+  }
   if (type == DatagramType::kCallerHello) return callers.receive_hello(source, *hello);
   trunks.receive_hello(source, *hello);
 }
@@ -171,7 +177,7 @@ Instant Worker::align_timeout(Instant timeout) const {
 void Worker::publish_status() {
   status_timeout_ = align_timeout(now + kStatusInterval);
   WorkerStatus worker_status{.status = {.ready = clock.has_value(), .draining = is_draining(), .counters = counters_},
-                             .cpu_load = cpu_limit.get_smoothed_load()};
+                             .cpu_load = cpu.get_load()};
   if (clock) worker_status.status.clock_uncertainty = clock->is_proven ? clock->interval.get_width() : kMaxProvenWidth;
   const bool is_quiet = now - std::max(forwarder.get_last_media_time(), drain_start_time_) >= kDrainQuietTime;
   worker_status.drained = (is_quiet && callers.is_empty()) || now - drain_start_time_ >= shared.config.drain_timeout;

@@ -5,7 +5,7 @@
 #include "relay/caller_table.h"
 #include "relay/connection_table.h"
 #include "relay/coordinator.h"
-#include "relay/cpu_limit.h"
+#include "relay/cpu_budget.h"
 #include "relay/forwarder.h"
 #include "relay/hello_limiter.h"
 #include "relay/relay_message_handler.h"
@@ -55,7 +55,7 @@ struct Worker {
   // nullopt until the relay has mesh time, and while the last reading is too old to be a proof.
   std::optional<MeshClockReading> clock;
   std::shared_ptr<const Topology> topology;
-  CpuLimit cpu_limit;
+  CpuBudget cpu;
   HelloLimiter hello_limiter;
   PathSelector paths;
   // See RelayStatus.

@@ -20,6 +20,8 @@ constexpr size_t kDominatedLinksPerLink = 8;
 }  // namespace
 
 bool PathFinder::has_budget(Instant now, SearchNeed need) {
+  const CpuWork work = need == SearchNeed::kEssential ? CpuWork::kDetour : CpuWork::kSearchedLink;
+  if (recovery_budget_ != nullptr && !recovery_budget_->has_budget(now, work)) return false;
   budget_full_time_ = std::max(budget_full_time_, now);
   return budget_full_time_ - now < kBudgetDepths[static_cast<size_t>(need)];
 }
@@ -161,6 +163,7 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
   }
   link_count += nodes_.size() / 4;
   searched_link_count_ += link_count;
+  if (recovery_budget_ != nullptr) recovery_budget_->charge_work(CpuWork::kSearchedLink, link_count);
   budget_full_time_ += kChargePerLink * static_cast<int>(link_count);
   if (cost_bound_ == kInfiniteCost) return std::nullopt;
   Route route = crossed;

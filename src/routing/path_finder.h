@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/recovery_budget.h"
 #include "routing/path_cost.h"
 
 namespace wovenline {
@@ -55,6 +56,7 @@ class PathFinder {
   std::optional<Route> find_route(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   // route starts with this relay.
   PathMetrics evaluate_route(const Route& route) const;
+  void set_recovery_budget(RecoveryBudget& budget) { recovery_budget_ = &budget; }
   uint64_t get_searched_link_count() const { return searched_link_count_; }
 
  private:
@@ -90,6 +92,7 @@ class PathFinder {
   // The lowest total cost of a label at the destination.
   float cost_bound_ = kInfiniteCost;
   uint32_t bound_label_index_ = 0;
+  RecoveryBudget* recovery_budget_ = nullptr;
   uint64_t searched_link_count_ = 0;
   // The state of the token bucket of search work: it is full again at this time.
   Instant budget_full_time_ = kDistantPast;

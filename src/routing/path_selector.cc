@@ -186,7 +186,7 @@ class PathSelector::Implementation {
   }
 
   Instant get_next_timeout() const { return next_tick_time_; }
-  const PathFinder& get_finder() const { return finder_; }
+  PathFinder& get_finder() { return finder_; }
 
  private:
   Egress* find_egress(RelayId relay) const { return relay < egress_by_id_.size() ? egress_by_id_[relay] : nullptr; }
@@ -336,6 +336,10 @@ void PathSelector::record_probe_result(Instant now, const PathProbeResult& resul
 }
 void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) { implementation_->poll(now, probes); }
 Instant PathSelector::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+void PathSelector::set_recovery_budget(RecoveryBudget& budget) {
+  implementation_->get_finder().set_recovery_budget(budget);
+}
 
 uint64_t PathSelector::get_searched_link_count() const {
   return implementation_->get_finder().get_searched_link_count();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/recovery_budget.h"
 #include "common/units.h"
 #include "routing/topology.h"
 #include "wire/priority.h"
@@ -117,6 +118,8 @@ class PathSelector {
   void poll(Instant now, std::vector<PathProbe>& probes);
   // Cheap; kNever while no path is in use.
   Instant get_next_timeout() const;
+  // Searches then draw on budget, which outlives the selector.
+  void set_recovery_budget(RecoveryBudget& budget);
   uint64_t get_searched_link_count() const;
 
  private:

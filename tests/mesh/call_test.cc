@@ -192,7 +192,7 @@ TEST(CallTest, RelayShortOfCpuShedsVideoFromTheTopAndKeepsAudio) {
   mesh.run_for(1s);
   std::vector<int> layer_masks{first.client->get_send_target().active_layer_mask};
   for (int step = 0; step < 30; ++step) {
-    mesh.get_relay(2).record_load(0, {.interval = 100ms, .load = 1});
+    mesh.get_relay(2).record_load(0, {.interval = 100ms, .cpu_time = 100ms, .load = 1, .queue_delay = 30ms});
     mesh.run_for(100ms);
     const int mask = first.client->get_send_target().active_layer_mask;
     if (mask != layer_masks.back()) layer_masks.push_back(mask);
@@ -200,7 +200,7 @@ TEST(CallTest, RelayShortOfCpuShedsVideoFromTheTopAndKeepsAudio) {
   EXPECT_THAT(layer_masks, ElementsAre(0b1111, 0b111, 0b11, 0b1));
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 0, 0, 0));
   for (int step = 0; step < 30; ++step) {
-    mesh.get_relay(2).record_load(0, {.interval = 100ms, .load = 0.2});
+    mesh.get_relay(2).record_load(0, {.interval = 100ms, .cpu_time = 20ms, .load = 0.2});
     mesh.run_for(100ms);
   }
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));

@@ -1,0 +1,44 @@
+// The one token bucket of CPU time from which a worker pays for copies, path searches, dials, handshakes and detours.
+#pragma once
+
+#include <algorithm>
+
+#include "common/cpu_work.h"
+#include "common/units.h"
+
+namespace wovenline {
+
+class RecoveryBudget {
+ public:
+  // Both are in cores. capacity is what the worker gets while it is busy, and load is the share of that in use.
+  void set_capacity(double capacity, double load) {
+    rate_ = capacity * (kGuaranteedShare + kSpareShare * (1 - load));
+    depth_ = capacity * kBurstTime;
+  }
+
+  // As the bucket empties, copies stop first and detours last.
+  bool has_budget(Instant now, CpuWork work) {
+    tokens_ = std::min(tokens_ + rate_ * (now - update_time_), depth_);
+    update_time_ = now;
+    return tokens_ > depth_ * (work == CpuWork::kCopy ? 0.5 : work == CpuWork::kDetour ? 0 : 0.25);
+  }
+  void charge_work(CpuWork work, size_t count = 1) { tokens_ -= get_cpu_cost(work) * count; }
+  bool try_spend(Instant now, CpuWork work) {
+    if (!has_budget(now, work)) return false;
+    charge_work(work);
+    return true;
+  }
+
+ private:
+  // Even a saturated worker must be able to fail over.
+  static constexpr double kGuaranteedShare = 0.05;
+  static constexpr double kSpareShare = 0.5;
+  static constexpr CpuTime kBurstTime = 200ms;
+
+  double rate_ = kGuaranteedShare + kSpareShare;
+  CpuTime depth_ = kBurstTime;
+  CpuTime tokens_{};
+  Instant update_time_ = kDistantPast;
+};
+
+}  // namespace wovenline
