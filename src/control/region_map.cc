@@ -5,12 +5,7 @@
 #include "control/trunk_totals.h"
 
 namespace wovenline {
-namespace {
-
-// Below the load at which a worker sheds video, so that a relay stops taking calls before it harms those it has.
-constexpr double kSaturatedCpuLoad = 0.85;
-
-}  // namespace
+namespace {}  // namespace
 
 RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
                      const std::vector<ConfiguredLink>& configured_links) {

@@ -6,6 +6,8 @@ namespace wovenline {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 1s;
+// Transit traffic that has left a saturated relay stays away this long, so that it does not flap.
+constexpr Duration kSaturationHoldTime = 30s;
 // A trunk that neither end needs for this long is closed; that allows for a few lost heartbeats.
 constexpr Duration kUnneededTimeout = 5s;
 // A MeshClockReading stays correct for a second.
@@ -203,6 +205,10 @@ void Coordinator::publish_clock() {
 }
 
 void Coordinator::run_heartbeats() {
+  if (worker_.shared.board.get_cpu_load() >= kSaturatedCpuLoad) saturation_time_ = worker_.now;
+  const bool is_saturated = worker_.now - saturation_time_ < kSaturationHoldTime;
+  if (std::exchange(is_saturated_, is_saturated) != is_saturated)
+    access_router().set_saturated(worker_.now, is_saturated);
   heartbeat_timeout_ = worker_.align_timeout(worker_.now + kHeartbeatInterval);
   for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
     const RelayId id = entry->first;

@@ -69,6 +69,8 @@ struct RelayStatus {
   // The width of the mesh time interval; kMaxProvenWidth without a proof.
   Duration clock_uncertainty{};
   RelayCounters counters{};
+  // The lowest limit that a worker has set for lack of CPU.
+  Priority cpu_limit = kNoPriorityLimit;
   // Since start: packets that this relay's callers expected, and those that they received on time.
   std::array<uint64_t, kLayerCount> expected_packets{};
   std::array<uint64_t, kLayerCount> on_time_packets{};

@@ -55,6 +55,7 @@ RelayStatus StatusBoard::merge_statuses() const {
     total.primary_caller_count += part.primary_caller_count;
     total.standby_caller_count += part.standby_caller_count;
     total.degraded_caller_count += part.degraded_caller_count;
+    total.cpu_limit = std::min(total.cpu_limit, part.cpu_limit);
     add_elements(total.counters, part.counters);
     add_elements(total.expected_packets, part.expected_packets);
     add_elements(total.on_time_packets, part.on_time_packets);
@@ -76,12 +77,19 @@ bool StatusBoard::is_drained() const {
   return std::all_of(workers_.begin(), workers_.end(), [](const WorkerStatus& worker) { return worker.drained; });
 }
 
+double StatusBoard::get_cpu_load() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::max_element(workers_, {}, &WorkerStatus::cpu_load)->cpu_load;
+}
+
 LoadReport StatusBoard::take_load_report() {
+  const double cpu_load = get_cpu_load();
   const std::lock_guard lock(mutex_);
   LoadReport report = std::move(next_report_);
   next_report_ = {.slice_index = static_cast<uint8_t>((report.slice_index + 1) % kCallSliceCount),
                   .membership_version = report.membership_version};
   RelayStatus status = merge_statuses();
+  report.cpu_load = cpu_load;
   report.ready = status.ready;
   report.draining = status.draining;
   report.primary_caller_count = status.primary_caller_count;
@@ -92,7 +100,6 @@ LoadReport StatusBoard::take_load_report() {
   report.links = std::move(status.links);
   report.routes = std::move(status.routes);
   for (const WorkerStatus& worker : workers_) {
-    report.cpu_load = std::max(report.cpu_load, worker.cpu_load);
     std::copy_if(worker.active_calls.begin(), worker.active_calls.end(), std::back_inserter(report.active_calls),
                  [&](const ActiveCall& call) { return call.call_id % kCallSliceCount == report.slice_index; });
   }

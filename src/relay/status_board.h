@@ -28,6 +28,8 @@ class StatusBoard {
 
   RelayStatus get_status() const;
   bool is_drained() const;
+  // Of the busiest worker.
+  double get_cpu_load() const;
   // Fills in all but the fields that come from the configuration, and advances to the next slice.
   LoadReport take_load_report();
 

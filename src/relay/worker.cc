@@ -183,6 +183,7 @@ void Worker::publish_status() {
   worker_status.drained = (is_quiet && callers.is_empty()) || now - drain_start_time_ >= shared.config.drain_timeout;
   worker_status.status.access_bytes = access_bytes;
   worker_status.status.trunk_bytes = trunk_bytes;
+  worker_status.status.cpu_limit = cpu.get_limit();
   callers.fill_status(worker_status);
   if (coordinator) coordinator->fill_status(worker_status.status);
   shared.board.publish_status(index, std::move(worker_status));

@@ -74,6 +74,8 @@ struct AdvertHeader {
   Version version = kNoVersion;
   bool draining = false;
   std::optional<Plane> claimed_plane;
+  // A worker has almost no CPU to spare.
+  bool is_saturated = false;
 };
 
 // Immutable once shared. A member that is known only by its contact has kNoVersion and no links.

@@ -82,6 +82,11 @@ void Advertiser::begin_drain(Instant now) {
   record_change(now, Urgency::kUrgent);
 }
 
+void Advertiser::set_saturated(Instant now, bool is_saturated) {
+  header_.is_saturated = is_saturated;
+  record_change(now, Urgency::kRoutine);
+}
+
 void Advertiser::claim_plane(Instant now, Plane plane) {
   if (header_.claimed_plane == plane) return;
   header_.claimed_plane = plane;
@@ -169,8 +174,9 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
   const bool includes_routine = is_full || now >= last_routine_time_ + get_routine_interval();
-  const bool is_header_changed =
-      header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane;
+  const bool is_header_changed = header_.draining != advert->header.draining ||
+                                 header_.claimed_plane != advert->header.claimed_plane ||
+                                 header_.is_saturated != advert->header.is_saturated;
   if (!copy_links(now, *advert, version, includes_routine) && !is_header_changed && !is_full) return std::nullopt;
 
   const bool is_urgent = urgency == Urgency::kUrgent;

@@ -99,6 +99,7 @@ float compute_lateness_cost(float delay_ms) { return kLatenessFactor * std::max(
 PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   const Directory& directory = topology.get_directory();
   PathMetrics metrics;
+  float transit_cost = 0;
   InlineVector<LinkEstimate, kMaxRouteLength> links;
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
     const NodeIndex from = directory.find_node(route[hop]);
@@ -111,6 +112,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     metrics.longest_hop_ms = std::max(metrics.longest_hop_ms, links.back().delay_ms);
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
+    if (hop > 0 && topology.get_advert(from).header.is_saturated) transit_cost += kSaturatedCost;
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
     if (const std::optional<DataRate> headroom = decode_headroom(links.back().headroom_code)) {
       metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
@@ -123,7 +125,8 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   metrics.usable = true;
   metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
   metrics.region_pairs = list_region_pairs(directory, route);
-  metrics.cost = compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
+  metrics.cost =
+      transit_cost + compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
   const float slack_ms = kMeshBudgetMs - metrics.delay_ms;
   for (const LinkEstimate& link : links) {
     metrics.cost += compute_link_cost(link, slack_ms);

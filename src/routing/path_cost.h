@@ -14,6 +14,8 @@ inline constexpr float kHopCost = 3;
 inline constexpr float kMeshBudgetMs = 290;
 // The cost of transit through a draining relay: above that of any timely detour.
 inline constexpr float kDrainingCost = 500;
+// The cost of transit through a saturated relay: above that of crossing to another plane.
+inline constexpr float kSaturatedCost = 30;
 // The risk of a link into a relay that another link has just lost.
 inline constexpr float kFailedRelayRisk = 100;
 // A link that sheds all video costs 150 ms more, so the search offers the ways around it.

@@ -89,7 +89,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
   const Advert& advert = topology_->get_advert(label.node);
   const RegionSlot region = directory.nodes[label.node].region;
   const auto route_length = static_cast<uint8_t>(label.route_length + 1);
-  const float start_cost = label.cost + (label_index != 0 && advert.header.draining ? kDrainingCost : 0);
+  const float start_cost = label.cost + (label_index != 0 && advert.header.draining ? kDrainingCost : 0) +
+                           (label_index != 0 && advert.header.is_saturated ? kSaturatedCost : 0);
   region_penalties_.clear();
   for (const SearchPenalties::Link& penalty : penalties.links) {
     if (directory.find_region(penalty.from) == region) region_penalties_.push_back(penalty);

@@ -11,6 +11,8 @@
 namespace wovenline {
 
 inline constexpr Duration kLoadReportInterval = 500ms;
+// At this load a relay gets no new calls, whatever its configured capacity, and routes avoid it for transit.
+inline constexpr double kSaturatedCpuLoad = 0.85;
 
 // Each report lists the calls of one slice: those with call_id % kCallSliceCount == slice_index.
 inline constexpr uint64_t kCallSliceCount = 16;

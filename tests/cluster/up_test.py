@@ -99,6 +99,16 @@ class UpTest(ProcessTestCase):
         wait_until(lambda: [get_process_state(pid) for pid in pids] == ["T", "T"], "the node and its etcd to stop")
         self.assertIsNotNone(get_process_state(nodes["b-0"]["pid"]), "`up` plays no scenario events")
 
+    def test_cpu_events_stop_a_relay_intermittently_and_show_in_its_load(self):
+        self.start_cluster()
+        for name, keys in [("a-0", {"action": "stall", "percent": 90, "stall_ms": 100}),
+                           ("b-0", {"action": "limit_cpu", "load_percent": 200})]:
+            self.inject_event(target=name, **keys)
+            pid = self.cluster["nodes"][name]["pid"]
+            wait_until(lambda: get_process_state(pid) == "T", "the relay to stop")
+            wait_until(lambda: any(relay["name"] == name and (relay["cpu_load"] or 0) > 0.5
+                                   for relay in self.get_view("status")["relays"]), "the relay to report its load")
+
     def test_a_partitioned_leader_loses_its_etcd_quorum(self):
         self.start_cluster()
         leader = self.get_leader()

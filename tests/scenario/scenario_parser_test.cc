@@ -101,6 +101,8 @@ TEST(ScenarioParser, NamesFileLineAndKeyOfBadInput) {
       {"expect = { \"windows.w.audio.offered\" = { max = 1 } }", "'expect.windows.w.audio.offered': unknown window"},
       {"expect = { \"audio.offered\" = { most = 1 } }", "'expect.audio.offered.most': unknown key"},
       {"expect = { \"audio.offered\" = {} }", "'expect.audio.offered': needs min or max"},
+      {make_event("action = \"stall\", target = \"*\", percent = 0, stall_ms = 9"), "'events.percent': must be from"},
+      {make_event("action = \"limit_cpu\", target = \"*\", load_percent = 0"), "'events.load_percent': must be from"},
       {make_event("action = \"reboot\""), "'events.action': must be one of set_link"},
       {make_event("action = \"kill\", target = \"a-2\""), "'events.target': unknown region, relay or control node"},
       {make_event("action = \"kill\", target = \"a\", loss_percent = 1"), "'events.loss_percent': unknown key"},

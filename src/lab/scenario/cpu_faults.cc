@@ -24,16 +24,17 @@ double CpuUsageHistory::get_mean_use() const {
 void CpuFaults::apply_event(Duration now, const Event& event, bool is_undo, double busiest_use) {
   if (is_undo) {
     const auto fault = std::ranges::find_if(faults_, [&](const Fault& active) {
-      return active.event.description == event.description && active.event.start_time == event.start_time;
+      return active.event.description == event.description && active.event.start_time == event.start_time &&
+             active.event.end_time == event.end_time;
     });
     if (fault != faults_.end()) faults_.erase(fault);
   } else if (event.action == EventAction::kPause) {
     faults_.push_back({event});
   } else if (event.action == EventAction::kStall) {
-    faults_.push_back({.event = event, .stall_time = now + draw_stall_gap(event)});
+    faults_.push_back({.event = event, .start_time = now + draw_stall_gap(event)});
   } else if (event.action == EventAction::kLimitCpu) {
     const Duration quota = from_seconds(to_seconds(kQuotaPeriod) * busiest_use / event.cpu_load);
-    faults_.push_back({.event = event, .quota = std::max(quota, 1us)});
+    faults_.push_back({.event = event, .start_time = now + event.cpu_limit_delay, .quota = std::max(quota, 1us)});
   }
 }
 
@@ -48,13 +49,14 @@ CpuFaults::Permission CpuFaults::get_permission(Duration now) {
   for (Fault& fault : faults_) {
     if (fault.event.action == EventAction::kPause) return {.may_run = false};
     if (fault.event.action == EventAction::kLimitCpu) {
-      quota = std::min(quota.value_or(fault.quota), fault.quota);
+      if (now >= fault.start_time) quota = std::min(quota.value_or(fault.quota), fault.quota);
+      if (now < fault.start_time) permission.end_time = std::min(permission.end_time, fault.start_time);
       continue;
     }
     const Duration length = fault.event.stall_duration;
-    while (fault.stall_time + length <= now) fault.stall_time += length + draw_stall_gap(fault.event);
-    if (fault.stall_time <= now) return {false, fault.stall_time + length};
-    permission.end_time = std::min(permission.end_time, fault.stall_time);
+    while (fault.start_time + length <= now) fault.start_time += length + draw_stall_gap(fault.event);
+    if (fault.start_time <= now) return {false, fault.start_time + length};
+    permission.end_time = std::min(permission.end_time, fault.start_time);
   }
   if (!quota) {
     period_end_time_.reset();

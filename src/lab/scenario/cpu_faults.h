@@ -39,8 +39,8 @@ class CpuFaults {
  private:
   struct Fault {
     Event event;
-    // stall: the start of the current or next one.
-    Duration stall_time{};
+    // Of the current or next stall, or of the limit.
+    Duration start_time{};
     // limit_cpu: the CPU time of one period.
     Duration quota{};
   };

@@ -91,6 +91,8 @@ struct Event {
   double stall_fraction = 0;
   // limit_cpu: the busiest target's CPU use before the event, over the CPU that each target gets.
   double cpu_load = 0;
+  // limit_cpu: the time from start_time, when the budget is computed, until it applies.
+  Duration cpu_limit_delay{};
   // For reports and logs, such as "cut_link a - b".
   std::string description;
 

@@ -125,6 +125,7 @@ std::string read_target(const TomlTable& table, const Scenario& scenario, Event&
   if (event.action == EventAction::kLimitCpu) {
     const double percent = table.get_number("load_percent", 1, 10'000);
     event.cpu_load = percent / 100;
+    if (table.has_key("delay_s")) event.cpu_limit_delay = read_seconds(table, "delay_s");
     name += fmt::format(" to a load of {}%", percent);
   }
   return name;

@@ -26,6 +26,7 @@ void print_relay_status(const Scenario& scenario, const RelayStatus& status, std
   for (size_t index = 0; index < status.counters.size(); ++index) {
     if (status.counters[index] != 0) output << fmt::format(" {}={}", kRelayCounterNames[index], status.counters[index]);
   }
+  if (status.cpu_limit < kNoPriorityLimit) output << " cpu_limit=" << status.cpu_limit;
   output << '\n';
   for (const LinkMeasurement& link : status.links) {
     // An established link counts as one with a round trip; the rest are attempts to reach unlinked regions.

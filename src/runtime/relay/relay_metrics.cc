@@ -33,7 +33,8 @@ void add_byte_metrics(MetricsPage& page, const RelaySnapshot& snapshot) {
 
 void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_t index) {
   const MetricLabels labels{{"worker", std::to_string(index)}};
-  page.add_gauge("worker_load_ratio", "The share of time that the worker is busy.", worker.cpu_load, labels);
+  page.add_gauge("worker_load_ratio", "The share of time in which the worker runs or waits for a CPU.", worker.cpu_load,
+                 labels);
   page.add_counter("worker_passes_total", "Iterations of the worker's loop.", worker.passes, labels);
   page.add_counter("worker_stalls_total", "Passes that ended over 50 ms late.", worker.stalls, labels);
   page.add_counter("udp_received_messages_total", "Kernel messages read.", worker.received_messages, labels);
@@ -61,6 +62,8 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
   page.add_gauge("relay_degraded_callers", "Primary callers that are degraded.", status.degraded_caller_count);
   page.add_gauge("relay_clock_uncertainty_seconds", "The width of the mesh time interval.",
                  to_seconds(status.clock_uncertainty));
+  page.add_gauge("relay_cpu_shedding", "For lack of CPU: 1 while the relay sheds video, 2 while it sheds calls.",
+                 (status.cpu_limit < kNoPriorityLimit) + (status.cpu_limit < kOriginalAudioLimit));
   page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls_stream_count);
   page.add_counter("relay_tls_drops_total", "Datagrams for a closed or backlogged TLS stream.",
                    snapshot.tls_drop_count);

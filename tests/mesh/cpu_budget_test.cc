@@ -1,0 +1,131 @@
+#include "relay/cpu_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kInterval = 50ms;
+constexpr int kRankCount = 20;
+
+// A worker as a fluid queue, with flows of equal cost.
+class CpuBudgetTest : public testing::Test {
+ protected:
+  // offered_load is the load with every flow carried.
+  void run_for(Duration duration, double offered_load) {
+    for (const Instant end_time = now + duration; now < end_time; now += kInterval) {
+      int carried_count = 0;
+      for (int rank = 1; rank <= kRankCount; ++rank) {
+        for (const Layer layer : layers) carried_count += budget.admit_packet(make_priority(layer, rank)) ? 1 : 0;
+      }
+      const double demand = offered_load * carried_count / (kRankCount * layers.size());
+      queue_delay = std::max(queue_delay + from_seconds(to_seconds(kInterval) * (1 - 1 / demand)), 0us);
+      max_queue_delay = std::max(max_queue_delay, queue_delay);
+      const double load = queue_delay > 0us ? 1 : demand;
+      const Priority previous_limit = budget.get_limit();
+      budget.record_load(now, {kInterval, from_seconds(to_seconds(kInterval) * load), load, queue_delay,
+                               static_cast<uint64_t>(carried_count)});
+      cut_count += budget.get_limit() < previous_limit ? 1 : 0;
+    }
+  }
+
+  CpuBudget budget;
+  std::vector<Layer> layers{Layer::kAudio};
+  Instant now;
+  Duration queue_delay{};
+  Duration max_queue_delay{};
+  int cut_count = 0;
+};
+
+TEST_F(CpuBudgetTest, ShedsTheExcessOfAudioAndRestoresItWithTheCpu) {
+  run_for(1s, 0.5);
+  run_for(10s, 2);
+  EXPECT_GE(budget.get_limit(), 1 + 0.4 * kRankCount);
+  EXPECT_LE(budget.get_limit(), 1 + 0.5 * kRankCount);
+  EXPECT_LT(max_queue_delay, 150ms);
+  EXPECT_TRUE(budget.is_overloaded(now));
+  EXPECT_EQ(budget.get_load(), 1);
+  run_for(1500ms, 0.5);
+  EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
+  EXPECT_FALSE(budget.is_overloaded(now));
+}
+
+TEST_F(CpuBudgetTest, StopsCopiesAndVideoBeforeAnyAudio) {
+  layers = {Layer::kAudio, Layer::kVideo0, Layer::kVideo1};
+  run_for(1s, 0.5);
+  EXPECT_TRUE(budget.allows_copies(now));
+  run_for(5s, 2);
+  EXPECT_EQ(get_priority_layer(budget.get_limit()), Layer::kVideo0);
+  EXPECT_FALSE(budget.allows_copies(now));
+}
+
+TEST_F(CpuBudgetTest, ShedsNothingForTheQueueOfAStall) {
+  run_for(1s, 0.7);
+  queue_delay = 300ms;
+  run_for(2s, 0.7);
+  EXPECT_EQ(cut_count, 0);
+}
+
+TEST_F(CpuBudgetTest, ShedsWhenASmallSocketBufferOverflows) {
+  for (int index = 0; index < 5; ++index, now += kInterval) {
+    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank);
+    budget.record_load(now, {kInterval, kInterval, 1, 2ms, kRankCount, kRankCount});
+  }
+  EXPECT_LE(budget.get_limit(), kRankCount / 2);
+}
+
+TEST_F(CpuBudgetTest, ShedsNoCallForAFloodOfOtherDatagrams) {
+  for (int index = 0; index < 100; ++index, now += kInterval) {
+    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank);
+    budget.record_load(now, {kInterval, kInterval, 1, 60ms, 10'000, 2000});
+  }
+  EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
+}
+
+// The CPU time that work gets in one second of constant demand, after the burst.
+double measure_spent_cores(RecoveryBudget budget, CpuWork work) {
+  CpuTime spent_time{};
+  for (Instant now; now < Instant{2s}; now += 1ms) {
+    while (budget.try_spend(now, work)) spent_time += now >= Instant{1s} ? get_cpu_cost(work) : CpuTime{};
+  }
+  return spent_time / 1s;
+}
+
+TEST(RecoveryBudget, FollowsTheSpareShareOfTheCpuThatTheWorkerGets) {
+  RecoveryBudget budget;
+  budget.set_capacity(0.1, 0.5);
+  EXPECT_NEAR(measure_spent_cores(budget, CpuWork::kHandshake), 0.03, 0.001);
+  budget.set_capacity(0.1, 1);
+  EXPECT_NEAR(measure_spent_cores(budget, CpuWork::kHandshake), 0.005, 0.001);
+}
+
+TEST(RecoveryBudget, CopiesLeaveRoomForHandshakesAndBothForDetours) {
+  RecoveryBudget budget;
+  while (budget.try_spend({}, CpuWork::kCopy)) continue;
+  EXPECT_TRUE(budget.has_budget({}, CpuWork::kHandshake));
+  while (budget.try_spend({}, CpuWork::kHandshake)) continue;
+  EXPECT_TRUE(budget.has_budget({}, CpuWork::kDetour));
+}
+
+// A datagram arrives every 10 ms and takes 1 ms of CPU, which the worker gets after run_queue_delay.
+LoadSample measure_load(Duration run_queue_delay) {
+  Instant now;
+  LoadMeter meter(now, kDefaultReceiveBatchDelay);
+  for (Instant arrival_time{10ms}; arrival_time <= Instant{1s}; arrival_time += 10ms) {
+    meter.begin_wait(now, kNever);
+    now = arrival_time + run_queue_delay;
+    meter.begin_pass(now);
+    meter.record_arrival(now, arrival_time);
+    meter.end_pass(now += 1ms, 1);
+  }
+  return meter.take_sample(now, 100ms, 0);
+}
+
+TEST(LoadMeter, CountsTheTimeInWhichWorkWaitsForACpu) {
+  EXPECT_NEAR(measure_load(0ms).load, 0.1, 0.02);
+  EXPECT_NEAR(measure_load(8ms).load, 0.9, 0.03);
+  EXPECT_EQ(measure_load(8ms).queue_delay, 8ms);
+}
+
+}  // namespace
+}  // namespace wovenline

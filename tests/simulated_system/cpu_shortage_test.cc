@@ -1,0 +1,68 @@
+// Small versions of scenarios/cpu_overload.toml and cpu_faults.toml.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+void expect_success(const Json& report) {
+  EXPECT_EQ(report["exit_status"], 0) << report["violations"] << report["expect"];
+}
+
+TEST(CpuShortage, OverloadShedsTheNewestCallsRefusesNewOnesAndEndsWithItsCause) {
+  Simulation simulation(parse_scenario(R"(duration_s = 22
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "old", count = 30, from = "a", to = "b" },
+         { name = "new", count = 70, from = "a", to = "b", start_s = 1 },
+         { name = "late", count = 10, from = "a", to = "b", start_s = 7, ramp_s = 4 }]
+events = [{ at_s = 5, until_s = 12, action = "limit_cpu", target = "*", load_percent = 260 }]
+windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", from_s = 15, until_s = 20 }]
+[expect]
+"groups.late.calls.refused" = { min = 10 }
+"windows.short.groups.old.audio.whole_call_percent" = { min = 100 }
+"windows.short.audio.whole_call_percent" = { min = 45, max = 70 }
+"windows.after.audio.whole_call_percent" = { min = 100 })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
+TEST(CpuShortage, SaturatedMeshRecoversFromOneStallOfAllRelays) {
+  Simulation simulation(parse_scenario(R"(duration_s = 14
+warmup_s = 3
+mesh = { rtt_matrix = "../region_rtt.csv", region_count = 10, relays_per_region = 4 }
+calls = [{ name = "all", count = 92, from = "*", to = "*", access = { delay_ms = 20, jitter_ms = 10 } }]
+events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 140 },
+          { at_s = 4, until_s = 5, action = "pause", target = "*" }]
+windows = [{ name = "after", from_s = 9, until_s = 12 }]
+expect = { "windows.after.audio.on_time_percent" = { min = 95 } })",
+                                       WOVENLINE_SOURCE_DIR "/scenarios/test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
+TEST(CpuShortage, CallersOfAFailedRelaySpreadOverItsRegionAndReturnAfterItsRestart) {
+  Simulation simulation(parse_scenario(R"(duration_s = 22
+warmup_s = 2
+regions = [{ name = "a", relays = 4 }, { name = "b", relays = 4 }]
+links = [{ between = ["a", "b"], delay_ms = 15 }]
+calls = [{ name = "all", count = 120, from = "a", to = "b", audio_frame_ms = 60 }]
+events = [{ at_s = 1, until_s = 5, action = "kill", target = "a-0" }])",
+                                       "test.toml"),
+                        1);
+  const auto count_callers = [&](RelayIndex relay) {
+    return simulation.get_relay(relay).get_relay()->get_status().primary_caller_count;
+  };
+  simulation.run_until(4s);
+  EXPECT_EQ(count_callers(1) + count_callers(2) + count_callers(3), 120);
+  for (const RelayIndex relay : {1, 2, 3}) EXPECT_NEAR(count_callers(relay), 40, 8);
+  simulation.run_until(20s);
+  EXPECT_GE(count_callers(0), 27);
+  expect_success(simulation.finish_run());
+}
+
+}  // namespace
+}  // namespace wovenline
