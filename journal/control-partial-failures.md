@@ -41,6 +41,12 @@ The restart chose the newest disks, etcd failed on one, and the next round chose
   reading; the test with a damaged database did not.
 - Not covered: a change in etcd's own metadata, such as a key's revision, that neither stops etcd nor touches a batch.
 
+Three real nodes with TLS and default timeouts were killed together 240 times, and one node's files were damaged at random: in 120
+runs the database, log or snapshot was flipped, zeroed, overwritten, truncated or deleted (twice there was no snapshot yet), and in 120
+the database had 5 to 500 bits flipped. No call was lost. Admission resumed after about 2 s, or 11 to 13.4 s when etcd first had to fail,
+and all nodes were ready within 21 s. A first attempt at the second series reported lost calls: filling the ledger had taken 137 to 152 s,
+so the first calls had passed `idle_timeout_s`. The same seeds lost none with a longer timeout.
+
 ## Unbounded input
 
 Bodies were buffered before the token was checked, and the MAC of a load report follows its body. Relays now also send a
@@ -57,6 +63,10 @@ one proxy.
 
 The last row is the bound of 4,096 unauthenticated connections. A lower one would evict handshakes when 1,000 relays and the
 backends reconnect at once.
+
+The connection table takes a lock three times per request. In alternating runs of the admission benchmark on one 8-core VM, which
+is too small for it, bursts reached 23,803 to 29,766 admissions a second against 24,769 to 28,288 at bedd0f7, and the sustained p99 was 27 to 50 ms
+against 26 to 70 (real, three runs each).
 
 ## Faults that showed nowhere
 
