@@ -34,7 +34,9 @@ class CallStatusTest : public testing::Test {
     mesh.close_caller(second);
     mesh.run_for(100ms);
     const LoadReport report = mesh.get_relay(primary).build_load_report();
-    return report.ended_calls.at(report.ended_calls.size() - 1).counts;
+    const ReceptionCounts counts = report.ended_calls.at(report.ended_calls.size() - 1).counts;
+    EXPECT_GT(counts.on_time_packets[0], 100);
+    return counts;
   }
 
   // By the relays' counters, which the metrics and the dashboard show.
