@@ -13,6 +13,10 @@ All figures are simulated unless marked.
 | Missed over sent in one trailing window | Rejected on paper. The send time of a missing packet is known only between its neighbours', and a loss is certain only after the deadline, so no single trailing window equals the checker's. |
 | Count losses over a span that contains any 5 s window, and packets over 4.4 s that it contains | Chosen. It errs toward `degraded`, at 1.8%, and keeps five packets at 20 ms. `ReceptionMonitorTest.EveryWindowUnder98Percent*` compares it with every alignment of the window. |
 
+1,000 random scenarios with frames of 10 to 120 ms and severe faults (caps below the audio, 20 to 70% access loss, cuts,
+paused regions, delays around the deadline) had 40% bad windows on average and no silently starved flow in 18,182 calls.
+Of their 10,076 degraded calls, 711 counted as `false_degraded`; those were not analyzed. `world.toml` has none.
+
 The price: with DTX, one lost packet at the edge of a long pause degrades the call, because some window holds little else.
 
 Reading the old code found a second fault of the kind. After an outage of 32,768 packets, 11 minutes, every sequence
@@ -58,6 +62,11 @@ LEB128 more than pays for that: by the format, an audio call's heartbeat after a
 | Control nodes write | Relays write | A call has several relays, and none knows its `call_id`. |
 | Every node writes its own copy | Only the leader, or the ledger | An election would lose records, and they would multiply etcd's writes. |
 | A node searches its files for a substring | An index | Lookups are rare, and the operator's log store is the index. |
+
+Writing costs nothing that the admission benchmark can resolve (real processes, 3 nodes on 8 cores, 200,000 calls, 8,000
+deletions a second). Alternating runs had a p99 of 80, 25 and 58 ms with `max_call_records_mib = 0`, and 86, 48 and 26 ms
+with the default. Its calls have no sessions, so its records are far smaller than the 1.9 KB of a real call, and both
+settings keep the table of histories.
 
 "Never linked" is remembered by relays, as the regions that they have sent bytes to. A control node's own memory would
 hide a cut after its restart. If every relay of both regions restarts during a cut, it shows as never linked.
