@@ -165,6 +165,12 @@ typedef struct wovenline_options {
   void (*on_discarded_packet)(void* user_data, const wovenline_packet* packet);
   /* Replaces the SDK's monotonic clock, in microseconds. It must run during suspend, at a rate within 100 ppm. */
   int64_t (*read_clock_us)(void* user_data);
+
+  /* For a device that knows UTC, as from GNSS. Without it, the deadline check costs the delay of the access link a
+   * second time. Stores the microseconds since the Unix epoch and the largest possible error of that reading, and
+   * returns 1; returns 0 while it has no such bound. If the bound is false, packets can be delivered late. It is called
+   * about once a second, from any function of the call or its thread, and must not call into the library. */
+  int32_t (*read_utc_us)(void* user_data, int64_t* time_us, int64_t* max_error_us);
 } wovenline_options;
 
 /* Starts connecting, and returns without waiting for the network. */

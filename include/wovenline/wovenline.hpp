@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -20,6 +21,11 @@ class CallError : public std::runtime_error {
   wovenline_result result;
 };
 
+struct UtcReading {
+  std::chrono::microseconds time_since_epoch{};
+  std::chrono::microseconds max_error{};
+};
+
 // See wovenline_options. An exception that leaves a callback terminates the program.
 // A callback may call close_call, but must not destroy its Call.
 struct CallOptions {
@@ -29,6 +35,8 @@ struct CallOptions {
   bool disable_tls = false;
   std::function<void(const wovenline_packet&)> on_packet;
   std::function<void(const wovenline_event&)> on_event;
+  // Returns nullopt while the clock has no error bound.
+  std::function<std::optional<UtcReading>()> read_utc;
 };
 
 // Each method is the C function of the same name, and throws CallError where that returns an error.
@@ -50,6 +58,15 @@ class Call {
     if (options_.on_event) {
       c_options.on_event = [](void* user_data, const wovenline_event* event) noexcept {
         static_cast<CallOptions*>(user_data)->on_event(*event);
+      };
+    }
+    if (options_.read_utc) {
+      c_options.read_utc_us = [](void* user_data, int64_t* time_us, int64_t* max_error_us) noexcept -> int32_t {
+        const std::optional<UtcReading> reading = static_cast<CallOptions*>(user_data)->read_utc();
+        if (!reading) return 0;
+        *time_us = reading->time_since_epoch.count();
+        *max_error_us = reading->max_error.count();
+        return 1;
       };
     }
     check_result(wovenline_open_call(&c_options, &call_));

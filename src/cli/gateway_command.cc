@@ -16,6 +16,7 @@ void register_gateway_command(Command root) {
     std::vector<std::string> receive_addresses;
     std::string webrtc_address;
     std::string audio_payload_types;
+    bool uses_system_clock = false;
   };
   auto arguments = std::make_shared<Arguments>();
   Command command =
@@ -32,10 +33,14 @@ void register_gateway_command(Command root) {
       "IP:PORT: in place of --send and --receive, carry the WebRTC bundle that has this remote candidate");
   command.add_option("--audio-payload-types", arguments->audio_payload_types,
                      "With --webrtc, the RTP payload types of audio, such as 111,63. All others travel as video0");
+  command.add_flag("--system-clock", arguments->uses_system_clock,
+                   "Trust this host's clock within the error bound that its kernel reports. It saves deadline on a "
+                   "long access link");
   command.set_action([arguments] {
     GatewayConfig config{read_trimmed_file(arguments->ticket_file), arguments->bind_ip,
                          parse_layer_addresses("--send", arguments->send_addresses),
                          parse_layer_addresses("--receive", arguments->receive_addresses)};
+    config.uses_system_clock = arguments->uses_system_clock;
     if (arguments->webrtc_address.empty() != arguments->audio_payload_types.empty()) {
       throw InputError("--webrtc and --audio-payload-types must be given together");
     }

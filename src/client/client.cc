@@ -221,17 +221,17 @@ class Client::Implementation final : private RelayListener {
 
   void update_status() {
     const RelayConnection* primary = attachments.get_primary();
-    const CallObservation observation{.has_ended = has_ended_ || peer.get_report().closed,
-                                      .is_ticket_rejected = attachments.get_ticket_rejection().has_value(),
-                                      .has_healthy_relay = attachments.has_healthy_relay(),
-                                      .service = get_service(),
-                                      .send_delay = sender.get_access_round_trip_time() +
-                                                    (primary != nullptr ? primary->get_state().route_delay : 0s),
-                                      .has_heard_peer = peer.has_heard_peer(),
-                                      .silence_duration = peer.get_silence_duration(),
-                                      .newest_packet_age = peer.get_newest_packet_age(),
-                                      .peer_reception = peer.get_peer_reception(),
-                                      .is_send_path_too_slow = peer.get_report().path_too_slow};
+    const CallObservation observation{
+        .has_ended = has_ended_ || peer.get_report().closed,
+        .is_ticket_rejected = attachments.get_ticket_rejection().has_value(),
+        .has_healthy_relay = attachments.has_healthy_relay(),
+        .service = get_service(),
+        .send_delay = sender.get_uplink_cost() + (primary != nullptr ? primary->get_state().route_delay : 0s),
+        .has_heard_peer = peer.has_heard_peer(),
+        .silence_duration = peer.get_silence_duration(),
+        .newest_packet_age = peer.get_newest_packet_age(),
+        .peer_reception = peer.get_peer_reception(),
+        .is_send_path_too_slow = peer.get_report().path_too_slow};
     has_status_event_ |= status.update_status(context.now, observation);
   }
 
@@ -257,7 +257,7 @@ class Client::Implementation final : private RelayListener {
             .access_congested = interruption.has_own_access_congestion(),
             .downlink_video_limit = get_service().downlink_video_limit,
             .rates_kbit_s = get_enabled_rates(),
-            .access_round_trip_time = sender.get_access_round_trip_time(),
+            .access_round_trip_time = sender.get_downlink_cost(),
             .last_sequences = sender.get_last_sequences(),
             .key_frame_counters = key_frame_counters,
             .uptime = std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX),
@@ -332,6 +332,10 @@ void Client::request_key_frame(Instant now, Layer layer) {
   implementation_->advance_time(now);
   ++implementation_->key_frame_counters[to_index(layer)];
   implementation_->request_maintenance();
+}
+
+void Client::add_clock_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
+  implementation_->context.clock.add_application_sample(start_time, utc, end_time);
 }
 
 void Client::set_layer_paused(Layer layer, bool paused) {

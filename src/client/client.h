@@ -5,10 +5,14 @@
 #include <optional>
 
 #include "client/client_types.h"
+#include "clock/time_bounds.h"
 #include "common/datagram.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
+
+// Drift widens a sample by 0.2 ms on each side in this time.
+inline constexpr Duration kApplicationClockInterval = 1s;
 
 // The driver calls poll after each batch of other calls, and again at the time that poll returns.
 class Client {
@@ -30,6 +34,8 @@ class Client {
   // Asks the other participant for a key frame.
   void request_key_frame(Instant now, Layer layer);
   void set_layer_paused(Layer layer, bool paused);
+  // The application's own clock read utc between start_time and end_time. Due every kApplicationClockInterval.
+  void add_clock_sample(Instant start_time, const TimeBounds& utc, Instant end_time);
   // Detaches from the relays. No other call follows.
   void close_call(Instant now, DatagramSink& sink);
 

@@ -50,7 +50,11 @@ void FlowSender::run_maintenance() {
     MessageBuffer buffer;
     send_payload(Stream::kReport, encode_message(*offer, buffer));
   }
-  access_round_trip_time_ = primary->get_policy().get_base_round_trip_time();
+  const Duration round_trip_time = primary->get_policy().get_base_round_trip_time();
+  const ClockSavings savings = context_.clock.get_savings(context_.now);
+  uplink_cost_ = std::max(round_trip_time - savings.send, 0us);
+  downlink_cost_ = std::max(round_trip_time - savings.receive, 0us);
+  context_.heartbeat.clock_savings = savings.receive;
 }
 
 std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream stream, uint16_t sequence,
@@ -80,10 +84,9 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
   cipher_.seal_payload(header, send_time, payload, body, scale);
 
-  // The uplink's delay and the width of this caller's clock bound add up to one round trip.
   const RelayNotice& relay_state = primary->get_state();
-  const Duration time_left = kDeliveryDeadline - access_round_trip_time_ - kClockErrorAllowance / 2 -
-                             relay_state.route_delay - header.delay_ahead;
+  const Duration time_left =
+      kDeliveryDeadline - uplink_cost_ - kClockErrorAllowance / 2 - relay_state.route_delay - header.delay_ahead;
   const MessageOptions options{.priority = header.get_priority(),
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1)};

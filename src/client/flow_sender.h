@@ -21,7 +21,10 @@ class FlowSender {
 
   bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.estimate_time(context_.now); }
   std::array<uint16_t, kLayerCount> get_last_sequences() const;
-  Duration get_access_round_trip_time() const { return access_round_trip_time_; }
+  // The part of the deadline that this caller's link and its clock bound take: at most one round trip in each
+  // direction.
+  Duration get_uplink_cost() const { return uplink_cost_; }
+  Duration get_downlink_cost() const { return downlink_cost_; }
 
  private:
   struct PendingPacket {
@@ -44,7 +47,8 @@ class FlowSender {
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
   std::vector<PendingPacket> pending_;
   // As of the last maintenance.
-  Duration access_round_trip_time_{};
+  Duration uplink_cost_{};
+  Duration downlink_cost_{};
 };
 
 }  // namespace wovenline

@@ -95,14 +95,25 @@ void RelayConnection::handle_message(Bytes message) {
 
 void RelayConnection::handle_state(const RelayNotice& state) {
   if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
-    context_.clock.add_sample({.request_time = heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()],
-                               .relay_time = {state.earliest_time, state.latest_time},
-                               .reply_time = context_.now,
-                               .is_proven = state.is_time_proven,
-                               .is_from_primary = primary_});
+    record_clock_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()], state);
   }
   if (state.sequence > state_.sequence) state_ = state;
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
+}
+
+void RelayConnection::record_clock_sample(Instant request_time, const RelayNotice& state) {
+  ClockSample sample{.request_time = request_time,
+                     .relay_time = {state.earliest_time, state.latest_time},
+                     .reply_time = context_.now,
+                     .is_proven = state.is_time_proven,
+                     .is_from_primary = primary_};
+  // The backend's bound does not cover the links between regions.
+  if (const Ticket& ticket = context_.ticket; ticket.max_access_asymmetry && contact_.region == ticket.region) {
+    // The sample itself may have been queued or retransmitted in one direction.
+    const Duration round_trip_time = std::min(link_->get_statistics().min_round_trip_time, context_.now - request_time);
+    sample.min_one_way_delay = std::max(round_trip_time - *ticket.max_access_asymmetry, 0us) / 2;
+  }
+  context_.clock.add_sample(sample);
 }
 
 size_t RelayConnection::run_maintenance() {

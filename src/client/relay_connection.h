@@ -98,6 +98,7 @@ class RelayConnection final : private MessageHandler {
  private:
   void handle_message(Bytes message) override;
   void handle_state(const RelayNotice& state);
+  void record_clock_sample(Instant request_time, const RelayNotice& state);
   void start_link(const Acceptance& acceptance, const NetworkPath& path);
   Duration draw_background_interval();
   void send_echo_probe();

@@ -29,11 +29,36 @@ void CallClock::add_sample(const ClockSample& sample) {
     // Samples from before a relay's reboot remain the best ones for minutes.
     mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, now - wide_sample_time_ <= kWideSampleLifetime);
   }
+  if (const Duration delay = sample.min_one_way_delay; sample.is_proven && delay > 0us) {
+    asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay);
+  }
   // With a precise interval, this relay would have bounded mesh time to about one round trip.
   const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now);
   if (is_wide && (!bounds || bounds->get_width() >= now - sample.request_time + kMinWideInterval)) {
     wide_bounds_time_ = now;
   }
+}
+
+void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
+  asserted_clock_.add_sample(start_time, utc, end_time);
+}
+
+std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
+  const std::optional<TimeBounds> proven = mesh_clock_.get_bounds(local_time);
+  const std::optional<TimeBounds> asserted = asserted_clock_.get_bounds(local_time);
+  if (!proven || !asserted) return proven ? proven : asserted;
+  const TimeBounds bounds{std::max(proven->earliest, asserted->earliest), std::min(proven->latest, asserted->latest)};
+  return bounds.earliest <= bounds.latest ? bounds : proven;
+}
+
+ClockSavings CallClock::get_savings(Instant now) const {
+  const std::optional<TimeBounds> bounds = get_mesh_bounds(now);
+  if (!bounds) return {};
+  if (const std::optional<TimeBounds> proven = mesh_clock_.get_bounds(now)) {
+    return {bounds->earliest - proven->earliest, proven->latest - bounds->latest};
+  }
+  const Duration savings = std::max(estimate_time(now).value_or(*bounds).get_width() - bounds->get_width(), 0us) / 2;
+  return {savings, savings};
 }
 
 std::optional<TimeBounds> CallClock::estimate_time(Instant local_time) const {
@@ -42,7 +67,7 @@ std::optional<TimeBounds> CallClock::estimate_time(Instant local_time) const {
 }
 
 std::optional<TimeBounds> CallClock::get_bounds(TimeScaleId scale, Instant local_time) const {
-  if (scale == kMeshScale) return mesh_clock_.get_bounds(local_time);
+  if (scale == kMeshScale) return get_mesh_bounds(local_time);
   for (const OfferedClock& clock : offered_clocks_) {
     if (clock.scale == scale) return to_time_bounds(local_time, OffsetInterval::from_point(clock.offset));
   }

@@ -20,6 +20,14 @@ struct ClockSample {
   // If false, relay_time is only an estimate.
   bool is_proven = true;
   bool is_from_primary = true;
+  // What the backend's bound on the asymmetry implies for the request and for the reply. Zero without such a bound.
+  Duration min_one_way_delay{};
+};
+
+// How much closer to the true time a stamp and a deadline check are than the relays alone could prove.
+struct ClockSavings {
+  Duration send{};
+  Duration receive{};
 };
 
 // The earliest possible send time of a packet, or on kUnprovenScale an estimate.
@@ -34,12 +42,15 @@ class CallClock {
   using ScaleList = InlineVector<TimeScaleId, 4>;
 
   void add_sample(const ClockSample& sample);
+  // The application's clock read utc between start_time and end_time.
+  void add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time);
   // Bounds the primary relay's time at local_time, proven or not. nullopt before the first sample.
   std::optional<TimeBounds> estimate_time(Instant local_time) const;
   // Proven bounds on the time of scale at local_time, which may be before the samples.
   std::optional<TimeBounds> get_bounds(TimeScaleId scale, Instant local_time) const;
   // The width of the bounds on mesh time, or without a proof that of the estimate. Zero before the first sample.
   Duration get_uncertainty(Instant now) const;
+  ClockSavings get_savings(Instant now) const;
 
   // For a packet that the application offered at offer_time. nullopt before the first sample.
   std::optional<SendStamp> create_stamp(Instant now, Instant offer_time);
@@ -73,7 +84,11 @@ class CallClock {
     MeshTime get_earliest_time(Instant local_time) const;
   };
 
+  std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
+
   CallerClock mesh_clock_;
+  // Mesh time by the application's clock and the backend's bound. It is ignored while it contradicts mesh_clock_.
+  CallerClock asserted_clock_;
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
   TimeScaleId peer_scale_ = kMeshScale;

@@ -165,6 +165,10 @@ class AdmissionService::Implementation {
         return make_error_reply(CallOutcome::kInvalid, "invalid_request",
                                 "participants[" + std::to_string(index) + "].region cannot change");
       }
+      if (change.max_access_asymmetry && change.max_access_asymmetry != participant->max_access_asymmetry) {
+        return make_error_reply(CallOutcome::kInvalid, "invalid_request",
+                                "participants[" + std::to_string(index) + "].max_access_asymmetry_ms cannot change");
+      }
       change.apply_to(participant->rates_kbit_s);
     }
     if (record == current) return make_call_reply(CallOutcome::kOk, std::move(record));

@@ -27,6 +27,12 @@ ByteVector encode_record(const CallRecord& record) {
     writer.write<uint8_t>(record.placement[index].size());
     for (RelayId relay : record.placement[index]) writer.write<RelayId>(relay);
   }
+  // A record without a bound ends here.
+  if (record.participants[0].max_access_asymmetry || record.participants[1].max_access_asymmetry) {
+    for (const Participant& participant : record.participants) {
+      write_asymmetry_bound(writer, participant.max_access_asymmetry);
+    }
+  }
   return {buffer.begin(), buffer.begin() + writer.get_size()};
 }
 
@@ -51,6 +57,10 @@ std::optional<CallRecord> decode_record(Bytes encoded_record) {
       return std::nullopt;
     }
     for (size_t count = 0; count < relay_count; ++count) record.placement[index].push_back(reader.read<RelayId>());
+  }
+  if (reader.get_remaining_size() > 0) {
+    for (Participant& participant : record.participants)
+      participant.max_access_asymmetry = read_asymmetry_bound(reader);
   }
   if (!reader.is_complete() || record.call_name.size() > kMaxCallNameSize) return std::nullopt;
   return record;

@@ -49,7 +49,8 @@ std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys
                       .proof_key = grant.proof_key,
                       .end_to_end_key = end_to_end_key,
                       .region = record.participants[index].region,
-                      .relays = list_contacts(record.placement[index], *reply.directory)};
+                      .relays = list_contacts(record.placement[index], *reply.directory),
+                      .max_access_asymmetry = record.participants[index].max_access_asymmetry};
   }
   for (size_t index = 0; index < tickets.size(); ++index) {
     for (const RelayContact& contact : tickets[1 - index].relays) tickets[index].peer_relays.push_back(contact.id);

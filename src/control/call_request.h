@@ -21,6 +21,7 @@ struct Participant {
   std::string id;
   std::string region;
   LayerRates rates_kbit_s{kDefaultAudioKbitS};
+  AsymmetryBound max_access_asymmetry;
 
   bool operator==(const Participant&) const = default;
 };
@@ -30,8 +31,9 @@ struct RateChange {
   std::string participant_id;
   std::optional<uint32_t> audio_kbit_s;
   std::optional<std::array<uint32_t, kLayerCount - 1>> video_kbit_s;
-  // If given, it must be the participant's region, so that a backend can reuse the body of its PUT.
+  // If given, these two must equal the participant's, so that a backend can reuse the body of its PUT.
   std::optional<std::string> region;
+  AsymmetryBound max_access_asymmetry;
 
   void apply_to(LayerRates& rates_kbit_s) const {
     rates_kbit_s[0] = audio_kbit_s.value_or(rates_kbit_s[0]);

@@ -82,6 +82,7 @@ uint64_t hash_participants(const std::array<Participant, 2>& participants) {
     hash = combine_hashes(hash, hash_bytes(to_bytes(participant.id)));
     hash = combine_hashes(hash, hash_bytes(to_bytes(participant.region)));
     for (uint32_t rate : participant.rates_kbit_s) hash = combine_hashes(hash, rate);
+    if (participant.max_access_asymmetry) hash = combine_hashes(hash, participant.max_access_asymmetry->count());
   }
   return hash;
 }

@@ -182,13 +182,16 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
   // The client's own buffer would not survive a call back into it.
   std::array<uint8_t, kMaxPayloadSize> buffer;
   while (!is_closed_) {
-    const std::optional<ReceivedPacket> received = client_.pop_packet(read_clock());
+    // Read first, so that send_time_us remains a lower bound.
+    const Instant application_time = options_.read_clock_us != nullptr ? read_clock() : read_boot_clock();
+    const Instant now = read_clock();
+    const std::optional<ReceivedPacket> received = client_.pop_packet(now);
     if (!received) return;
     if (options_.on_packet == nullptr) continue;
     std::copy(received->payload.begin(), received->payload.end(), buffer.begin());
     wovenline_packet packet = make_packet(received->layer, {buffer.data(), received->payload.size()}, received->route);
     packet.sequence_number = received->sequence;
-    packet.send_time_us = received->send_time.time_since_epoch().count();
+    packet.send_time_us = (application_time - (now - received->send_time)).time_since_epoch().count();
     lock.unlock();
     options_.on_packet(options_.user_data, &packet);
     lock.lock();
@@ -205,7 +208,21 @@ void CallDriver::deliver_events(std::unique_lock<std::mutex>& lock) {
   }
 }
 
+void CallDriver::sample_application_clock() {
+  const Instant start_time = read_clock();
+  if (start_time < next_clock_sample_time_) return;
+  next_clock_sample_time_ = start_time + kApplicationClockInterval;
+  int64_t time_us = 0;
+  int64_t max_error_us = -1;
+  if (options_.read_utc_us(options_.user_data, &time_us, &max_error_us) != 1) return;
+  const Duration max_error{max_error_us};
+  if (!is_in_clock_range(Duration{time_us}) || max_error < 0us || max_error > kDeliveryDeadline) return;
+  const MeshTime time{Duration{time_us}};
+  client_.add_clock_sample(start_time, {time - max_error, time + max_error}, read_clock());
+}
+
 void CallDriver::poll_client() {
+  if (options_.read_utc_us != nullptr) sample_application_clock();
   const Instant now = read_clock();
   try {
     next_timeout_ = std::min(client_.poll(now, sockets_), now + kMaxTimeout);

@@ -39,6 +39,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
 
  private:
   Instant read_clock() const;
+  void sample_application_clock();
   ClientConfig make_client_config() const;
   void deliver_packets(std::unique_lock<std::mutex>& lock);
   void deliver_events(std::unique_lock<std::mutex>& lock);
@@ -57,6 +58,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   std::vector<Bytes> frame_payloads_;
   std::deque<wovenline_event> pending_events_;
   Instant next_timeout_;
+  Instant next_clock_sample_time_ = kDistantPast;
   // The thread that is inside process_io.
   std::atomic<std::thread::id> processing_thread_;
   bool is_closed_ = false;

@@ -28,13 +28,15 @@ struct CallerHeartbeat {
   LayerRates peer_rates_kbit_s{};
   // For a new primary, the capacity that the former one measured; otherwise 0.
   uint32_t downlink_kbit_s = 0;
+  // The caller's link and its deadline check take this much less than one round trip.
+  Duration clock_savings{};
   ReceptionCounts quality;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   std::optional<RelayId> avoided_relay;
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, quality, avoided_relay);
+                    downlink_kbit_s, clock_savings, quality, avoided_relay);
   }
 };
 

@@ -71,6 +71,7 @@ struct PeerReport {
   RateLimit downlink_video_limit = kNoRateLimit;
   // Of the layers that this caller has to send, whether or not they are carried.
   LayerRates rates_kbit_s{};
+  // Less the caller's ClockSavings::receive.
   Duration access_round_trip_time{};
   // The sequence number of the newest packet that the application offered in each layer, sent or not.
   std::array<uint16_t, kLayerCount> last_sequences{};

@@ -21,6 +21,7 @@ static_assert(kSealedGrantSize <= kMaxSealedGrantSize);
 constexpr std::string_view kTicketPrefix = "wvl2.";
 // Above the largest ticket, whose contacts all have two IPv6 addresses and names of kMaxNameSize.
 constexpr size_t kMaxTicketSize = 1536;
+constexpr uint16_t kNoAsymmetryBound = UINT16_MAX;
 
 Aead make_grant_cipher(const MeshKey& key) { return Aead(derive_key(key.secret, "grant seal")); }
 
@@ -75,6 +76,7 @@ Ticket read_ticket(Bytes content) {
   }
   const size_t peer_relay_count = reader.read<uint8_t>();
   for (size_t index = 0; index < peer_relay_count; ++index) ticket.peer_relays.push_back(reader.read<RelayId>());
+  if (reader.get_remaining_size() > 0) ticket.max_access_asymmetry = read_asymmetry_bound(reader);
   if (!reader.is_complete() || ticket.participant > 1 || sealed_grant.size() > kMaxSealedGrantSize ||
       ticket.region.size() > kMaxNameSize || relay_count == 0 || relay_count > kMaxTicketRelayCount ||
       peer_relay_count > AttachmentList::kCapacity) {
@@ -93,6 +95,15 @@ LayerRates read_rates(ByteReader& reader) {
   LayerRates rates{};
   for (uint32_t& rate : rates) rate = reader.read<uint32_t>();
   return rates;
+}
+
+void write_asymmetry_bound(ByteWriter& writer, const AsymmetryBound& bound) {
+  writer.write<uint16_t>(bound ? std::chrono::ceil<std::chrono::milliseconds>(*bound).count() : kNoAsymmetryBound);
+}
+
+AsymmetryBound read_asymmetry_bound(ByteReader& reader) {
+  const auto milliseconds = reader.read<uint16_t>();
+  return milliseconds == kNoAsymmetryBound ? AsymmetryBound{} : milliseconds * 1ms;
 }
 
 ByteVector seal_grant(const Grant& grant, const MeshKey& key) {
@@ -154,6 +165,7 @@ std::string encode_ticket(const Ticket& ticket) {
   for (const RelayContact& contact : ticket.relays) write_contact(writer, contact);
   writer.write<uint8_t>(ticket.peer_relays.size());
   for (RelayId relay : ticket.peer_relays) writer.write<RelayId>(relay);
+  if (ticket.max_access_asymmetry) write_asymmetry_bound(writer, ticket.max_access_asymmetry);
   writer.write<uint32_t>(compute_checksum(writer.get_written()));
   return std::string(kTicketPrefix) + encode_base64url(writer.get_written());
 }

@@ -22,6 +22,15 @@ inline constexpr size_t kMaxTicketRelayCount = 6;
 void write_rates(ByteWriter& writer, const LayerRates& rates);
 LayerRates read_rates(ByteReader& reader);
 
+// The backend's bound on the difference between the two one-way delays from a caller to a relay of its region. It is
+// stored in whole milliseconds.
+using AsymmetryBound = std::optional<Duration>;
+// A larger bound saves nothing on a link that can meet the deadline.
+inline constexpr Duration kMaxAsymmetryBound = kDeliveryDeadline;
+
+void write_asymmetry_bound(ByteWriter& writer, const AsymmetryBound& bound);
+AsymmetryBound read_asymmetry_bound(ByteReader& reader);
+
 struct Grant {
   CallId call_id = 0;
   ParticipantIndex participant = 0;
@@ -54,6 +63,7 @@ struct Ticket {
   std::vector<RelayContact> relays;
   // The first entries of the other participant's `relays`.
   AttachmentList peer_relays;
+  AsymmetryBound max_access_asymmetry;
 
   bool operator==(const Ticket&) const = default;
 };

@@ -165,6 +165,36 @@ TEST_F(CallClockTest, SamplesFromBeforeAWideIntervalAreKept) {
   expect_proof_cost(61ms);
 }
 
+TEST_F(CallClockTest, ApplicationClockNarrowsTheBoundsUnlessTheRelaysContradictIt) {
+  run_for(1s);
+  CallClock& clock = callers_[0].clock;
+  const Instant now = get_local_time(callers_[0], 1s);
+  const MeshTime utc{kEpoch + 1s};
+  clock.add_application_sample(now, {utc + 49ms, utc + 51ms}, now);
+  EXPECT_GE(clock.get_uncertainty(now), 30ms);
+  EXPECT_EQ(clock.get_savings(now).send, 0us);
+  expect_proof_cost(31ms);
+
+  CallClock& peer_clock = callers_[1].clock;
+  const Instant peer_now = get_local_time(callers_[1], 1s);
+  peer_clock.add_application_sample(peer_now, {utc - 1ms, utc + 3ms}, peer_now);
+  EXPECT_EQ(peer_clock.get_uncertainty(peer_now), 4ms);
+  EXPECT_NEAR(to_milliseconds(peer_clock.get_savings(peer_now).send), 14, 0.1);
+  EXPECT_NEAR(to_milliseconds(peer_clock.get_savings(peer_now).receive), 12, 0.1);
+  expect_proof_cost(19ms);
+}
+
+TEST_F(CallClockTest, ApplicationClocksProveTheAgeWithoutAnyRelayOrOffer) {
+  for (Caller& caller : callers_) {
+    caller.relays = {kUnprovenRelay};
+    const Instant now = get_local_time(caller, 0s);
+    caller.clock.add_application_sample(now, {MeshTime{kEpoch - 1ms}, MeshTime{kEpoch + 1ms}}, now);
+  }
+  run_for(1s);
+  expect_proof_cost(3ms);
+  EXPECT_EQ(offer_count_, 0);
+}
+
 TEST(ClockOfferTest, IsNeverMistakenForAPeerReport) {
   MessageBuffer buffer;
   EXPECT_TRUE(decode_clock_offer(encode_message(ClockOffer{}, buffer)));

@@ -47,8 +47,8 @@ INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock",
                                          "extra/reboot_while_cut_off", "extra/calls_on_wide_clock",
-                                         "extra/clock_20ms_slow", "extra/all_clocks_wrong", "extra/slewed_clock",
-                                         "extra/mesh_without_ntp"));
+                                         "faults/clock_20ms_slow", "faults/all_clocks_wrong", "extra/slewed_clock",
+                                         "extra/mesh_without_ntp", "extra/long_access_links"));
 
 TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {

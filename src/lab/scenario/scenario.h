@@ -53,6 +53,8 @@ struct MediaProfile {
   // The admitted rates of video0 and up; at most three layers.
   std::vector<double> video_kbit_s;
   double rate_multiplier = 1;
+  // What the backend states for both callers.
+  std::optional<Duration> max_access_asymmetry;
   Duration audio_frame_duration = 20ms;
   // The size of a key frame over the mean size of the other frames.
   double key_frame_multiple = 4;

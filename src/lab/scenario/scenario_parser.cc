@@ -58,6 +58,9 @@ MediaProfile read_media_profile(const TomlTable& table) {
                        fmt::format("lists {} layers, but the limit is {}", media.video_kbit_s.size(), kLayerCount - 1));
   }
   media.rate_multiplier = table.get_number("rate_multiplier", 1 / kMaxRateMultiplier, kMaxRateMultiplier, 1);
+  if (table.has_key("max_access_asymmetry_ms")) {
+    media.max_access_asymmetry = table.get_milliseconds("max_access_asymmetry_ms", 0ms, kDeliveryDeadline, 0ms);
+  }
   if (table.has_key("audio_frame_ms")) {
     media.audio_frame_duration =
         table.get_milliseconds("audio_frame_ms", kMinAudioFrameDuration, kMaxAudioFrameDuration);

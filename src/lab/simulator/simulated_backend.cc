@@ -17,6 +17,7 @@ CallRequest make_request(const CallPlan& plan, size_t call_index, CallMethod met
     Participant& participant = request.participants[index];
     participant.id = "p" + std::to_string(index);
     participant.region = plan.region_names[call.callers[index].region_index];
+    participant.max_access_asymmetry = plan.profiles[call.group_index].max_access_asymmetry;
     std::transform(video_kbit_s.begin(), video_kbit_s.end(),
                    participant.rates_kbit_s.begin() + to_index(Layer::kVideo0),
                    [](double rate_kbit_s) { return std::ceil(rate_kbit_s); });

@@ -134,6 +134,9 @@ std::string format_admission_request(const CallPlan& plan, size_t call_index) {
     participants.push_back({{"id", "p" + std::to_string(participants.size())},
                             {"region", plan.region_names[caller.region_index]},
                             {"video_kbit_s", video_kbit_s}});
+    if (const std::optional<Duration>& bound = plan.profiles[call.group_index].max_access_asymmetry) {
+      participants.back()["max_access_asymmetry_ms"] = to_milliseconds(*bound);
+    }
   }
   return nlohmann::json{{"participants", participants}}.dump();
 }

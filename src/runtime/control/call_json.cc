@@ -69,6 +69,16 @@ RateChange read_rates(const json& participant, std::string_view field) {
   return change;
 }
 
+AsymmetryBound read_asymmetry(const json& participant, std::string_view field) {
+  const auto value = participant.find("max_access_asymmetry_ms");
+  if (value == participant.end()) return std::nullopt;
+  if (!value->is_number() || value->get<double>() < 0 || value->get<double>() > to_milliseconds(kMaxAsymmetryBound)) {
+    throw InputError(
+        fmt::format("{}.max_access_asymmetry_ms must be a number from 0 to {}", field, kMaxAsymmetryBound / 1ms));
+  }
+  return from_milliseconds(std::ceil(value->get<double>()));
+}
+
 json describe_participant(const Participant& participant) {
   json video_rates = json::array();
   for (size_t index = 1; index < kLayerCount && participant.rates_kbit_s[index] > 0; ++index) {
@@ -94,8 +104,9 @@ void parse_request_body(std::string_view body, CallRequest& request) {
   for (size_t index = 0; index < participants->size(); ++index) {
     const json& element = (*participants)[index];
     const std::string_view field = index == 0 ? "participants[0]" : "participants[1]";
-    require_object(element, field, {"id", "region", "audio_kbit_s", "video_kbit_s"});
+    require_object(element, field, {"id", "region", "audio_kbit_s", "video_kbit_s", "max_access_asymmetry_ms"});
     RateChange rates = read_rates(element, field);
+    rates.max_access_asymmetry = read_asymmetry(element, field);
     if (!is_put) {
       if (element.contains("region")) rates.region = read_text(element, field, "region");
       request.rate_changes.push_back(std::move(rates));
@@ -103,6 +114,7 @@ void parse_request_body(std::string_view body, CallRequest& request) {
     }
     Participant& participant = request.participants[index];
     participant = {std::move(rates.participant_id), read_text(element, field, "region")};
+    participant.max_access_asymmetry = rates.max_access_asymmetry;
     rates.apply_to(participant.rates_kbit_s);
   }
 }

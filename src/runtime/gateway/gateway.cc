@@ -34,6 +34,12 @@ void log_event(const wovenline_event& event) {
 // Counts a fault, and returns true for the 1st, 2nd, 4th, ... so that a stream of them does not flood the log.
 bool count_fault(uint64_t& fault_count) { return std::has_single_bit(++fault_count); }
 
+std::optional<UtcReading> read_system_utc() {
+  const ClockReading reading = read_clocks();
+  if (!reading.error_bound) return std::nullopt;
+  return UtcReading{reading.wall_time.time_since_epoch(), *reading.error_bound};
+}
+
 class Gateway {
  public:
   explicit Gateway(const GatewayConfig& config) : config_(config), bundle_(config.audio_payload_types) {
@@ -45,11 +51,15 @@ class Gateway {
         check_system_call(output_sockets_[index].get(), "cannot open a socket for a --receive address");
       }
     }
+    if (config.uses_system_clock && !read_system_utc()) {
+      log_warning("--system-clock has no effect until the kernel reports a synchronized clock");
+    }
     call_.emplace(CallOptions{.ticket = config.ticket,
                               .bind_ip = config.bind_ip,
                               .use_application_loop = true,
                               .on_packet = [this](const wovenline_packet& packet) { forward_from_call(packet); },
-                              .on_event = log_event});
+                              .on_event = log_event,
+                              .read_utc = config.uses_system_clock ? read_system_utc : nullptr});
     poller_.add_fd(call_->get_fd(), kCallToken);
     poller_.add_fd(signals_.get_fd(), kSignalToken);
   }

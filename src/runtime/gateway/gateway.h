@@ -25,6 +25,8 @@ struct GatewayConfig {
   // In place of those addresses, the port of one WebRTC bundle.
   std::optional<SocketAddress> webrtc_address;
   PayloadTypeSet audio_payload_types;
+  // Gives the call the wall clock with the kernel's error bound, while the kernel is synchronized.
+  bool uses_system_clock = false;
 };
 
 // Parses IP:PORT. Throws InputError, naming option_text.
