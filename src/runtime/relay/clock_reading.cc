@@ -5,6 +5,8 @@
 #include <cmath>
 #include <fstream>
 
+#include "runtime/support/logging.h"
+
 namespace wovenline {
 namespace {
 
@@ -27,6 +29,13 @@ ClockReading read_relay_clocks(const std::filesystem::path& offset_file) {
   reading.wall_time += parse_milliseconds(offset_text).value_or(0us);
   reading.error_bound = bound_text.empty() ? kDefaultOffsetFileErrorBound : parse_milliseconds(bound_text);
   return reading;
+}
+
+void check_time_daemon() {
+  std::error_code error;
+  if (!std::filesystem::exists("/run/systemd/timesync", error)) return;
+  log_warning(
+      "systemd-timesyncd reports no real clock error, so packets can be delivered late; run chrony with rtcsync");
 }
 
 }  // namespace wovenline

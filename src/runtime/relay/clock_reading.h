@@ -14,4 +14,7 @@ inline constexpr Duration kDefaultOffsetFileErrorBound = 2ms;
 // wall clock in milliseconds, and optionally an error bound in milliseconds or the word "unsynchronized".
 ClockReading read_relay_clocks(const std::filesystem::path& offset_file);
 
+// Logs a warning if the host runs a daemon that gives the kernel a false error bound.
+void check_time_daemon();
+
 }  // namespace wovenline

@@ -175,6 +175,7 @@ class RelayProcess {
 
 void run_relay(RelayProcessConfig config) {
   select_ip_families(config);
+  if (config.wall_clock_offset_file.empty()) check_time_daemon();
   RelayProcess(config).run_until_drained();
   log_info("stopped");
 }
