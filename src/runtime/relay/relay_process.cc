@@ -105,7 +105,7 @@ class RelayProcess {
   }
 
   RelaySnapshot take_snapshot() const {
-    RelaySnapshot snapshot{.time = read_monotonic_clock(),
+    RelaySnapshot snapshot{.time = read_unslewed_clock(),
                            .contact = config_.relay.self,
                            .status = relay_->get_status(),
                            .control_nodes = reporter_->get_node_statuses(),
