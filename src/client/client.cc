@@ -260,7 +260,7 @@ class Client::Implementation final : private RelayListener {
             .access_round_trip_time = sender.get_downlink_cost(),
             .last_sequences = sender.get_last_sequences(),
             .key_frame_counters = key_frame_counters,
-            .uptime = std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX),
+            .uptime = static_cast<uint8_t>(std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX)),
             .audio_loss = audio_loss};
   }
 
