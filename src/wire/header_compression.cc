@@ -5,14 +5,18 @@
 namespace wovenline {
 namespace {
 
-// First bytes: the compressed form, and two values of its stream field that name no stream.
+// First bytes: the compressed form, and three values of it whose stream field names no stream.
 constexpr uint8_t kCompressedForm = 0xc0;
 constexpr uint8_t kDefinitionType = kCompressedForm | 6;
 constexpr uint8_t kAcknowledgementType = kCompressedForm | 7;
+constexpr uint8_t kRejectionType = kAcknowledgementType | 8;
 constexpr size_t kPrefixSize = 2;
 
 // The link repairs an acknowledgement, so it is repeated only for one that expired in an outage.
 constexpr Duration kReplyRepeatInterval = 1s;
+// Twice the rate at which a sender can replace its contexts. Replies occupy the message store that a worker's links
+// share.
+constexpr double kMaxRepliesPerSecond = 20;
 
 bool has_same_context(const PacketHeader& first, const PacketHeader& second) {
   return first.epoch == second.epoch && first.route == second.route && first.alternates == second.alternates &&
@@ -78,9 +82,9 @@ std::optional<uint8_t> HeaderCompressor::find_or_add_context(Instant now, const 
 }
 
 HeaderCompressor::Input HeaderCompressor::receive_message(Instant now, Bytes message) {
-  if (message[0] == kAcknowledgementType && message.size() == kPrefixSize) {
+  if ((message[0] == kAcknowledgementType || message[0] == kRejectionType) && message.size() == kPrefixSize) {
     HeaderContextTable::Entry& entry = sent_.get_entry(message[1]);
-    if (entry.id == message[1]) entry.is_acknowledged = true;
+    if (entry.id == message[1]) entry.is_acknowledged = message[0] == kAcknowledgementType;
     return {};
   }
   Input input{received_.expand_packet(message)};
@@ -88,7 +92,10 @@ HeaderCompressor::Input HeaderCompressor::receive_message(Instant now, Bytes mes
   if (input.packet && message[0] == kDefinitionType && store_context(now, message[1], input.packet->header)) {
     input.reply = {kAcknowledgementType, message[1]};
     reply_time_ = now;
+  } else if (!input.packet && message[0] >= kCompressedForm && message.size() > kPrefixSize) {
+    input.reply = {kRejectionType, message[1]};
   }
+  if (input.reply && !reply_bucket_.take_tokens(now, 1, kMaxRepliesPerSecond)) input.reply.reset();
   return input;
 }
 

@@ -2,9 +2,11 @@
 //
 // A context is a header without its stream, duplicate flags, sequence number and send time. The sender prefixes full
 // headers with the ID of their context until the receiver acknowledges that ID, and then sends the ID in the context's
-// place. So no loss or reordering makes a packet undecodable before its deadline.
+// place. So no loss or reordering makes a packet undecodable before its deadline. A definition that arrives seconds
+// late can replace a newer one; the receiver then rejects the unknown ID, and the sender defines it again.
 #pragma once
 
+#include "common/token_bucket.h"
 #include "wire/packet.h"
 
 namespace wovenline {
@@ -32,13 +34,13 @@ class HeaderContextTable {
 // The state of one end of a link, for both directions. It starts anew with each link.
 class HeaderCompressor {
  public:
-  using Acknowledgement = std::array<uint8_t, 2>;
+  using Reply = std::array<uint8_t, 2>;
 
   struct Input {
-    // Empty for an acknowledgement, and if is_malformed.
+    // Empty for a reply, and if is_malformed.
     std::optional<Packet> packet;
     // To be sent on the link as a control message.
-    std::optional<Acknowledgement> reply;
+    std::optional<Reply> reply;
     bool is_malformed = false;
   };
 
@@ -56,6 +58,7 @@ class HeaderCompressor {
   Instant reply_time_ = kDistantPast;
   HeaderContextTable sent_;
   HeaderContextTable received_;
+  TokenBucket reply_bucket_;
 };
 
 }  // namespace wovenline

@@ -37,6 +37,45 @@ TEST(HeaderCompression, AHeaderHasSixBytesOnceItsContextIsAcknowledged) {
   EXPECT_TRUE(HeaderCompressor().receive_message(kStart, message).is_malformed);
 }
 
+// Delivers one packet and its reply without delay. Returns the packet's size, or nullopt if it was undecodable.
+std::optional<size_t> exchange_packet(HeaderCompressor& sender, HeaderCompressor& receiver, Instant now,
+                                      const PacketHeader& header) {
+  const ByteVector message = compress_header(sender, now, header);
+  const HeaderCompressor::Input input = receiver.receive_message(now, message);
+  if (input.reply) sender.receive_message(now, *input.reply);
+  return input.packet ? std::optional(message.size()) : std::nullopt;
+}
+
+TEST(HeaderCompression, AContextThatAStaleDefinitionReplacedIsDefinedAgain) {
+  HeaderCompressor sender;
+  HeaderCompressor receiver;
+  const ByteVector stale_definition = compress_header(sender, kStart, kHeader);
+  PacketHeader header = kHeader;
+  Instant now = kStart;
+  for (size_t index = 0; index < HeaderContextTable::kSize; ++index) {
+    ++header.epoch;
+    now += 500ms;
+    ASSERT_TRUE(exchange_packet(sender, receiver, now, header));
+  }
+  now += 2s;
+  receiver.receive_message(now, stale_definition);
+  exchange_packet(sender, receiver, now, header);
+  EXPECT_TRUE(exchange_packet(sender, receiver, now + 20ms, header));
+  EXPECT_EQ(exchange_packet(sender, receiver, now + 40ms, header), 6);
+}
+
+TEST(HeaderCompression, RepliesToDefinitionsAreRateLimited) {
+  HeaderCompressor sender;
+  HeaderCompressor receiver;
+  ByteVector definition = compress_header(sender, kStart, kHeader);
+  int reply_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    ++definition[1];
+    reply_count += receiver.receive_message(kStart + index * 1ms, definition).reply.has_value();
+  }
+  EXPECT_LE(reply_count, 40);
+}
+
 TEST(HeaderCompression, LossAndReorderingNeverChangeAHeader) {
   Random random(1);
   std::array<HeaderCompressor, 2> ends;
