@@ -10,7 +10,7 @@ constexpr size_t kMinFragmentSize = 16;
 
 PackedChunks ChunkPacker::pack_chunks(Instant now, const PackingRules& rules, MutableBytes output) {
   PackedChunks packed;
-  ChunkWriter writer(output);
+  ChunkWriter writer(output, rules.format);
   QueueMask queues = rules.queues;
   while (std::optional<Transmission> transmission = queue_.peek_transmission(now, queues)) {
     Chunk& chunk = transmission->chunk;

@@ -6,6 +6,7 @@
 namespace wovenline {
 
 struct PackingRules {
+  NumberFormat format;
   QueueMask queues = kAllQueues;
   // Fill the datagram to its last byte, so that consecutive datagrams have one size and form one GSO message.
   bool splits_messages = true;

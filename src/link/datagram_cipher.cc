@@ -9,14 +9,10 @@ AeadNonce make_nonce(uint64_t number) {
   return nonce;
 }
 
-MutableBytes get_body(MutableBytes datagram) {
-  return datagram.subspan(kDataHeaderSize, datagram.size() - kDataHeaderSize - kDataTagSize);
-}
-
 }  // namespace
 
-DatagramCipher::DatagramCipher(const SecretKey& secret, uint64_t first_number)
-    : secret_(secret), epoch_(first_number >> kKeyEpochShift), aead_(derive_aead(epoch_)) {}
+DatagramCipher::DatagramCipher(const SecretKey& secret, uint64_t first_number, NumberFormat format)
+    : format_(format), secret_(secret), epoch_(first_number >> kKeyEpochShift), aead_(derive_aead(epoch_)) {}
 
 Aead DatagramCipher::derive_aead(uint64_t epoch) const {
   return Aead(derive_key(secret_, "link key epoch", {make_nonce(epoch)}));
@@ -29,7 +25,7 @@ void DatagramCipher::seal_datagram(ConnectionId connection_id, uint64_t number, 
   }
   ByteWriter writer(datagram);
   write_datagram_header(writer, {DatagramType::kData, connection_id});
-  writer.write<uint32_t>(number);
+  format_.write_number(writer, number);
   const MutableBytes body = get_body(datagram);
   aead_.seal_bytes(make_nonce(number), writer.get_written(), body, body, datagram.last(kDataTagSize));
 }
@@ -37,7 +33,7 @@ void DatagramCipher::seal_datagram(ConnectionId connection_id, uint64_t number, 
 std::optional<MutableBytes> DatagramCipher::open_datagram(uint64_t number, MutableBytes datagram) {
   const MutableBytes body = get_body(datagram);
   const auto open_with = [&](const Aead& aead) {
-    return aead.open_bytes(make_nonce(number), datagram.first(kDataHeaderSize), body, body,
+    return aead.open_bytes(make_nonce(number), datagram.first(get_header_size()), body, body,
                            datagram.last(kDataTagSize));
   };
   const uint64_t epoch = number >> kKeyEpochShift;

@@ -13,27 +13,29 @@ class Link::Implementation {
   Implementation(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
                  uint64_t seed)
       : kind_(config.kind),
-        cipher_(session.receive_key, session.first_number),
+        cipher_(session.receive_key, session.first_number, NumberFormat(config.kind)),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
         sender_(config, session, std::move(policy), acks_, now, seed) {}
 
-  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
-                                 MessageHandler& handler) {
+  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram, MessageHandler& handler,
+                                 Duration socket_delay) {
     ByteReader header_reader(datagram);
     const std::optional<DatagramHeader> header = read_datagram_header(header_reader);
-    if (!header || header->type != DatagramType::kData || datagram.size() <= kDataHeaderSize + kDataTagSize ||
+    if (!header || header->type != DatagramType::kData || datagram.size() <= cipher_.get_overhead() ||
         datagram.size() > kMaxDatagramSize) {
       return ReceiveResult::kMalformed;
     }
-    const uint64_t number = expand_number(header_reader.read<uint32_t>(), acks_.get_expected_number());
+    const NumberFormat format = cipher_.get_format();
+    const uint64_t number = format.restore_number(format.read_number(header_reader), acks_.get_expected_number());
     const std::optional<MutableBytes> plaintext = cipher_.open_datagram(number, datagram);
     if (!plaintext) return ReceiveResult::kUnauthentic;
     if (!acks_.is_new(number)) return ReceiveResult::kDuplicate;
 
     sender_.get_liveness().record_arrival(now);
     if (number >= acks_.get_expected_number() && source != sender_.get_path()) sender_.set_path(now, source);
-    return process_plaintext(now, number, *plaintext, handler) ? ReceiveResult::kAccepted : ReceiveResult::kMalformed;
+    return process_plaintext(now, now - socket_delay, number, *plaintext, handler) ? ReceiveResult::kAccepted
+                                                                                   : ReceiveResult::kMalformed;
   }
 
   void poll(Instant now, DatagramSink& sink) {
@@ -60,16 +62,16 @@ class Link::Implementation {
   LinkSender& get_sender() { return sender_; }
 
  private:
-  bool process_plaintext(Instant now, uint64_t number, Bytes plaintext, MessageHandler& handler) {
+  bool process_plaintext(Instant now, Instant arrival_time, uint64_t number, Bytes plaintext, MessageHandler& handler) {
     ByteReader reader(plaintext);
     const auto flags = reader.read<uint8_t>();
-    acks_.record_datagram(now, number, flags);
+    acks_.record_datagram(arrival_time, number, flags);
     if ((flags & ~kAllDatagramFlags) != 0) return false;
     if ((flags & kHasAck) != 0) {
       AckFrame frame;
-      read_ack_frame(reader, flags, sender_.get_detector().get_next_number(), frame);
+      read_ack_frame(reader, cipher_.get_format(), flags, sender_.get_detector().get_next_number(), frame);
       if (!reader.is_valid()) return false;
-      sender_.process_ack(now, frame);
+      sender_.process_ack(now, arrival_time, frame);
     }
 
     if ((flags & kParity) != 0) {
@@ -122,8 +124,8 @@ bool Link::send_message(Instant now, Bytes header, Bytes body, const MessageOpti
 }
 
 ReceiveResult Link::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
-                                     MessageHandler& handler) {
-  return implementation_->receive_datagram(now, source, datagram, handler);
+                                     MessageHandler& handler, Duration socket_delay) {
+  return implementation_->receive_datagram(now, source, datagram, handler, socket_delay);
 }
 
 void Link::poll(Instant now, DatagramSink& sink) { implementation_->poll(now, sink); }

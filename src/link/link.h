@@ -82,8 +82,9 @@ class Link {
   bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
 
   // Decrypts datagram in place. The link moves to source only if datagram is authentic and newer than all before it.
-  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram,
-                                 MessageHandler& handler);
+  // socket_delay is the time since the kernel received it, which is not counted as delay of the network.
+  ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram, MessageHandler& handler,
+                                 Duration socket_delay = {});
 
   // Runs the timers and sends what is due.
   void poll(Instant now, DatagramSink& sink);

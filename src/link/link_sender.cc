@@ -33,7 +33,7 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std
       parity_mode_(config.tuning.parity_mode),
       remote_id_(session.remote_id),
       path_(session.path),
-      cipher_(session.send_key, session.first_number),
+      cipher_(session.send_key, session.first_number, NumberFormat(config.kind)),
       queue_(config.kind, session.first_number, decision_, counters_),
       detector_(now, session, queue_, budget_),
       liveness_(now, detector_.get_round_trip().get_upper_bound(), config.idle_probe_interval, combine_hashes(seed, 1)),
@@ -99,10 +99,10 @@ void LinkSender::detect_local_stall(Instant now) {
   policy_->record_local_stall(now, std::min(now - last_activity_time_, overdue_time + kMaxAckDelay));
 }
 
-void LinkSender::process_ack(Instant now, const AckFrame& frame) {
+void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& frame) {
   record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
-  const bool is_progress = detector_.process_ack(now, frame, liveness_.is_suspect());
+  const bool is_progress = detector_.process_ack(now, arrival_time, frame, liveness_.is_suspect());
   if (decision_.acks.detects_outage_losses) detector_.detect_outage_losses(now, frame);
   apply_feedback(now);
   if (is_progress) liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound(), detector_.get_loss());

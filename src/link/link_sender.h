@@ -18,7 +18,7 @@ class LinkSender {
              Instant now, uint64_t seed);
 
   bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
-  void process_ack(Instant now, const AckFrame& frame);
+  void process_ack(Instant now, Instant arrival_time, const AckFrame& frame);
   void poll(Instant now, DatagramSink& sink);
   Instant get_next_timeout() const;
 
@@ -83,7 +83,7 @@ class LinkSender {
   void send_parity(Instant now, ParityEncoder& encoder, DatagramSink& sink);
   void send_padding(Instant now, DatagramSink& sink);
   void send_mtu_probe(Instant now, DatagramSink& sink);
-  static OpenDatagram open_datagram(DatagramSink& sink, size_t max_size);
+  OpenDatagram open_datagram(DatagramSink& sink, size_t max_size) const;
   void append_ack(Instant now, OpenDatagram& datagram);
   static void append_zeros(OpenDatagram& datagram, size_t size);
   void commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink);

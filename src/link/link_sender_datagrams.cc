@@ -6,7 +6,6 @@
 namespace wovenline {
 namespace {
 
-constexpr size_t kDatagramOverhead = kDataHeaderSize + kDataTagSize;
 // Room that a datagram keeps free so that parity for it fits the same MTU, and room for a usual acknowledgement.
 constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
 constexpr size_t kUsualAckSize = 32;
@@ -44,13 +43,15 @@ void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) 
   const bool is_audio_symbol = first_audio.has_value();
   ParityEncoder* encoder = is_audio_symbol ? audio_parity_.get() : parity_.get();
   const PackingRules rules{
+      .format = cipher_.get_format(),
       .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
       .splits_messages = !is_audio_symbol && decision_.repair.splits_messages,
       .allows_parity = encoder != nullptr,
-      .max_unsplit_size = max_size - kDatagramOverhead - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
+      .max_unsplit_size = max_size - cipher_.get_overhead() - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
   size_t space_size = datagram.writer.get_remaining_size() - (encoder != nullptr ? kParityReserve : 0);
   if (first_audio) space_size = std::min(space_size, get_max_audio_symbol_size(first_audio->chunk));
-  const MutableBytes space = datagram.buffer.subspan(kDataHeaderSize + datagram.writer.get_size(), space_size);
+  const MutableBytes space =
+      datagram.buffer.subspan(cipher_.get_header_size() + datagram.writer.get_size(), space_size);
   const PackedChunks packed =
       ChunkPacker(queue_, detector_, *policy_, decision_.repair, budget_).pack_chunks(now, rules, space);
   const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
@@ -121,9 +122,10 @@ void LinkSender::send_mtu_probe(Instant now, DatagramSink& sink) {
   commit_datagram(now, datagram, sink);
 }
 
-LinkSender::OpenDatagram LinkSender::open_datagram(DatagramSink& sink, size_t max_size) {
+LinkSender::OpenDatagram LinkSender::open_datagram(DatagramSink& sink, size_t max_size) const {
   const MutableBytes buffer = sink.begin_datagram();
-  OpenDatagram datagram{buffer, ByteWriter(buffer.subspan(kDataHeaderSize, max_size - kDatagramOverhead))};
+  OpenDatagram datagram{buffer,
+                        ByteWriter(buffer.subspan(cipher_.get_header_size(), max_size - cipher_.get_overhead()))};
   // commit_datagram stores the flags here.
   datagram.writer.write<uint8_t>(0);
   return datagram;
@@ -140,7 +142,7 @@ void LinkSender::append_zeros(OpenDatagram& datagram, size_t size) {
 }
 
 void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink) {
-  const size_t size = datagram.writer.get_size() + kDatagramOverhead;
+  const size_t size = datagram.writer.get_size() + cipher_.get_overhead();
   const size_t ip_size = size + path_.remote.ip.get_header_size();
   // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
   if (owes_probe_ && ip_size <= PathMtu::kMinPacketSize) {
@@ -148,7 +150,7 @@ void LinkSender::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSi
     owes_probe_ = false;
   }
   const uint64_t number = detector_.get_next_number();
-  datagram.buffer[kDataHeaderSize] = datagram.flags;
+  datagram.buffer[cipher_.get_header_size()] = datagram.flags;
   cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
   sink.commit_datagram(path_, size);
 

@@ -4,7 +4,6 @@
 
 #include "common/datagram.h"
 #include "link/parity_code.h"
-#include "link/sequence_window.h"
 
 namespace wovenline {
 namespace {

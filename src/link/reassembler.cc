@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/inline_vector.h"
+
 namespace wovenline {
 namespace {
 
@@ -48,15 +50,16 @@ struct Reassembler::PartialMessage {
 };
 
 Reassembler::Reassembler(LinkKind kind, uint64_t first_number)
-    : delivered_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
+    : format_(kind),
+      delivered_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
       max_partial_count_(kind == LinkKind::kTrunk ? kMaxTrunkPartialCount : kMaxAccessPartialCount) {
   static_assert(sizeof(PartialMessage) + kMaxMessageSize <= PooledBuffer::kMaxSize);
 }
 
 bool Reassembler::receive_chunks(Instant now, Bytes chunks, MessageHandler& handler) {
-  ChunkReader reader(chunks);
+  ChunkReader reader(chunks, format_);
   while (const std::optional<Chunk> chunk = reader.read_chunk()) {
-    const uint64_t number = expand_number(chunk->message_number, delivered_.get_end());
+    const uint64_t number = format_.restore_number(chunk->message_number, delivered_.get_end());
     if (static_cast<int64_t>(number) < 0) return false;
     if (!delivered_.is_new(number)) continue;
     if (!chunk->is_fragment()) {

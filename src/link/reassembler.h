@@ -32,6 +32,7 @@ class Reassembler {
   void grow_table();
   void clear_slot(PooledBuffer& slot);
 
+  NumberFormat format_;
   SequenceWindow delivered_;
   // Indexed by the low bits of the message number. A slot holds a PartialMessage followed by the message's bytes.
   std::vector<PooledBuffer> slots_;

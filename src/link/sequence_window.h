@@ -7,12 +7,6 @@
 
 namespace wovenline {
 
-// The 64-bit number closest to reference whose low bits are truncated.
-template <std::unsigned_integral Truncated>
-constexpr uint64_t expand_number(Truncated truncated, uint64_t reference) {
-  return reference + static_cast<std::make_signed_t<Truncated>>(truncated - static_cast<Truncated>(reference));
-}
-
 // The set of recently received sequence numbers. Its bitmap grows with the rate, to hold at least the last second.
 class SequenceWindow {
  public:

@@ -52,6 +52,21 @@ TEST(LinkDelivery, AcknowledgementsRideOnTheMediaOfACall) {
   EXPECT_LE(chain.get_poll_count(), 2 * 502);
 }
 
+TEST(LinkDelivery, AudioOnACleanAccessLinkHasThirtyBytesOfFraming) {
+  LinkChain chain(make_single_hop("delay_ms = 20", LinkKind::kAccess));
+  size_t max_size = 0;
+  chain.set_datagram_filter([&](CapturedDatagram& datagram) {
+    max_size = std::max(max_size, datagram.bytes.size());
+    return true;
+  });
+  for (int index = 0; index < 500; ++index) {
+    for (const LinkDirection direction : {kForward, kReverse}) chain.send_message(kAudioPriority, 142, direction);
+    chain.run_for(20ms);
+  }
+  // Header and flags 8, acknowledgement 6, chunk header 4, tag 12.
+  EXPECT_EQ(max_size, 142 + 30);
+}
+
 TEST(LinkDelivery, DeferrableMessageWaitsForOtherTrafficUpToTheLimit) {
   LinkChain chain(make_single_hop("delay_ms = 10", LinkKind::kAccess));
   chain.send_message(std::nullopt, 50, kForward, true);
@@ -87,12 +102,13 @@ TEST(LinkDelivery, DuplicatedAndCorruptedDatagramsDeliverEachMessageOnce) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kVideo2), 99.9);
 }
 
-class LinkWrap : public testing::TestWithParam<uint64_t> {};
+class LinkWrap : public testing::TestWithParam<std::tuple<uint64_t, LinkKind>> {};
 
 // The symbol number, key epoch, packet number and message number wrap. The short deadline brings in parity.
 TEST_P(LinkWrap, LossAtASequenceWrapCausesNoStallOrDuplicate) {
-  LinkChainConfig config = make_single_hop("delay_ms = 60\nloss_percent = 10\nreorder_percent = 2");
-  config.first_number = GetParam() - 2000;
+  LinkChainConfig config =
+      make_single_hop("delay_ms = 60\nloss_percent = 10\nreorder_percent = 2", std::get<LinkKind>(GetParam()));
+  config.first_number = std::get<uint64_t>(GetParam()) - 2000;
   config.deadline = 160ms;
   LinkChain chain(config);
   chain.add_calls(6, kThreeLayers);
@@ -102,7 +118,9 @@ TEST_P(LinkWrap, LossAtASequenceWrapCausesNoStallOrDuplicate) {
   EXPECT_GT(get_on_time_percent(chain, Layer::kVideo0, 1s), 99);
 }
 
-INSTANTIATE_TEST_SUITE_P(Counters, LinkWrap, testing::Values(1ULL << 16, 1ULL << 23, 1ULL << 31, 1ULL << 32));
+INSTANTIATE_TEST_SUITE_P(Counters, LinkWrap,
+                         testing::Combine(testing::Values(1ULL << 16, 1ULL << 23, 1ULL << 31, 1ULL << 32),
+                                          testing::Values(LinkKind::kTrunk, LinkKind::kAccess)));
 
 TEST(LinkDelivery, ResumesOnTimeAfterThreeIdleHours) {
   LinkChain chain(make_single_hop("delay_ms = 20\nloss_percent = 1", LinkKind::kAccess));

@@ -165,7 +165,7 @@ TEST(LinkInput, AuthenticDatagramsWithDamagedFramesAreSurvived) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     LinkChain chain({.hops = {{"delay_ms = 60\nloss_percent = 10"}}, .seed = seed, .deadline = 160ms});
     Random random(seed);
-    DatagramCipher cipher(chain.get_session().send_key, 0);
+    DatagramCipher cipher(chain.get_session().send_key, 0, NumberFormat(LinkKind::kTrunk));
     std::map<ReceiveResult, int> result_counts;
     uint64_t number = 0;
     chain.set_datagram_filter([&](CapturedDatagram& datagram) {
@@ -173,7 +173,7 @@ TEST(LinkInput, AuthenticDatagramsWithDamagedFramesAreSurvived) {
       const size_t body_size = cipher.open_datagram(number, datagram.bytes)->size();
       const bool is_mutated = random.draw_chance(0.2);
       for (size_t count = is_mutated ? random.draw_below(4) : 0; count > 0; --count) {
-        datagram.bytes[kDataHeaderSize + random.draw_below(std::min<size_t>(body_size, 24))] = random();
+        datagram.bytes[cipher.get_header_size() + random.draw_below(std::min<size_t>(body_size, 24))] = random();
       }
       if (is_mutated && random.draw_chance(0.3)) datagram.bytes.resize(datagram.bytes.size() - random() % body_size);
       cipher.seal_datagram(0, number++, datagram.bytes);

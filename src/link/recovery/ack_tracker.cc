@@ -13,10 +13,12 @@ constexpr Duration kTrunkPromptDelay = 1ms;
 // After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
 constexpr uint32_t kBulkDatagramCount = 32;
 constexpr Duration kBulkAckDelay = 5ms;
-// The largest run length that a frame can encode.
+// Bounds the scan of the window.
 constexpr uint64_t kMaxAckDepth = 32'767;
 // Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
+// They reach back one to two checkpoint intervals; older media has expired.
 constexpr size_t kMinRangeCount = 4;
+constexpr Duration kCheckpointInterval = kDeliveryDeadline;
 // From this loss on, the report of a gap is repeated after these delays, since a lost report delays the repair of
 // media.
 constexpr double kRepeatLossFraction = 0.03;
@@ -30,14 +32,14 @@ constexpr Duration kMaxUsualSilence = 60ms;
 // A trunk's batches are 1 ms apart, and somewhat more after a late wake-up.
 constexpr Duration kMinSilenceReportInterval = 4ms;
 
-// Lists window from its end down to required_floor, and further while there are fewer than min_count ranges.
-void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_t min_count, RangeList& ranges) {
+// Lists window from its end down to required_floor, and on to floor while there are few ranges.
+void collect_ranges(const SequenceWindow& window, uint64_t required_floor, uint64_t floor, RangeList& ranges) {
   uint64_t end = window.get_end();
-  const uint64_t floor = end - std::min(end - window.get_begin(), kMaxAckDepth);
+  floor = std::max(std::min({floor, required_floor, end - 1}), end - std::min(end - window.get_begin(), kMaxAckDepth));
   while (true) {
     const uint64_t begin = window.find_run_begin(end, floor, true);
     ranges.push_back({begin, end});
-    const bool is_sufficient = begin <= required_floor && ranges.size() >= min_count;
+    const bool is_sufficient = begin <= required_floor && ranges.size() >= kMinRangeCount;
     if (begin == floor || is_sufficient || ranges.size() == RangeList::kCapacity) return;
     end = window.find_run_begin(begin, floor, false);
   }
@@ -46,9 +48,11 @@ void collect_ranges(const SequenceWindow& window, uint64_t required_floor, size_
 }  // namespace
 
 AckTracker::AckTracker(LinkKind kind, uint64_t first_number)
-    : received_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
+    : format_(kind),
+      received_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
       prompt_delay_(kind == LinkKind::kTrunk ? kTrunkPromptDelay : Duration::zero()) {
   lowest_reported_.fill(first_number);
+  checkpoint_numbers_.fill(first_number);
 }
 
 void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
@@ -94,12 +98,16 @@ void AckTracker::schedule_silence_report(Instant now) {
 
 uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& writer) {
   AckFrame frame;
-  frame.arrival_timestamp = static_cast<uint32_t>(largest_arrival_time_.time_since_epoch().count());
+  frame.arrival_timestamp = static_cast<uint16_t>(largest_arrival_time_.time_since_epoch() / kArrivalTimeUnit);
   frame.hold_time = now - largest_arrival_time_;
   const uint64_t required_floor = *std::min_element(lowest_reported_.begin(), lowest_reported_.end());
-  collect_ranges(received_, required_floor, kMinRangeCount, frame.received);
+  if (now - checkpoint_time_ >= kCheckpointInterval) {
+    checkpoint_numbers_ = {checkpoint_numbers_[1], received_.get_end()};
+    checkpoint_time_ = now;
+  }
+  collect_ranges(received_, required_floor, checkpoint_numbers_[0], frame.received);
   if (recovered_ && recovered_->get_end() > required_floor) {
-    collect_ranges(*recovered_, required_floor, 1, frame.recovered);
+    collect_ranges(*recovered_, required_floor, required_floor, frame.recovered);
   }
 
   ack_index_ = (ack_index_ + 1) % lowest_reported_.size();
@@ -109,7 +117,7 @@ uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& wri
   ack_time_ = kNever;
   repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
   schedule_silence_report(now);
-  return write_ack_frame(writer, frame);
+  return write_ack_frame(writer, format_, frame);
 }
 
 }  // namespace wovenline

@@ -44,6 +44,7 @@ class AckTracker {
   void record_silence(Instant now);
   void schedule_silence_report(Instant now);
 
+  NumberFormat format_;
   SequenceWindow received_;
   // Created by the first recovery.
   std::optional<SequenceWindow> recovered_;
@@ -60,6 +61,9 @@ class AckTracker {
   Instant silence_report_time_ = kNever;
   // For each recent acknowledgement, the lowest number that it was the first to report on.
   std::array<uint64_t, kRedundantAckCount + 1> lowest_reported_;
+  // The expected number at the last two checkpoints, the older first.
+  std::array<uint64_t, 2> checkpoint_numbers_;
+  Instant checkpoint_time_ = kDistantPast;
   uint32_t unreported_count_ = 0;
   uint8_t ack_index_ = 0;
   uint8_t repeat_count_ = 0;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "link/sequence_window.h"
-
 namespace wovenline {
 namespace {
 
@@ -56,13 +54,13 @@ void LossDetector::record_datagram(SentDatagram datagram) {
   bytes_in_flight_ += datagram.ip_size;
 }
 
-bool LossDetector::process_ack(Instant now, const AckFrame& frame, bool ends_outage) {
+bool LossDetector::process_ack(Instant now, Instant arrival_time, const AckFrame& frame, bool ends_outage) {
   const uint64_t end = frame.received[0].end;
   const bool is_progress = end > unreported_begin_;
   if (is_progress) {
     const SentDatagram& newest = sent_[end - 1];
     settled_number_ = end - newest.unsettled_count;
-    record_timing(now, newest, frame);
+    record_timing(arrival_time, newest, frame);
     process_new_numbers(now, frame.received, ends_outage);
   }
   if (!gaps_.empty()) {
@@ -86,12 +84,16 @@ void LossDetector::detect_outage_losses(Instant now, const AckFrame& frame) {
 }
 
 void LossDetector::record_timing(Instant now, const SentDatagram& newest, const AckFrame& frame) {
-  // The peer's clock advanced about as far as this one, which resolves the wrap after a silence of any length.
-  const Duration expected_arrival = feedback_.send_time == kDistantPast
-                                        ? Duration(frame.arrival_timestamp)
-                                        : feedback_.peer_arrival_time + (newest.send_time - feedback_.send_time);
+  // The peer's clock advanced about as far as this one, and the one-way delay by half as much as the round trip, give
+  // or take the other half. That resolves the wrap after a silence of any length.
+  const Duration round_trip = std::max(now - newest.send_time - frame.hold_time, 0us);
+  const Duration delay_change = (round_trip - std::exchange(last_round_trip_, round_trip)) / 2;
+  const int64_t expected_timestamp =
+      feedback_.send_time == kDistantPast
+          ? frame.arrival_timestamp
+          : (feedback_.peer_arrival_time + (newest.send_time - feedback_.send_time) + delay_change) / kArrivalTimeUnit;
   feedback_.peer_arrival_time =
-      Duration(static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_arrival.count())));
+      static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_timestamp)) * kArrivalTimeUnit;
   feedback_.send_time = newest.send_time;
   feedback_.datagram_size = newest.ip_size;
   const Duration elapsed = now - newest.send_time;

@@ -39,7 +39,7 @@ class LossDetector {
 
   // Returns true if frame acknowledges a datagram newer than all before. ends_outage keeps the datagrams that it
   // reports missing out of the loss estimates.
-  bool process_ack(Instant now, const AckFrame& frame, bool ends_outage);
+  bool process_ack(Instant now, Instant arrival_time, const AckFrame& frame, bool ends_outage);
   // Call after process_ack. The datagrams that should have arrived during frame's hold time are lost in an outage that
   // still lasts. Their fragments are retransmitted without waiting for its end.
   void detect_outage_losses(Instant now, const AckFrame& frame);
@@ -118,6 +118,7 @@ class LossDetector {
   uint32_t lost_count_ = 0;
   LinkFeedback feedback_{.send_time = kDistantPast};
   RoundTripEstimator round_trip_;
+  Duration last_round_trip_{};
   Instant last_timing_time_ = kDistantPast;
   // Datagrams sent before this give no round trip sample.
   Instant stall_end_time_ = kDistantPast;
