@@ -6,68 +6,106 @@ namespace {
 // A smaller fragment would save less than its own header and that of the rest.
 constexpr size_t kMinFragmentSize = 16;
 
+size_t choose_queue(QueueMask queues, const RateDecision& rate) {
+  const size_t index = std::countr_zero(queues);
+  const bool prefers_retransmission = (index == kEstablishedAudioQueue && rate.repairs_established_audio_first) ||
+                                      (index == kNewAudioQueue && rate.repairs_new_audio_first);
+  return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
+}
+
 }  // namespace
 
-PackedChunks ChunkPacker::pack_chunks(Instant now, const PackingRules& rules, MutableBytes output) {
+std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, QueueMask queues) {
+  SendQueue& queue = parts_.queue;
+  while ((queue.get_occupied_queues() & queues) != 0) {
+    const size_t queue_index = choose_queue(queue.get_occupied_queues() & queues, parts_.decision.rate);
+    const ChunkReference& chunk = queue.get_front(queue_index);
+    StoredMessage* message = queue.get_store().find_message(chunk.position);
+    // Of the queued chunks, only originals are untracked.
+    if (message == nullptr || message->latest_departure < now) {
+      parts_.counters.expired_messages += chunk.is_tracked ? 0 : 1;
+    } else if (message->traffic_class != TrafficClass::kControl &&
+               !parts_.decision.rate.carries_media(message->priority, message->is_duplicate)) {
+      parts_.counters.shed_messages += chunk.is_tracked ? 0 : 1;
+      // Its other transmissions end too.
+      message->latest_departure = kDistantPast;
+    } else if (!chunk.is_tracked || parts_.tracker.needs_transmission(chunk)) {
+      return {queue_index, message};
+    }
+    queue.pop_chunk(queue_index);
+  }
+  return {0, nullptr};
+}
+
+[[gnu::flatten]] PackedChunks ChunkPacker::pack_chunks(Instant now, const PackingRules& rules, MutableBytes output) {
   PackedChunks packed;
   ChunkWriter writer(output, rules.format);
-  QueueMask queues = rules.queues;
-  while (std::optional<Transmission> transmission = queue_.peek_transmission(now, queues)) {
-    Chunk& chunk = transmission->chunk;
-    if (chunk.data.size() > writer.get_capacity(chunk.message_number, chunk.is_fragment())) {
+  for (QueueMask queues = rules.queues;;) {
+    const auto [queue_index, message] = find_next_chunk(now, queues);
+    if (message == nullptr) break;
+    const TransmissionKind kind = get_transmission_kind(queue_index);
+    ChunkReference chunk = parts_.queue.get_front(queue_index);
+    const bool is_first_chunk = kind == TransmissionKind::kOriginal && chunk.offset == 0;
+    const uint32_t number = is_first_chunk ? next_message_number_ : message->number;
+    const bool is_split = chunk.size > writer.get_capacity(number, chunk.size != message->size);
+    if (is_split) {
       packed.is_full = true;
-      const size_t capacity = writer.get_capacity(chunk.message_number, true);
+      const size_t capacity = writer.get_capacity(number, true);
       if (capacity < kMinFragmentSize) break;
       // Repair is never split by choice: the fragments would keep multiplying, and each could be lost.
-      const bool splits_by_choice = rules.splits_messages && transmission->kind == TransmissionKind::kOriginal;
-      if (!splits_by_choice && chunk.data.size() <= rules.max_unsplit_size) {
-        queues &= ~transmission->queue;
+      const bool splits_by_choice = rules.splits_messages && kind == TransmissionKind::kOriginal;
+      if (!splits_by_choice && chunk.size <= rules.max_unsplit_size) {
+        queues &= ~(1 << queue_index);
         continue;
       }
-      chunk.data = chunk.data.first(capacity);
+      // A tracked fragment keeps the tail, so that the acknowledgement of a longer transmission stays true for it.
+      chunk = {.position = chunk.position, .size = static_cast<uint16_t>(capacity), .offset = chunk.offset};
+      parts_.queue.trim_front(queue_index, capacity);
+    } else {
+      parts_.queue.pop_chunk(queue_index);
+      if (kind == TransmissionKind::kCopy) parts_.tracker.record_sent_copy(chunk);
     }
-    writer.write_chunk(chunk);
-    const SentFragment fragment = queue_.take_transmission(*transmission, chunk.data.size());
-    detector_.record_fragment(fragment);
-    arrange_repair(now, *transmission, fragment.id, rules.allows_parity, packed);
+    if (is_first_chunk) message->number = next_message_number_++;
+    writer.write_chunk({number, chunk.offset, message->size, message->get_bytes().subspan(chunk.offset, chunk.size)});
+    arrange_repair(now, *message, kind, rules.allows_parity, chunk, packed);
+    parts_.detector.record_chunk(chunk);
+    if (is_split) break;
   }
   packed.size = writer.get_size();
-  if (packed.size > 0) packed.parity_penalty /= static_cast<double>(packed.size);
+  if (packed.parity_penalty > 0) packed.parity_penalty /= static_cast<double>(packed.size);
   return packed;
 }
 
-void ChunkPacker::arrange_repair(Instant now, const Transmission& transmission, FragmentId id, bool allows_parity,
-                                 PackedChunks& packed) {
-  const size_t size = transmission.chunk.data.size();
-  const TrafficClass traffic_class = transmission.traffic_class;
-  if (traffic_class == TrafficClass::kAudio) packed.audio_size += size;
-  if (transmission.kind == TransmissionKind::kCopy) {
-    packed.copied_size += size;
+void ChunkPacker::arrange_repair(Instant now, const StoredMessage& message, TransmissionKind kind, bool allows_parity,
+                                 ChunkReference& chunk, PackedChunks& packed) {
+  const RepairDecision& decision = parts_.decision.repair;
+  const TrafficClass traffic_class = message.traffic_class;
+  const bool is_audio = traffic_class == TrafficClass::kAudio;
+  if (is_audio) parts_.counters.audio_bytes += chunk.size;
+  if (kind == TransmissionKind::kCopy) {
+    parts_.counters.redundant_bytes += chunk.size;
     return;
   }
-  const bool is_retransmission = transmission.kind == TransmissionKind::kRetransmission;
+  packed.has_urgent_audio = packed.has_urgent_audio || is_audio;
+  const bool is_retransmission = kind == TransmissionKind::kRetransmission;
   if (is_retransmission) {
-    packed.retransmitted_size += size;
-  } else if (!transmission.is_duplicate) {
-    const double ratio = is_video(traffic_class) ? decision_.video_repair_ratio : decision_.audio_repair_ratio;
-    budget_.add_credit(traffic_class, ratio * static_cast<double>(size));
+    parts_.counters.retransmitted_bytes += chunk.size;
+  } else if (!message.is_duplicate) {
+    const double ratio = is_video(traffic_class) ? decision.video_repair_ratio : decision.audio_repair_ratio;
+    parts_.tracker.get_budget().add_credit(traffic_class, ratio * chunk.size);
   }
 
-  const Duration slack = transmission.latest_departure - now;
-  RepairPlan plan;
-  if (is_retransmission || slack < decision_.planning_slack[static_cast<size_t>(traffic_class)]) {
-    plan = policy_.plan_repair({traffic_class, size, slack, transmission.hops_ahead, is_retransmission, allows_parity,
-                                transmission.is_duplicate});
-  }
+  const Duration slack = message.latest_departure - now;
+  if (!is_retransmission && slack >= decision.planning_slack[static_cast<size_t>(traffic_class)]) return;
+  const RepairPlan plan = parts_.policy.plan_repair(
+      {traffic_class, chunk.size, slack, message.hops_ahead, is_retransmission, allows_parity, message.is_duplicate});
   packed.needs_tail_probe = packed.needs_tail_probe || plan.needs_tail_probe;
-  packed.parity_penalty += plan.parity_penalty * static_cast<double>(size);
   packed.parity_due_time = std::min(packed.parity_due_time, now + plan.parity_delay);
-  if (plan.parity_penalty > 0)
+  if (plan.parity_penalty > 0 && allows_parity) {
+    packed.parity_penalty += plan.parity_penalty * static_cast<double>(chunk.size);
     packed.requested_parity_time = std::min(packed.requested_parity_time, now + plan.parity_delay);
-  if (plan.copy_count > 0 && !transmission.is_duplicate) {
-    plan.copy_count = budget_.charge_copies(traffic_class, size, plan.copy_count);
-    queue_.schedule_copies(now, id, plan);
   }
+  if (plan.copy_count > 0 && !message.is_duplicate) parts_.tracker.schedule_copies(now, chunk, plan);
 }
 
 }  // namespace wovenline

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "link/recovery/loss_detector.h"
-#include "link/send_queue.h"
+#include "link/send_rate_meter.h"
 
 namespace wovenline {
 
@@ -19,35 +19,51 @@ struct PackedChunks {
   size_t size = 0;
   // The queues hold more than fitted.
   bool is_full = false;
-  size_t audio_size = 0;
-  size_t retransmitted_size = 0;
-  size_t copied_size = 0;
+  // Audio other than copies.
+  bool has_urgent_audio = false;
+  bool needs_tail_probe = false;
   // The cost of losing the chunks that asked for parity, in datagrams, and when that parity is due.
   double parity_penalty = 0;
   Instant parity_due_time = kNever;
   // That time without the limits of the other chunks, whose retransmissions wait for the parity too.
   Instant requested_parity_time = kNever;
-  bool needs_tail_probe = false;
 };
 
-// Fills one datagram from the send queue, and arranges the repair of each chunk that it takes.
+// Takes chunks from the send queue in strict priority order, and arranges the repair that the policy plans for each.
 class ChunkPacker {
  public:
-  ChunkPacker(SendQueue& queue, LossDetector& detector, LinkPolicy& policy, const RepairDecision& decision,
-              RepairBudget& budget)
-      : queue_(queue), detector_(detector), policy_(policy), decision_(decision), budget_(budget) {}
+  struct Parts {
+    SendQueue& queue;
+    RepairTracker& tracker;
+    LossDetector& detector;
+    LinkPolicy& policy;
+    const LinkDecision& decision;
+    LinkCounters& counters;
+    const SendRateMeter& rates;
+  };
 
+  ChunkPacker(const Parts& parts, uint64_t first_message_number)
+      : parts_(parts), next_message_number_(first_message_number) {}
+
+  // Drops the chunks at the front of queues that are expired, shed or acknowledged. Returns the size of the first
+  // remaining one, or 0.
+  size_t find_next_size(Instant now, QueueMask queues) {
+    if ((parts_.queue.get_occupied_queues() & queues) == 0) return 0;
+    const auto [queue_index, message] = find_next_chunk(now, queues);
+    return message != nullptr ? parts_.queue.get_front(queue_index).size : 0;
+  }
+  // Fills the chunks of one datagram, and records them in the loss detector.
   PackedChunks pack_chunks(Instant now, const PackingRules& rules, MutableBytes output);
+  const Parts& get_parts() const { return parts_; }
 
  private:
-  void arrange_repair(Instant now, const Transmission& transmission, FragmentId id, bool allows_parity,
-                      PackedChunks& packed);
+  // Returns the index of its queue and its message, which is nullptr if no chunk remains.
+  std::pair<size_t, StoredMessage*> find_next_chunk(Instant now, QueueMask queues);
+  void arrange_repair(Instant now, const StoredMessage& message, TransmissionKind kind, bool allows_parity,
+                      ChunkReference& chunk, PackedChunks& packed);
 
-  SendQueue& queue_;
-  LossDetector& detector_;
-  LinkPolicy& policy_;
-  const RepairDecision& decision_;
-  RepairBudget& budget_;
+  Parts parts_;
+  uint32_t next_message_number_;
 };
 
 }  // namespace wovenline

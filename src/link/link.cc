@@ -7,16 +7,29 @@
 #include "link/reassembler.h"
 
 namespace wovenline {
+namespace {
+
+// Of a link's own store, which holds each message until it expires.
+constexpr size_t kAccessStoreCapacity = 8 << 20;
+constexpr size_t kTrunkStoreCapacity = 256 << 20;
+
+std::unique_ptr<MessageStore> make_own_store(LinkKind kind, const LinkSession& session) {
+  if (session.store != nullptr) return nullptr;
+  return std::make_unique<MessageStore>(kind == LinkKind::kTrunk ? kTrunkStoreCapacity : kAccessStoreCapacity);
+}
+
+}  // namespace
 
 class Link::Implementation {
  public:
   Implementation(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
                  uint64_t seed)
-      : kind_(config.kind),
+      : own_store_(make_own_store(config.kind, session)),
+        kind_(config.kind),
         cipher_(session.receive_key, session.first_number, NumberFormat(config.kind)),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
-        sender_(config, session, std::move(policy), acks_, now, seed) {}
+        sender_(config, session, std::move(policy), own_store_ ? *own_store_ : *session.store, acks_, now, seed) {}
 
   ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram, MessageHandler& handler,
                                  Duration socket_delay) {
@@ -47,15 +60,9 @@ class Link::Implementation {
     sender_.poll(now, sink);
   }
 
-  void prefetch_state(bool will_receive) const {
-    prefetch_object(*this);
-    if (will_receive) {
-      cipher_.prefetch_key();
-      reassembler_.prefetch_storage();
-    }
-    acks_.prefetch_storage();
-    sender_.prefetch_storage();
-    if (!will_receive) sender_.prefetch_key();
+  void prefetch_receive_storage() const {
+    cipher_.prefetch_key();
+    sender_.get_detector().prefetch_unreported_records();
   }
 
   AckTracker& get_acks() { return acks_; }
@@ -104,6 +111,7 @@ class Link::Implementation {
     return is_valid;
   }
 
+  std::unique_ptr<MessageStore> own_store_;
   LinkKind kind_;
   DatagramCipher cipher_;
   AckTracker acks_;
@@ -132,7 +140,9 @@ void Link::poll(Instant now, DatagramSink& sink) { implementation_->poll(now, si
 
 Instant Link::get_next_timeout() const { return implementation_->get_sender().get_next_timeout(); }
 
-void Link::prefetch_state(bool will_receive) const { implementation_->prefetch_state(will_receive); }
+void Link::prefetch_state() const { prefetch_object(*implementation_); }
+
+void Link::prefetch_receive_storage() const { implementation_->prefetch_receive_storage(); }
 
 bool Link::is_suspect() const { return implementation_->get_sender().get_liveness().is_suspect(); }
 
@@ -157,11 +167,11 @@ void Link::set_background(bool is_background) {
 void Link::set_receives_media(bool receives_media) { implementation_->get_acks().set_receives_media(receives_media); }
 
 void Link::visit_unacknowledged(Instant now, const MessageVisitor& visitor) const {
-  implementation_->get_sender().get_queue().visit_unacknowledged(now, visitor);
+  implementation_->get_sender().visit_unacknowledged(now, /*hands_over=*/false, visitor);
 }
 
 void Link::hand_over_unacknowledged(Instant now, const MessageVisitor& visitor) {
-  implementation_->get_sender().get_queue().hand_over_unacknowledged(now, visitor);
+  implementation_->get_sender().visit_unacknowledged(now, /*hands_over=*/true, visitor);
 }
 
 Priority Link::get_priority_limit() const { return implementation_->get_sender().get_decision().rate.priority_limit; }

@@ -16,6 +16,8 @@ namespace wovenline {
 
 inline constexpr size_t kMaxMessageSize = 4096;
 
+class MessageStore;
+
 struct LinkSession {
   // The ID that the peer chose; it goes into every datagram sent.
   ConnectionId remote_id = 0;
@@ -26,6 +28,8 @@ struct LinkSession {
   std::optional<Duration> round_trip_time;
   // Where both sides start all sequence numbers. Tests set it to just below a wrap.
   uint64_t first_number = 0;
+  // Shared by the links of a worker. If null, the link has a store of its own.
+  MessageStore* store = nullptr;
 };
 
 struct MessageOptions {
@@ -39,11 +43,17 @@ struct MessageOptions {
   bool deferrable = false;
   // The message also travels on another route. It is retransmitted, but never copied, and earns no repair credit.
   bool is_duplicate = false;
+  // More of the same video frame may follow. The frame leaves in one batch, kFramePartGap after its last part and at
+  // most kMaxFrameWait after its first, or earlier with other traffic.
+  bool is_frame_part = false;
 };
 
 using MessageVisitor = std::function<void(Bytes, const MessageOptions&)>;
 
 inline constexpr Duration kDeferralLimit = 25ms;
+// The time of one full datagram at 6 Mbit/s, and that of a usual frame.
+inline constexpr Duration kFramePartGap = 2ms;
+inline constexpr Duration kMaxFrameWait = 8ms;
 
 class MessageHandler {
  public:
@@ -120,8 +130,9 @@ class Link {
   LinkPolicy& get_policy() const;
   // Asks the policy for a new decision, after its owner has changed an input that cannot wait for the next update.
   void update_policy(Instant now);
-  // Loads into the cache what receive_datagram, or else send_message and poll, will use. It changes nothing.
-  void prefetch_state(bool will_receive) const;
+  // These load the link's state into the cache, and then what that state refers to for receive_datagram.
+  void prefetch_state() const;
+  void prefetch_receive_storage() const;
   const NetworkPath& get_path() const;
 
  private:

@@ -97,7 +97,7 @@ struct RateDecision {
 
   // Media at or above this priority is refused, and dropped from the queues.
   Priority priority_limit = kNoPriorityLimit;
-  // While false, duplicates are refused; a change to false also drops the stored ones.
+  // While false, duplicates are refused, and dropped from the queues.
   bool accepts_duplicates = true;
   // Audio is refused while more than this many message bytes of audio are queued, copies excluded.
   double max_audio_backlog_bytes = kUnlimitedBytes;
@@ -119,6 +119,10 @@ struct RateDecision {
 
   // Reported in LinkStatistics. While it is set, a peer that is heard but acknowledges nothing is suspected later.
   std::optional<DataRate> capacity;
+
+  bool carries_media(Priority priority, bool is_duplicate) const {
+    return priority < priority_limit && (accepts_duplicates || !(is_duplicate || is_duplicate_audio(priority)));
+  }
 };
 
 struct ParityDecision {
@@ -180,7 +184,7 @@ struct LinkDecision {
   AckDecision acks;
   // While the link sends, update_decision runs about this often. An idle link has no timer for it.
   Duration update_interval = 20ms;
-  // If positive, feedback may wait for the next update, provided that it reports no loss and a one-way delay within
+  // If positive, feedback is summed until the next update, as long as it reports no loss and a one-way delay within
   // this much of that at the last update. This keeps the policy of an uncongested link out of the CPU's cache.
   Duration deferred_feedback_tolerance{};
 };
@@ -223,7 +227,7 @@ class LinkPolicy {
 
   // One or more media messages of one priority, refused ones included. All are reported before the next update.
   virtual void record_offered_bytes(Priority priority, size_t size, bool is_duplicate) = 0;
-  // One acknowledgement that arrived at receive_time, in order. An update follows each call or batch of calls.
+  // The acknowledgements since the last call, the last of which arrived at receive_time. An update follows.
   virtual void record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) = 0;
   // This process has not run for duration.
   virtual void record_local_stall(Instant now, Duration duration) = 0;

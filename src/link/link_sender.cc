@@ -1,4 +1,3 @@
-// When the sending direction sends. link_sender_datagrams.cc builds the datagrams.
 #include "link/link_sender.h"
 
 #include <algorithm>
@@ -6,92 +5,115 @@
 namespace wovenline {
 namespace {
 
+// A whole delivery deadline of a 40 Mbit/s call, and of a 2.5 Gbit/s trunk.
+constexpr size_t kMaxAccessQueuedBytes = 2 << 20;
+constexpr size_t kMaxTrunkQueuedBytes = 128 << 20;
+// Bounds the queue's nodes too: a chunk counts as at least this size.
+constexpr size_t kMinChunkCost = 128;
 // One GSO message holds 64 KiB, so waiting for more gains nothing.
 constexpr size_t kMaxBatchBytes = 60'000;
-// Audio beyond the pacing rate delays other traffic by at most this long and two datagrams.
-constexpr Duration kMaxBudgetDebt = 50ms;
-// Absorbs a wake-up that is 2 ms late.
-constexpr Duration kMaxBurst = 3ms;
 // IP, UDP, the link header and tag, an acknowledgement and a chunk header.
-constexpr size_t kUsualHeaderSize = 64;
+constexpr size_t kUsualHeaderSize = 58;
 // The pacer wakes the link at most this often.
 constexpr Duration kPacingQuantum = 1ms;
 // A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
 constexpr Duration kMaxAudioGap = 40ms;
-// Long enough to average several video frames.
-constexpr Duration kRateInterval = 250ms;
-// The headers of a datagram, as a share of the chunks in a full one.
-constexpr double kHeaderShare = 0.04;
+// A link without media for this long probes at the pace of an idle one.
+constexpr Duration kMediaIdleTime = 1s;
+// Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
+constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 
 }  // namespace
 
 LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy,
-                       AckTracker& acks, Instant now, uint64_t seed)
-    : acks_(acks),
+                       MessageStore& store, AckTracker& acks, Instant now, uint64_t seed)
+    : last_activity_time_(now),
+      max_queued_bytes_(config.kind == LinkKind::kTrunk ? kMaxTrunkQueuedBytes : kMaxAccessQueuedBytes),
       policy_(std::move(policy)),
-      kind_(config.kind),
-      parity_mode_(config.tuning.parity_mode),
-      remote_id_(session.remote_id),
-      path_(session.path),
-      cipher_(session.send_key, session.first_number, NumberFormat(config.kind)),
-      queue_(config.kind, session.first_number, decision_, counters_),
-      detector_(now, session, queue_, budget_),
+      acks_(acks),
+      queue_(store),
+      detector_(now, session, tracker_),
       liveness_(now, detector_.get_round_trip().get_upper_bound(), config.idle_probe_interval, combine_hashes(seed, 1)),
-      next_symbol_number_(session.first_number),
-      last_activity_time_(now),
-      rate_interval_start_(now) {
+      rates_(now),
+      builder_(config, session, {queue_, tracker_, detector_, *policy_, decision_, counters_, rates_}, acks) {
   update_policy(now);
 }
 
-bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
-  record_activity(now);
+[[gnu::flatten]] bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
   const size_t size = header.size() + body.size();
   if (size == 0 || size > kMaxMessageSize) return false;
-  if ((options.priority && !admit_media(now, size, options)) || !queue_.add_message(header, body, options)) {
+  if (queue_.get_occupied_queues() == 0) {
+    builder_.prefetch_key();
+    detector_.prefetch_next_records();
+  }
+  record_activity(now);
+  if ((options.priority && !admit_media(now, size, *options.priority, options.is_duplicate)) ||
+      !enqueue_message(now, header, body, options)) {
     ++counters_.shed_messages;
+    // A link that sheds everything is not polled.
+    if (now >= policy_update_time_) update_policy(now);
     return false;
   }
-  if (options.deferrable || (!options.priority && can_wait_for_audio(now))) {
-    flush_time_ =
-        std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
-  } else {
-    request_flush(now);
-  }
+  if (flush_time_ > now) schedule_flush(now, options);
   return true;
 }
 
-bool LinkSender::admit_media(Instant now, size_t size, const MessageOptions& options) {
+bool LinkSender::admit_media(Instant now, size_t size, Priority priority, bool is_duplicate) {
   const RateDecision& rate = decision_.rate;
-  const Priority priority = options.priority.value_or(0);
-  const bool is_duplicate = options.is_duplicate || is_duplicate_audio(priority);
   last_media_time_ = now;
-  const auto ip_size =
-      static_cast<size_t>((static_cast<double>(size) + kMaxChunkHeaderSize / 2.0) * (1 + kHeaderShare));
-  if (priority < kNoPriorityLimit) policy_->record_offered_bytes(priority, ip_size, is_duplicate);
-  if (priority >= rate.priority_limit || (is_duplicate && !rate.accepts_duplicates)) return false;
+  if (priority >= kNoPriorityLimit) return false;
+  offered_.add_message(priority, size, is_duplicate || is_duplicate_audio(priority), *policy_);
+  if (!rate.carries_media(priority, is_duplicate)) return false;
   if (priority<kAllAudioLimit&& static_cast<double>(queue_.get_queued_bytes(kEssentialQueues & ~kControlQueues))> rate
-          .max_audio_backlog_bytes)
+          .max_audio_backlog_bytes) {
     return false;
+  }
   if (rate.admission_pacer == nullptr) return true;
   if (rate.admission_pacer->get_ready_time() > now) return false;
   rate.admission_pacer->record_sent_bytes(size + kUsualHeaderSize);
   return true;
 }
 
-bool LinkSender::can_wait_for_audio(Instant time) const {
-  return time - last_media_time_ < kMaxAudioGap && decision_.rate.control_waits_for_audio;
+bool LinkSender::enqueue_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
+  const StoredMessage message{.latest_departure = options.latest_departure,
+                              .size = static_cast<uint16_t>(header.size() + body.size()),
+                              .priority = options.priority.value_or(0),
+                              .traffic_class = get_traffic_class(options.priority),
+                              .hops_ahead = options.hops_ahead,
+                              .is_duplicate = options.is_duplicate};
+  // The last quarter is kept for control and audio.
+  const size_t limit = is_video(message.traffic_class) ? max_queued_bytes_ / 4 * 3 : max_queued_bytes_;
+  if (std::max(queue_.get_queued_bytes(), queue_.get_chunk_count() * kMinChunkCost) + message.size > limit)
+    return false;
+  const std::optional<MessagePosition> position = queue_.get_store().append_message(now, message, header, body);
+  if (!position) return false;
+  queue_.push_chunk(get_queue_index(message, TransmissionKind::kOriginal),
+                    {.position = *position, .size = message.size});
+  return true;
+}
+
+void LinkSender::schedule_flush(Instant now, const MessageOptions& options) {
+  const Instant latest_time = std::max(now, options.latest_departure - kDeferralLimit);
+  if (options.deferrable || (!options.priority && can_wait_for_audio(now))) {
+    flush_time_ = std::min({flush_time_, now + kDeferralLimit, latest_time});
+  } else if (options.is_frame_part && latest_time > now + kMaxFrameWait) {
+    frame_start_time_ = std::min(frame_start_time_, now);
+    frame_flush_time_ = std::min(now + kFramePartGap, frame_start_time_ + kMaxFrameWait);
+  } else {
+    request_flush(now);
+  }
 }
 
 // Batches leave at most once per batch delay, so the first message after a pause does not wait.
 void LinkSender::request_flush(Instant now) {
   const bool is_batch_full = queue_.get_queued_bytes() >= paced_backlog_bytes_ + kMaxBatchBytes;
   const Instant batch_time = is_batch_full ? now : std::max(now, last_flush_time_ + decision_.rate.batch_delay);
-  flush_time_ = std::min(flush_time_, std::max(batch_time, get_backlog_ready_time()));
+  if (batch_time < flush_time_) flush_time_ = std::min(flush_time_, std::max(batch_time, get_backlog_ready_time()));
 }
 
 // While this process did not run, it read no acknowledgements, and a stalled host delays its network too. That time is
 // no evidence of a queue or a failure, and the response to either would add to the backlog.
-void LinkSender::detect_local_stall(Instant now) {
+[[gnu::noinline]] void LinkSender::detect_local_stall(Instant now) {
   const Duration overdue_time = now - std::max(get_next_timeout(), last_activity_time_);
   if (overdue_time < kMinLocalStall) return;
   liveness_.postpone_timeouts(overdue_time);
@@ -102,11 +124,14 @@ void LinkSender::detect_local_stall(Instant now) {
 void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& frame) {
   record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
+  const bool was_overdue = liveness_.is_suspect() || liveness_.get_timeout_count() > 0;
   const bool is_progress = detector_.process_ack(now, arrival_time, frame, liveness_.is_suspect());
   if (decision_.acks.detects_outage_losses) detector_.detect_outage_losses(now, frame);
-  apply_feedback(now);
-  if (is_progress) liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound(), detector_.get_loss());
-  update_policy(now);
+  if (is_progress) liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound());
+  if (was_overdue || now >= policy_update_time_ ||
+      detector_.has_urgent_feedback(decision_.deferred_feedback_tolerance)) {
+    update_policy(now);
+  }
   if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
   if (!is_progress) return;
 
@@ -118,23 +143,14 @@ void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& 
   }
 }
 
-bool LinkSender::apply_feedback(Instant now) {
-  const std::optional<LinkFeedback> feedback = detector_.take_feedback(now);
-  if (!feedback) return false;
-  counters_.lost_datagrams += feedback->lost_datagrams;
-  policy_->record_feedback(make_summary(now), now, *feedback);
-  return true;
-}
-
 LinkSummary LinkSender::make_summary(Instant now) const {
   return {.now = now,
           .counters = counters_,
           .loss = detector_.get_loss(),
           .round_trip = detector_.get_round_trip(),
-          .send_rate = send_rate_,
-          .audio_rate = audio_rate_,
-          .partial_audio_rate = DataRate::from_bytes(
-              static_cast<double>(counters_.audio_bytes - rate_interval_start_audio_bytes_), kRateInterval),
+          .send_rate = rates_.get_send_rate(),
+          .audio_rate = rates_.get_audio_rate(),
+          .partial_audio_rate = rates_.get_partial_audio_rate(counters_),
           .backlog_bytes = paced_backlog_bytes_,
           .bytes_in_flight = detector_.get_bytes_in_flight(),
           .oldest_unacknowledged_time = detector_.get_oldest_unacknowledged_time(),
@@ -146,27 +162,47 @@ LinkSummary LinkSender::make_summary(Instant now) const {
           .timeout_count = liveness_.get_timeout_count(),
           .is_suspect = liveness_.is_suspect(),
           .is_background = liveness_.is_background(),
-          .is_repairable = is_repairable()};
+          .is_repairable = builder_.is_repairable()};
+}
+
+[[gnu::noinline]] void LinkSender::update_policy(Instant now) {
+  if (rates_.update_rates(now, counters_)) tracker_.get_budget().expire_credit(now);
+  offered_.report_sums(*policy_);
+  const std::optional<LinkFeedback> feedback = detector_.take_feedback(now);
+  liveness_.set_loss(detector_.get_loss());
+  const LinkSummary summary = make_summary(now);
+  if (feedback) policy_->record_feedback(summary, detector_.get_feedback_time(), *feedback);
+  const bool accepted_duplicates = decision_.rate.accepts_duplicates;
+  policy_->update_decision(summary, decision_);
+
+  policy_update_time_ = now + decision_.update_interval;
+  decision_.repair.retransmits_media = decision_.repair.retransmits_media && summary.is_repairable;
+  liveness_.set_congested(decision_.rate.capacity.has_value());
+  pacers_.refill_pacers(now, decision_.rate, !is_window_full(now));
+  if (!accepted_duplicates || decision_.rate.accepts_duplicates) return;
+  // The policy would take the queued duplicates for a backlog.
+  queue_.remove_chunks_if([this](const ChunkReference& chunk) {
+    const StoredMessage* message = queue_.get_store().find_message(chunk.position);
+    return message != nullptr && (message->is_duplicate || is_duplicate_audio(message->priority));
+  });
 }
 
 void LinkSender::set_path(Instant now, const NetworkPath& path) {
-  path_ = path;
+  builder_.set_path(path);
   detector_.get_path_mtu().restart_search(now);
   liveness_.reset_backoff(now);
   update_policy(now);
 }
 
-Instant LinkSender::get_next_timeout() const {
-  Instant timeout = std::min(
-      {flush_time_, tail_probe_time_, get_ack_time(), detector_.get_loss_time(), liveness_.get_next_timeout()});
+[[gnu::flatten]] Instant LinkSender::get_next_timeout() const {
+  Instant timeout = std::min(std::min(flush_time_, frame_flush_time_), std::min(tail_probe_time_, get_ack_time()));
+  timeout = std::min(timeout, std::min(detector_.get_loss_time(), liveness_.get_next_timeout()));
   // These may share the next batch.
-  Instant batched_timeout = queue_.get_copy_time();
-  if (parity_) batched_timeout = std::min(batched_timeout, parity_->get_due_time());
-  if (audio_parity_) batched_timeout = std::min(batched_timeout, audio_parity_->get_due_time());
+  const Instant batched_timeout = std::min(tracker_.get_copy_time(), builder_.get_parity().get_due_time());
   timeout = std::min(timeout, std::max(batched_timeout, last_flush_time_ + decision_.rate.batch_delay));
-  if (probe_pacer_.is_active()) {
-    timeout = std::min(
-        timeout, std::max({probe_pacer_.get_ready_time(), get_pacer_ready_time(0), last_poll_time_ + kPacingQuantum}));
+  if (const Pacer& padding = pacers_.get_padding_pacer(); padding.is_active()) {
+    timeout = std::min(timeout,
+                       std::max({padding.get_ready_time(), get_pacer_ready_time(0), last_poll_time_ + kPacingQuantum}));
   }
   return timeout;
 }
@@ -175,187 +211,207 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   record_activity(now);
   last_poll_time_ = now;
   const size_t queued_bytes = queue_.get_queued_bytes();
-  detector_.run_timers(now);
-  if (apply_feedback(now)) update_policy(now);
-  update_rates(now);
-  update_policy(now);
-  run_probe_timers(now);
-  queue_.run_timers(now);
-  if (parity_) parity_->schedule_parity(now, decision_.repair.video_parity);
-  if (audio_parity_) audio_parity_->schedule_parity(now, decision_.repair.audio_parity);
-  if (queue_.get_queued_bytes() > queued_bytes || has_video_parity() || has_audio_parity()) request_flush(now);
+  if (const bool is_loss_due = now >= detector_.get_loss_time(); is_loss_due || now >= policy_update_time_) {
+    detector_.run_timers(now);
+    update_policy(now);
+  } else {
+    pacers_.refill_pacers(now, decision_.rate, !is_window_full(now));
+  }
+  liveness_.set_idle_trunk(now - last_media_time_ > kMediaIdleTime);
+  if (now >= std::min(liveness_.get_next_timeout(), tail_probe_time_)) run_probe_timers(now);
+  tracker_.run_timers(now);
+  builder_.get_parity().schedule_parity(now, decision_.repair);
+  if (queue_.get_queued_bytes() > queued_bytes || builder_.get_parity().has_parity()) request_flush(now);
 
   const bool is_ack_due = now >= get_ack_time();
-  if (now >= flush_time_ || is_ack_due || owes_probe_) {
-    owes_ack_ = is_ack_due || acks_.has_unreported_state(now);
+  if (now >= std::min(flush_time_, frame_flush_time_) || is_ack_due || builder_.is_probe_pending()) {
+    builder_.set_ack_pending(is_ack_due || acks_.has_unreported_state(now));
     flush_queues(now, sink);
-    if (owes_probe_ || (is_ack_due && owes_ack_)) {
-      OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
-      append_ack(now, datagram);
-      commit_datagram(now, datagram, sink);
+    if (builder_.is_probe_pending() || (is_ack_due && builder_.is_ack_pending())) {
+      record_datagram(now, builder_.send_bare_datagram(now, sink));
     }
   }
-  if (probe_pacer_.is_active()) send_padding(now, sink);
+  if (pacers_.get_padding_pacer().is_active()) send_padding(now, sink);
 }
 
-void LinkSender::update_policy(Instant now) {
-  RateDecision& rate = decision_.rate;
-  const bool accepted_duplicates = rate.accepts_duplicates;
-  policy_->update_decision(make_summary(now), decision_);
-  if (accepted_duplicates && !rate.accepts_duplicates) queue_.discard_duplicates();
-  detector_.set_retransmits_media(decision_.repair.retransmits_media && is_repairable());
-  pacer_.set_rate(now, rate.rate, rate.burst_bytes);
-  pacer_.record_sent_bytes(std::exchange(rate.external_bytes, 0));
-  pacer_.limit_debt(rate.max_debt_bytes);
-  budget_pacer_.set_rate(now, rate.optional_traffic_rate, rate.optional_traffic_rate.get_bytes_in(kMaxBurst));
-  budget_pacer_.limit_debt(2 * PathMtu::kMaxPacketSize + rate.optional_traffic_rate.get_bytes_in(kMaxBudgetDebt));
-  probe_pacer_.set_rate(now, is_window_full(now) ? DataRate() : rate.padding_rate,
-                        rate.padding_rate.get_bytes_in(kMaxBurst));
+void LinkSender::run_probe_timers(Instant now) {
+  const bool was_suspect = liveness_.is_suspect();
+  liveness_.update_suspicion(now);
+  if (liveness_.is_idle(now)) {
+    queue_.get_store().release_expired_segments(now);
+    tracker_.release_idle_storage();
+    detector_.release_idle_storage();
+  }
+  const uint32_t timeout_count = liveness_.get_timeout_count();
+  if (liveness_.take_probe(now) && !can_wait_for_audio(now)) builder_.request_probe();
+  const bool has_timed_out = liveness_.get_timeout_count() > timeout_count;
+  if (has_timed_out || liveness_.is_suspect() != was_suspect) update_policy(now);
+  if (const TimeoutRepeat repeat = decision_.repair.timeout_repeat; has_timed_out && builder_.is_repairable()) {
+    const bool is_outage = repeat == TimeoutRepeat::kUntilAcknowledged;
+    if (is_outage || (repeat == TimeoutRepeat::kOnce && timeout_count == 0))
+      detector_.repeat_overdue_chunks(now, is_outage);
+  }
+  if (now >= tail_probe_time_) {
+    if (decision_.acks.sends_tail_probes && pacers_.get_optional_pacer().get_ready_time() <= now)
+      builder_.request_probe();
+    --tail_probe_count_;
+    tail_probe_time_ = tail_probe_count_ > 0 ? now + kTailProbeDelays[tail_probe_count_ - 1] : kNever;
+  }
+}
+
+bool LinkSender::can_wait_for_audio(Instant time) const {
+  return decision_.rate.control_waits_for_audio && time - last_media_time_ < kMaxAudioGap;
 }
 
 bool LinkSender::is_window_full(Instant now) const {
   return now - detector_.get_oldest_unacknowledged_time() > decision_.rate.max_unacknowledged_time;
 }
 
-void LinkSender::update_rates(Instant now) {
-  const Duration elapsed = now - rate_interval_start_;
-  if (elapsed < kRateInterval) return;
-  send_rate_ = DataRate::from_bytes(static_cast<double>(counters_.sent_bytes - rate_interval_start_bytes_), elapsed);
-  audio_rate_ = DataRate::from_bytes(
-      static_cast<double>(counters_.audio_bytes - rate_interval_start_audio_bytes_) * (1 + kHeaderShare), elapsed);
-  rate_interval_start_ = now;
-  rate_interval_start_bytes_ = counters_.sent_bytes;
-  rate_interval_start_audio_bytes_ = counters_.audio_bytes;
-  budget_.expire_credit(now);
-}
-
-void LinkSender::run_probe_timers(Instant now) {
-  liveness_.set_congested(decision_.rate.capacity.has_value());
-  const bool was_suspect = liveness_.is_suspect();
-  liveness_.update_suspicion(now);
-  if (liveness_.is_idle(now)) {
-    queue_.release_idle_storage();
-    detector_.release_idle_storage();
-  }
-  liveness_.set_idle_trunk(now - last_media_time_ > kRateInterval * 4);
-  const uint32_t timeout_count = liveness_.get_timeout_count();
-  if (liveness_.take_probe(now) && !can_wait_for_audio(now)) owes_probe_ = true;
-  const bool has_timed_out = liveness_.get_timeout_count() > timeout_count;
-  if (has_timed_out || liveness_.is_suspect() != was_suspect) update_policy(now);
-  if (const TimeoutRepeat repeat = decision_.repair.timeout_repeat; has_timed_out && is_repairable()) {
-    const bool is_outage = repeat == TimeoutRepeat::kUntilAcknowledged;
-    if (is_outage || (repeat == TimeoutRepeat::kOnce && timeout_count == 0))
-      detector_.repeat_overdue_fragments(now, is_outage);
-  }
-  if (now >= tail_probe_time_) {
-    if (decision_.acks.sends_tail_probes && budget_pacer_.get_ready_time() <= now) owes_probe_ = true;
-    --tail_probe_count_;
-    tail_probe_time_ = tail_probe_count_ > 0 ? now + kTailProbeDelays[tail_probe_count_ - 1] : kNever;
-  }
+bool LinkSender::is_mtu_probe_due(Instant now) const {
+  return now >= detector_.get_path_mtu().get_probe_time() && builder_.is_repairable() && !liveness_.is_suspect() &&
+         decision_.acks.sends_mtu_probes;
 }
 
 Instant LinkSender::get_ack_time() const {
   Instant ack_time = acks_.get_ack_time(decision_.acks.sends_redundant_acks);
   if (ack_time == kNever) return kNever;
   if (can_wait_for_audio(ack_time)) ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
-  // A policer would drop an acknowledgement that closely follows a datagram, or the datagram that follows it.
   if (!decision_.acks.paces_acks) return ack_time;
-  return std::clamp(pacer_.get_ready_time(), ack_time, ack_time + kMaxAckDelay);
+  return std::clamp(pacers_.get_total_pacer().get_ready_time(), ack_time, ack_time + kMaxAckDelay);
 }
 
-// When the first of queues may send; parity and padding are sent like video.
-Instant LinkSender::get_pacer_ready_time(QueueMask queues) const {
-  const bool has_lead = (queues & (decision_.rate.copies_have_lead ? kControlAndAudioQueues : kEssentialQueues)) != 0;
-  const Instant ready_time = pacer_.get_ready_time(has_lead ? decision_.rate.audio_lead_bytes : 0);
-  return (queues & kEssentialQueues) != 0 ? ready_time : std::max(ready_time, budget_pacer_.get_ready_time());
-}
-
-// Parity of audio stands in for its retransmission, and is paced like one.
+// Parity of audio stands in for its retransmission or its copy, and is paced like one.
 QueueMask LinkSender::get_audio_parity_queues() const {
-  if (!has_audio_parity()) return 0;
-  return decision_.repair.is_audio_parity_essential ? kEssentialQueues : kControlAndAudioQueues & ~kEssentialQueues;
+  if (!builder_.get_parity().has_audio_parity()) return 0;
+  return decision_.repair.is_audio_parity_essential ? kEssentialQueues : 1 << kAudioCopyQueue;
 }
 
 Instant LinkSender::get_backlog_ready_time() const {
   const QueueMask queues = queue_.get_occupied_queues() | get_audio_parity_queues();
   const bool waits = decision_.rate.repair_waits_for_audio && (queues & ~kAudioRepairQueues) == 0 &&
-                     !has_audio_parity() && !has_video_parity();
+                     !builder_.get_parity().has_parity();
   return std::max(get_pacer_ready_time(queues), waits ? last_media_time_ + kDeferralLimit : kDistantPast);
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
   if (get_pacer_ready_time(0) <= now && !decision_.rate.blocks_video && !is_window_full(now)) return kAllQueues;
-  if (get_pacer_ready_time(kControlAndAudioQueues & ~kEssentialQueues) <= now) return kControlAndAudioQueues;
+  if (get_pacer_ready_time(1 << kAudioCopyQueue) <= now) return kControlAndAudioQueues;
   return get_pacer_ready_time(kEssentialQueues) <= now ? kEssentialQueues : 0;
 }
 
-bool LinkSender::is_mtu_probe_due(Instant now) const {
-  return now >= detector_.get_path_mtu().get_probe_time() && is_repairable() && !liveness_.is_suspect() &&
-         decision_.acks.sends_mtu_probes;
-}
-
-void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
+[[gnu::flatten]] void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   const uint64_t first_number = detector_.get_next_number();
-  update_parity_encoder(parity_, TrafficClass::kVideo0, decision_.repair.video_parity.is_enabled);
-  update_parity_encoder(audio_parity_, TrafficClass::kAudio, decision_.repair.audio_parity.is_enabled);
+  const bool is_paced = pacers_.get_total_pacer().is_active();
   // Behind a bottleneck, a probe that closely followed other datagrams would be dropped.
-  if (pacer_.is_active() && is_mtu_probe_due(now) && get_pacer_ready_time(0) <= now &&
-      get_paced_datagram_size() == get_max_datagram_size()) {
-    send_mtu_probe(now, sink);
+  if (is_paced && is_mtu_probe_due(now) && get_pacer_ready_time(0) <= now &&
+      builder_.get_paced_datagram_size() == builder_.get_max_datagram_size()) {
+    record_datagram(now, builder_.send_mtu_probe(now, sink));
   }
-  while (true) {
-    const QueueMask queues = get_permitted_queues(now);
-    const QueueMask occupied_queues = queue_.get_occupied_queues();
-    const bool permits_audio_parity = (queues & get_audio_parity_queues()) != 0;
-    const bool permits_video_parity = queues == kAllQueues && has_video_parity();
-    if (permits_audio_parity && (occupied_queues & kEssentialQueues) == 0) {
-      send_parity(now, *audio_parity_, sink);
-    } else if (permits_video_parity && (occupied_queues & kControlAndAudioQueues) == 0) {
-      send_parity(now, *parity_, sink);
-    } else if (queue_.peek_transmission(now, queues)) {
-      send_chunks(now, queues, sink);
-    } else if (!permits_audio_parity && !permits_video_parity) {
-      break;
-    }
+  while (send_next_datagram(now, sink)) {
   }
 
   if (detector_.get_next_number() > first_number) {
     const Duration gap = std::min(now - last_flush_time_, tail_probe_count_ > 0 ? kTailProbeDelays[0] : kMaxAckDelay);
     mean_send_gap_ += (gap - mean_send_gap_) / 8;
     last_flush_time_ = now;
-    if (!pacer_.is_active() && is_mtu_probe_due(now)) send_mtu_probe(now, sink);
+    if (!is_paced && is_mtu_probe_due(now)) record_datagram(now, builder_.send_mtu_probe(now, sink));
   }
   // A starved queue never reaches the packer, which would drop its expired and shed messages.
   for (QueueMask queues = queue_.get_occupied_queues(); queues != 0; queues &= queues - 1) {
-    queue_.peek_transmission(now, queues & -queues);
+    builder_.get_packer().find_next_size(now, queues & -queues);
   }
   paced_backlog_bytes_ = queue_.get_queued_bytes();
-  flush_time_ = kNever;
-  if (paced_backlog_bytes_ > 0 || has_video_parity() || has_audio_parity()) {
+  flush_time_ = frame_flush_time_ = frame_start_time_ = kNever;
+  if (paced_backlog_bytes_ > 0 || builder_.get_parity().has_parity()) {
     flush_time_ = std::max(get_backlog_ready_time(), now + kPacingQuantum);
   }
 }
 
-void LinkSender::update_parity_encoder(std::unique_ptr<ParityEncoder>& encoder, TrafficClass traffic_class,
-                                       bool is_useful) {
-  if (is_useful && !encoder) {
-    encoder = std::make_unique<ParityEncoder>(kind_, parity_mode_, traffic_class, next_symbol_number_, budget_);
-  } else if (!is_useful && encoder && encoder->empty()) {
-    encoder.reset();
+// Returns false if nothing more may leave now.
+bool LinkSender::send_next_datagram(Instant now, DatagramSink& sink) {
+  const QueueMask queues = get_permitted_queues(now);
+  const QueueMask occupied_queues = queue_.get_occupied_queues();
+  const bool permits_audio_parity = (queues & get_audio_parity_queues()) != 0;
+  const bool permits_video_parity = queues == kAllQueues && builder_.get_parity().has_video_parity();
+  const bool sends_audio_parity = permits_audio_parity && (occupied_queues & kEssentialQueues) == 0;
+  if (sends_audio_parity || (permits_video_parity && (occupied_queues & kControlAndAudioQueues) == 0)) {
+    record_datagram(now, builder_.send_parity(now, sends_audio_parity, sink));
+    return true;
+  }
+  // Dropping the chunks before it may have let parity pass.
+  if (builder_.get_packer().find_next_size(now, queues) == 0) return permits_audio_parity || permits_video_parity;
+  send_chunks(now, queues, sink);
+  return true;
+}
+
+void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
+  const BuiltDatagram datagram = builder_.send_chunks(now, queues, sink);
+  record_datagram(now, datagram);
+  if (datagram.needs_tail_probe && decision_.acks.sends_tail_probes) tail_probe_count_ = kTailProbeDelays.size();
+  if (tail_probe_count_ > 0)
+    tail_probe_time_ = now + kTailProbeDelays[tail_probe_count_ - 1] + decision_.rate.batch_delay;
+}
+
+void LinkSender::send_padding(Instant now, DatagramSink& sink) {
+  // On a slow link, a full datagram of padding would delay audio and hide the start of a queue.
+  constexpr Duration kMaxPaddingDuration = 10ms;
+  const Pacer& pacer = pacers_.get_padding_pacer();
+  while (std::max(pacer.get_ready_time(), get_pacer_ready_time(0)) <= now) {
+    if (builder_.get_packer().find_next_size(now, kAllQueues) > 0) {
+      send_chunks(now, kAllQueues, sink);
+    } else {
+      const auto size = static_cast<size_t>(pacer.get_rate().get_bytes_in(kMaxPaddingDuration));
+      record_datagram(now, builder_.send_padding(now, size, sink));
+    }
+  }
+}
+
+void LinkSender::record_datagram(Instant now, BuiltDatagram datagram) {
+  pacers_.record_sent_bytes(datagram.ip_size);
+  if ((datagram.flags & kAckEliciting) == 0) return;
+  last_eliciting_time_ = now;
+  liveness_.record_eliciting_send(now);
+  if (!liveness_.has_enough_outstanding())
+    liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
+}
+
+void LinkSender::visit_unacknowledged(Instant now, bool hands_over, const MessageVisitor& visitor) {
+  std::vector<MessagePosition> positions;
+  tracker_.list_unacknowledged(positions);
+  detector_.list_untracked_chunks(handover_end_number_, positions);
+  queue_.remove_chunks_if([&](const ChunkReference& chunk) {
+    if (!chunk.is_tracked) positions.push_back(chunk.position);
+    return false;
+  });
+  std::sort(positions.begin(), positions.end());
+  positions.erase(std::unique(positions.begin(), positions.end()), positions.end());
+  if (hands_over) handover_end_number_ = detector_.get_next_number();
+  // visitor may add messages, which overwrite only expired ones.
+  for (const MessagePosition position : positions) {
+    StoredMessage* message = queue_.get_store().find_message(position);
+    if (message == nullptr || message->traffic_class == TrafficClass::kControl || message->latest_departure < now ||
+        message->is_handed_over) {
+      continue;
+    }
+    message->is_handed_over = hands_over;
+    visitor(message->get_bytes(), {.priority = message->priority,
+                                   .latest_departure = message->latest_departure,
+                                   .hops_ahead = message->hops_ahead,
+                                   .is_duplicate = message->is_duplicate});
   }
 }
 
 LinkStatistics LinkSender::get_statistics() const {
   LinkStatistics statistics{counters_};
-  statistics.send_rate = send_rate_;
-  statistics.audio_rate = audio_rate_;
+  statistics.send_rate = rates_.get_send_rate();
+  statistics.audio_rate = rates_.get_audio_rate();
   statistics.round_trip_time = detector_.get_round_trip().get_smoothed();
   statistics.min_round_trip_time = detector_.get_round_trip().get_minimum();
   statistics.loss_fraction = detector_.get_loss().get_loss_fraction();
   statistics.recent_loss_fraction = detector_.get_loss().get_recent_loss_fraction();
   statistics.capacity = decision_.rate.capacity;
   statistics.severe_loss_fraction = statistics.capacity ? 0 : detector_.get_loss().get_severe_loss_fraction();
-  statistics.max_datagram_size = get_max_datagram_size();
+  statistics.max_datagram_size = builder_.get_max_datagram_size();
   return statistics;
 }
 

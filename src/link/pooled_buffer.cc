@@ -1,7 +1,5 @@
 #include "link/pooled_buffer.h"
 
-#include "common/prefetch.h"
-
 namespace wovenline {
 namespace {
 
@@ -11,11 +9,11 @@ constexpr size_t kBlockGranularity = 128;
 // A cached block would hide a use after free.
 constexpr size_t kMaxCachedBytes = 0;
 #else
-// 40 ms of a 1.6 Gbit/s trunk, so that acknowledgements that arrive in a burst do not reach the allocator.
+// 40 ms of a 1.6 Gbit/s trunk, so that the symbols of blocks that end together do not reach the allocator.
 constexpr size_t kMaxCachedBytes = 8 << 20;
 #endif
 
-// The lists are kept apart from the blocks, because a block that is acknowledged has long left the cache.
+// The lists are kept apart from the blocks, because a block that is returned has long left the cache.
 struct Pool {
   ~Pool();
 
@@ -50,7 +48,6 @@ PooledBuffer::PooledBuffer(size_t size) : size_(size) {
   data_ = blocks.back();
   blocks.pop_back();
   pool->cached_bytes -= block_size;
-  if (!blocks.empty()) prefetch_bytes(blocks.back(), block_size);
 }
 
 void PooledBuffer::return_to_pool() {

@@ -96,6 +96,17 @@ bool Reassembler::receive_fragment(Instant now, uint64_t number, const Chunk& ch
 }
 
 PooledBuffer& Reassembler::find_slot(Instant now, uint64_t number) {
+  if (!newest_slot_.empty() && PartialMessage::from_slot(newest_slot_).number == number) return newest_slot_;
+  if (number < table_end_number_) return find_table_slot(now, number);
+  if (!newest_slot_.empty()) {
+    const uint64_t previous_number = PartialMessage::from_slot(newest_slot_).number;
+    table_end_number_ = std::max(table_end_number_, previous_number + 1);
+    find_table_slot(now, previous_number) = std::exchange(newest_slot_, {});
+  }
+  return newest_slot_;
+}
+
+PooledBuffer& Reassembler::find_table_slot(Instant now, uint64_t number) {
   if (slots_.empty()) slots_.resize(kSlotsPerPartialMessage);
   while (true) {
     PooledBuffer& slot = slots_[number & (slots_.size() - 1)];
@@ -122,12 +133,13 @@ void Reassembler::clear_slot(PooledBuffer& slot) {
   --partial_count_;
 }
 
-void Reassembler::remove_stale_messages(Instant now) {
-  if (partial_count_ == 0 || now < next_sweep_time_) return;
+void Reassembler::sweep_slots(Instant now) {
   next_sweep_time_ = now + kPartialMessageTimeout / 2;
-  for (PooledBuffer& slot : slots_) {
+  const auto clear_if_stale = [&](PooledBuffer& slot) {
     if (!slot.empty() && PartialMessage::from_slot(slot).expiry_time < now) clear_slot(slot);
-  }
+  };
+  clear_if_stale(newest_slot_);
+  std::for_each(slots_.begin(), slots_.end(), clear_if_stale);
 }
 
 }  // namespace wovenline

@@ -41,11 +41,11 @@ class RingBuffer {
     --size_;
   }
 
-  // The slots that pop_front and push_back use next.
-  void prefetch_ends() const {
-    if (capacity_ == 0) return;
-    prefetch_object(front());
-    prefetch_object((*this)[get_end_index()]);
+  // index is from get_begin_index() to get_end_index().
+  void pop_below(uint64_t index) { size_ -= index - std::exchange(begin_, index); }
+
+  void prefetch_element(uint64_t index) const {
+    if (capacity_ > 0) prefetch_object((*this)[index]);
   }
 
   void release_storage_if_empty() {

@@ -8,13 +8,11 @@ namespace {
 
 // More than twice the delivery deadline, after which no media is sent again.
 constexpr Duration kCheckpointInterval = 1s;
-// 256 numbers: a link that is idle or carries only audio never grows.
-constexpr size_t kInitialWordCount = 4;
 
 }  // namespace
 
 SequenceWindow::SequenceWindow(uint64_t first_number, size_t max_capacity)
-    : words_(kInitialWordCount),
+    : words_(kRecentWordCount),
       max_word_count_(max_capacity / 64),
       begin_(first_number),
       end_(first_number),
@@ -22,13 +20,10 @@ SequenceWindow::SequenceWindow(uint64_t first_number, size_t max_capacity)
       retained_word_(last_word_),
       checkpoint_word_(last_word_) {}
 
-void SequenceWindow::insert_number(Instant now, uint64_t number) {
-  if (number / 64 > last_word_) advance_to_word(now, number / 64);
-  words_[get_word_index(number)] |= uint64_t{1} << number % 64;
-  end_ = std::max(end_, number + 1);
-}
-
 void SequenceWindow::advance_to_word(Instant now, uint64_t word) {
+  for (uint64_t age = 0; age < kRecentWordCount; ++age) {
+    words_[get_word_index((last_word_ - age) * 64)] = recent_words_[(last_word_ - age) % kRecentWordCount];
+  }
   if (now - checkpoint_time_ >= kCheckpointInterval) {
     retained_word_ = checkpoint_word_;
     checkpoint_word_ = last_word_;
@@ -38,6 +33,9 @@ void SequenceWindow::advance_to_word(Instant now, uint64_t word) {
   const uint64_t cleared_count = std::min<uint64_t>(word - last_word_, words_.size());
   for (uint64_t offset = 0; offset < cleared_count; ++offset) words_[get_word_index((word - offset) * 64)] = 0;
   last_word_ = word;
+  for (uint64_t age = 0; age < kRecentWordCount; ++age) {
+    recent_words_[(word - age) % kRecentWordCount] = words_[get_word_index((word - age) * 64)];
+  }
   if (word >= words_.size()) begin_ = std::max(begin_, (word + 1 - words_.size()) * 64);
 }
 
@@ -51,7 +49,7 @@ void SequenceWindow::double_capacity() {
 
 uint64_t SequenceWindow::find_run_begin(uint64_t end, uint64_t floor, bool present) const {
   while (end > floor) {
-    const uint64_t word = words_[get_word_index(end - 1)];
+    const uint64_t word = get_word(end - 1);
     const unsigned bit_count = (end - 1) % 64 + 1;
     const unsigned run_length = std::countl_one((present ? word : ~word) << (64 - bit_count));
     end -= run_length;

@@ -96,7 +96,7 @@ void AckTracker::schedule_silence_report(Instant now) {
   silence_report_time_ = time < silence_report_end_time_ ? time : kNever;
 }
 
-uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& writer) {
+uint8_t AckTracker::write_ack(Instant now, const LossEstimator& loss, ByteWriter& writer) {
   AckFrame frame;
   frame.arrival_timestamp = static_cast<uint16_t>(largest_arrival_time_.time_since_epoch() / kArrivalTimeUnit);
   frame.hold_time = now - largest_arrival_time_;
@@ -113,7 +113,7 @@ uint8_t AckTracker::write_ack(Instant now, double loss_fraction, ByteWriter& wri
   ack_index_ = (ack_index_ + 1) % lowest_reported_.size();
   lowest_reported_[ack_index_] = received_.get_end();
   unreported_count_ = 0;
-  repeat_count_ = loss_fraction >= kRepeatLossFraction && repeat_count_ > 0 ? repeat_count_ - 1 : 0;
+  repeat_count_ = repeat_count_ > 0 && loss.get_recent_loss_fraction() >= kRepeatLossFraction ? repeat_count_ - 1 : 0;
   ack_time_ = kNever;
   repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelays[repeat_count_ - 1] : kNever;
   schedule_silence_report(now);

@@ -31,9 +31,8 @@ class AckTracker {
   bool has_unreported_state(Instant now) const {
     return unreported_count_ > 0 || repeat_count_ > 0 || now < silence_report_end_time_;
   }
-  // loss_fraction is that of the direction in which the acknowledgement travels. Returns the frame's flags.
-  uint8_t write_ack(Instant now, double loss_fraction, ByteWriter& writer);
-  void prefetch_storage() const { received_.prefetch_storage(); }
+  // loss is that of the direction in which the acknowledgement travels. Returns the frame's flags.
+  uint8_t write_ack(Instant now, const LossEstimator& loss, ByteWriter& writer);
 
  private:
   // Each acknowledgement repeats what its last 8 predecessors reported: at 30% loss, 2 in 100,000 reports are lost.

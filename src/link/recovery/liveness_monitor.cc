@@ -31,8 +31,6 @@ constexpr Duration kIdleRetryInterval = 100ms;
 // A healed link is noticed within this time, at a cost of 2 kbit/s while it is dead.
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kBackgroundRetryInterval = 700ms;  // About the rate of its heartbeats.
-// Over one round of a congestion backoff. Each further 100 ms costs five audio packets per flow when a relay crashes.
-constexpr Duration kCongestedSuspicionDelay = 200ms;
 // After about 10 s the peer is probably gone, and the idle interval applies.
 constexpr uint32_t kMaxRetryCount = 65;
 
@@ -65,23 +63,27 @@ void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_ack
   if (has_enough_outstanding()) return;
   // A growing queue delays acknowledgements beyond the estimate, but they keep coming.
   const Instant due_time = std::max(send_time + round_trip_bound_, last_progress_time_);
-  const Duration margin = is_idle_trunk_ && !is_in_doubt_ ? kIdleTimeoutMargin : kTimeoutMargin;
+  const Duration margin = is_idle_trunk_ && !is_probe_requested_ ? kIdleTimeoutMargin : kTimeoutMargin;
   const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + margin;
   if (++outstanding_count_ == 1) first_due_time_ = due_time;
   if (timeout_count_ == 0) timeout_time_ = std::min(timeout_time_, overdue_time);
   if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + suspicion_delay_, overdue_time);
 }
 
-void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound, const LossEstimator& loss) {
+void LivenessMonitor::set_loss(const LossEstimator& loss) {
+  if (outstanding_count_ > 0) return;
   const double loss_fraction = loss.get_loss_fraction();
   suspicion_delay_ = choose_suspicion_delay(loss_fraction, loss.get_burst_duration());
+  required_count_ = static_cast<uint8_t>(kMinOverdueCount + kOverdueCountPerLoss * std::min(loss_fraction, 0.3));
+}
+
+void LivenessMonitor::record_progress(Instant now, Duration round_trip_bound) {
   last_progress_time_ = now;
   round_trip_bound_ = round_trip_bound;
-  required_count_ = static_cast<uint8_t>(kMinOverdueCount + kOverdueCountPerLoss * std::min(loss_fraction, 0.3));
   outstanding_count_ = 0;
   timeout_count_ = 0;
   timeout_time_ = suspicion_time_ = kNever;
-  is_suspect_ = is_in_doubt_ = false;
+  is_suspect_ = is_probe_requested_ = false;
 }
 
 bool LivenessMonitor::take_probe(Instant now) {
@@ -118,16 +120,6 @@ void LivenessMonitor::reset_backoff(Instant now) {
   timeout_count_ = std::min<uint32_t>(timeout_count_, 1);
   if (timeout_count_ > 0) timeout_time_ = now + kMinRetryInterval;
   request_probe(now);
-}
-
-Instant LivenessMonitor::get_suspicion_time() const {
-  if (!is_congested_ || suspicion_time_ == kNever) return suspicion_time_;
-  return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_, suspicion_time_ + kCongestedSuspicionDelay);
-}
-
-Instant LivenessMonitor::get_next_timeout() const {
-  return std::min(
-      {timeout_time_, requested_probe_time_, get_idle_probe_time(), is_suspect_ ? kNever : get_suspicion_time()});
 }
 
 }  // namespace wovenline

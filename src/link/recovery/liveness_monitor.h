@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/random.h"
 #include "link/recovery/loss_estimator.h"
 
@@ -14,8 +16,10 @@ class LivenessMonitor {
   void record_outstanding_datagram(Instant send_time, bool is_acknowledged_immediately);
   // True once further outstanding datagrams would change nothing.
   bool has_enough_outstanding() const { return outstanding_count_ >= required_count_; }
-  // An acknowledgement reported a newer datagram than any before. The estimates apply until the next one.
-  void record_progress(Instant now, Duration round_trip_bound, const LossEstimator& loss);
+  // An acknowledgement reported a newer datagram than any before.
+  void record_progress(Instant now, Duration round_trip_bound);
+  // Takes effect unless a datagram is outstanding.
+  void set_loss(const LossEstimator& loss);
   void record_arrival(Instant now) { last_arrival_time_ = now; }
   void record_eliciting_send(Instant now) { last_eliciting_time_ = now; }
 
@@ -24,7 +28,7 @@ class LivenessMonitor {
   void set_idle_trunk(bool is_idle_trunk) { is_idle_trunk_ = is_idle_trunk; }
   void request_probe(Instant now) {
     requested_probe_time_ = std::min(requested_probe_time_, now);
-    is_in_doubt_ = true;
+    is_probe_requested_ = true;
   }
   // For the time in which this process did not run.
   void postpone_timeouts(Duration duration);
@@ -35,7 +39,10 @@ class LivenessMonitor {
   // failure, and failover would add to the load.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
-  Instant get_next_timeout() const;
+  Instant get_next_timeout() const {
+    return std::min(std::min(timeout_time_, requested_probe_time_),
+                    std::min(get_idle_probe_time(), is_suspect_ ? kNever : get_suspicion_time()));
+  }
 
   Instant get_last_arrival_time() const { return last_arrival_time_; }
   bool is_background() const { return is_background_; }
@@ -45,7 +52,14 @@ class LivenessMonitor {
   bool is_idle(Instant now) const { return now >= get_idle_probe_time(); }
 
  private:
-  Instant get_suspicion_time() const;
+  // Over one round of a congestion backoff. Each further 100 ms costs five audio packets per flow when a relay crashes.
+  static constexpr Duration kCongestedSuspicionDelay = 200ms;
+
+  Instant get_suspicion_time() const {
+    if (!is_congested_ || suspicion_time_ == kNever) return suspicion_time_;
+    return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_,
+                      suspicion_time_ + kCongestedSuspicionDelay);
+  }
   Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
 
   Instant last_eliciting_time_;
@@ -65,7 +79,7 @@ class LivenessMonitor {
   uint8_t required_count_;
   bool is_suspect_ = false;
   // A probe has been requested since the last progress.
-  bool is_in_doubt_ = false;
+  bool is_probe_requested_ = false;
   bool is_idle_trunk_ = false;
   bool is_background_ = false;
   bool is_congested_ = false;

@@ -39,22 +39,15 @@ class RangeCursor {
 
 }  // namespace
 
-LossDetector::LossDetector(Instant now, const LinkSession& session, SendQueue& queue, RepairBudget& budget)
-    : queue_(queue),
-      budget_(budget),
+LossDetector::LossDetector(Instant now, const LinkSession& session, RepairTracker& tracker)
+    : tracker_(tracker),
       sent_(session.first_number),
       unreported_begin_(session.first_number),
       reorder_interval_start_(now),
       round_trip_(now, session.round_trip_time) {}
 
-void LossDetector::record_datagram(SentDatagram datagram) {
-  datagram.first_fragment_index = std::exchange(next_fragment_index_, sent_fragments_.get_end_index());
-  datagram.fragment_count = next_fragment_index_ - datagram.first_fragment_index;
-  sent_.push_back(datagram);
-  bytes_in_flight_ += datagram.ip_size;
-}
-
-bool LossDetector::process_ack(Instant now, Instant arrival_time, const AckFrame& frame, bool ends_outage) {
+[[gnu::flatten]] bool LossDetector::process_ack(Instant now, Instant arrival_time, const AckFrame& frame,
+                                                bool ends_outage) {
   const uint64_t end = frame.received[0].end;
   const bool is_progress = end > unreported_begin_;
   if (is_progress) {
@@ -62,6 +55,8 @@ bool LossDetector::process_ack(Instant now, Instant arrival_time, const AckFrame
     settled_number_ = end - newest.unsettled_count;
     record_timing(arrival_time, newest, frame);
     process_new_numbers(now, frame.received, ends_outage);
+    update_oldest_unacknowledged_time();
+    feedback_time_ = now;
   }
   if (!gaps_.empty()) {
     process_old_gaps(now, frame);
@@ -77,9 +72,9 @@ void LossDetector::detect_outage_losses(Instant now, const AckFrame& frame) {
   const Instant sent_before = feedback_.send_time + frame.hold_time - margin;
   outage_end_number_ = std::max(outage_end_number_, unreported_begin_);
   for (; sent_.contains(outage_end_number_); ++outage_end_number_) {
-    const SentDatagram& datagram = sent_[outage_end_number_];
+    SentDatagram& datagram = sent_[outage_end_number_];
     if (datagram.send_time >= sent_before) break;
-    declare_fragments_lost(now, datagram);
+    declare_chunks_lost(now, datagram);
   }
 }
 
@@ -137,7 +132,7 @@ void LossDetector::process_old_gaps(Instant now, const AckFrame& frame) {
       return true;
     }
     if (!gap.is_resolved && recovered.contains(gap.number)) {
-      acknowledge_fragments(sent_[gap.number]);
+      acknowledge_chunks(sent_[gap.number]);
       gap.is_resolved = true;
     }
     return false;
@@ -155,7 +150,7 @@ void LossDetector::record_delivery(const SentDatagram& datagram) {
     feedback_.delivered_passive_bytes += datagram.ip_size;
   }
   if (datagram.is_mtu_probe) path_mtu_.record_delivered_probe(datagram.ip_size);
-  acknowledge_fragments(datagram);
+  acknowledge_chunks(datagram);
 }
 
 void LossDetector::record_loss(const SentDatagram& datagram) {
@@ -174,16 +169,18 @@ void LossDetector::record_reordering(Duration extent) {
   reorder_window_ = std::max(reorder_window_, std::min(extent + kReorderMargin, kMaxReorderWindow));
 }
 
-void LossDetector::acknowledge_fragments(const SentDatagram& datagram) {
-  for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
-    queue_.acknowledge_fragment(sent_fragments_[datagram.first_fragment_index + offset].id);
+void LossDetector::acknowledge_chunks(const SentDatagram& datagram) {
+  if (!datagram.has_tracked_chunk) return;
+  for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
+    const ChunkReference& chunk = sent_chunks_[datagram.first_chunk_index + offset];
+    if (chunk.is_tracked) tracker_.acknowledge_chunk(chunk);
   }
 }
 
-void LossDetector::declare_fragments_lost(Instant now, const SentDatagram& datagram) {
-  for (size_t offset = 0; offset < datagram.fragment_count; ++offset) {
-    const SentFragment fragment = sent_fragments_[datagram.first_fragment_index + offset];
-    if (!fragment.is_repeat) queue_.record_lost_fragment(now, fragment.id, retransmits_media_, budget_);
+void LossDetector::declare_chunks_lost(Instant now, SentDatagram& datagram) {
+  datagram.has_tracked_chunk = true;
+  for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
+    tracker_.record_lost_chunk(now, sent_chunks_[datagram.first_chunk_index + offset]);
   }
 }
 
@@ -196,7 +193,7 @@ void LossDetector::run_timers(Instant now) {
     loss_time_ = kNever;
     for (Gap& gap : gaps_) {
       if (gap.is_declared_lost && gap.is_resolved) continue;
-      const SentDatagram& datagram = sent_[gap.number];
+      SentDatagram& datagram = sent_[gap.number];
       if (const Instant lost_time = gap.report_time + get_reorder_window(); now < lost_time) {
         loss_time_ = std::min(loss_time_, lost_time);
         break;
@@ -204,6 +201,7 @@ void LossDetector::run_timers(Instant now) {
       if (!std::exchange(gap.is_declared_lost, true) && gap.is_counted_in_estimates &&
           datagram.ip_size <= path_mtu_.get_packet_size()) {
         record_loss(datagram);
+        feedback_time_ = now;
       }
       if (gap.is_resolved) continue;
       const bool awaits_parity = (datagram.flags & kProtected) != 0 && gap.number >= settled_number_;
@@ -212,30 +210,30 @@ void LossDetector::run_timers(Instant now) {
         continue;
       }
       gap.is_resolved = true;
-      declare_fragments_lost(now, datagram);
+      declare_chunks_lost(now, datagram);
     }
   }
   remove_old_records(now);
 }
 
 void LossDetector::remove_old_records(Instant now) {
-  for (; sent_.contains(unreported_begin_); ++unreported_begin_) {
-    if (now - sent_[unreported_begin_].send_time < kMaxUnreportedTime) break;
-    bytes_in_flight_ -= sent_[unreported_begin_].ip_size;
-    if (unreported_begin_ >= outage_end_number_) declare_fragments_lost(now, sent_[unreported_begin_]);
+  while (sent_.contains(unreported_begin_) && now - sent_[unreported_begin_].send_time >= kMaxUnreportedTime) {
+    if (unreported_begin_ >= outage_end_number_) declare_chunks_lost(now, sent_[unreported_begin_]);
+    bytes_in_flight_ -= sent_[unreported_begin_++].ip_size;
+    update_oldest_unacknowledged_time();
   }
   gaps_.erase(gaps_.begin(), std::find_if(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {
                 return !gap.is_resolved || now - gap.report_time < kGapLifetime;
               }));
   const uint64_t needed_begin = gaps_.empty() ? unreported_begin_ : gaps_.front().number;
-  for (; sent_.get_begin_index() < needed_begin; sent_.pop_front()) {
-    for (size_t count = sent_.front().fragment_count; count > 0; --count) sent_fragments_.pop_front();
-  }
+  sent_.pop_below(needed_begin);
+  sent_chunks_.pop_below(sent_.empty() ? next_chunk_index_ : sent_.front().first_chunk_index);
 }
 
 std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   if (delivered_count_ == 0 && lost_count_ == 0) return std::nullopt;
   loss_.record_outcomes(now, std::exchange(delivered_count_, 0), std::exchange(lost_count_, 0));
+  taken_delay_ = get_one_way_delay();
   feedback_.burst_duration = loss_.get_burst_duration();
   if (feedback_.delivered_datagrams + feedback_.lost_datagrams == 0) return std::nullopt;
   return std::exchange(feedback_, {.datagram_size = feedback_.datagram_size,
@@ -244,28 +242,43 @@ std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
                                    .round_trip_time = feedback_.round_trip_time});
 }
 
-Instant LossDetector::get_oldest_unacknowledged_time() const {
-  for (uint64_t number = unreported_begin_; number < get_next_number(); ++number) {
-    if (sent_[number].is_ack_eliciting()) return sent_[number].send_time;
-  }
-  return kNever;
+void LossDetector::update_oldest_unacknowledged_time() {
+  uint64_t number = unreported_begin_;
+  while (sent_.contains(number) && !sent_[number].is_ack_eliciting()) ++number;
+  oldest_unacknowledged_time_ = sent_.contains(number) ? sent_[number].send_time : kNever;
 }
 
-void LossDetector::repeat_overdue_fragments(Instant now, bool is_outage) {
+void LossDetector::list_untracked_chunks(uint64_t first_number, std::vector<MessagePosition>& positions) const {
+  const auto list_chunks = [&](const SentDatagram& datagram) {
+    for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
+      const ChunkReference& chunk = sent_chunks_[datagram.first_chunk_index + offset];
+      if (!chunk.is_tracked) positions.push_back(chunk.position);
+    }
+  };
+  for (const Gap& gap : gaps_) {
+    if (!gap.is_resolved && gap.number >= first_number) list_chunks(sent_[gap.number]);
+  }
+  for (uint64_t number = std::max(first_number, unreported_begin_); number < get_next_number(); ++number) {
+    list_chunks(sent_[number]);
+  }
+}
+
+void LossDetector::repeat_overdue_chunks(Instant now, bool is_outage) {
   const Instant sent_before = now - round_trip_.get_upper_bound();
   const uint64_t end =
       is_outage ? get_next_number() : std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
   for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
-    for (size_t offset = 0; offset < sent_[number].fragment_count; ++offset) {
-      queue_.repeat_urgent_fragment(sent_fragments_[sent_[number].first_fragment_index + offset].id, is_outage,
-                                    budget_);
+    SentDatagram& datagram = sent_[number];
+    datagram.has_tracked_chunk = true;
+    for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
+      tracker_.repeat_urgent_chunk(now, sent_chunks_[datagram.first_chunk_index + offset], is_outage);
     }
   }
 }
 
 void LossDetector::release_idle_storage() {
   sent_.release_storage_if_empty();
-  sent_fragments_.release_storage_if_empty();
+  sent_chunks_.release_storage_if_empty();
   if (gaps_.empty()) gaps_.shrink_to_fit();
 }
 

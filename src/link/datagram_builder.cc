@@ -1,0 +1,175 @@
+#include "link/datagram_builder.h"
+
+#include <algorithm>
+
+namespace wovenline {
+namespace {
+
+// Room that a datagram keeps free so that parity for it fits the same MTU, and room for a usual acknowledgement.
+constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
+constexpr size_t kUsualAckSize = 32;
+// A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
+constexpr size_t kMaxAlignmentPadding = 40;
+// Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
+constexpr size_t kMinAudioSymbolSize = 200;
+constexpr Duration kAudioSymbolDuration = 500us;
+
+void append_zeros(ByteWriter& writer, size_t size) {
+  const MutableBytes padding = writer.reserve_bytes(size);
+  std::fill(padding.begin(), padding.end(), 0);
+}
+
+size_t get_max_audio_symbol_size(DataRate audio_rate, size_t first_chunk_size) {
+  return std::max(kMinAudioSymbolSize + static_cast<size_t>(audio_rate.get_bytes_in(kAudioSymbolDuration)),
+                  first_chunk_size + kMaxChunkHeaderSize);
+}
+
+}  // namespace
+
+DatagramBuilder::DatagramBuilder(const LinkConfig& config, const LinkSession& session, const ChunkPacker::Parts& parts,
+                                 AckTracker& acks)
+    : acks_(acks),
+      packer_(parts, session.first_number),
+      parity_(config, session.first_number),
+      remote_id_(session.remote_id),
+      cipher_(session.send_key, session.first_number, NumberFormat(config.kind)) {
+  set_path(session.path);
+}
+
+void DatagramBuilder::set_path(const NetworkPath& path) {
+  path_ = path;
+  ip_header_size_ = path.remote.ip.get_header_size();
+}
+
+[[gnu::flatten]] BuiltDatagram DatagramBuilder::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
+  const LinkDecision& decision = get_parts().decision;
+  const size_t max_size = get_paced_datagram_size();
+  OpenDatagram datagram = open_datagram(sink, max_size);
+  append_ack(now, datagram);
+  const size_t first_audio_size =
+      decision.repair.audio_parity.is_enabled ? packer_.find_next_size(now, queues & kControlAndAudioQueues) : 0;
+  const bool is_audio_symbol = first_audio_size > 0;
+  const PackingRules rules{
+      .format = cipher_.get_format(),
+      .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
+      .splits_messages = !is_audio_symbol && decision.repair.splits_messages,
+      .allows_parity = is_audio_symbol || decision.repair.video_parity.is_enabled,
+      .max_unsplit_size = max_size - cipher_.get_overhead() - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
+  size_t space_size = datagram.writer.get_remaining_size();
+  if (rules.allows_parity) space_size -= std::min(space_size, kParityReserve);
+  if (is_audio_symbol)
+    space_size = std::min(space_size, get_max_audio_symbol_size(get_parts().rates.get_audio_rate(), first_audio_size));
+  const MutableBytes space =
+      datagram.buffer.subspan(cipher_.get_header_size() + datagram.writer.get_size(), space_size);
+  const PackedChunks packed = packer_.pack_chunks(now, rules, space);
+  const Bytes chunks = datagram.writer.reserve_bytes(packed.size);
+
+  const bool is_protected = packed.parity_penalty > 0;
+  const size_t unused_size = datagram.writer.get_remaining_size() - (is_protected ? kSymbolNumberSize : 0);
+  if (packed.is_full && unused_size <= kMaxAlignmentPadding) append_zeros(datagram.writer, unused_size);
+  if (is_protected) protect_chunks(now, is_audio_symbol, chunks, packed, datagram);
+  datagram.flags |= kAckEliciting;
+  if (packed.has_urgent_audio && decision.acks.requests_immediate_audio_ack) datagram.flags |= kAckImmediately;
+  BuiltDatagram built = commit_datagram(now, datagram, sink);
+  built.needs_tail_probe = packed.needs_tail_probe;
+  return built;
+}
+
+void DatagramBuilder::protect_chunks(Instant now, bool is_audio, Bytes chunks, const PackedChunks& packed,
+                                     OpenDatagram& datagram) {
+  const RepairDecision& repair = get_parts().decision.repair;
+  const ParityDecision& decision = is_audio ? repair.audio_parity : repair.video_parity;
+  ParityEncoder& encoder = parity_.open_encoder(now, is_audio, get_parts().tracker.get_budget());
+  // A new encoder learns here whether to interleave.
+  if (encoder.empty()) encoder.schedule_parity(now, decision);
+  const Instant due_time = is_audio ? packed.requested_parity_time : packed.parity_due_time;
+  datagram.flags |= kProtected;
+  datagram.writer.write<uint16_t>(
+      encoder.add_symbol(now, get_parts().detector.get_next_number(), chunks, packed.parity_penalty, due_time));
+  encoder.schedule_parity(now, decision);
+}
+
+BuiltDatagram DatagramBuilder::send_parity(Instant now, bool is_audio, DatagramSink& sink) {
+  ParityEncoder& encoder = is_audio ? *parity_.find_audio_encoder() : *parity_.find_video_encoder();
+  OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+  const size_t size = encoder.get_parity_size();
+  if (size > datagram.writer.get_remaining_size()) {
+    // The MTU fell after the sources were sent.
+    encoder.discard_parity();
+    return {};
+  }
+  encoder.write_parity(datagram.writer);
+  get_parts().counters.redundant_bytes += size;
+  if (is_audio) get_parts().counters.audio_bytes += size;
+  // The sender holds retransmissions until it hears what the last parity achieved.
+  const bool ends_block = !is_audio && !encoder.has_parity() && parity_.get_mode() == ParityMode::kBlock &&
+                          get_parts().decision.repair.video_parity.burst_duration == 0us;
+  datagram.flags |= kParity | kAckEliciting | (ends_block ? kAckImmediately : 0);
+  return commit_datagram(now, datagram, sink);
+}
+
+BuiltDatagram DatagramBuilder::send_padding(Instant now, size_t size, DatagramSink& sink) {
+  OpenDatagram datagram = open_datagram(sink, get_paced_datagram_size());
+  datagram.flags |= kAckEliciting;
+  size = std::min(size, datagram.writer.get_remaining_size());
+  append_zeros(datagram.writer, size);
+  get_parts().counters.padding_bytes += size;
+  return commit_datagram(now, datagram, sink);
+}
+
+BuiltDatagram DatagramBuilder::send_mtu_probe(Instant now, DatagramSink& sink) {
+  OpenDatagram datagram =
+      open_datagram(sink, get_parts().detector.get_path_mtu().take_probe_size(now) - ip_header_size_);
+  datagram.is_mtu_probe = true;
+  append_zeros(datagram.writer, datagram.writer.get_remaining_size());
+  return commit_datagram(now, datagram, sink);
+}
+
+BuiltDatagram DatagramBuilder::send_bare_datagram(Instant now, DatagramSink& sink) {
+  OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
+  append_ack(now, datagram);
+  return commit_datagram(now, datagram, sink);
+}
+
+DatagramBuilder::OpenDatagram DatagramBuilder::open_datagram(DatagramSink& sink, size_t max_size) const {
+  const MutableBytes buffer = sink.begin_datagram();
+  OpenDatagram datagram{buffer,
+                        ByteWriter(buffer.subspan(cipher_.get_header_size(), max_size - cipher_.get_overhead()))};
+  // commit_datagram stores the flags here.
+  datagram.writer.write<uint8_t>(0);
+  return datagram;
+}
+
+void DatagramBuilder::append_ack(Instant now, OpenDatagram& datagram) {
+  if (!std::exchange(is_ack_pending_, false)) return;
+  datagram.flags |= acks_.write_ack(now, get_parts().detector.get_loss(), datagram.writer);
+}
+
+BuiltDatagram DatagramBuilder::commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink) {
+  const size_t size = datagram.writer.get_size() + cipher_.get_overhead();
+  const auto ip_size = static_cast<uint16_t>(size + ip_header_size_);
+  // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
+  if (is_probe_pending_ && ip_size <= PathMtu::kMinPacketSize) {
+    datagram.flags |= kAckEliciting | kAckImmediately;
+    is_probe_pending_ = false;
+  }
+  LossDetector& detector = get_parts().detector;
+  const uint64_t number = detector.get_next_number();
+  datagram.buffer[cipher_.get_header_size()] = datagram.flags;
+  cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
+  sink.commit_datagram(path_, size);
+
+  const uint64_t unsettled_count = number + 1 - std::min(parity_.get_settled_number(), number + 1);
+  detector.record_datagram({.send_time = now,
+                            .unsettled_count = static_cast<uint16_t>(std::min<uint64_t>(unsettled_count, UINT16_MAX)),
+                            .ip_size = ip_size,
+                            .flags = datagram.flags,
+                            .is_mtu_probe = datagram.is_mtu_probe});
+  LinkCounters& counters = get_parts().counters;
+  ++counters.sent_datagrams;
+  counters.sent_bytes += ip_size;
+  if ((datagram.flags & kAckEliciting) != 0) counters.eliciting_bytes += ip_size;
+  return {ip_size, datagram.flags};
+}
+
+}  // namespace wovenline

@@ -1,0 +1,131 @@
+// The messages that links may still have to send, and the nodes of their queues.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/units.h"
+#include "link/ring_buffer.h"
+#include "link/traffic_class.h"
+
+namespace wovenline {
+
+// The message's bytes follow this header.
+struct StoredMessage {
+  Instant latest_departure;
+  // Assigned at the first transmission, so that the numbers within a datagram are mostly consecutive.
+  uint32_t number = 0;
+  uint16_t size = 0;
+  Priority priority = 0;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  uint8_t hops_ahead = 0;
+  bool is_duplicate = false;
+  bool is_handed_over = false;
+
+  Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
+};
+
+// Never reused, and ascending among the messages of one log.
+using MessagePosition = uint64_t;
+
+// One transmission of a message or of a part of it.
+struct ChunkReference {
+  MessagePosition position = 0;
+  // Meaningful if is_tracked; see RepairTracker.
+  uint32_t fragment_id = 0;
+  uint16_t size = 0;
+  uint16_t offset : 14 = 0;
+  uint16_t is_tracked : 1 = 0;
+  // A repeat after a timeout is sent on top of the planned transmissions, so no retransmission waits for its outcome.
+  uint16_t is_repeat : 1 = 0;
+};
+
+struct QueueNode {
+  ChunkReference chunk;
+  uint32_t next_index = 0;
+};
+
+// A ring of segments that is only appended to. A segment is reused once all its messages have expired, so no message is
+// ever released, and an acknowledgement does not touch the log.
+class MessageLog {
+ public:
+  MessageLog(unsigned segment_shift, size_t capacity)
+      : segment_shift_(segment_shift), max_segment_count_(capacity >> segment_shift) {}
+
+  // Returns the offset of size bytes that stay valid until expiry_time, or nullopt if the log is full. Its last quarter
+  // is only for is_essential.
+  std::optional<uint64_t> reserve_bytes(Instant now, size_t size, Instant expiry_time, bool is_essential) {
+    if (size > free_size_ && !add_segment(now)) return std::nullopt;
+    if (is_nearly_full_ && !is_essential && segments_.front().expiry_time >= now) return std::nullopt;
+    Instant& segment_expiry_time = segments_[segments_.get_end_index() - 1].expiry_time;
+    segment_expiry_time = std::max(segment_expiry_time, expiry_time);
+    return (segments_.get_end_index() << segment_shift_) - std::exchange(free_size_, free_size_ - size);
+  }
+
+  // nullptr once the segment of offset has been reused.
+  uint8_t* find_bytes(uint64_t offset) const {
+    const uint64_t index = offset >> segment_shift_;
+    return segments_.contains(index) ? &segments_[index].bytes[offset - (index << segment_shift_)] : nullptr;
+  }
+
+  size_t get_free_size() const { return free_size_; }
+  size_t get_allocated_size() const { return (segments_.size() + spare_segments_.size()) << segment_shift_; }
+  void release_expired_segments(Instant now);
+
+ private:
+  struct Segment {
+    std::unique_ptr<uint8_t[]> bytes;
+    Instant expiry_time;
+  };
+
+  bool add_segment(Instant now);
+
+  unsigned segment_shift_;
+  bool is_nearly_full_ = false;
+  size_t max_segment_count_;
+  // Of the last segment.
+  size_t free_size_ = 0;
+  RingBuffer<Segment> segments_;
+  // Expired segments, which absorb the variation of the rate without the allocator.
+  std::vector<std::unique_ptr<uint8_t[]>> spare_segments_;
+};
+
+// The links of one worker share a store, which must outlive them. One thread at a time may use it.
+class MessageStore {
+ public:
+  // capacity bounds the bytes of media. Messages that outlive the delivery deadline get a quarter of it on top.
+  explicit MessageStore(size_t capacity);
+
+  // Copies header and body, whose sizes add up to message.size. Returns nullopt if the store is full.
+  std::optional<MessagePosition> append_message(Instant now, StoredMessage message, Bytes header, Bytes body);
+  // nullptr for a message that has expired and been overwritten.
+  StoredMessage* find_message(MessagePosition position) const {
+    return reinterpret_cast<StoredMessage*>(logs_[position & 1].find_bytes(position & ~uint64_t{1}));
+  }
+
+  // Adding a node invalidates the references to the others.
+  uint32_t add_node(const ChunkReference& chunk) {
+    if (free_index_ == nodes_.size()) nodes_.push_back({.next_index = free_index_ + 1});
+    nodes_[free_index_].chunk = chunk;
+    return std::exchange(free_index_, nodes_[free_index_].next_index);
+  }
+  void remove_node(uint32_t index) { nodes_[index].next_index = std::exchange(free_index_, index); }
+  QueueNode& get_node(uint32_t index) { return nodes_[index]; }
+
+  size_t get_allocated_size() const { return logs_[0].get_allocated_size() + logs_[1].get_allocated_size(); }
+  // Frees the memory of a store to which little is appended.
+  void release_expired_segments(Instant now);
+
+ private:
+  // The second holds the long-lived messages, which would pin the segments of the first. The low bit of a position
+  // selects the log.
+  std::array<MessageLog, 2> logs_;
+  // Queues are usually empty after each poll, so the few nodes in use stay in the cache.
+  std::vector<QueueNode> nodes_;
+  uint32_t free_index_ = 0;
+};
+
+}  // namespace wovenline
