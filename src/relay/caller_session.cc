@@ -115,7 +115,7 @@ void CallerSession::echo_probe(const Packet& packet) {
 }
 
 bool CallerSession::deliver_packet(Packet& packet) {
-  prefetch_state(false);
+  prefetch_state();
   if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
   if (heartbeat_.background && worker_.has_congested_trunk()) {
     // This path may cross the congested link, and bypasses its shedding.

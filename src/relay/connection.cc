@@ -7,8 +7,14 @@ namespace wovenline {
 Connection::Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy,
                        const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
     : worker_(worker),
-      link_(config, {keys.remote_id, keys.send_key, keys.receive_key, path, round_trip_time}, std::move(policy),
-            worker.now, worker.random()),
+      link_(config,
+            {.remote_id = keys.remote_id,
+             .send_key = keys.send_key,
+             .receive_key = keys.receive_key,
+             .path = path,
+             .round_trip_time = round_trip_time,
+             .store = &worker.connections.get_store()},
+            std::move(policy), worker.now, worker.random()),
       id_(keys.local_id),
       maintenance_time_(worker.now) {}
 

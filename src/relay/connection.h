@@ -23,10 +23,11 @@ class Connection : private MessageHandler {
   // receives what was under way.
   void close_connection(Duration linger_time);
 
-  // Does nothing if the connection has been used since the last poll, and is therefore in the cache.
-  void prefetch_state(bool will_receive) const {
-    prefetch_bytes(this, kPrefetchSize);
-    if (!marked_) link_.prefetch_state(will_receive);
+  // A connection that has been used since the last poll is in the cache already.
+  void prefetch_state() const {
+    if (marked_) return;
+    prefetch_fields();
+    link_.prefetch_state();
   }
 
   void request_probe();
@@ -56,10 +57,11 @@ class Connection : private MessageHandler {
   friend class ConnectionTable;
 
   // Covers the fields of a CallerSession.
-  static constexpr size_t kPrefetchSize = 512;
+  static constexpr size_t kPrefetchSize = 768;
 
   void handle_message(Bytes message) final;
   void open_connection();
+  void prefetch_fields() const { prefetch_bytes(this, kPrefetchSize); }
   Instant get_next_timeout() const { return std::min(maintenance_time_, link_.get_next_timeout()); }
 
   const ConnectionId id_;
@@ -70,10 +72,8 @@ class Connection : private MessageHandler {
   bool marked_ = false;
   // For a closed connection, when it is destroyed.
   Instant maintenance_time_;
-  // The time of its one valid entry in the timer heap.
-  Instant scheduled_time_ = kNever;
-  // get_next_timeout as of the last poll. A timer that expires too early is moved without loading the link's state.
-  Instant polled_timeout_ = kNever;
+  // In the timers of ConnectionTable.
+  uint32_t slot_index_ = 0;
 };
 
 }  // namespace wovenline

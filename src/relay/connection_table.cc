@@ -8,10 +8,13 @@ namespace {
 // Enough for every caller of a full relay and its standbys to dial within one round trip.
 constexpr size_t kMaxPendingCount = 32'768;
 constexpr Duration kPendingLifetime = 3s;
+// A delivery deadline of 5 Gbit/s, which is twice what a core forwards.
+constexpr size_t kStoreCapacity = 256 << 20;
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(Worker& worker) : worker_(worker), pending_(kMaxPendingCount, kPendingLifetime) {}
+ConnectionTable::ConnectionTable(Worker& worker)
+    : worker_(worker), store_(kStoreCapacity), pending_(kMaxPendingCount, kPendingLifetime) {}
 
 ConnectionId ConnectionTable::allocate_id() {
   while (true) {
@@ -32,9 +35,39 @@ void ConnectionTable::accept_connection(const Hello& hello, const NetworkPath& s
 
 void ConnectionTable::add_connection(std::unique_ptr<Connection> connection) {
   Connection& added = *connection;
-  if (!connections_.try_emplace(added.id_, std::move(connection)).second) return;
+  if (!insert_connection(std::move(connection))) return;
   added.open_connection();
   added.request_probe();
+}
+
+bool ConnectionTable::insert_connection(std::unique_ptr<Connection> connection) {
+  Connection& inserted = *connection;
+  if (!connections_.try_emplace(inserted.id_, std::move(connection)).second) return false;
+  if (free_slot_indices_.empty()) {
+    free_slot_indices_.push_back(slots_.size());
+    slots_.push_back(nullptr);
+  }
+  inserted.slot_index_ = free_slot_indices_.back();
+  free_slot_indices_.pop_back();
+  slots_[inserted.slot_index_] = &inserted;
+  return true;
+}
+
+void ConnectionTable::erase_connection(Connection& connection) {
+  timers_.set_timeout(connection.slot_index_, kNever);
+  slots_[connection.slot_index_] = nullptr;
+  free_slot_indices_.push_back(connection.slot_index_);
+  connections_.erase(ConnectionId{connection.id_});
+}
+
+void ConnectionTable::prefetch_connection(ConnectionId id) {
+  if (std::exchange(prefetched_id_, id) == id) return;
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return;
+  entry->second->prefetch_fields();
+  if (prefetched_[0] != nullptr) prefetched_[0]->link_.prefetch_state();
+  if (prefetched_[1] != nullptr) prefetched_[1]->link_.prefetch_receive_storage();
+  prefetched_ = {entry->second.get(), prefetched_[0]};
 }
 
 void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagram) {
@@ -44,7 +77,6 @@ void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagra
 void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
                                    Duration socket_delay) {
   if (const auto entry = connections_.find(id); entry != connections_.end()) {
-    entry->second->prefetch_state(true);
     pass_datagram(*entry->second, source, datagram, socket_delay);
   } else {
     receive_first_data(id, source, datagram, socket_delay);
@@ -60,13 +92,13 @@ void ConnectionTable::receive_first_data(ConnectionId id, const NetworkPath& sou
       pending->factory(pending->keys, source, std::min(worker_.now - pending->accept_time, kDeliveryDeadline));
   if (!pass_datagram(*connection, source, datagram, socket_delay)) return;
   pending_.erase_entry(id);
-  connections_.emplace(id, std::move(connection));
+  insert_connection(std::move(connection));
 }
 
 // Returns whether the connection has seen an authentic datagram.
 bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram,
-                                    Duration /*socket_delay*/) {
-  switch (connection.link_.receive_datagram(worker_.now, source, datagram, connection)) {
+                                    Duration socket_delay) {
+  switch (connection.link_.receive_datagram(worker_.now, source, datagram, connection, socket_delay)) {
     case ReceiveResult::kAccepted:
       connection.open_connection();
       break;
@@ -86,14 +118,18 @@ bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& s
 
 Instant ConnectionTable::poll(DatagramSink& sink) {
   pending_.remove_expired(worker_.now);
-  mark_due_connections();
+  prefetched_ = {};
+  while (timers_.get_next_timeout() <= worker_.now) {
+    Connection& connection = *slots_[timers_.pop_earliest_slot()];
+    connection.prefetch_state();
+    mark_connection(connection);
+  }
   // Polling one connection can mark others, so the list grows during the loop.
   for (size_t index = 0; index < marked_.size(); ++index) poll_connection(*marked_[index], sink);
   marked_.clear();
   for (const auto& [path, datagram] : queued_datagrams_) sink.send_datagram(path, datagram);
   queued_datagrams_.clear();
-  const Instant next_timeout = mark_due_connections();
-  return marked_.empty() ? next_timeout : worker_.now;
+  return timers_.get_next_timeout();
 }
 
 void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink) {
@@ -103,46 +139,13 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
   }
   if (!connection.closed_) connection.check_overload();
   if (connection.link_.get_next_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
-  if (connection.closed_ && connection.maintenance_time_ <= worker_.now) {
-    connections_.erase(ConnectionId{connection.id_});
-    return;
-  }
+  if (connection.closed_ && connection.maintenance_time_ <= worker_.now) return erase_connection(connection);
   connection.marked_ = false;
   if (connection.link_.is_suspect() != connection.was_suspect_) {
     connection.was_suspect_ = !connection.was_suspect_;
     if (!connection.closed_) connection.handle_suspicion_change();
   }
-  connection.polled_timeout_ = connection.get_next_timeout();
-  schedule_connection(connection);
-}
-
-// A timeout that moved later keeps its earlier entry, so most packets do not touch the heap.
-void ConnectionTable::schedule_connection(Connection& connection) {
-  const Instant timeout = connection.polled_timeout_;
-  if (timeout >= connection.scheduled_time_) return;
-  connection.scheduled_time_ = timeout;
-  timers_.emplace(timeout, connection.id_);
-}
-
-// Returns the first timeout that is not yet due.
-Instant ConnectionTable::mark_due_connections() {
-  while (!timers_.empty()) {
-    const auto [time, id] = timers_.top();
-    const auto entry = connections_.find(id);
-    Connection* connection = entry == connections_.end() ? nullptr : entry->second.get();
-    const bool is_current = connection != nullptr && connection->scheduled_time_ == time;
-    if (is_current && time > worker_.now && connection->polled_timeout_ <= time) return time;
-    timers_.pop();
-    if (!is_current) continue;
-    connection->scheduled_time_ = kNever;
-    if (connection->polled_timeout_ <= worker_.now) {
-      connection->prefetch_state(false);
-      mark_connection(*connection);
-    } else {
-      schedule_connection(*connection);
-    }
-  }
-  return kNever;
+  timers_.set_timeout(connection.slot_index_, connection.get_next_timeout());
 }
 
 }  // namespace wovenline

@@ -1,10 +1,10 @@
 // Owns a worker's connections: finds each datagram's connection, and polls those that have work.
 #pragma once
 
-#include <queue>
-
+#include "link/message_store.h"
 #include "relay/connection.h"
 #include "relay/expiring_table.h"
+#include "relay/timer_tree.h"
 
 namespace wovenline {
 
@@ -24,12 +24,16 @@ class ConnectionTable {
   // Queues a handshake datagram for the next poll.
   void queue_datagram(const NetworkPath& path, ByteVector datagram);
 
+  // Call a few datagrams before receive_data. Each call for another connection advances the previous ones by one level
+  // of indirection, so that their cache misses overlap.
+  void prefetch_connection(ConnectionId id);
   void receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void mark_connection(Connection& connection) {
     if (!std::exchange(connection.marked_, true)) marked_.push_back(&connection);
   }
   // Returns the next timeout.
   Instant poll(DatagramSink& sink);
+  MessageStore& get_store() { return store_; }
 
  private:
   struct PendingConnection {
@@ -37,20 +41,25 @@ class ConnectionTable {
     Instant accept_time;
     Factory factory;
   };
-  using Timer = std::pair<Instant, ConnectionId>;
 
   void receive_first_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   bool pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void poll_connection(Connection& connection, DatagramSink& sink);
-  void schedule_connection(Connection& connection);
-  Instant mark_due_connections();
+  bool insert_connection(std::unique_ptr<Connection> connection);
+  void erase_connection(Connection& connection);
 
   Worker& worker_;
+  MessageStore store_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   ExpiringTable<ConnectionId, PendingConnection> pending_;
   std::vector<Connection*> marked_;
-  // An entry is stale unless its time is the connection's scheduled_time_.
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  TimerTree timers_;
+  // By slot of timers_; null for a free slot.
+  std::vector<Connection*> slots_;
+  std::vector<uint32_t> free_slot_indices_;
+  // The arguments of the last calls of prefetch_connection since the last poll, the newest first.
+  ConnectionId prefetched_id_ = 0;
+  std::array<const Connection*, 2> prefetched_{};
   std::vector<std::pair<NetworkPath, ByteVector>> queued_datagrams_;
 };
 

@@ -23,6 +23,9 @@ class Relay {
   // The driver calls poll after each batch of datagrams. socket_delay is the time since the kernel received it.
   void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
                         Duration socket_delay = {});
+  // Optional: call for each datagram, about kPrefetchDistance datagrams before it is received.
+  static constexpr size_t kPrefetchDistance = 12;
+  void prefetch_for_datagram(size_t worker_index, Bytes datagram);
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
   // Takes each sample of the worker's LoadMeter.
