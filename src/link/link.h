@@ -39,7 +39,8 @@ struct MessageOptions {
   Instant latest_departure;
   // The hops after this one, which share the time left for repair.
   uint8_t hops_ahead = 0;
-  // The message may wait up to kDeferralLimit for other traffic to share a datagram with.
+  // The message may wait up to kDeferralLimit for other traffic to share a datagram with. Video does so only
+  // if audio is expected in that time.
   bool deferrable = false;
   // The message also travels on another route. It is retransmitted, but never copied, and earns no repair credit.
   bool is_duplicate = false;

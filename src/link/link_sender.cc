@@ -18,6 +18,9 @@ constexpr size_t kUsualHeaderSize = 58;
 constexpr Duration kPacingQuantum = 1ms;
 // A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
 constexpr Duration kMaxAudioGap = 40ms;
+constexpr Duration kUsualAudioInterval = 20ms;
+// With less time left, a few milliseconds decide whether a retransmission fits.
+constexpr Duration kMinFrameWaitSlack = 150ms;
 // A link without media for this long probes at the pace of an idle one.
 constexpr Duration kMediaIdleTime = 1s;
 // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
@@ -53,6 +56,9 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std
     // A link that sheds everything is not polled.
     if (now >= policy_update_time_) update_policy(now);
     return false;
+  }
+  if (get_traffic_class(options.priority) == TrafficClass::kAudio && !options.deferrable && now > last_audio_time_) {
+    next_audio_time_ = now + std::max(now - std::exchange(last_audio_time_, now), kUsualAudioInterval);
   }
   if (flush_time_ > now) schedule_flush(now, options);
   return true;
@@ -93,10 +99,14 @@ bool LinkSender::enqueue_message(Instant now, Bytes header, Bytes body, const Me
 }
 
 void LinkSender::schedule_flush(Instant now, const MessageOptions& options) {
-  const Instant latest_time = std::max(now, options.latest_departure - kDeferralLimit);
-  if (options.deferrable || (!options.priority && can_wait_for_audio(now))) {
-    flush_time_ = std::min({flush_time_, now + kDeferralLimit, latest_time});
-  } else if (options.is_frame_part && latest_time > now + kMaxFrameWait) {
+  const bool is_video_message = is_video(get_traffic_class(options.priority));
+  // Behind a bottleneck, the pacer spreads a frame anyway.
+  if (is_video_message && decision_.rate.capacity) return request_flush(now);
+  const bool expects_audio = next_audio_time_ <= now + kDeferralLimit && now - last_audio_time_ < kMaxAudioGap;
+  if (options.deferrable ? !is_video_message || expects_audio : !options.priority && can_wait_for_audio(now)) {
+    flush_time_ =
+        std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
+  } else if (options.is_frame_part && options.latest_departure - now >= kMinFrameWaitSlack) {
     frame_start_time_ = std::min(frame_start_time_, now);
     frame_flush_time_ = std::min(now + kFramePartGap, frame_start_time_ + kMaxFrameWait);
   } else {

@@ -131,6 +131,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   header.alternates = {};
   if (std::optional<MessageOptions> options = worker_.forwarder.get_message_options(header)) {
     options->hops_ahead = 0;
+    options->is_frame_part = is_video(header.stream);
     options->deferrable = header.stream == Stream::kReport || (is_video(header.stream) && may_defer_video(*options));
     worker_.increment_counter(send_compressed_packet(packet, *options) ? RelayCounter::kEgressPackets
                                                                        : RelayCounter::kShedPackets);
