@@ -95,6 +95,7 @@ void DefaultLinkPolicy::set_shared_summary(Instant now, const BottleneckSummary&
 
 void DefaultLinkPolicy::update_decision(const LinkSummary& summary, LinkDecision& decision) {
   const Instant now = summary.now;
+  decision.update_interval = 0us;
   record_sent_bytes(summary);
   recovery_.record_offered_bytes(now, std::exchange(offered_bytes_, 0));
   const bool has_outage_ended = std::exchange(was_suspect_, summary.is_suspect) && !summary.is_suspect;

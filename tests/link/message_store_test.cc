@@ -1,0 +1,65 @@
+#include "link/message_store.h"
+
+#include <gtest/gtest.h>
+
+#include "common/random.h"
+#include "link/link.h"
+
+namespace wovenline {
+namespace {
+
+std::optional<MessagePosition> append_bytes(MessageStore& store, Instant now, Duration lifetime, Bytes bytes,
+                                            TrafficClass traffic_class = TrafficClass::kAudio) {
+  return store.append_message(
+      now,
+      {.latest_departure = now + lifetime, .size = static_cast<uint16_t>(bytes.size()), .traffic_class = traffic_class},
+      bytes.first(1), bytes.subspan(1));
+}
+
+TEST(MessageStoreTest, FindsEachMessageUntilItExpiresAndNeverAnotherOne) {
+  MessageStore store(8 << 20);
+  Random random(1);
+  std::vector<std::tuple<MessagePosition, Instant, ByteVector>> appended;
+  size_t overwritten_count = 0;
+  for (Instant now; now < Instant(10s); now += 1ms) {
+    const ByteVector bytes(1 + random.draw_below(kMaxMessageSize), static_cast<uint8_t>(random()));
+    const Duration lifetime = random.draw_duration(0s, random.draw_chance(0.05) ? 2s : 400ms);
+    appended.emplace_back(append_bytes(store, now, lifetime, bytes).value(), now + lifetime, bytes);
+    if (random.draw_chance(0.01)) store.release_expired_segments(now);
+    const auto& [position, expiry_time, expected] =
+        appended.rbegin()[static_cast<int>(random.draw_below(std::min<size_t>(appended.size(), 1000)))];
+    const StoredMessage* message = store.find_message(position);
+    ASSERT_TRUE(message != nullptr ? std::ranges::equal(message->get_bytes(), expected) : expiry_time < now);
+    overwritten_count += message == nullptr ? 1 : 0;
+  }
+  EXPECT_GT(overwritten_count, 1000);
+}
+
+TEST(MessageStoreTest, LongLivedMessagesDoNotPinMediaAndIdleMemoryIsFreed) {
+  MessageStore store(8 << 20);
+  for (Instant now; now < Instant(3s); now += 1ms) {
+    ASSERT_TRUE(append_bytes(store, now, 100ms, ByteVector(1000)));
+    ASSERT_TRUE(append_bytes(store, now, 1s, ByteVector(8)));
+  }
+  EXPECT_LT(store.get_allocated_size(), 200'000);
+  store.release_expired_segments(Instant(5s));
+  EXPECT_EQ(store.get_allocated_size(), 0);
+}
+
+TEST(MessageStoreTest, FullStoreRefusesVideoFirstAndRecovers) {
+  constexpr size_t kCapacity = 1 << 20;
+  MessageStore store(kCapacity);
+  const auto fill_store = [&](Instant now, TrafficClass traffic_class) {
+    size_t count = 0;
+    while (append_bytes(store, now, 400ms, ByteVector(1000), traffic_class)) ++count;
+    return count;
+  };
+  for (const Instant now : {Instant(0s), Instant(401ms)}) {
+    EXPECT_NEAR(fill_store(now, TrafficClass::kVideo0), 768, 8);
+    EXPECT_NEAR(fill_store(now, TrafficClass::kAudio), 256, 8);
+    EXPECT_LE(store.get_allocated_size(), kCapacity);
+  }
+}
+
+}  // namespace
+}  // namespace wovenline
