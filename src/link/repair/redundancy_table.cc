@@ -163,6 +163,32 @@ uint8_t find_nearest_level(std::span<const double> levels, double value) {
   return level;
 }
 
+struct RedundancyTable {
+  std::once_flag solved;
+  // Never freed, so that a link on another thread can outlive the destruction of static objects. At most 3 MiB.
+  const Grid<RedundancyChoice>* choices = nullptr;
+  // The steps below this one include all that have a copy.
+  int copy_step_count = 0;
+};
+
+const RedundancyTable& get_table(LossProfile profile, TrafficClass traffic_class) {
+  static std::array<std::array<std::array<RedundancyTable, kTrafficClassCount>, kBurstLevels.size() + 1>,
+                    kLossLevels.size()>
+      tables;
+  // Cheap parity needs independent loss, so it takes the place of one more burst level.
+  const size_t variant = profile.has_cheap_parity ? kBurstLevels.size() : profile.burst_level;
+  RedundancyTable& table = tables[profile.loss_level][variant][static_cast<size_t>(traffic_class)];
+  std::call_once(table.solved, [&] {
+    table.choices = TableSolver(profile, traffic_class).solve_table().release();
+    for (const auto& row : *table.choices) {
+      for (int step = table.copy_step_count; step <= kMaxSlackStep; ++step) {
+        if (row[step].copy_count > 0) table.copy_step_count = step + 1;
+      }
+    }
+  });
+  return table;
+}
+
 }  // namespace
 
 LossProfile LossProfile::from_measurements(double loss_fraction, double burst_rounds) {
@@ -171,20 +197,13 @@ LossProfile LossProfile::from_measurements(double loss_fraction, double burst_ro
 
 RedundancyChoice choose_redundancy(LossProfile profile, TrafficClass traffic_class, double slack_rounds,
                                    uint8_t hops_ahead) {
-  struct Table {
-    std::once_flag solved;
-    // Never freed, so that a link on another thread can outlive the destruction of static objects. At most 3 MiB.
-    const Grid<RedundancyChoice>* choices = nullptr;
-  };
-  static std::array<std::array<std::array<Table, kTrafficClassCount>, kBurstLevels.size() + 1>, kLossLevels.size()>
-      tables;
-
-  // Cheap parity needs independent loss, so it takes the place of one more burst level.
-  const size_t variant = profile.has_cheap_parity ? kBurstLevels.size() : profile.burst_level;
-  Table& table = tables[profile.loss_level][variant][static_cast<size_t>(traffic_class)];
-  std::call_once(table.solved, [&] { table.choices = TableSolver(profile, traffic_class).solve_table().release(); });
   const auto step = static_cast<size_t>(std::clamp<double>(slack_rounds * kStepsPerRound, 0, kMaxSlackStep));
-  return (*table.choices)[std::min<int>(hops_ahead, kMaxHopCount)][step];
+  return (*get_table(profile, traffic_class).choices)[std::min<int>(hops_ahead, kMaxHopCount)][step];
+}
+
+double get_copy_free_rounds(LossProfile profile, TrafficClass traffic_class) {
+  const int step_count = get_table(profile, traffic_class).copy_step_count;
+  return step_count > kMaxSlackStep ? HUGE_VAL : static_cast<double>(step_count) / kStepsPerRound;
 }
 
 size_t choose_parity_count(size_t source_count, double loss_fraction, double mean_penalty) {

@@ -25,11 +25,15 @@ struct LossProfile {
   bool has_cheap_parity = false;
 
   static LossProfile from_measurements(double loss_fraction, double burst_rounds);
+  bool operator==(const LossProfile&) const = default;
 };
 
 // Thread-safe. The first call for a profile and class computes its table, in about 0.1 ms.
 RedundancyChoice choose_redundancy(LossProfile profile, TrafficClass traffic_class, double slack_rounds,
                                    uint8_t hops_ahead);
+
+// From this slack on, choose_redundancy gives no copy for any hops_ahead. It may be infinite.
+double get_copy_free_rounds(LossProfile profile, TrafficClass traffic_class);
 
 // The number of parity symbols for source_count symbols that minimizes bytes plus mean_penalty per unrecovered symbol.
 size_t choose_parity_count(size_t source_count, double loss_fraction, double mean_penalty);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "link/parity_code.h"
+#include "wire/route.h"
 
 namespace wovenline {
 namespace {
@@ -52,11 +53,14 @@ constexpr double kMinOutageLoss = 0.025;
 constexpr Duration kMinOutageDuration = 6ms;
 // A copy of all video for less loss than this would waste 50 bytes for each that it saves.
 constexpr double kMinVideoCopyLoss = 0.02;
+// From this loss on every transmission is planned, since it may need a tail probe or limit the delay of parity.
+constexpr double kMaxUnplannedLoss = 0.04;
 
 }  // namespace
 
 RepairPolicy::RepairPolicy(const LinkConfig& config)
-    : kind_(config.kind),
+    : max_unplanned_loss_(std::min(kMaxUnplannedLoss, config.tuning.min_tail_probe_loss_fraction)),
+      kind_(config.kind),
       uses_copies_(config.tuning.uses_copies),
       uses_retransmission_(config.tuning.uses_retransmission),
       uses_parity_(config.tuning.parity_mode != ParityMode::kOff),
@@ -64,11 +68,22 @@ RepairPolicy::RepairPolicy(const LinkConfig& config)
 
 void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   conditions_ = conditions;
+  const std::pair previous_profiles{profile_, audio_profile_};
   const double burst_rounds = to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration);
   profile_ = LossProfile::from_measurements(conditions.loss_fraction, burst_rounds);
   profile_.has_cheap_parity =
       profile_.burst_level == 0 && candidate_rate_.get_bytes_in(conditions.round_duration) >= kMinCheapParityBytes;
   audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
+  if (std::pair{profile_, audio_profile_} == previous_profiles) return;
+  video_copy_free_rounds_ = get_copy_free_rounds(profile_, TrafficClass::kVideo0);
+  audio_copy_free_rounds_ = get_copy_free_rounds(audio_profile_, TrafficClass::kAudio);
+}
+
+Duration RepairPolicy::get_planning_slack(double loss_fraction, double copy_free_rounds) const {
+  if (loss_fraction >= max_unplanned_loss_ || !uses_retransmission_ || copy_free_rounds > kAmpleRoundCount)
+    return kUnlimitedDuration;
+  return from_seconds(to_seconds(conditions_.round_duration) * std::max(copy_free_rounds, kMaxAudioParityRounds)) +
+         kSlackMargin + static_cast<int>(kMaxRouteLength) * kSlackMarginPerHop;
 }
 
 bool RepairPolicy::has_had_outages() const { return conditions_.burst_duration >= kMinOutageDuration; }
@@ -94,10 +109,14 @@ uint8_t RepairPolicy::count_similar_hops(uint8_t hops_ahead) const {
 
 void RepairPolicy::fill_decision(RepairDecision& decision) const {
   decision.retransmits_media = uses_retransmission_;
-  decision.planning_slack.fill(has_loss() ? kUnlimitedDuration : 0us);
+  decision.planning_slack.fill(has_loss() ? get_planning_slack(conditions_.loss_fraction, video_copy_free_rounds_)
+                                          : 0us);
   Duration& audio_slack = decision.planning_slack[static_cast<size_t>(TrafficClass::kAudio)];
-  if (conditions_.is_audio_cheap) audio_slack = std::max(audio_slack, get_round_behind_queue());
-  if (audio_profile_.loss_level > 0 || conditions_.audio_parity_loss_fraction > 0) audio_slack = kUnlimitedDuration;
+  if (conditions_.is_audio_cheap || has_loss()) audio_slack = std::max(audio_slack, get_round_behind_queue());
+  if (audio_profile_.loss_level > 0) {
+    audio_slack = std::max(audio_slack, get_planning_slack(conditions_.audio_loss_fraction, audio_copy_free_rounds_));
+  }
+  if (conditions_.audio_parity_loss_fraction > 0) audio_slack = kUnlimitedDuration;
   decision.video_parity = {uses_parity_ && has_loss(), conditions_.loss_fraction,
                            conditions_.needs_interleaving() ? conditions_.burst_duration : 0us};
   decision.audio_parity = {uses_audio_parity(), conditions_.audio_parity_loss_fraction};

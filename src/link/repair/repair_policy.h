@@ -65,6 +65,7 @@ class RepairPolicy {
   Duration get_round_behind_queue() const {
     return conditions_.round_duration + (kind_ == LinkKind::kTrunk ? kQueueAllowance : 0us);
   }
+  Duration get_planning_slack(double loss_fraction, double copy_free_rounds) const;
   uint8_t count_similar_hops(uint8_t hops_ahead) const;
   // Returns nullopt if audio with this slack should rely on copies and retransmission.
   std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
@@ -81,6 +82,10 @@ class RepairPolicy {
   size_t audio_candidate_bytes_ = 0;
   LossProfile profile_;
   LossProfile audio_profile_;
+  // get_copy_free_rounds of the two profiles.
+  double video_copy_free_rounds_ = 0;
+  double audio_copy_free_rounds_ = 0;
+  double max_unplanned_loss_;
   LinkKind kind_;
   bool is_audio_parity_efficient_ = false;
   bool uses_copies_;
