@@ -28,7 +28,7 @@ void ConnectionTable::accept_connection(const Hello& hello, const NetworkPath& s
   worker_.increment_counter(RelayCounter::kHandshakes);
   worker_.cpu.recovery.charge_work(CpuWork::kHandshake);
   AcceptedHello accepted =
-      accept_hello(hello, shared_key, allocate_id(), worker_.shared.lane_count, worker_.shared.entropy);
+      accept_hello(hello, shared_key, allocate_id(), worker_.shared.lanes.get_max_lane_count(), worker_.shared.entropy);
   pending_.insert_entry(worker_.now, accepted.keys.local_id, {accepted.keys, worker_.now, std::move(factory)});
   queue_datagram(source, std::move(accepted.reply));
 }

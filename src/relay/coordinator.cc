@@ -38,7 +38,8 @@ void Coordinator::open_lane(const LaneSession& session) {
   Neighbour& neighbour = neighbours_[id];
   neighbour.last_needed_time = worker_.now;
   if (session.key.lane_index != 0) return;
-  neighbour.lane_count = session.lane_count;
+  neighbour.lane_count = 1;
+  neighbour.max_lane_count = std::max<uint8_t>(session.lane_count, 1);
   // A neighbour that has restarted has a new monotonic clock.
   clock_.remove_neighbour(id);
   access_router().notify_trunk_established(worker_.now, id);
@@ -47,8 +48,6 @@ void Coordinator::open_lane(const LaneSession& session) {
   neighbour.next_heartbeat_time =
       worker_.align_timeout(worker_.now + worker_.random.draw_duration(0s, kHeartbeatInterval));
   heartbeat_timeout_ = std::min(heartbeat_timeout_, neighbour.next_heartbeat_time);
-  if (session.initiator != worker_.shared.config.self.id) return;
-  for (uint8_t lane_index = 1; lane_index < session.lane_count; ++lane_index) redial_lane({id, lane_index});
 }
 
 void Coordinator::close_lane(LaneKey key) {
@@ -85,7 +84,10 @@ void Coordinator::add_audio_report(LaneKey key, const AudioReport& report) {
 void Coordinator::redial_lane(LaneKey key) {
   const auto entry = neighbours_.find(key.neighbour);
   if (entry == neighbours_.end() || key.lane_index >= entry->second.lane_count) return;
-  if (const std::optional<RelayContact>& contact = entry->second.requested_contact) {
+  const std::optional<RelayContact>& requested = entry->second.requested_contact;
+  // Either end may need further lanes.
+  const RelayContact* listed = key.lane_index > 0 && topology_ ? topology_->find_contact(key.neighbour) : nullptr;
+  if (const RelayContact* contact = requested ? &*requested : listed) {
     post_to_lane(key, [contact = *contact](Worker& owner, LaneKey lane) { owner.trunks.dial_lane(lane, contact); });
   }
 }
@@ -114,8 +116,22 @@ LinkMeasurement Coordinator::merge_lanes(RelayId id, const Neighbour& neighbour)
   return total;
 }
 
+// A lane that is no longer used stays open, which costs its idle probes.
+void Coordinator::update_lane_count(RelayId id, Neighbour& neighbour) {
+  const uint8_t previous_count = neighbour.lane_count;
+  neighbour.lane_count = worker_.shared.lanes.choose_lane_count(
+      previous_count, neighbour.max_lane_count, neighbour.measurement.send_rate, neighbour.measurement.audio_rate);
+  for (uint8_t lane_index = previous_count; lane_index < neighbour.lane_count; ++lane_index) {
+    if (!neighbour.lanes.contains(lane_index)) redial_lane({id, lane_index});
+  }
+  for (uint8_t lane_index = neighbour.lane_count; lane_index < previous_count; ++lane_index) {
+    post_to_lane({id, lane_index}, [](Worker& owner, LaneKey key) { owner.trunks.cancel_dial(key); });
+  }
+}
+
 void Coordinator::publish_neighbour(RelayId id, Neighbour& neighbour) {
   neighbour.measurement = merge_lanes(id, neighbour);
+  update_lane_count(id, neighbour);
   access_router().update_link(worker_.now, neighbour.measurement);
   NeighbourView view{.usable = neighbour.measurement.usable, .delay = neighbour.view.delay};
   view.failure_time = neighbour.view.usable && !view.usable ? worker_.now : neighbour.view.failure_time;
@@ -299,13 +315,13 @@ void Coordinator::release_neighbour(RelayId neighbour) {
   const auto entry = neighbours_.find(neighbour);
   if (entry == neighbours_.end()) return;
   entry->second.requested_contact.reset();
-  for (uint8_t lane_index = 0; lane_index < worker_.shared.lane_count; ++lane_index) {
+  for (uint8_t lane_index = 0; lane_index < worker_.shared.lanes.get_max_lane_count(); ++lane_index) {
     post_to_lane({neighbour, lane_index}, [](Worker& owner, LaneKey key) { owner.trunks.cancel_dial(key); });
   }
 }
 
 void Coordinator::post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task) {
-  worker_.post_task(worker_.shared.get_lane_worker(key.neighbour, key.lane_index),
+  worker_.post_task(worker_.shared.lanes.get_lane_worker(key.neighbour, key.lane_index),
                     [key, task = std::move(task)](Worker& owner) { task(owner, key); });
 }
 

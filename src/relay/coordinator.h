@@ -41,7 +41,9 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
     std::optional<RelayContact> requested_contact;
     // The last time at which either end requested the trunk or it carried media.
     Instant last_needed_time;
+    // The lanes that this end sends on once they are open, and the limit that the handshake settled.
     uint8_t lane_count = 1;
+    uint8_t max_lane_count = 1;
     // The open lanes, by index.
     std::map<uint8_t, LinkMeasurement> lanes;
     LinkMeasurement measurement;
@@ -58,6 +60,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
   void apply_allowance(const std::string& region, const AudioAllowance& allowance) override;
 
   LinkMeasurement merge_lanes(RelayId id, const Neighbour& neighbour) const;
+  void update_lane_count(RelayId id, Neighbour& neighbour);
   void publish_neighbour(RelayId id, Neighbour& neighbour);
   // Null for a relay that the topology does not list.
   const std::string* find_region(RelayId id) const;

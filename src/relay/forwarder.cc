@@ -138,8 +138,9 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
   const NeighbourView neighbour = worker_.trunks.get_neighbour(next_hop);
   TrunkConnection* lane = nullptr;
   if (neighbour.lane_count != 0) {
-    const uint8_t lane_index = get_steering_byte(header.call_id) % neighbour.lane_count;
-    const size_t owner_index = worker_.shared.get_lane_worker(next_hop, lane_index);
+    const uint8_t lane_index =
+        worker_.shared.lanes.choose_lane(next_hop, neighbour.lane_count, get_steering_byte(header.call_id));
+    const size_t owner_index = worker_.shared.lanes.get_lane_worker(next_hop, lane_index);
     if (owner_index != worker_.index) {
       worker_.hand_off_packet(owner_index, packet);
       return {};

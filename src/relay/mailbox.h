@@ -34,6 +34,7 @@ class Mailbox {
     const bool tasks_fit = pending_.tasks.size() < kMaxTaskCount;
     const bool records_fit = pending_.records.size() < kMaxRecordBytes;
     if (tasks_fit) std::move(batch.tasks.begin(), batch.tasks.end(), std::back_inserter(pending_.tasks));
+    if (pending_.records.empty()) std::swap(pending_.records, batch.records);
     if (records_fit) pending_.records.insert(pending_.records.end(), batch.records.begin(), batch.records.end());
     batch.clear_contents();
     has_mail_.store(true, std::memory_order_release);

@@ -19,7 +19,7 @@ struct RelayConfig {
   std::vector<RelayContact> seeds;
   MeshKeys keys;
   size_t worker_count = 1;
-  // The lanes of each trunk; 0 means one per worker, up to 8. A trunk uses the lower value of its two ends.
+  // The lanes of each trunk; 0 means by load, up to one per worker. A trunk uses the lower value of its two ends.
   size_t lanes_per_trunk = 0;
   // The control nodes place at most this many primary callers here.
   uint32_t capacity_callers = 10'000;

@@ -5,31 +5,23 @@
 #include <deque>
 
 #include "common/random.h"
+#include "relay/lane_layout.h"
 #include "relay/mailbox.h"
 #include "relay/relay_config.h"
 #include "relay/status_board.h"
 
 namespace wovenline {
 
-inline constexpr size_t kMaxLaneCount = kMaxWorkerCount;
-
 struct SharedState {
   SharedState(const RelayConfig& relay_config, EntropySource& entropy_source, std::function<void(size_t)> wake)
       : config(relay_config),
-        lane_count(config.lanes_per_trunk != 0 ? std::min(config.lanes_per_trunk, kMaxLaneCount)
-                                               : std::min<size_t>(config.worker_count, 8)),
+        lanes(config),
         entropy(entropy_source),
         wake_worker(std::move(wake)),
         mailboxes(config.worker_count),
         board(config.worker_count) {}
 
   size_t get_steered_worker(uint8_t steering_byte) const { return steering_byte % config.worker_count; }
-
-  // With a lane per worker, a call stays on one worker. With fewer lanes, the trunks are spread over the workers.
-  size_t get_lane_worker(RelayId neighbour, size_t lane_index) const {
-    const size_t offset = lane_count >= config.worker_count ? 0 : neighbour * lane_count;
-    return (offset + lane_index) % config.worker_count;
-  }
 
   // For threads other than the workers, which batch their mail in Worker.
   void post_task(size_t worker_index, WorkerTask task) {
@@ -40,7 +32,7 @@ struct SharedState {
   }
 
   const RelayConfig config;
-  const size_t lane_count;
+  const LaneLayout lanes;
   EntropySource& entropy;
   const std::function<void(size_t)> wake_worker;
   std::deque<Mailbox> mailboxes;

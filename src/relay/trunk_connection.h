@@ -19,7 +19,7 @@ struct LaneKey {
 // What the handshake of a lane settled.
 struct LaneSession {
   LaneKey key;
-  // The lower lane count of the two ends.
+  // The lower limit on lanes of the two ends.
   uint8_t lane_count = 1;
   KeyId key_id = 0;
   RelayId initiator = kNoRelay;

@@ -43,7 +43,7 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
   if (!dial.initiator || dial.key_id != mesh_key.id) {
     dial.key_id = mesh_key.id;
     const TrunkCredential credential{mesh_key.id, config.self.id, key.lane_index,
-                                     static_cast<uint8_t>(worker_.shared.lane_count)};
+                                     worker_.shared.lanes.get_max_lane_count()};
     dial.initiator.emplace(
         HandshakeInitiator::Parameters{DatagramType::kTrunkHello, key.lane_index, key.neighbour, dial.local_id,
                                        mesh_key.secret, encode_trunk_credential(credential)},
@@ -66,14 +66,14 @@ void TrunkTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   if (mesh_key == nullptr || !verify_hello(hello, mesh_key->secret, shared.config.self.id)) {
     return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
   }
-  if (credential->lane_index >= shared.lane_count || credential->initiator == shared.config.self.id) {
+  if (credential->lane_index >= shared.lanes.get_max_lane_count() || credential->initiator == shared.config.self.id) {
     return worker_.increment_counter(RelayCounter::kRejectedHandshakes);
   }
   const LaneSession session{{credential->initiator, credential->lane_index},
-                            static_cast<uint8_t>(std::min<size_t>(credential->lane_count, shared.lane_count)),
+                            std::min(credential->lane_count, shared.lanes.get_max_lane_count()),
                             credential->key_id,
                             credential->initiator};
-  const size_t owner_index = shared.get_lane_worker(session.key.neighbour, session.key.lane_index);
+  const size_t owner_index = shared.lanes.get_lane_worker(session.key.neighbour, session.key.lane_index);
   if (owner_index != worker_.index) return worker_.hand_off_datagram(owner_index, source, hello.datagram);
   worker_.hello_limiter.record_answer(worker_.now, hello);
   worker_.connections.accept_connection(
@@ -92,8 +92,7 @@ void TrunkTable::receive_reply(ConnectionId id, const NetworkPath& source, Bytes
   const auto reply = dial.initiator->read_reply(worker_.now, datagram);
   const auto* acceptance = std::get_if<Acceptance>(&reply);
   if (acceptance == nullptr) return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
-  const LaneSession session{entry->first,
-                            static_cast<uint8_t>(std::min<size_t>(acceptance->lane_count, worker_.shared.lane_count)),
+  const LaneSession session{entry->first, std::min(acceptance->lane_count, worker_.shared.lanes.get_max_lane_count()),
                             dial.key_id, worker_.shared.config.self.id};
   worker_.connections.add_connection(
       std::make_unique<TrunkConnection>(worker_, session, acceptance->keys, source, acceptance->round_trip_time));
