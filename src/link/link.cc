@@ -1,6 +1,7 @@
 // The receiving direction of a link, and the facade over both.
 #include "link/link.h"
 
+#include "common/inline_vector.h"
 #include "common/prefetch.h"
 #include "link/link_sender.h"
 #include "link/parity_decoder.h"
@@ -87,6 +88,7 @@ class Link::Implementation {
       get_decoder(frame->first_symbol).add_parity(now, *frame);
       return deliver_recovered_symbols(now, handler);
     }
+    if (kind_ == LinkKind::kTrunk) announce_messages(ByteReader(reader).read_remaining(), handler);
     if ((flags & kProtected) == 0) return reassembler_.receive_chunks(now, reader.read_remaining(), handler);
 
     const Bytes chunks = reader.read_bytes(reader.get_remaining_size() - kSymbolNumberSize);
@@ -94,6 +96,19 @@ class Link::Implementation {
     if (!reader.is_valid() || !reassembler_.receive_chunks(now, chunks, handler)) return false;
     get_decoder(symbol_number).add_source(now, symbol_number, number, chunks);
     return deliver_recovered_symbols(now, handler);
+  }
+
+  // A batch starts with the audio of all its flows, and their video follows.
+  void announce_messages(Bytes chunks, MessageHandler& handler) const {
+    constexpr size_t kMaxAnnouncedSize = 400;
+    ChunkReader reader(chunks, cipher_.get_format());
+    std::optional<Chunk> chunk = reader.read_chunk();
+    if (!chunk || chunk->message_size > kMaxAnnouncedSize) return;
+    InlineVector<Bytes, MessageHandler::kMaxPrefetchCount> messages;
+    for (; chunk; chunk = reader.read_chunk()) {
+      if (chunk->offset == 0) messages.push_back(chunk->data);
+    }
+    if (messages.size() > 1) handler.prefetch_for_messages({messages.begin(), messages.end()});
   }
 
   ParityDecoder& get_decoder(uint16_t symbol_number) {

@@ -61,6 +61,10 @@ class MessageHandler {
   virtual ~MessageHandler() = default;
   // message is valid during the call only. The handler may call send_message on any link, this one included.
   virtual void handle_message(Bytes message) = 0;
+  // On a trunk, announces the small messages of a datagram before they are handled, so that their cache misses overlap.
+  virtual void prefetch_for_messages(std::span<const Bytes> /*messages*/) {}
+
+  static constexpr size_t kMaxPrefetchCount = 12;
 };
 
 enum class ReceiveResult : uint8_t { kAccepted, kDuplicate, kUnauthentic, kMalformed };

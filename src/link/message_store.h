@@ -108,11 +108,19 @@ class MessageStore {
 
   // Adding a node invalidates the references to the others.
   uint32_t add_node(const ChunkReference& chunk) {
-    if (free_index_ == nodes_.size()) nodes_.push_back({.next_index = free_index_ + 1});
-    nodes_[free_index_].chunk = chunk;
-    return std::exchange(free_index_, nodes_[free_index_].next_index);
+    if (2 * ++node_count_ > nodes_.size()) nodes_.resize(2 * nodes_.size());
+    const uint32_t mask = nodes_.size() - 1;
+    do {
+      last_node_index_ = (last_node_index_ + 1) & mask;
+    } while (nodes_[last_node_index_].chunk.size != 0);
+    prefetch_object(nodes_[(last_node_index_ + kNodePrefetchDistance) & mask]);
+    nodes_[last_node_index_].chunk = chunk;
+    return last_node_index_;
   }
-  void remove_node(uint32_t index) { nodes_[index].next_index = std::exchange(free_index_, index); }
+  void remove_node(uint32_t index) {
+    nodes_[index].chunk.size = 0;
+    --node_count_;
+  }
   QueueNode& get_node(uint32_t index) { return nodes_[index]; }
 
   size_t get_allocated_size() const { return logs_[0].get_allocated_size() + logs_[1].get_allocated_size(); }
@@ -120,12 +128,16 @@ class MessageStore {
   void release_expired_segments(Instant now);
 
  private:
+  static constexpr uint32_t kNodePrefetchDistance = 8;
+
   // The second holds the long-lived messages, which would pin the segments of the first. The low bit of a position
   // selects the log.
   std::array<MessageLog, 2> logs_;
-  // Queues are usually empty after each poll, so the few nodes in use stay in the cache.
-  std::vector<QueueNode> nodes_;
-  uint32_t free_index_ = 0;
+  // At most half are in use, and the others have an empty chunk. They are taken in order, because a free list would
+  // scatter them and make each step along a queue a cache miss.
+  std::vector<QueueNode> nodes_ = std::vector<QueueNode>(4);
+  uint32_t node_count_ = 0;
+  uint32_t last_node_index_ = 0;
 };
 
 }  // namespace wovenline

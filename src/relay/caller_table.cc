@@ -64,6 +64,23 @@ void CallerTable::remove_session(const CallerSession& session) {
   if (find_session(grant.call_id, grant.participant) == &session) sessions_.erase({grant.call_id, grant.participant});
 }
 
+// Each loop follows one level of indirection for all messages.
+void CallerTable::prefetch_receivers(std::span<const Bytes> messages) const {
+  InlineVector<std::pair<CallId, ParticipantIndex>, MessageHandler::kMaxPrefetchCount> keys;
+  for (const Bytes message : messages) {
+    const std::optional<Packet> packet = parse_packet(message);
+    if (!packet || packet->header.hop_index + 1U != packet->header.route.size()) continue;
+    keys.push_back({packet->header.call_id, packet->header.sender ^ 1});
+    sessions_.prefetch(keys.back());
+  }
+  InlineVector<const CallerSession*, MessageHandler::kMaxPrefetchCount> receivers;
+  for (const auto& [call_id, participant] : keys) {
+    if (const CallerSession* session = find_session(call_id, participant)) receivers.push_back(session);
+  }
+  for (const CallerSession* session : receivers) session->prefetch_fields();
+  for (const CallerSession* session : receivers) session->get_link().prefetch_state();
+}
+
 InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) const {
   InlineVector<CallerSession*, 2> sessions;
   for (ParticipantIndex participant : {0, 1}) {

@@ -20,6 +20,8 @@ class CallerTable {
     const auto entry = sessions_.find({call_id, participant});
     return entry == sessions_.end() ? nullptr : entry->second;
   }
+  // Loads the sessions to which the packets among messages are addressed into the cache.
+  void prefetch_receivers(std::span<const Bytes> messages) const;
   // The call's sessions on this worker.
   InlineVector<CallerSession*, 2> list_call_sessions(CallId call_id) const;
   bool is_empty() const { return sessions_.empty(); }

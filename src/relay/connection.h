@@ -10,7 +10,7 @@ namespace wovenline {
 struct Worker;
 
 // A link that a worker owns: to a caller, or one lane of a trunk. ConnectionTable runs it.
-class Connection : private MessageHandler {
+class Connection : protected MessageHandler {
  public:
   Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy, const SessionKeys& keys,
              const NetworkPath& path, Duration round_trip_time);
@@ -23,6 +23,7 @@ class Connection : private MessageHandler {
   // receives what was under way.
   void close_connection(Duration linger_time);
 
+  void prefetch_fields() const { prefetch_bytes(this, kPrefetchSize); }
   // A connection that has been used since the last poll is in the cache already.
   void prefetch_state() const {
     if (marked_) return;
@@ -57,11 +58,10 @@ class Connection : private MessageHandler {
   friend class ConnectionTable;
 
   // Covers the fields of a CallerSession.
-  static constexpr size_t kPrefetchSize = 768;
+  static constexpr size_t kPrefetchSize = 1280;
 
   void handle_message(Bytes message) final;
   void open_connection();
-  void prefetch_fields() const { prefetch_bytes(this, kPrefetchSize); }
   Instant get_next_timeout() const { return std::min(maintenance_time_, link_.get_next_timeout()); }
 
   const ConnectionId id_;

@@ -65,6 +65,10 @@ void TrunkConnection::handle_close() {
   worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.close_lane(key); });
 }
 
+void TrunkConnection::prefetch_for_messages(std::span<const Bytes> messages) {
+  worker_.callers.prefetch_receivers(messages);
+}
+
 void TrunkConnection::handle_packet(Packet& packet) {
   const PacketHeader& header = packet.header;
   if (!is_valid_route(header.route) || header.route[header.hop_index] != worker_.shared.config.self.id) {

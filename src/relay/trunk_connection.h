@@ -45,6 +45,7 @@ class TrunkConnection final : public Connection {
  private:
   void handle_open() override;
   void handle_close() override;
+  void prefetch_for_messages(std::span<const Bytes> messages) override;
   void handle_packet(Packet& packet) override;
   bool handle_control_message(Bytes message) override;
   void handle_suspicion_change() override;

@@ -77,6 +77,9 @@ void read_socket_settings(const TomlTable& root, RelayProcessConfig& config) {
   options.use_gso = root.get_boolean("use_gso", options.use_gso);
   options.use_gro = root.get_boolean("use_gro", options.use_gro);
   config.receive_batch_delay = root.get_milliseconds("receive_batch_delay_ms", 0ms, 10ms, config.receive_batch_delay);
+  // Passes end at varying times, so a trunk that waited a whole pass interval would skip every other pass.
+  config.relay.link_tuning.trunk_batch_delay -=
+      std::min(config.relay.link_tuning.trunk_batch_delay, config.receive_batch_delay) / 2;
   config.has_tls_fallback = root.get_boolean("tls_fallback", config.has_tls_fallback);
 }
 
