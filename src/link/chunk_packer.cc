@@ -23,13 +23,13 @@ std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, Queu
     StoredMessage* message = queue.get_store().find_message(chunk.position);
     // Of the queued chunks, only originals are untracked.
     if (message == nullptr || message->latest_departure < now) {
-      parts_.counters.expired_messages += chunk.is_tracked ? 0 : 1;
+      parts_.counters.expired_messages += chunk.is_tracked() ? 0 : 1;
     } else if (message->traffic_class != TrafficClass::kControl &&
                !parts_.decision.rate.carries_media(message->priority, message->is_duplicate)) {
-      parts_.counters.shed_messages += chunk.is_tracked ? 0 : 1;
+      parts_.counters.shed_messages += chunk.is_tracked() ? 0 : 1;
       // Its other transmissions end too.
       message->latest_departure = kDistantPast;
-    } else if (!chunk.is_tracked || parts_.tracker.needs_transmission(chunk)) {
+    } else if (!chunk.is_tracked() || parts_.tracker.needs_transmission(chunk)) {
       return {queue_index, message};
     }
     queue.pop_chunk(queue_index);
@@ -105,7 +105,8 @@ void ChunkPacker::arrange_repair(Instant now, const StoredMessage& message, Tran
     packed.parity_penalty += plan.parity_penalty * static_cast<double>(chunk.size);
     packed.requested_parity_time = std::min(packed.requested_parity_time, now + plan.parity_delay);
   }
-  if (plan.copy_count > 0 && !message.is_duplicate) parts_.tracker.schedule_copies(now, chunk, plan);
+  if (plan.copy_count > 0 && !message.is_duplicate)
+    chunk.fragment_id = parts_.tracker.schedule_copies(now, chunk, plan);
 }
 
 }  // namespace wovenline

@@ -30,7 +30,8 @@ class Link::Implementation {
         cipher_(session.receive_key, session.first_number, NumberFormat(config.kind)),
         acks_(config.kind, session.first_number),
         reassembler_(config.kind, session.first_number),
-        sender_(config, session, std::move(policy), own_store_ ? *own_store_ : *session.store, acks_, now, seed) {}
+        sender_(config, session, std::move(policy), session.store != nullptr ? *session.store : *own_store_, acks_, now,
+                seed) {}
 
   ReceiveResult receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram, MessageHandler& handler,
                                  Duration socket_delay) {

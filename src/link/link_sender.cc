@@ -81,20 +81,15 @@ bool LinkSender::admit_media(Instant now, size_t size, Priority priority, bool i
 }
 
 bool LinkSender::enqueue_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
-  const StoredMessage message{.latest_departure = options.latest_departure,
-                              .size = static_cast<uint16_t>(header.size() + body.size()),
-                              .priority = options.priority.value_or(0),
-                              .traffic_class = get_traffic_class(options.priority),
-                              .hops_ahead = options.hops_ahead,
-                              .is_duplicate = options.is_duplicate};
+  const auto size = static_cast<uint16_t>(header.size() + body.size());
+  const TrafficClass traffic_class = get_traffic_class(options.priority);
   // The last quarter is kept for control and audio.
-  const size_t limit = is_video(message.traffic_class) ? max_queued_bytes_ / 4 * 3 : max_queued_bytes_;
-  if (std::max(queue_.get_queued_bytes(), queue_.get_chunk_count() * kMinChunkCost) + message.size > limit)
-    return false;
-  const std::optional<MessagePosition> position = queue_.get_store().append_message(now, message, header, body);
-  if (!position) return false;
-  queue_.push_chunk(get_queue_index(message, TransmissionKind::kOriginal),
-                    {.position = *position, .size = message.size});
+  const size_t limit = is_video(traffic_class) ? max_queued_bytes_ / 4 * 3 : max_queued_bytes_;
+  if (std::max(queue_.get_queued_bytes(), queue_.get_chunk_count() * kMinChunkCost) + size > limit) return false;
+  const MessagePosition position = queue_.get_store().append_message(now, header, body, options);
+  if (position == kNoPosition) return false;
+  queue_.push_chunk(get_queue_index(traffic_class, options.priority.value_or(0), TransmissionKind::kOriginal),
+                    {.position = position, .size = size});
   return true;
 }
 
@@ -124,7 +119,7 @@ void LinkSender::request_flush(Instant now) {
 // While this process did not run, it read no acknowledgements, and a stalled host delays its network too. That time is
 // no evidence of a queue or a failure, and the response to either would add to the backlog.
 [[gnu::noinline]] void LinkSender::detect_local_stall(Instant now) {
-  const Duration overdue_time = now - std::max(get_next_timeout(), last_activity_time_);
+  const Duration overdue_time = now - std::max(announced_timeout_, last_activity_time_);
   if (overdue_time < kMinLocalStall) return;
   liveness_.postpone_timeouts(overdue_time);
   detector_.record_local_stall(now);
@@ -214,7 +209,7 @@ void LinkSender::set_path(Instant now, const NetworkPath& path) {
     timeout = std::min(timeout,
                        std::max({padding.get_ready_time(), get_pacer_ready_time(0), last_poll_time_ + kPacingQuantum}));
   }
-  return timeout;
+  return announced_timeout_ = timeout;
 }
 
 void LinkSender::poll(Instant now, DatagramSink& sink) {
@@ -390,7 +385,7 @@ void LinkSender::visit_unacknowledged(Instant now, bool hands_over, const Messag
   tracker_.list_unacknowledged(positions);
   detector_.list_untracked_chunks(handover_end_number_, positions);
   queue_.remove_chunks_if([&](const ChunkReference& chunk) {
-    if (!chunk.is_tracked) positions.push_back(chunk.position);
+    if (!chunk.is_tracked()) positions.push_back(chunk.position);
     return false;
   });
   std::sort(positions.begin(), positions.end());

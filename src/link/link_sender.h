@@ -64,6 +64,8 @@ class LinkSender {
   void record_datagram(Instant now, BuiltDatagram datagram);
 
   Instant last_activity_time_;
+  // The last result of get_next_timeout.
+  mutable Instant announced_timeout_ = kNever;
   Instant last_media_time_ = kDistantPast;
   // When audio that does not wait was last offered, and when more is expected.
   Instant last_audio_time_ = kDistantPast;

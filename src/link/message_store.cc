@@ -2,14 +2,9 @@
 
 #include <bit>
 
-#include "link/link.h"
-
 namespace wovenline {
 namespace {
 
-// Bounds the time for which one message can pin its segment and all later ones.
-constexpr Duration kMaxLifetime = 5s;
-constexpr Duration kMaxShortLifetime = kDeliveryDeadline * 5 / 4;
 // A log in use reuses its segments sooner.
 constexpr Duration kReleaseDelay = 500ms;
 
@@ -26,7 +21,7 @@ bool MessageLog::add_segment(Instant now) {
   for (; !segments_.empty() && segments_.front().expiry_time < now; segments_.pop_front()) {
     spare_segments_.push_back(std::move(segments_.front().bytes));
   }
-  spare_segments_.resize(std::min(spare_segments_.size(), segments_.size() / 8 + 2));
+  spare_segments_.resize(std::min(spare_segments_.size(), segments_.size() / 4 + 2));
   is_nearly_full_ = segments_.size() >= max_segment_count_ / 4 * 3;
   if (segments_.size() >= max_segment_count_) return false;
   free_size_ = size_t{1} << segment_shift_;
@@ -48,24 +43,6 @@ void MessageLog::release_expired_segments(Instant now) {
 MessageStore::MessageStore(size_t capacity)
     : logs_{MessageLog(choose_segment_shift(capacity), capacity),
             MessageLog(choose_segment_shift(capacity), capacity / 4)} {}
-
-std::optional<MessagePosition> MessageStore::append_message(Instant now, StoredMessage message, Bytes header,
-                                                            Bytes body) {
-  message.latest_departure = std::min(message.latest_departure, now + kMaxLifetime);
-  const size_t log_index = message.latest_departure > now + kMaxShortLifetime ? 1 : 0;
-  MessageLog& log = logs_[log_index];
-  const size_t size = (sizeof message + message.size + alignof(StoredMessage) - 1) & ~(alignof(StoredMessage) - 1);
-  const std::optional<uint64_t> offset =
-      log.reserve_bytes(now, size, message.latest_departure, !is_video(message.traffic_class));
-  if (!offset) return std::nullopt;
-  uint8_t* bytes = log.find_bytes(*offset);
-  // The log has left the cache since its last use.
-  constexpr size_t kPrefetchDistance = 2048;
-  if (log.get_free_size() >= kPrefetchDistance) prefetch_bytes(bytes + kPrefetchDistance, size);
-  new (bytes) StoredMessage(message);
-  std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes + sizeof message));
-  return *offset | log_index;
-}
 
 void MessageStore::release_expired_segments(Instant now) {
   for (MessageLog& log : logs_) log.release_expired_segments(now);

@@ -3,11 +3,11 @@
 
 #include <array>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "common/bytes.h"
 #include "common/units.h"
+#include "link/link.h"
 #include "link/ring_buffer.h"
 #include "link/traffic_class.h"
 
@@ -30,17 +30,23 @@ struct StoredMessage {
 
 // Never reused, and ascending among the messages of one log.
 using MessagePosition = uint64_t;
+inline constexpr MessagePosition kNoPosition = UINT64_MAX;
 
 // One transmission of a message or of a part of it.
 struct ChunkReference {
   MessagePosition position = 0;
-  // Meaningful if is_tracked; see RepairTracker.
+  // Set by RepairTracker: zero, or a fragment's index times kFragmentStep plus the flags below.
   uint32_t fragment_id = 0;
   uint16_t size = 0;
-  uint16_t offset : 14 = 0;
-  uint16_t is_tracked : 1 = 0;
+  uint16_t offset = 0;
+
+  static constexpr uint32_t kTrackedFlag = 1;
   // A repeat after a timeout is sent on top of the planned transmissions, so no retransmission waits for its outcome.
-  uint16_t is_repeat : 1 = 0;
+  static constexpr uint32_t kRepeatFlag = 2;
+  static constexpr uint32_t kFragmentStep = 4;
+
+  bool is_tracked() const { return fragment_id != 0; }
+  bool is_repeat() const { return (fragment_id & kRepeatFlag) != 0; }
 };
 
 struct QueueNode {
@@ -55,11 +61,11 @@ class MessageLog {
   MessageLog(unsigned segment_shift, size_t capacity)
       : segment_shift_(segment_shift), max_segment_count_(capacity >> segment_shift) {}
 
-  // Returns the offset of size bytes that stay valid until expiry_time, or nullopt if the log is full. Its last quarter
-  // is only for is_essential.
-  std::optional<uint64_t> reserve_bytes(Instant now, size_t size, Instant expiry_time, bool is_essential) {
-    if (size > free_size_ && !add_segment(now)) return std::nullopt;
-    if (is_nearly_full_ && !is_essential && segments_.front().expiry_time >= now) return std::nullopt;
+  // Returns the offset of size bytes that stay valid until expiry_time, or kNoPosition if the log is full. Its last
+  // quarter is only for is_essential.
+  uint64_t reserve_bytes(Instant now, size_t size, Instant expiry_time, bool is_essential) {
+    if (size > free_size_ && !add_segment(now)) return kNoPosition;
+    if (is_nearly_full_ && !is_essential && segments_.front().expiry_time >= now) return kNoPosition;
     Instant& segment_expiry_time = segments_[segments_.get_end_index() - 1].expiry_time;
     segment_expiry_time = std::max(segment_expiry_time, expiry_time);
     return (segments_.get_end_index() << segment_shift_) - std::exchange(free_size_, free_size_ - size);
@@ -67,8 +73,10 @@ class MessageLog {
 
   // nullptr once the segment of offset has been reused.
   uint8_t* find_bytes(uint64_t offset) const {
-    const uint64_t index = offset >> segment_shift_;
-    return segments_.contains(index) ? &segments_[index].bytes[offset - (index << segment_shift_)] : nullptr;
+    return segments_.contains(offset >> segment_shift_) ? get_bytes(offset) : nullptr;
+  }
+  uint8_t* get_bytes(uint64_t offset) const {
+    return &segments_[offset >> segment_shift_].bytes[offset & ((uint64_t{1} << segment_shift_) - 1)];
   }
 
   size_t get_free_size() const { return free_size_; }
@@ -99,8 +107,25 @@ class MessageStore {
   // capacity bounds the bytes of media. Messages that outlive the delivery deadline get a quarter of it on top.
   explicit MessageStore(size_t capacity);
 
-  // Copies header and body, whose sizes add up to message.size. Returns nullopt if the store is full.
-  std::optional<MessagePosition> append_message(Instant now, StoredMessage message, Bytes header, Bytes body);
+  // Copies header and body. Returns kNoPosition if the store is full.
+  MessagePosition append_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
+    const Instant expiry_time = std::min(options.latest_departure, now + kMaxLifetime);
+    const size_t log_index = expiry_time > now + kMaxShortLifetime ? 1 : 0;
+    MessageLog& log = logs_[log_index];
+    const auto size = static_cast<uint16_t>(header.size() + body.size());
+    const size_t record_size =
+        (sizeof(StoredMessage) + size + alignof(StoredMessage) - 1) & ~(alignof(StoredMessage) - 1);
+    const TrafficClass traffic_class = get_traffic_class(options.priority);
+    const uint64_t offset = log.reserve_bytes(now, record_size, expiry_time, !is_video(traffic_class));
+    if (offset == kNoPosition) return kNoPosition;
+    uint8_t* bytes = log.get_bytes(offset);
+    new (bytes) StoredMessage{
+        expiry_time, 0, size, options.priority.value_or(0), traffic_class, options.hops_ahead, options.is_duplicate};
+    std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes + sizeof(StoredMessage)));
+    // The log has left the cache since its last use.
+    if (log.get_free_size() >= kLogPrefetchDistance) prefetch_bytes(bytes + kLogPrefetchDistance, record_size);
+    return offset | log_index;
+  }
   // nullptr for a message that has expired and been overwritten.
   StoredMessage* find_message(MessagePosition position) const {
     return reinterpret_cast<StoredMessage*>(logs_[position & 1].find_bytes(position & ~uint64_t{1}));
@@ -128,6 +153,10 @@ class MessageStore {
   void release_expired_segments(Instant now);
 
  private:
+  // Bounds the time for which one message can pin its segment and all later ones.
+  static constexpr Duration kMaxLifetime = 5s;
+  static constexpr Duration kMaxShortLifetime = kDeliveryDeadline * 5 / 4;
+  static constexpr size_t kLogPrefetchDistance = 4096;
   static constexpr uint32_t kNodePrefetchDistance = 8;
 
   // The second holds the long-lived messages, which would pin the segments of the first. The low bit of a position

@@ -26,11 +26,10 @@ inline constexpr QueueMask kControlAndAudioQueues = (2 << kAudioCopyQueue) - 1;
 inline constexpr QueueMask kEssentialQueues = kControlAndAudioQueues >> 1;
 inline constexpr QueueMask kAudioRepairQueues = 0b110'110 << kTransmissionKindCount;
 
-constexpr size_t get_queue_index(const StoredMessage& message, TransmissionKind kind) {
+constexpr size_t get_queue_index(TrafficClass traffic_class, Priority priority, TransmissionKind kind) {
   // Copies of established audio can fill the whole pacing rate, so they must not precede the originals of new audio.
-  if (message.traffic_class == TrafficClass::kAudio && kind == TransmissionKind::kCopy) return kAudioCopyQueue;
-  const size_t level =
-      static_cast<size_t>(message.traffic_class) + (message.priority >= kEstablishedAudioLimit ? 1 : 0);
+  if (traffic_class == TrafficClass::kAudio && kind == TransmissionKind::kCopy) return kAudioCopyQueue;
+  const size_t level = static_cast<size_t>(traffic_class) + (priority >= kEstablishedAudioLimit ? 1 : 0);
   return level * kTransmissionKindCount + static_cast<size_t>(kind);
 }
 

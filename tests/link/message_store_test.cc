@@ -8,12 +8,10 @@
 namespace wovenline {
 namespace {
 
-std::optional<MessagePosition> append_bytes(MessageStore& store, Instant now, Duration lifetime, Bytes bytes,
-                                            TrafficClass traffic_class = TrafficClass::kAudio) {
-  return store.append_message(
-      now,
-      {.latest_departure = now + lifetime, .size = static_cast<uint16_t>(bytes.size()), .traffic_class = traffic_class},
-      bytes.first(1), bytes.subspan(1));
+MessagePosition append_bytes(MessageStore& store, Instant now, Duration lifetime, Bytes bytes,
+                             Layer layer = Layer::kAudio) {
+  return store.append_message(now, bytes.first(1), bytes.subspan(1),
+                              {.priority = make_priority(layer, 0), .latest_departure = now + lifetime});
 }
 
 TEST(MessageStoreTest, FindsEachMessageUntilItExpiresAndNeverAnotherOne) {
@@ -24,7 +22,7 @@ TEST(MessageStoreTest, FindsEachMessageUntilItExpiresAndNeverAnotherOne) {
   for (Instant now; now < Instant(10s); now += 1ms) {
     const ByteVector bytes(1 + random.draw_below(kMaxMessageSize), static_cast<uint8_t>(random()));
     const Duration lifetime = random.draw_duration(0s, random.draw_chance(0.05) ? 2s : 400ms);
-    appended.emplace_back(append_bytes(store, now, lifetime, bytes).value(), now + lifetime, bytes);
+    appended.emplace_back(append_bytes(store, now, lifetime, bytes), now + lifetime, bytes);
     if (random.draw_chance(0.01)) store.release_expired_segments(now);
     const auto& [position, expiry_time, expected] =
         appended.rbegin()[static_cast<int>(random.draw_below(std::min<size_t>(appended.size(), 1000)))];
@@ -38,8 +36,8 @@ TEST(MessageStoreTest, FindsEachMessageUntilItExpiresAndNeverAnotherOne) {
 TEST(MessageStoreTest, LongLivedMessagesDoNotPinMediaAndIdleMemoryIsFreed) {
   MessageStore store(8 << 20);
   for (Instant now; now < Instant(3s); now += 1ms) {
-    ASSERT_TRUE(append_bytes(store, now, 100ms, ByteVector(1000)));
-    ASSERT_TRUE(append_bytes(store, now, 1s, ByteVector(8)));
+    ASSERT_NE(append_bytes(store, now, 100ms, ByteVector(1000)), kNoPosition);
+    ASSERT_NE(append_bytes(store, now, 1s, ByteVector(8)), kNoPosition);
   }
   EXPECT_LT(store.get_allocated_size(), 200'000);
   store.release_expired_segments(Instant(5s));
@@ -49,14 +47,14 @@ TEST(MessageStoreTest, LongLivedMessagesDoNotPinMediaAndIdleMemoryIsFreed) {
 TEST(MessageStoreTest, FullStoreRefusesVideoFirstAndRecovers) {
   constexpr size_t kCapacity = 1 << 20;
   MessageStore store(kCapacity);
-  const auto fill_store = [&](Instant now, TrafficClass traffic_class) {
+  const auto fill_store = [&](Instant now, Layer layer) {
     size_t count = 0;
-    while (append_bytes(store, now, 400ms, ByteVector(1000), traffic_class)) ++count;
+    while (append_bytes(store, now, 400ms, ByteVector(1000), layer) != kNoPosition) ++count;
     return count;
   };
   for (const Instant now : {Instant(0s), Instant(401ms)}) {
-    EXPECT_NEAR(fill_store(now, TrafficClass::kVideo0), 768, 8);
-    EXPECT_NEAR(fill_store(now, TrafficClass::kAudio), 256, 8);
+    EXPECT_NEAR(fill_store(now, Layer::kVideo0), 768, 8);
+    EXPECT_NEAR(fill_store(now, Layer::kAudio), 256, 8);
     EXPECT_LE(store.get_allocated_size(), kCapacity);
   }
 }

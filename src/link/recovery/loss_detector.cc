@@ -173,7 +173,7 @@ void LossDetector::acknowledge_chunks(const SentDatagram& datagram) {
   if (!datagram.has_tracked_chunk) return;
   for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
     const ChunkReference& chunk = sent_chunks_[datagram.first_chunk_index + offset];
-    if (chunk.is_tracked) tracker_.acknowledge_chunk(chunk);
+    if (chunk.is_tracked()) tracker_.acknowledge_chunk(chunk);
   }
 }
 
@@ -252,7 +252,7 @@ void LossDetector::list_untracked_chunks(uint64_t first_number, std::vector<Mess
   const auto list_chunks = [&](const SentDatagram& datagram) {
     for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
       const ChunkReference& chunk = sent_chunks_[datagram.first_chunk_index + offset];
-      if (!chunk.is_tracked) positions.push_back(chunk.position);
+      if (!chunk.is_tracked()) positions.push_back(chunk.position);
     }
   };
   for (const Gap& gap : gaps_) {

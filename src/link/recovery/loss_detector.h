@@ -38,7 +38,7 @@ class LossDetector {
   // Call for each chunk of the next datagram, and then record_datagram.
   void record_chunk(const ChunkReference& chunk) {
     sent_chunks_.push_back(chunk);
-    has_tracked_chunk_ = has_tracked_chunk_ || chunk.is_tracked;
+    has_tracked_chunk_ = has_tracked_chunk_ || chunk.is_tracked();
   }
   void record_datagram(SentDatagram datagram) {
     datagram.first_chunk_index = std::exchange(next_chunk_index_, sent_chunks_.get_end_index());

@@ -10,29 +10,31 @@ const StoredMessage* RepairTracker::find_unexpired_message(Instant now, const Ch
 }
 
 RepairTracker::Fragment* RepairTracker::track_chunk(ChunkReference& chunk, const StoredMessage& message) {
-  if (!chunk.is_tracked) {
-    chunk.fragment_id = fragments_.push_back({chunk.position, message.latest_departure});
-    chunk.is_tracked = true;
+  if (!chunk.is_tracked()) {
+    chunk.fragment_id =
+        fragments_.push_back({chunk.position, message.latest_departure}) * ChunkReference::kFragmentStep |
+        ChunkReference::kTrackedFlag;
   }
   return find_fragment(chunk);
 }
 
-void RepairTracker::schedule_copies(Instant now, ChunkReference& chunk, const RepairPlan& plan) {
+uint32_t RepairTracker::schedule_copies(Instant now, ChunkReference chunk, const RepairPlan& plan) {
   const StoredMessage* message = find_unexpired_message(now, chunk);
   Fragment* fragment = message != nullptr ? track_chunk(chunk, *message) : nullptr;
-  if (fragment == nullptr) return;
+  if (fragment == nullptr) return chunk.fragment_id;
   const uint8_t copy_count = budget_.charge_copies(message->traffic_class, chunk.size, plan.copy_count);
   fragment->pending_count += copy_count;
   for (int index = 0; index < copy_count; ++index) {
     const Instant time = now + plan.copy_spacing + index * (plan.copy_spacing + plan.copy_grace);
-    copies_.push_back(
-        {time - plan.copy_lead, time + plan.copy_grace, chunk, get_queue_index(*message, TransmissionKind::kCopy)});
+    copies_.push_back({time - plan.copy_lead, time + plan.copy_grace, chunk,
+                       get_queue_index(message->traffic_class, message->priority, TransmissionKind::kCopy)});
     std::push_heap(copies_.begin(), copies_.end());
   }
+  return chunk.fragment_id;
 }
 
 void RepairTracker::record_lost_chunk(Instant now, ChunkReference& chunk) {
-  if (chunk.is_repeat) return;
+  if (chunk.is_repeat()) return;
   const StoredMessage* message = find_unexpired_message(now, chunk);
   Fragment* fragment = message != nullptr ? track_chunk(chunk, *message) : nullptr;
   // Copies that wait for the pacer may never be sent.
@@ -43,7 +45,8 @@ void RepairTracker::record_lost_chunk(Instant now, ChunkReference& chunk) {
   }
   ++fragment->pending_count;
   fragment->is_repeated = false;
-  queue_.push_chunk(get_queue_index(*message, TransmissionKind::kRetransmission), chunk);
+  queue_.push_chunk(get_queue_index(message->traffic_class, message->priority, TransmissionKind::kRetransmission),
+                    chunk);
 }
 
 void RepairTracker::repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool is_outage) {
@@ -57,8 +60,8 @@ void RepairTracker::repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool
   if (!is_due || budget_.charge_copies(message->traffic_class, chunk.size, 1) == 0) return;
   fragment->is_repeated = true;
   ChunkReference repeat = chunk;
-  repeat.is_repeat = true;
-  enqueue_copy(get_queue_index(*message, TransmissionKind::kCopy), repeat, *fragment);
+  repeat.fragment_id |= ChunkReference::kRepeatFlag;
+  enqueue_copy(get_queue_index(message->traffic_class, message->priority, TransmissionKind::kCopy), repeat, *fragment);
 }
 
 void RepairTracker::acknowledge_chunk(const ChunkReference& chunk) {
@@ -69,7 +72,7 @@ void RepairTracker::record_sent_copy(const ChunkReference& chunk) {
   Fragment* fragment = find_fragment(chunk);
   if (fragment == nullptr) return;
   fragment->has_queued_copy = false;
-  if (!chunk.is_repeat) --fragment->waiting_count;
+  if (!chunk.is_repeat()) --fragment->waiting_count;
 }
 
 void RepairTracker::enqueue_copy(size_t queue_index, const ChunkReference& chunk, Fragment& fragment) {
@@ -80,7 +83,7 @@ void RepairTracker::enqueue_copy(size_t queue_index, const ChunkReference& chunk
     queue_.pop_chunk(queue_index);
   }
   fragment.has_queued_copy = true;
-  if (!chunk.is_repeat) ++fragment.waiting_count;
+  if (!chunk.is_repeat()) ++fragment.waiting_count;
   queue_.push_chunk(queue_index, chunk);
 }
 

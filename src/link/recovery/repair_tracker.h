@@ -16,8 +16,8 @@ class RepairTracker {
   RepairTracker(SendQueue& queue, const RepairDecision& decision) : queue_(queue), decision_(decision) {}
 
   // These three track chunk, which was transmitted, unless it is tracked already.
-  // Schedules as many of the copies of plan as the budget allows.
-  void schedule_copies(Instant now, ChunkReference& chunk, const RepairPlan& plan);
+  // Schedules as many of the copies of plan as the budget allows, and returns the new fragment_id of chunk.
+  uint32_t schedule_copies(Instant now, ChunkReference chunk, const RepairPlan& plan);
   // If the transmission was the fragment's last in flight, it is queued again as its time and the budget allow.
   void record_lost_chunk(Instant now, ChunkReference& chunk);
   // Queues an extra transmission of a control or audio fragment whose acknowledgement is overdue, unless it has had
@@ -63,7 +63,9 @@ class RepairTracker {
 
   // nullptr if the fragment needs no further transmission.
   Fragment* find_fragment(const ChunkReference& chunk) {
-    const uint64_t index = expand_number(chunk.fragment_id, fragments_.get_begin_index());
+    const uint64_t index =
+        expand_number(chunk.fragment_id, fragments_.get_begin_index() * ChunkReference::kFragmentStep) /
+        ChunkReference::kFragmentStep;
     return fragments_.contains(index) && !fragments_[index].is_acknowledged ? &fragments_[index] : nullptr;
   }
   const StoredMessage* find_unexpired_message(Instant now, const ChunkReference& chunk) const;
