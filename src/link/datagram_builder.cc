@@ -149,9 +149,9 @@ BuiltDatagram DatagramBuilder::commit_datagram(Instant now, OpenDatagram& datagr
   const size_t size = datagram.writer.get_size() + cipher_.get_overhead();
   const auto ip_size = static_cast<uint16_t>(size + ip_header_size_);
   // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
-  if (is_probe_pending_ && ip_size <= PathMtu::kMinPacketSize) {
+  if ((is_probe_pending_ || is_probe_waiting_) && ip_size <= PathMtu::kMinPacketSize) {
     datagram.flags |= kAckEliciting | kAckImmediately;
-    is_probe_pending_ = false;
+    is_probe_pending_ = is_probe_waiting_ = false;
   }
   LossDetector& detector = get_parts().detector;
   const uint64_t number = detector.get_next_number();

@@ -25,7 +25,8 @@ class DatagramBuilder {
 
   // The next datagram that has room carries an acknowledgement, or asks for an immediate one.
   void set_ack_pending(bool is_pending) { is_ack_pending_ = is_pending; }
-  void request_probe() { is_probe_pending_ = true; }
+  // With may_wait, the probe gets no datagram of its own.
+  void request_probe(bool may_wait = false) { (may_wait ? is_probe_waiting_ : is_probe_pending_) = true; }
   bool is_ack_pending() const { return is_ack_pending_; }
   bool is_probe_pending() const { return is_probe_pending_; }
 
@@ -73,6 +74,7 @@ class DatagramBuilder {
   uint8_t ip_header_size_ = 0;
   bool is_ack_pending_ = false;
   bool is_probe_pending_ = false;
+  bool is_probe_waiting_ = false;
   NetworkPath path_;
   DatagramCipher cipher_;
 };

@@ -248,7 +248,7 @@ void LinkSender::run_probe_timers(Instant now) {
     detector_.release_idle_storage();
   }
   const uint32_t timeout_count = liveness_.get_timeout_count();
-  if (liveness_.take_probe(now) && !can_wait_for_audio(now)) builder_.request_probe();
+  if (liveness_.take_probe(now)) builder_.request_probe(/*may_wait=*/can_wait_for_audio(now));
   const bool has_timed_out = liveness_.get_timeout_count() > timeout_count;
   if (has_timed_out || liveness_.is_suspect() != was_suspect) update_policy(now);
   if (const TimeoutRepeat repeat = decision_.repair.timeout_repeat; has_timed_out && builder_.is_repairable()) {
