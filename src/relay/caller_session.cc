@@ -103,7 +103,7 @@ void CallerSession::handle_packet(Packet& packet) {
       count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
   service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
   service.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
-  service.route_overloaded = result.priority_limit < kFirstCopyRank;
+  service.route_overloaded = result.priority_limit < kFirstCopyRank || result.has_long_queue;
   update_service(service);
 }
 

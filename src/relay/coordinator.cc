@@ -26,7 +26,7 @@ Coordinator::Coordinator(Worker& worker, MeshTime wall_time)
                           [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; }),
               worker.shared.config.saved_clock_state},
              worker.now, wall_time),
-      audio_limits_(worker.shared.config.self.id, *this) {}
+      region_pairs_(worker.shared.config.self, *this) {}
 
 Router& Coordinator::access_router() {
   router_timeout_ = kDistantPast;
@@ -51,7 +51,6 @@ void Coordinator::open_lane(const LaneSession& session) {
 }
 
 void Coordinator::close_lane(LaneKey key) {
-  bottlenecks_.remove_lane(key);
   const auto entry = neighbours_.find(key.neighbour);
   if (entry == neighbours_.end()) return;
   entry->second.lanes.erase(key.lane_index);
@@ -70,15 +69,8 @@ void Coordinator::update_lane(LaneKey key, const LinkMeasurement& measurement) {
   if (was_usable && !neighbour.view.usable) probe_region_of(key.neighbour);
 }
 
-void Coordinator::update_bottleneck(LaneKey key, const BottleneckSummary& summary) {
-  if (const std::string* region = find_region(key.neighbour)) {
-    bottlenecks_.update_lane(worker_.now, *region, key, summary);
-  }
-}
-
-void Coordinator::add_audio_report(LaneKey key, const AudioReport& report) {
-  if (const std::string* region = find_region(key.neighbour))
-    audio_limits_.add_report(worker_.now, *region, key, report);
+void Coordinator::submit_report(const LaneReportMessage& message) {
+  if (const std::string* region = find_region(message.lane.neighbour)) region_pairs_.submit_report(*region, message);
 }
 
 void Coordinator::redial_lane(LaneKey key) {
@@ -140,7 +132,7 @@ void Coordinator::publish_neighbour(RelayId id, Neighbour& neighbour) {
     view.delay = neighbour.measurement.delay;
   }
   if (view == neighbour.view) return;
-  neighbour.view = view;
+  if (std::exchange(neighbour.view, view).usable != view.usable) update_region_peers();
   worker_.post_to_all([id, view](Worker& worker) { worker.trunks.set_neighbour(id, view); });
 }
 
@@ -156,6 +148,10 @@ std::vector<RelayId> Coordinator::list_usable_neighbours(const std::string& regi
     if (neighbour.view.usable && other_region != nullptr && *other_region == region) ids.push_back(id);
   }
   return ids;
+}
+
+void Coordinator::update_region_peers() {
+  region_pairs_.set_peers(list_usable_neighbours(worker_.shared.config.self.region));
 }
 
 // Trunks to one region tend to fail together, and an idle one would take a second to notice while detours rely on it.
@@ -175,11 +171,13 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (type == TrunkMessageType::kRouting && access_router().receive_message(worker_.now, id, reader.read_remaining())) {
     return;
   }
-  if (type == TrunkMessageType::kBottleneck) {
-    return receive_region_message<BottleneckMessage>(id, reader.read_remaining(), bottlenecks_);
+  if (type == TrunkMessageType::kLaneReport) {
+    if (const auto report = decode_message<LaneReportMessage>(reader.read_remaining()))
+      return receive_report(id, *report);
   }
-  if (type == TrunkMessageType::kAudioLimit) {
-    return receive_region_message<AudioLimitMessage>(id, reader.read_remaining(), audio_limits_);
+  if (type == TrunkMessageType::kAllocation) {
+    if (const auto allocation = decode_message<AllocationMessage>(reader.read_remaining()))
+      return apply_allocation(*allocation);
   }
   if (type != TrunkMessageType::kHeartbeat) return worker_.increment_counter(RelayCounter::kMalformedMessages);
   const auto entry = neighbours_.find(id);
@@ -190,27 +188,18 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (!has_clock_ || clock_.is_proven() != was_proven) publish_clock();
 }
 
-template <typename Message, typename Exchange>
-void Coordinator::receive_region_message(RelayId sender, Bytes body, Exchange& exchange) {
-  const std::optional<Message> message = decode_message<Message>(body);
-  if (!message) return worker_.increment_counter(RelayCounter::kMalformedMessages);
-  if (const std::string* region = find_region(message->far_relay)) {
-    exchange.receive_message(worker_.now, *region, sender, *message);
-  }
-}
-
 Instant Coordinator::poll() {
   if (router_timeout_ <= worker_.now) {
     router_timeout_ = router_.poll(worker_.now, *this);
     if (std::shared_ptr<const Topology> topology = router_.get_topology(); topology != topology_) {
-      topology_ = topology;
+      const auto previous = std::exchange(topology_, topology);
+      if (!previous || &previous->get_directory() != &topology->get_directory()) update_region_peers();
       worker_.post_to_all([topology](Worker& worker) { worker.set_topology(topology); });
     }
   }
   if (heartbeat_timeout_ <= worker_.now) run_heartbeats();
   if (clock_timeout_ <= worker_.now) publish_clock();
-  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, bottlenecks_.poll(worker_.now, *this),
-                   audio_limits_.poll(worker_.now)});
+  return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, region_pairs_.poll(worker_.now)});
 }
 
 void Coordinator::publish_clock() {
@@ -263,37 +252,38 @@ void Coordinator::send_routing_message(RelayId neighbour, Bytes message) {
   send_trunk_message(neighbour, TrunkMessageType::kRouting, message);
 }
 
-template <typename Message>
-void Coordinator::send_region_message(TrunkMessageType type, const Message& message) {
+void Coordinator::send_report(RelayId relay, const LaneReportMessage& message) {
+  if (relay == worker_.shared.config.self.id) return receive_report(relay, message);
   MessageBuffer buffer;
-  const Bytes body = encode_message(message, buffer);
-  for (const RelayId id : list_usable_neighbours(worker_.shared.config.self.region)) {
-    send_trunk_message(id, type, body);
+  send_trunk_message(relay, TrunkMessageType::kLaneReport, encode_message(message, buffer));
+}
+
+void Coordinator::send_allocation(RelayId relay, const AllocationMessage& message) {
+  if (relay == worker_.shared.config.self.id) return apply_allocation(message);
+  MessageBuffer buffer;
+  send_trunk_message(relay, TrunkMessageType::kAllocation, encode_message(message, buffer));
+}
+
+void Coordinator::receive_report(RelayId sender, const LaneReportMessage& message) {
+  if (const std::string* region = find_region(message.lane.neighbour)) {
+    region_pairs_.receive_report(worker_.now, *region, sender, message);
   }
 }
 
-void Coordinator::send_to_own_region(const BottleneckMessage& message) {
-  send_region_message(TrunkMessageType::kBottleneck, message);
-}
-
-void Coordinator::send_to_own_region(const AudioLimitMessage& message) {
-  send_region_message(TrunkMessageType::kAudioLimit, message);
-}
-
-void Coordinator::apply_allowance(const std::string& region, const AudioAllowance& allowance) {
-  for (const RelayId id : list_usable_neighbours(region)) {
+// Lanes without media get it too, since a failover may move flows to them.
+void Coordinator::apply_allocation(const AllocationMessage& message) {
+  const std::string* region = find_region(message.far_relay);
+  if (region == nullptr) return;
+  for (const RelayId id : list_usable_neighbours(*region)) {
     for (const auto& lane_entry : neighbours_.at(id).lanes) {
-      post_to_lane({id, lane_entry.first}, [allowance](Worker& owner, LaneKey key) {
-        if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_audio_allowance(allowance);
+      const LaneKey lane{id, lane_entry.first};
+      const TrunkAllocation allocation =
+          message.exempt_lanes.contains(lane) ? TrunkAllocation{.requests_reports = true} : message.allocation;
+      post_to_lane(lane, [allocation](Worker& owner, LaneKey key) {
+        if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_allocation(allocation);
       });
     }
   }
-}
-
-void Coordinator::apply_summary(LaneKey lane, const BottleneckSummary& summary) {
-  post_to_lane(lane, [summary](Worker& owner, LaneKey key) {
-    if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_shared_summary(summary);
-  });
 }
 
 void Coordinator::send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body) {

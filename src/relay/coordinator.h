@@ -5,8 +5,7 @@
 #include <map>
 
 #include "clock/mesh_clock.h"
-#include "relay/audio_limit_exchange.h"
-#include "relay/bottleneck_exchange.h"
+#include "relay/region_pair_exchange.h"
 #include "relay/relay_status.h"
 #include "relay/trunk_table.h"
 #include "routing/router.h"
@@ -14,7 +13,7 @@
 
 namespace wovenline {
 
-class Coordinator final : private RouterOutput, private BottleneckOutput, private AudioLimitOutput {
+class Coordinator final : private RouterOutput, private RegionPairOutput {
  public:
   Coordinator(Worker& worker, MeshTime wall_time);
 
@@ -22,8 +21,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
   void open_lane(const LaneSession& session);
   void close_lane(LaneKey key);
   void update_lane(LaneKey key, const LinkMeasurement& measurement);
-  void update_bottleneck(LaneKey key, const BottleneckSummary& summary);
-  void add_audio_report(LaneKey key, const AudioReport& report);
+  void submit_report(const LaneReportMessage& message);
   void redial_lane(LaneKey key);
   void receive_trunk_message(RelayId neighbour, Bytes message);
 
@@ -54,10 +52,8 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
   void send_routing_message(RelayId neighbour, Bytes message) override;
   void request_neighbour(const RelayContact& contact) override;
   void release_neighbour(RelayId neighbour) override;
-  void send_to_own_region(const BottleneckMessage& message) override;
-  void apply_summary(LaneKey lane, const BottleneckSummary& summary) override;
-  void send_to_own_region(const AudioLimitMessage& message) override;
-  void apply_allowance(const std::string& region, const AudioAllowance& allowance) override;
+  void send_report(RelayId relay, const LaneReportMessage& message) override;
+  void send_allocation(RelayId relay, const AllocationMessage& message) override;
 
   LinkMeasurement merge_lanes(RelayId id, const Neighbour& neighbour) const;
   void update_lane_count(RelayId id, Neighbour& neighbour);
@@ -66,10 +62,9 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
   const std::string* find_region(RelayId id) const;
   std::vector<RelayId> list_usable_neighbours(const std::string& region) const;
   void probe_region_of(RelayId id);
-  template <typename Message, typename Exchange>
-  void receive_region_message(RelayId sender, Bytes body, Exchange& exchange);
-  template <typename Message>
-  void send_region_message(TrunkMessageType type, const Message& message);
+  void update_region_peers();
+  void receive_report(RelayId sender, const LaneReportMessage& message);
+  void apply_allocation(const AllocationMessage& message);
   void run_heartbeats();
   void send_heartbeat(RelayId id, const Neighbour& neighbour);
   void send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body);
@@ -79,8 +74,7 @@ class Coordinator final : private RouterOutput, private BottleneckOutput, privat
   Worker& worker_;
   Router router_;
   MeshClock clock_;
-  BottleneckExchange bottlenecks_;
-  AudioLimitExchange audio_limits_;
+  RegionPairExchange region_pairs_;
   std::map<RelayId, Neighbour> neighbours_;
   std::shared_ptr<const Topology> topology_;
   Instant router_timeout_ = kDistantPast;

@@ -21,6 +21,8 @@ constexpr size_t kMaxSendCount = 6;
 constexpr Duration kMinReplayTimeLeft = 60ms;
 // Less for a conditional send, which waiting can cancel. At 15 ms, the loss of a region costs the audio in flight.
 constexpr Duration kMinConditionalTimeLeft = 40ms;
+// By then a live egress has usually answered a probe, or has advertised the failure.
+constexpr Duration kMaxConditionalDelay = 200ms;
 // Two copies of 200 ms of 3,000 flows. Further packets leave at once.
 constexpr size_t kMaxDeferredSendCount = 60'000;
 
@@ -57,7 +59,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
       }
     }
     const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu.get_limit()),
-                               path.is_egress_suspect};
+                               path.is_egress_suspect, path.has_long_queue};
 
     const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
@@ -110,7 +112,7 @@ bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   const TrunkConnection* lane = worker_.trunks.find_lane({egress, 0});
   return (lane != nullptr && lane->get_link().is_suspect() && has_recent_receive(lane->get_link(), failure_time)) ||
          worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
-         worker_.paths.get_egress_check(worker_.now, egress).alive_time >= failure_time;
+         worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
 }
 
 void Forwarder::route_from_trunk(Packet& packet) {
@@ -150,7 +152,7 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
   const bool is_lane_usable = lane != nullptr && !lane->get_link().is_suspect();
   MessageBuffer probe_buffer;
   if (header.stream == Stream::kRelay &&
-      !worker_.relay_messages.pass_probe(packet, is_lane_usable ? &lane->get_link() : nullptr, probe_buffer)) {
+      !worker_.relay_messages.pass_probe(packet, is_lane_usable ? lane : nullptr, probe_buffer)) {
     return {};
   }
   if (!is_lane_usable) return {HopFault::kFailed, lane};
@@ -232,10 +234,9 @@ bool Forwarder::defer_send(const PacketSend& send, Bytes body, Duration replay_d
   Duration delay = std::min(replay_delay, time_left - kMinReplayTimeLeft);
   if (egress != kNoRelay) {
     if (is_egress_alive(send.condition)) return true;
-    const Duration answer_delay = worker_.paths.get_egress_check(worker_.now, egress).answer_due_time - worker_.now;
     // The header does not count the way from the standby to the receiver's region.
     const Duration standby_delay = worker_.topology->get_region_delay(send.header.route.back(), egress);
-    delay = std::min(std::max(replay_delay, answer_delay), time_left - standby_delay - kMinConditionalTimeLeft);
+    delay = std::min(kMaxConditionalDelay, time_left - standby_delay - kMinConditionalTimeLeft);
   }
   if (delay <= 0us || deferred_sends_.size() >= kMaxDeferredSendCount) return false;
   deferred_sends_.emplace(worker_.now + delay, DeferredSend{send, ByteVector(body.begin(), body.end())});
@@ -301,6 +302,7 @@ std::optional<MessageOptions> Forwarder::get_message_options(const PacketHeader&
   MessageOptions options{.latest_departure = now + kDeliveryDeadline};
   if (header.stream == Stream::kRelay) return options;
   options.priority = header.get_priority();
+  options.is_duplicate = header.is_duplicate;
   options.hops_ahead = header.route.size() - header.hop_index - 1;
   if (drop_if_expired(header)) return std::nullopt;
   options.latest_departure = now + std::max(get_time_left(header), kMinQueueTime);

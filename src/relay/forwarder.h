@@ -17,6 +17,7 @@ struct IngressResult {
   Duration delay{};
   Priority priority_limit = kNoPriorityLimit;
   bool is_egress_suspect = false;
+  bool has_long_queue = false;
 };
 
 // Every packet passed in has header.route[header.hop_index] equal to this relay, unless stated otherwise.

@@ -17,8 +17,6 @@ class OverloadDetector {
   bool update_state(Instant now, const Link& link);
 
   bool is_overloaded() const { return overload_since_ != kNever; }
-  // The peak loss of an overload that has outlasted a loss burst; otherwise 0.
-  double get_lasting_loss_fraction() const;
   Instant get_last_media_time() const { return last_media_time_; }
 
  private:
@@ -28,14 +26,12 @@ class OverloadDetector {
   Instant last_media_time_ = kDistantPast;
   Instant busy_since_ = kDistantPast;
   Instant overload_since_ = kNever;
-  Instant collapse_time_ = kDistantPast;
   Instant last_evidence_time_ = kDistantPast;
   Instant acknowledged_send_time_ = kDistantPast;
   Instant progress_time_ = kDistantPast;
   bool has_capacity_ = false;
   Duration min_round_trip_time_{};
-  double peak_loss_fraction_ = 0;
-  bool is_thick_ = false;
+  bool has_min_send_rate_ = false;
 };
 
 }  // namespace wovenline

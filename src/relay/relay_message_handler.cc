@@ -10,11 +10,16 @@ constexpr size_t kRendezvousRelayCount = 3;
 // A waiting caller publishes at least every 4 s, so this covers two losses.
 constexpr Duration kLocationLifetime = 13s;
 constexpr size_t kMaxLocationCount = 65'536;
+// Below the interval of one path's probes, so an ingress with many paths gets one notice for each round of them.
+constexpr Duration kNoticeInterval = 80ms;
+constexpr size_t kMaxRecentNoticeCount = 16'384;
 
 }  // namespace
 
 RelayMessageHandler::RelayMessageHandler(Worker& worker)
-    : worker_(worker), locations_(kMaxLocationCount, kLocationLifetime) {}
+    : worker_(worker),
+      locations_(kMaxLocationCount, kLocationLifetime),
+      recent_notices_(kMaxRecentNoticeCount, kNoticeInterval) {}
 
 void RelayMessageHandler::poll() {
   if (worker_.paths.get_next_timeout() > worker_.now) return;
@@ -43,16 +48,17 @@ void RelayMessageHandler::receive_packet(const Packet& packet) {
   std::visit([&](const auto& alternative) { handle_message(packet.header, alternative); }, *message);
 }
 
-bool RelayMessageHandler::pass_probe(Packet& packet, const Link* next_link, MessageBuffer& buffer) {
+bool RelayMessageHandler::pass_probe(Packet& packet, const TrunkConnection* next_lane, MessageBuffer& buffer) {
   std::optional<RelayMessage> message = decode_message<RelayMessage>(packet.body);
   auto* request = message ? std::get_if<ProbeRequest>(&*message) : nullptr;
   if (request == nullptr) return true;
-  if (next_link == nullptr) {
+  if (next_lane == nullptr) {
     send_reply(packet.header, ProbeReply{request->probe_id, false});
     return false;
   }
+  send_notice(packet.header, *next_lane);
   request->priority_limit =
-      std::min({request->priority_limit, next_link->get_priority_limit(), worker_.cpu.get_limit()});
+      std::min({request->priority_limit, next_lane->get_link().get_priority_limit(), worker_.cpu.get_limit()});
   packet.body = encode_message(*message, buffer);
   return true;
 }
@@ -80,6 +86,21 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
   if (CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1)) {
     session->send_message(reply.location);
   }
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& header, const BottleneckNotice& notice) {
+  worker_.paths.record_bottleneck(worker_.now, header.route.front(), notice.next_hop, notice.load);
+}
+
+void RelayMessageHandler::send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane) {
+  const std::optional<BottleneckLoad> load = next_lane.get_bottleneck_load();
+  if (!load) return;
+  const RelayId next_hop = next_lane.get_session().key.neighbour;
+  const std::tuple key(probe_header.route.front(), probe_header.call_id, next_hop);
+  recent_notices_.remove_expired(worker_.now);
+  if (recent_notices_.find_entry(key) != nullptr) return;
+  recent_notices_.insert_entry(worker_.now, key, true);
+  send_reply(probe_header, BottleneckNotice{next_hop, *load});
 }
 
 void RelayMessageHandler::send_message(const Route& route, CallId call_id, ParticipantIndex sender,

@@ -1,7 +1,6 @@
-// The routed messages between relays: end-to-end path probes, and the rendezvous of callers that have lost each other.
+// The routed messages between relays: path probes, notices of bottlenecks, and the rendezvous of callers.
 #pragma once
 
-#include "link/link.h"
 #include "relay/expiring_table.h"
 #include "routing/path_selector.h"
 #include "wire/packet.h"
@@ -10,6 +9,7 @@
 namespace wovenline {
 
 struct Worker;
+class TrunkConnection;
 
 class RelayMessageHandler {
  public:
@@ -22,21 +22,25 @@ class RelayMessageHandler {
 
   // Handles a packet of Stream::kRelay at the end of its route.
   void receive_packet(const Packet& packet);
-  // Called before such a packet is sent on next_link, which is null if the hop has failed. It updates a probe, using
+  // Called before such a packet is sent on next_lane, which is null if the hop has failed. It updates a probe, using
   // buffer for the new body. Returns false if the packet is a probe that ends here.
-  bool pass_probe(Packet& packet, const Link* next_link, MessageBuffer& buffer);
+  bool pass_probe(Packet& packet, const TrunkConnection* next_lane, MessageBuffer& buffer);
 
  private:
   void handle_message(const PacketHeader& header, const ProbeRequest& request);
   void handle_message(const PacketHeader& header, const ProbeReply& reply);
   void handle_message(const PacketHeader& header, const LocationRequest& request);
   void handle_message(const PacketHeader& header, const LocationReply& reply);
+  void handle_message(const PacketHeader& header, const BottleneckNotice& notice);
 
+  void send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane);
   void send_message(const Route& route, CallId call_id, ParticipantIndex sender, const RelayMessage& message);
   void send_reply(const PacketHeader& request_header, const RelayMessage& message);
 
   Worker& worker_;
   ExpiringTable<std::pair<CallId, ParticipantIndex>, CallerLocation> locations_;
+  // By ingress, its worker and next hop.
+  ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;
   std::vector<PathProbe> due_probes_;
 };
 

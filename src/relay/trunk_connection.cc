@@ -1,6 +1,5 @@
 #include "relay/trunk_connection.h"
 
-#include "link/congestion/audio_sample.h"
 #include "relay/worker.h"
 
 namespace wovenline {
@@ -13,19 +12,28 @@ constexpr Duration kIdleProbeInterval = 2s;
 // After this long without an acknowledgement the neighbour has probably lost the session.
 constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
+// Longer than the interval of the probes of a backup path.
+constexpr Duration kBottleneckEndNoticeTime = 2500ms;
 
 LinkConfig make_link_config(const Worker& worker) {
   return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
+}
+
+std::unique_ptr<TrunkPolicy> make_policy(Worker& worker, LaneKey key) {
+  return std::make_unique<TrunkPolicy>(
+      make_link_config(worker), worker.now, [&worker, key](Instant /*now*/, const TrunkReport& report) {
+        worker.post_to_coordinator([message = LaneReportMessage{key, report}](Coordinator& coordinator) {
+          coordinator.submit_report(message);
+        });
+      });
 }
 
 }  // namespace
 
 TrunkConnection::TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys,
                                  const NetworkPath& path, Duration round_trip_time)
-    : Connection(worker, make_link_config(worker),
-                 std::make_unique<DefaultLinkPolicy>(make_link_config(worker), worker.now, worker.random()), keys, path,
-                 round_trip_time),
-      policy_(static_cast<DefaultLinkPolicy&>(link_.get_policy())),
+    : Connection(worker, make_link_config(worker), make_policy(worker, session.key), keys, path, round_trip_time),
+      policy_(static_cast<TrunkPolicy&>(link_.get_policy())),
       session_(session),
       open_time_(worker.now) {}
 
@@ -37,13 +45,18 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
 }
 
-void TrunkConnection::set_shared_summary(const BottleneckSummary& summary) {
-  region_pair_rate_ = DataRate::from_kbit_s(summary.capacity_kbit_s);
-  policy_.set_shared_summary(worker_.now, summary);
+void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
+  policy_.set_allocation(worker_.now, allocation);
+  if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;
+  link_.update_policy(worker_.now);
+  worker_.connections.mark_connection(*this);
 }
 
-void TrunkConnection::set_audio_allowance(const AudioAllowance& allowance) {
-  policy_.get_controller().set_audio_allowance(worker_.now, allowance);
+std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
+  // Without an allocation, the lane does not know whether the bottleneck has ended or its flows have left.
+  if (worker_.now - bottleneck_time_ > kBottleneckEndNoticeTime || !policy_.has_allocation(worker_.now))
+    return std::nullopt;
+  return policy_.get_allocation().load;
 }
 
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
@@ -95,8 +108,6 @@ void TrunkConnection::handle_suspicion_change() {
 }
 
 void TrunkConnection::check_overload() {
-  report_bottleneck();
-  report_audio();
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
@@ -119,48 +130,31 @@ Instant TrunkConnection::run_maintenance() {
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 
-// A dead hop's estimates describe no bottleneck.
-void TrunkConnection::report_bottleneck() {
-  const BottleneckSummary summary = link_.is_suspect() ? BottleneckSummary{} : policy_.get_controller().get_summary();
-  if (std::exchange(reported_summary_, summary) == summary) return;
-  worker_.post_to_coordinator(
-      [key = session_.key, summary](Coordinator& coordinator) { coordinator.update_bottleneck(key, summary); });
-}
-
-void TrunkConnection::report_audio() {
-  std::optional<AudioReport> report = policy_.get_controller().take_audio_report();
-  if (!report || link_.is_suspect()) return;
-  // Callers that took the first losses for a failure would send copies across the same link.
-  const bool lacks_audio = AudioSample(*report, kAudioReportInterval).has_deficit();
-  if (std::exchange(lacked_audio_, lacks_audio) && lacks_audio) worker_.trunk_congestion_time = worker_.now;
-  worker_.post_to_coordinator([key = session_.key, report = std::move(*report)](Coordinator& coordinator) {
-    coordinator.add_audio_report(key, report);
-  });
+// Overflow is no property of the path. Routing would answer it with duplicates, and with moves that overflow others.
+double TrunkConnection::estimate_loss(const LinkStatistics& statistics) const {
+  if (statistics.audio_rate == DataRate()) return statistics.loss_fraction;
+  const double loss = std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction);
+  const TrunkAllocation& allocation = policy_.get_allocation();
+  return allocation.is_paced() ? std::min(loss, allocation.get_path_loss()) : loss;
 }
 
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
   overload_.record_statistics(statistics);
-  const double overload_loss = overload_.get_lasting_loss_fraction();
   if (link_.get_priority_limit() < kNoPriorityLimit) {
     worker_.trunk_congestion_time = worker_.now;
-    worker_.callers.record_bottleneck(std::max(region_pair_rate_, statistics.capacity.value_or(DataRate())));
+    worker_.callers.record_bottleneck(policy_.get_allocation().capacity);
   }
-  const double loss_fraction = statistics.audio_rate > DataRate()
-                                   ? std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction)
-                                   : statistics.loss_fraction;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
                                     .round_trip_time = statistics.min_round_trip_time,
-                                    .loss_fraction = std::max(loss_fraction, overload_loss),
+                                    .loss_fraction = estimate_loss(statistics),
                                     .send_rate = statistics.send_rate,
                                     .audio_rate = statistics.audio_rate,
                                     .capacity = statistics.capacity,
                                     .priority_limit = link_.get_priority_limit()};
-  worker_.post_to_coordinator([key = session_.key, measurement, summary = reported_summary_](Coordinator& coordinator) {
-    coordinator.update_lane(key, measurement);
-    coordinator.update_bottleneck(key, summary);
-  });
+  worker_.post_to_coordinator(
+      [key = session_.key, measurement](Coordinator& coordinator) { coordinator.update_lane(key, measurement); });
 }
 
 }  // namespace wovenline

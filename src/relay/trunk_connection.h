@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/rate/default_link_policy.h"
+#include "link/rate/trunk_policy.h"
 #include "relay/connection.h"
 #include "relay/overload_detector.h"
 #include "relay/sent_bytes.h"
@@ -14,6 +14,10 @@ struct LaneKey {
   bool operator==(const LaneKey&) const = default;
   auto operator<=>(const LaneKey&) const = default;
   uint32_t to_integer() const { return uint32_t{neighbour} << 8 | lane_index; }
+  static LaneKey from_integer(uint32_t value) {
+    return {static_cast<RelayId>(value >> 8), static_cast<uint8_t>(value)};
+  }
+  auto tie_fields() { return std::tie(neighbour, lane_index); }
 };
 
 // What the handshake of a lane settled.
@@ -33,8 +37,9 @@ class TrunkConnection final : public Connection {
 
   void send_routed_packet(const Packet& packet, const MessageOptions& options);
 
-  void set_shared_summary(const BottleneckSummary& summary);
-  void set_audio_allowance(const AudioAllowance& allowance);
+  void set_allocation(const TrunkAllocation& allocation);
+  // What the ingresses that use this lane need to know: its bottleneck, or that it has just ended.
+  std::optional<BottleneckLoad> get_bottleneck_load() const;
 
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
@@ -53,20 +58,17 @@ class TrunkConnection final : public Connection {
   Instant run_maintenance() override;
 
   void count_sent_bytes();
+  double estimate_loss(const LinkStatistics& statistics) const;
   void report_measurement();
-  void report_bottleneck();
-  void report_audio();
 
-  DefaultLinkPolicy& policy_;
+  TrunkPolicy& policy_;
   const LaneSession session_;
   const Instant open_time_;
   SentByteMeter byte_meter_;
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
-  BottleneckSummary reported_summary_;
-  // The summed capacity of all trunks between the two regions.
-  DataRate region_pair_rate_;
-  bool lacked_audio_ = false;
+  // When the lane last had a bottleneck.
+  Instant bottleneck_time_ = kDistantPast;
   bool sheds_audio_ = false;
   // Since the last maintenance.
   bool has_received_media_ = false;

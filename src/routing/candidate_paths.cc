@@ -18,11 +18,6 @@ constexpr Duration kSilentOverdueTime = 350ms;
 // The queues that a failover builds in both directions of its detour.
 constexpr Duration kAnswerMargin = 80ms;
 
-// A link that has video to shed drains its queue within this time.
-constexpr Duration kQueueDrainTime = 400ms;
-// More than the delay of a shared queue varies between the probes of two paths.
-constexpr Duration kMinBypassGain = 80ms;
-
 // A path that no search finds any more is dropped after this long. A silent one is kept longer, because only its entry
 // keeps the search away from it.
 constexpr Duration kPathRetention = 5s;
@@ -34,6 +29,8 @@ constexpr float kMinDetourDelayMs = 20;
 
 // Audio is copied when retransmission alone would leave this share late.
 constexpr float kCopyMissProbability = 0.005;
+// A fuller bottleneck cannot take its audio twice.
+constexpr double kMaxCopyUtilization = 0.45;
 // Above the 15% that repair is designed for; acknowledgements are then lost too often for the model to hold.
 constexpr float kSevereLossFraction = 0.19;
 
@@ -41,18 +38,6 @@ constexpr float kSevereLossFraction = 0.19;
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
   return share_region_pair(first.metrics.region_pairs, second.metrics.region_pairs);
-}
-
-bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded) {
-  return overloaded.last_bottleneck ? path.metrics.region_pairs.contains(*overloaded.last_bottleneck)
-                                    : share_region_pair(path, overloaded);
-}
-
-bool bypasses_queue(const CandidatePath& path, const CandidatePath& queued) {
-  const Instant start = queued.probes.get_queue_start();
-  const Duration queued_round_trip = queued.probes.get_round_trip_since(start);
-  return queued_round_trip != Duration::max() &&
-         path.probes.get_round_trip_since(start) < queued_round_trip - kMinBypassGain;
 }
 
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
@@ -69,12 +54,6 @@ size_t count_shared_parts(const CandidatePath& first, const CandidatePath& secon
 
 Duration CandidatePath::get_overdue_time(Instant now) const {
   return probes.get_overdue_time(now, from_milliseconds(metrics.round_trip_ms));
-}
-
-bool CandidatePath::is_queueing_audio() const {
-  const Instant start = probes.get_queue_start();
-  return start != kNever && (priority_limit <= kAllAudioLimit ||
-                             (metrics.headroom && probes.get_answered_send_time() - start >= kQueueDrainTime));
 }
 
 Duration CandidatePath::get_queue_delay(Instant now) const {
@@ -100,7 +79,7 @@ void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route
       // A full table gives up a path without flows: a down one, else an unconfirmed one, else the least needed one.
       const auto get_rank = [](const CandidatePath& item) {
         return std::tuple(item.slot_count > 0, item.health != PathHealth::kDown, !item.is_unconfirmed,
-                          std::max(item.last_needed_time, item.hold_down_end));
+                          item.last_needed_time);
       };
       path = &*std::min_element(paths_.begin(), paths_.end(),
                                 [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
@@ -108,7 +87,6 @@ void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route
       if (path->slot_count > 0 && path->health != PathHealth::kDown) return;
     }
     *path = {.choice = {.route = route}, .metrics = finder.evaluate_route(route), .slot_count = path->slot_count};
-    path->probes = ProbeMonitor(from_milliseconds(path->metrics.round_trip_ms));
   }
   path->last_needed_time = now;
 }
@@ -118,8 +96,7 @@ void CandidatePaths::search_paths(Instant now, PathFinder& finder, size_t count)
   for (CandidatePath& path : paths_) {
     if (path.slot_count > 0) path.last_needed_time = now;
     const bool is_failing_unadvertised = path.health != PathHealth::kHealthy && path.metrics.usable;
-    const bool must_keep = is_failing_unadvertised || now < path.hold_down_end;
-    if (now - path.last_needed_time > (must_keep ? kSilentPathRetention : kPathRetention)) {
+    if (now - path.last_needed_time > (is_failing_unadvertised ? kSilentPathRetention : kPathRetention)) {
       path = {};
     } else if (is_failing_unadvertised) {
       penalties.add_route(path.choice.route, kSilentPartCost, 0, kSilentPartCost);
@@ -138,7 +115,7 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
     if (path.is_free()) continue;
     const PathMetrics metrics = finder.evaluate_route(path.choice.route);
     // The probes that an advertised outage swallowed say nothing about the path once it is over.
-    if (metrics.usable && !path.metrics.usable) path.probes = ProbeMonitor(from_milliseconds(metrics.round_trip_ms));
+    if (metrics.usable && !path.metrics.usable) path.probes = {};
     if (metrics.usable) path.metrics = metrics;
     path.metrics.usable = metrics.usable;
     const Route& route = path.choice.route;
@@ -146,11 +123,17 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
   }
 }
 
+void CandidatePaths::update_bottlenecks(const PathFinder& finder, const BottleneckTable& table) {
+  for (CandidatePath& path : paths_)
+    path.bottleneck = table.find_bottleneck(finder.get_topology()->get_directory(), path.choice.route);
+}
+
 bool CandidatePaths::update_health(Instant now) {
   bool has_new_failure = false;
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
-    const Duration overdue_time = path.get_overdue_time(now);
+    // Congestion is no failure. The reverse direction probably has the same queue.
+    const Duration overdue_time = path.get_overdue_time(now) - 2 * path.get_reported_queue_delay(now);
     const PathHealth health = !path.metrics.usable || path.probes.is_rejected() ? PathHealth::kDown
                               : overdue_time >= kSilentOverdueTime              ? PathHealth::kSilent
                               : overdue_time >= kSuspectOverdueTime             ? PathHealth::kSuspect
@@ -160,8 +143,6 @@ bool CandidatePaths::update_health(Instant now) {
       if (path.slot_count > 0 && health > path.health) {
         has_new_failure = true;
         if (health >= PathHealth::kSilent) {
-          // A further failure before the egress has answered does not give it more time.
-          if (egress_check_.alive_time >= last_failure_time_) last_failure_start_ = path.failure_start;
           if (now - last_failure_time_ > kFailureDuration) first_failure_time_ = path.failure_start;
           last_failure_time_ = now;
         }
@@ -169,7 +150,6 @@ bool CandidatePaths::update_health(Instant now) {
       path.failure_end = now;
     }
     path.health = health;
-    if (path.metrics.bottleneck) path.last_bottleneck = path.metrics.bottleneck;
     path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
   }
   const bool has_recent_failure = now - last_failure_time_ <= kFailureDuration;
@@ -189,6 +169,7 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   float best_cost = kInfiniteCost;
   for (const CandidatePath& other : paths_) {
     if (&other == &path || !other.is_healthy() || other.is_shedding_audio()) continue;
+    if (other.bottleneck && other.bottleneck->get_audio_utilization() > kMaxCopyUtilization) continue;
     const size_t shared_count = count_shared_parts(path, other);
     // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
     if (share_region_pair(path, other) && (path.metrics.headroom || other.metrics.headroom)) continue;
@@ -216,16 +197,13 @@ Duration CandidatePaths::estimate_failover_time(const CandidatePath& path) const
 }
 
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
-  float round_trip_ms = 0;
   for (const CandidatePath& path : paths_) {
-    egress_check_.alive_time = std::max(egress_check_.alive_time, path.probes.get_answered_send_time());
+    alive_time_ = std::max(alive_time_, path.probes.get_answered_send_time());
     // That report takes half the time of an answer.
     if (path.is_failure_reported_by_egress && !path.is_healthy() && now - path.failure_start < kFailureDuration) {
-      egress_check_.alive_time = now;
+      alive_time_ = now;
     }
-    if (path.slot_count > 0 && path.is_healthy()) round_trip_ms = std::max(round_trip_ms, path.metrics.round_trip_ms);
   }
-  egress_check_.answer_due_time = last_failure_start_ + from_milliseconds(round_trip_ms) + kAnswerMargin;
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
     // Only a probe shows that a transit relay forwards. After a failure, the detour may have no room for a copy.
@@ -243,7 +221,8 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
-    choice.is_egress_suspect = egress_check_.alive_time < last_failure_time_;
+    choice.is_egress_suspect = alive_time_ < last_failure_time_;
+    choice.has_long_queue = path.get_reported_queue_delay(now) >= kLongQueueDelay;
     choice.failure_time = last_failure_time_;
   }
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "routing/bottleneck_table.h"
 #include "routing/path_finder.h"
 #include "routing/path_selector.h"
 #include "routing/probe_monitor.h"
@@ -12,6 +13,9 @@ namespace wovenline {
 
 // A failure is recent for this long. After that, the failed path is probed as a backup.
 inline constexpr Duration kFailureDuration = 1s;
+
+// A quarter of the deadline.
+inline constexpr Duration kLongQueueDelay = 100ms;
 
 // A position in CandidatePaths, stable while flows use the path.
 using PathIndex = uint8_t;
@@ -44,7 +48,7 @@ struct CandidatePath {
   bool is_unconfirmed = false;
   // The lower of the advertised and the probed limit.
   Priority priority_limit = kNoPriorityLimit;
-  std::optional<RegionPair> last_bottleneck;
+  std::optional<Bottleneck> bottleneck;
   // The last search that found this path, or the last time that flows used it.
   Instant last_needed_time = kDistantPast;
 
@@ -52,28 +56,25 @@ struct CandidatePath {
   uint16_t slot_count = 0;
   // False if the slots have only reports, as those of a standby or a muted caller do.
   bool carries_audio = false;
-  Instant shedding_start = kNever;
+  // Since when the path has been overloaded, and since when another one has been better.
+  Instant overload_start = kNever;
   Instant inferior_start = kNever;
-  Instant next_relief_time = kDistantPast;
-  // No flow moves here for latency until this time, because flows have left this path for lack of capacity.
-  Instant hold_down_end = kDistantPast;
+  // When flows last left it for an overload.
+  Instant offload_time = kDistantPast;
   // No flow moves here from a working path until this time, because the path has failed a trial.
   Instant next_trial_time = kDistantPast;
-  // What the path carried of this ingress's flows at that overload.
-  DataRate carried_rate;
-  uint8_t overload_count = 0;
 
   bool is_free() const { return choice.route.empty(); }
   bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
   bool is_shedding_audio() const { return priority_limit < kFirstCopyRank; }
   bool is_unrepairable() const { return metrics.max_loss_fraction >= kUnrepairableLossFraction; }
-  // The path has no video left to shed, and its audio still stands in a long queue.
-  bool is_queueing_audio() const;
-  // The bottleneck may belong to one pair of relays, so all flows may leave at once, even for a sibling trunk.
-  bool may_have_own_bottleneck() const { return is_queueing_audio() || metrics.crosses_collapsed_link; }
   // What counts for moving flows onto the path.
   float get_target_cost() const { return metrics.cost + metrics.risk; }
   Duration get_overdue_time(Instant now) const;
+  // As its bottleneck currently reports it.
+  Duration get_reported_queue_delay(Instant now) const {
+    return bottleneck && bottleneck->is_current(now) ? bottleneck->load.queue_delay : 0us;
+  }
   // Of both directions together.
   Duration get_queue_delay(Instant now) const;
 };
@@ -85,6 +86,7 @@ class CandidatePaths {
   // Searches for count paths, each as disjoint from the earlier ones and from failed paths as is worthwhile.
   void search_paths(Instant now, PathFinder& finder, size_t count);
   void update_metrics(const PathFinder& finder);
+  void update_bottlenecks(const PathFinder& finder, const BottleneckTable& table);
   // Derives each path's health from its metrics and probes. Returns true if that of a path in use became worse.
   bool update_health(Instant now);
   // Fills in each path's PathChoice.
@@ -98,7 +100,8 @@ class CandidatePaths {
   // True if a path with flows is not healthy.
   bool is_failing() const;
   Instant get_last_failure_time() const { return last_failure_time_; }
-  const EgressCheck& get_egress_check() const { return egress_check_; }
+  // See PathSelector::get_egress_alive_time.
+  Instant get_alive_time() const { return alive_time_; }
   CandidatePath* find_path(const Route& route);
   std::vector<CandidatePath>& get_paths() { return paths_; }
   const std::vector<CandidatePath>& get_paths() const { return paths_; }
@@ -113,18 +116,12 @@ class CandidatePaths {
   std::vector<CandidatePath> paths_;
   // When a path in use last failed.
   Instant last_failure_time_ = kDistantPast;
-  // When that path was first suspect.
-  Instant last_failure_start_ = kDistantPast;
   // The first failure that followed a second without any.
   Instant first_failure_time_ = kDistantPast;
-  EgressCheck egress_check_;
+  Instant alive_time_ = kDistantPast;
 };
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);
-// True if path may cross the region pair at which overloaded last shed.
-bool crosses_bottleneck(const CandidatePath& path, const CandidatePath& overloaded);
-// True if probes show that path avoids the queue of queued, even where both cross the same region pair.
-bool bypasses_queue(const CandidatePath& path, const CandidatePath& queued);
 // The number of links, region pairs and transit relays that two paths have in common.
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
 

@@ -1,6 +1,7 @@
 // Dense indices for the relays and regions of one router's database.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <string>
 #include <vector>
@@ -36,6 +37,10 @@ struct Directory {
   RegionSlot find_region(RelayId relay) const {
     const NodeIndex node = find_node(relay);
     return node == kNoNode ? 0 : nodes[node].region;
+  }
+  // The owner of the database has index 0.
+  size_t count_own_region_relays() const {
+    return std::count_if(nodes.begin(), nodes.end(), [&](const auto& node) { return node.region == nodes[0].region; });
   }
 };
 

@@ -20,6 +20,12 @@ constexpr Duration kRoundInterval = 150ms;
 constexpr size_t kTrialsPerRound = 96;
 constexpr size_t kTrialsPerDelegatedRound = 16;
 constexpr size_t kMaxTrialCount = 288;
+// The relays of a region lose their paths together, so they share this many trials, which return in kTrialRefillTime.
+constexpr double kRegionTrialCount = 1200;
+constexpr double kMinRelayTrialCount = 16;
+constexpr Duration kTrialRefillTime = 10s;
+// A live destination lacks a route only because of the hop limit, or until the next search.
+constexpr size_t kTrialsPerRoundWhileLive = 3;
 constexpr size_t kMaxSearchCount = 64;
 // A relay that has reached under half of the members for this long tries others, even without calls. It is longer than
 // the convergence of a mesh that starts all at once.
@@ -87,14 +93,11 @@ void NeighbourManager::update_plan(Instant now, const Topology& topology) {
   planned_absentees_ = std::move(absentees);
 }
 
-bool NeighbourManager::start_trial(Instant now, const Topology& topology, RelayId relay) {
+bool NeighbourManager::can_start_trial(const Topology& topology, RelayId relay) const {
   const LinkAdvert* link = get_own_advert(topology).find_link(relay);
-  if (relay == get_own_advert(topology).header.origin || topology.find_contact(relay) == nullptr ||
-      (link != nullptr && link->usable) || std::binary_search(planned_.begin(), planned_.end(), relay) ||
-      trials_.size() >= kMaxTrialCount) {
-    return false;
-  }
-  return trials_.emplace(relay, now + kTrialDuration).second;
+  return relay != get_own_advert(topology).header.origin && topology.find_contact(relay) != nullptr &&
+         (link == nullptr || !link->usable) && !std::binary_search(planned_.begin(), planned_.end(), relay) &&
+         !trials_.contains(relay);
 }
 
 // Tries the destination, its region and its plane, then the other relays.
@@ -118,17 +121,24 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
   if (ranking.empty()) search.tried.clear();
   std::sort(ranking.begin(), ranking.end());
   size_t remaining_count = search.is_delegated ? kTrialsPerDelegatedRound : kTrialsPerRound;
+  if (topology.is_live(destination)) remaining_count = kTrialsPerRoundWhileLive;
+  const double depth = std::max(kRegionTrialCount / directory.count_own_region_relays(), kMinRelayTrialCount);
   for (const auto& [tier, order, relay] : ranking) {
     if (remaining_count == 0 || trials_.size() >= kMaxTrialCount) break;
+    if (can_start_trial(topology, relay)) {
+      if (!trial_budget_.take_tokens(now, 1, depth / to_seconds(kTrialRefillTime), depth)) break;
+      trials_.emplace(relay, now + kTrialDuration);
+      --remaining_count;
+    }
     search.tried.insert(relay);
-    remaining_count -= start_trial(now, topology, relay);
   }
 }
 
 void NeighbourManager::escape_minority(Instant now, const Topology& topology) {
   if (now - majority_time_ < kMinorityTimeout || death_times_.empty()) return;
   for (size_t trial = 0; trial < kMinorityTrialsPerReview; ++trial) {
-    start_trial(now, topology, std::next(death_times_.begin(), random_.draw_below(death_times_.size()))->first);
+    const RelayId relay = std::next(death_times_.begin(), random_.draw_below(death_times_.size()))->first;
+    if (can_start_trial(topology, relay)) trials_.emplace(relay, now + kTrialDuration);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/random.h"
+#include "common/token_bucket.h"
 #include "routing/link_state_database.h"
 #include "routing/router.h"
 
@@ -36,7 +37,7 @@ class NeighbourManager {
   void update_plan(Instant now, const Topology& topology);
   void start_trials(Instant now, const Topology& topology, RelayId destination, PathSearchState& search);
   void escape_minority(Instant now, const Topology& topology);
-  bool start_trial(Instant now, const Topology& topology, RelayId relay);
+  bool can_start_trial(const Topology& topology, RelayId relay) const;
   void expire_trials(Instant now, const Topology& topology);
   void update_requests(const Topology& topology, RouterOutput& output);
 
@@ -49,6 +50,7 @@ class NeighbourManager {
   std::map<RelayId, Instant> death_times_;
   // Trunks outside the plan, each with the time at which it is released unless it is needed.
   std::map<RelayId, Instant> trials_;
+  TokenBucket trial_budget_;
   std::map<RelayId, PathSearchState> searches_;
   std::map<RelayId, RelayContact> requested_;
   // The last time that most members were live.

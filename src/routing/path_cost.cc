@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/random.h"
+
 namespace wovenline {
 namespace {
 
@@ -15,14 +17,14 @@ constexpr float kRepairByteCost = 60;
 // Delay beyond kMeshBudgetMs makes some callers miss the deadline, so it counts this many times more.
 constexpr float kLatenessFactor = 4;
 constexpr float kFlapLevelCost = 20;
-// Breaks ties towards trunks within a plane, so traffic forms few thick trunks that batch and repair well.
+// Breaks ties towards trunks within a plane, so traffic forms few thick trunks that batch and repair well. A
+// large mesh has few trunks across planes, and needs all of them to spread a detour.
 constexpr float kCrossPlaneCost = 1.5;
-// Such loss means that capacity has collapsed. The link counts as shedding audio before its own limit has followed.
-constexpr uint8_t kCollapseLossPercent = 50;
-constexpr Priority kCollapseLimit = kRanksPerLayer / 2;
 // An idle link that shows a trace of loss is taken to have up to this many times more.
 constexpr float kMaxIdleLossFactor = 5;
 constexpr float kFailedRegionPairRisk = 40;
+// Below kHopCost, so that it adds no hop.
+constexpr float kMaxTieBreakCost = 1.4;
 
 }  // namespace
 
@@ -50,16 +52,16 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
   float loss_percent = link.loss_percent;
   const DirectoryEntry& source = directory.nodes[from];
   const DirectoryEntry& target = directory.nodes[to];
+  const RegionPairState& siblings = regions.get_link(source.region, target.region);
+  estimate.delay_ms = siblings.remove_noise(estimate.delay_ms);
   if (source.region != target.region) {
-    const RegionPairState& siblings = regions.get_link(source.region, target.region);
-    if (source.plane != target.plane) estimate.fixed_cost += kCrossPlaneCost;
+    if (source.plane != target.plane && directory.nodes.size() <= kMaxSmallMeshSize)
+      estimate.fixed_cost += kCrossPlaneCost;
     if (siblings.has_failed_link) estimate.risk += kFailedRegionPairRisk;
     // The lowest of many noisy delays is probably an error.
     estimate.risk += std::max(0.0F, siblings.delay_sum_ms / siblings.usable_link_count - estimate.delay_ms - 1);
     // A link below its share of a full bottleneck does not shed yet.
     estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
-    estimate.has_own_collapse = siblings.has_clear_media_link && (loss_percent >= 100 * kUnrepairableLossFraction ||
-                                                                  estimate.priority_limit < kFirstCopyRank);
     if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
     if (siblings.media_link_count > 0 && !link.carries_media) {
       estimate.inherited_limit =
@@ -74,8 +76,6 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     }
   }
   estimate.loss_fraction = loss_percent / 100;
-  if (link.loss_percent >= kCollapseLossPercent)
-    estimate.priority_limit = std::min(estimate.priority_limit, kCollapseLimit);
   return estimate;
 }
 
@@ -96,6 +96,12 @@ float compute_link_cost(const LinkEstimate& link, float slack_ms) {
 
 float compute_lateness_cost(float delay_ms) { return kLatenessFactor * std::max(0.0F, delay_ms - kMeshBudgetMs); }
 
+float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit) {
+  const uint64_t key = uint64_t{source} << 32 | uint64_t{destination} << 16 | transit.origin;
+  const float draw = static_cast<float>(mix_bits(key) >> 40) * 0x1p-24F;
+  return kMaxTieBreakCost * (1 - draw);
+}
+
 PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   const Directory& directory = topology.get_directory();
   PathMetrics metrics;
@@ -113,14 +119,12 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     if (hop > 0 && topology.get_advert(from).header.is_saturated) transit_cost += kSaturatedCost;
+    if (hop > 0) metrics.risk += get_tie_break_cost(route.front(), route.back(), topology.get_advert(from).header);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
     if (const std::optional<DataRate> headroom = decode_headroom(links.back().headroom_code)) {
       metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
     }
-    if (links.back().priority_limit < metrics.priority_limit) {
-      metrics.priority_limit = links.back().priority_limit;
-      metrics.bottleneck = make_region_pair(directory.nodes[from].region, directory.nodes[to].region);
-    }
+    metrics.priority_limit = std::min(metrics.priority_limit, links.back().priority_limit);
   }
   metrics.usable = true;
   metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
@@ -131,7 +135,6 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   for (const LinkEstimate& link : links) {
     metrics.cost += compute_link_cost(link, slack_ms);
     metrics.risk += link.risk;
-    metrics.crosses_collapsed_link |= link.has_own_collapse;
     metrics.max_loss_fraction = std::max(metrics.max_loss_fraction, link.loss_fraction);
     metrics.miss_probability += estimate_miss_probability(link, slack_ms);
     metrics.inherited_limit = std::min(metrics.inherited_limit, link.inherited_limit);

@@ -46,8 +46,6 @@ struct LinkEstimate {
   // The cost of signs that the link may have failed unnoticed. It counts against moving flows onto a link, and is no
   // reason to move flows off it.
   float risk = 0;
-  // The link is unrepairable or sheds audio, while another link of its region pair carries media without trouble.
-  bool has_own_collapse = false;
 };
 
 // link is a usable link from one node to another. Its own state is combined with that of its region pair.
@@ -59,14 +57,15 @@ float estimate_miss_probability(const LinkEstimate& link, float slack_ms);
 // Without risk.
 float compute_link_cost(const LinkEstimate& link, float slack_ms);
 float compute_lateness_cost(float delay_ms);
+// Weighted rendezvous hashing: of equal transit relays, each is cheapest for a share of the pairs of source and
+// destination that is proportional to its spare CPU. It counts as risk.
+float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit);
 
 struct PathMetrics {
   // False if any link is advertised as unusable; the other fields then cover only the links before it.
   bool usable = false;
   bool crosses_draining_relay = false;
   bool crosses_full_region_pair = false;
-  // See LinkEstimate::has_own_collapse.
-  bool crosses_collapsed_link = false;
   float delay_ms = 0;
   float round_trip_ms = 0;
   float longest_hop_ms = 0;
@@ -76,8 +75,6 @@ struct PathMetrics {
   float max_loss_fraction = 0;
   Priority priority_limit = kNoPriorityLimit;
   Priority inherited_limit = kNoPriorityLimit;
-  // Of the link with the lowest limit, if any link sheds.
-  std::optional<RegionPair> bottleneck;
   std::optional<DataRate> headroom;
   RegionPairList region_pairs;
 };

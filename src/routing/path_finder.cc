@@ -108,7 +108,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
       continue;
     }
     const float remainder = next == destination ? 0 : std::max(kHopCost, distances[next_region]);
-    const float min_cost = start_cost + decode_delay_ms(link.delay_code) + kHopCost;
+    const float min_cost =
+        start_cost + regions.get_link(region, next_region).remove_noise(decode_delay_ms(link.delay_code)) + kHopCost;
     if (min_cost >= scratch.best_costs[route_length] || min_cost + remainder >= cost_bound_) continue;
     if (label_index == 0 && (link.neighbour == penalties.excluded_next_hop || !is_neighbour_usable(link.neighbour))) {
       continue;
@@ -118,6 +119,9 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     const float delay_ms = label.delay_ms + estimate.delay_ms;
     float cost = start_cost + compute_link_cost(estimate, kMeshBudgetMs - delay_ms - remainder) + scratch.penalty +
                  kCostPerShedRank * static_cast<float>(kNoPriorityLimit - estimate.priority_limit) + estimate.risk;
+    if (next != destination)
+      cost += get_tie_break_cost(directory.nodes[0].id, directory.nodes[destination].id,
+                                 topology_->get_advert(next).header);
     // Every route has the risk of its destination.
     if (next == destination && regions.has_failed_incoming_link(next)) cost -= kFailedRelayRisk;
     for (const SearchPenalties::Link& penalty : region_penalties_) {

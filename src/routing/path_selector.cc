@@ -17,13 +17,13 @@ constexpr Duration kTickInterval = 50ms;
 // Jittered by 20%, so that ingresses do not move in step.
 constexpr Duration kBalanceInterval = 250ms;
 constexpr Duration kIdleEgressTimeout = 3s;
-// A healthy egress has a best path and a backup. One in trouble gets enough backups to spread over.
-constexpr size_t kCalmPathCount = 2;
-constexpr size_t kAlertPathCount = 5;
-constexpr Duration kCalmSearchInterval = 2s;
+// A healthy egress has a best path and a backup. One with a degraded path gets enough backups to spread over.
+constexpr size_t kNormalPathCount = 2;
+constexpr size_t kDegradedPathCount = 5;
+constexpr Duration kNormalSearchInterval = 2s;
 // Keeps the routine searches of any number of egresses within half of the search budget.
-constexpr Duration kCalmSearchIntervalPerEgress = 20ms;
-constexpr Duration kAlertSearchInterval = 300ms;
+constexpr Duration kNormalSearchIntervalPerEgress = 20ms;
+constexpr Duration kDegradedSearchInterval = 300ms;
 constexpr Duration kMinSearchInterval = 40ms;
 // One poll runs the routine searches of at most this many egresses, which takes well under a millisecond.
 constexpr size_t kMaxSearchesPerPoll = 16;
@@ -63,10 +63,11 @@ struct SentProbe {
   Instant send_time;
 };
 
-bool is_in_trouble(const Egress& egress) {
+bool has_degraded_path(const Egress& egress) {
   return egress.candidates.is_failing() || egress.candidates.has_path([](const CandidatePath& path) {
-    return path.slot_count > 0 && (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
-                                   path.may_have_own_bottleneck() || path.inferior_start != kNever);
+    return path.slot_count > 0 &&
+           (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
+            (path.bottleneck && path.bottleneck->is_nearly_full()) || path.inferior_start != kNever);
   });
 }
 
@@ -142,11 +143,11 @@ class PathSelector::Implementation {
     return protection_routes_.find_route(now, finder_, path, standby, time_left);
   }
 
-  EgressCheck get_egress_check(Instant now, RelayId egress_id) {
+  Instant get_egress_alive_time(Instant now, RelayId egress_id) {
     Egress* egress = find_egress(egress_id);
-    if (egress == nullptr) return {};
+    if (egress == nullptr) return kDistantPast;
     if (egress->metrics_generation != generation_) update_egress(now, *egress, false);
-    return egress->candidates.get_egress_check();
+    return egress->candidates.get_alive_time();
   }
 
   void record_probe_result(Instant now, const PathProbeResult& result) {
@@ -167,16 +168,22 @@ class PathSelector::Implementation {
     if (!is_expected) update_egress(now, *egress, false);
   }
 
+  void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load) {
+    if (egresses_.empty()) return;
+    const bool is_new_overload =
+        bottlenecks_.record_notice(now, finder_.get_topology()->get_directory(), from, to, load);
+    if (is_new_overload) ++generation_;
+  }
+
   void poll(Instant now, std::vector<PathProbe>& probes) {
     if (now < next_tick_time_) return;
     while (!sent_probes_.empty() && now - sent_probes_.front().send_time > kProbeLifetime) sent_probes_.pop_front();
     remove_idle_egresses(now);
-    DataRate ingress_rate;
-    for (const auto& egress : egresses_) ingress_rate += egress->slots.get_rate();
+    bottlenecks_.remove_expired(now);
+    const DataRate region_rate = estimate_region_rate();
     routine_search_count_ = 0;
     for (const auto& egress : egresses_) {
-      egress->splitter.set_ingress_rate(ingress_rate);
-      if (now >= egress->next_balance_time) balance_egress(now, *egress);
+      egress->splitter.set_region_rate(region_rate);
       update_egress(now, *egress, true);
       egress->slots.advance_ramps(now);
       send_probes(now, *egress, probes);
@@ -221,10 +228,17 @@ class PathSelector::Implementation {
     next_load_time_ = now + kBalanceInterval;
   }
 
-  void balance_egress(Instant now, Egress& egress) {
+  // Takes the other relays of this region to have as much traffic as this worker.
+  DataRate estimate_region_rate() const {
+    if (egresses_.empty()) return {};
+    DataRate rate;
+    for (const auto& egress : egresses_) rate += egress->slots.get_rate();
+    return rate * finder_.get_topology()->get_directory().count_own_region_relays();
+  }
+
+  void measure_rates(Instant now, Egress& egress) {
     egress.slots.update_rates(now);
     if (egress.slots.get_rate() > DataRate()) egress.last_active_time = now;
-    if (!config_.always_best_path && egress.metrics_generation != 0) egress.splitter.improve_paths(now);
     egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
   }
 
@@ -233,39 +247,41 @@ class PathSelector::Implementation {
     if (!egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; })) {
       return is_stale && finder_.has_budget(now, SearchNeed::kEssential);
     }
-    const bool is_alert = is_in_trouble(egress);
+    const bool is_degraded = has_degraded_path(egress);
     const Duration age = now - egress.last_search_time;
     const bool is_urgent =
-        (egress.has_new_failure && age >= kMinSearchInterval) || (is_alert && !egress.was_search_wide);
-    const Duration calm_interval =
-        kCalmSearchInterval + kCalmSearchIntervalPerEgress * static_cast<int>(egresses_.size());
+        (egress.has_new_failure && age >= kMinSearchInterval) || (is_degraded && !egress.was_search_wide);
+    const Duration normal_interval =
+        kNormalSearchInterval + kNormalSearchIntervalPerEgress * static_cast<int>(egresses_.size());
     const bool is_routine =
-        is_tick && (is_stale || is_alert) && age >= (is_alert ? kAlertSearchInterval : calm_interval);
+        is_tick && (is_stale || is_degraded) && age >= (is_degraded ? kDegradedSearchInterval : normal_interval);
     return (is_urgent || (is_routine && routine_search_count_++ < kMaxSearchesPerPoll)) &&
-           finder_.has_budget(now, is_alert ? SearchNeed::kOptional : SearchNeed::kRoutine);
+           finder_.has_budget(now, is_degraded ? SearchNeed::kOptional : SearchNeed::kRoutine);
   }
 
   void update_egress(Instant now, Egress& egress, bool is_tick) {
     CandidatePaths& candidates = egress.candidates;
     if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
+    candidates.update_bottlenecks(finder_, bottlenecks_);
     if (candidates.update_health(now)) {
       egress.has_new_failure = true;
       next_tick_time_ = now;
     }
     if (is_search_due(now, egress, is_tick)) {
       egress.has_new_failure = false;
-      egress.was_search_wide = is_in_trouble(egress) && finder_.has_budget(now, SearchNeed::kOptional);
-      candidates.search_paths(now, finder_, egress.was_search_wide ? kAlertPathCount : kCalmPathCount);
+      egress.was_search_wide = has_degraded_path(egress) && finder_.has_budget(now, SearchNeed::kOptional);
+      candidates.search_paths(now, finder_, egress.was_search_wide ? kDegradedPathCount : kNormalPathCount);
+      candidates.update_bottlenecks(finder_, bottlenecks_);
       candidates.update_health(now);
       egress.search_generation = generation_;
       egress.last_search_time = now;
     }
+    const bool is_balance_due = is_tick && now >= egress.next_balance_time;
+    if (is_balance_due) measure_rates(now, egress);
     if (config_.always_best_path) {
-      egress.splitter.move_to_best_path(now);
+      egress.splitter.move_to_best_path();
     } else {
-      egress.splitter.finish_trials(now);
-      egress.splitter.evacuate_paths(now);
-      egress.splitter.relieve_paths(now);
+      egress.splitter.move_flows(now, is_balance_due);
     }
     candidates.update_choices(now, config_.two_path_copies);
     const bool is_reachable = egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; });
@@ -294,6 +310,7 @@ class PathSelector::Implementation {
   CarriedLoad load_;
   Instant next_load_time_ = kDistantPast;
   DetourCache detours_;
+  BottleneckTable bottlenecks_;
   // Consecutive probe IDs, ending before next_probe_id_.
   std::deque<SentProbe> sent_probes_;
   uint32_t next_probe_id_;
@@ -328,11 +345,14 @@ std::optional<Detour> PathSelector::find_protection_route(Instant now, const Pat
   return implementation_->find_protection_route(now, path, standby, time_left);
 }
 
-EgressCheck PathSelector::get_egress_check(Instant now, RelayId egress) {
-  return implementation_->get_egress_check(now, egress);
+Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress) {
+  return implementation_->get_egress_alive_time(now, egress);
 }
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
   implementation_->record_probe_result(now, result);
+}
+void PathSelector::record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load) {
+  implementation_->record_bottleneck(now, from, to, load);
 }
 void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) { implementation_->poll(now, probes); }
 Instant PathSelector::get_next_timeout() const { return implementation_->get_next_timeout(); }

@@ -8,6 +8,7 @@
 #include "common/recovery_budget.h"
 #include "common/units.h"
 #include "routing/topology.h"
+#include "wire/bottleneck_load.h"
 #include "wire/priority.h"
 #include "wire/route.h"
 
@@ -44,19 +45,12 @@ struct PathChoice {
   Duration audio_copy_delay{};
   // A path to the egress has failed and none has answered a probe since, so the egress itself may be dead.
   bool is_egress_suspect = false;
+  // A bottleneck on route reports a queue that can make audio late, so silence is no sign of a failure.
+  bool has_long_queue = false;
   // When a path to the egress last failed under flows.
   Instant failure_time = kDistantPast;
   // How much later the packets in flight arrive if a link of route is cut.
   Duration failover_time{};
-};
-
-// Whether an egress has survived the failure of a path to it.
-struct EgressCheck {
-  // The send time of the newest probe that the egress has answered, on any path, or the present while the egress
-  // itself reports the failure.
-  Instant alive_time = kDistantPast;
-  // By this time a live egress has answered the probes that followed the last failure.
-  Instant answer_due_time = kDistantPast;
 };
 
 struct Detour {
@@ -111,9 +105,12 @@ class PathSelector {
   // egress, so it notices the egress's failure quickly and can deliver in its place.
   std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, RelayId standby, Duration time_left);
 
-  // Only the egresses of flows that enter here are probed; for any other both times are kDistantPast.
-  EgressCheck get_egress_check(Instant now, RelayId egress);
+  // The send time of the newest probe that egress has answered, on any path, or the present while egress itself reports
+  // a failure. Only the egresses of flows that enter here are probed; for any other it is kDistantPast.
+  Instant get_egress_alive_time(Instant now, RelayId egress);
   void record_probe_result(Instant now, const PathProbeResult& result);
+  // See BottleneckNotice.
+  void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load);
   // Appends the probes that are due, and moves flows between paths.
   void poll(Instant now, std::vector<PathProbe>& probes);
   // Cheap; kNever while no path is in use.

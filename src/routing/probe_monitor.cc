@@ -1,7 +1,6 @@
 #include "routing/probe_monitor.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace wovenline {
 namespace {
@@ -10,8 +9,6 @@ namespace {
 constexpr size_t kMaxUnansweredCount = 16;
 // Spans several lost probes, and keeps an old limit from shedding on a path that is taken into use again.
 constexpr Duration kLimitLifetime = 600ms;
-// A quarter of the deadline, and three times what a link that can still shed tolerates.
-constexpr Duration kLongQueueDelay = 100ms;
 
 }  // namespace
 
@@ -24,10 +21,7 @@ void ProbeMonitor::record_answer(Instant now, Instant send_time, Priority priori
   const Duration round_trip = now - send_time;
   smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / (answer_time_ == kDistantPast ? 1 : 4);
   if (send_time < answered_send_time_) return;
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  queue_start_ = round_trip - min_round_trip_ >= kLongQueueDelay ? std::min(queue_start_, send_time) : kNever;
-  previous_round_trip_ = answer_time_ - answered_send_time_;
-  previous_send_time_ = std::exchange(answered_send_time_, send_time);
+  answered_send_time_ = send_time;
   answer_time_ = now;
   priority_limit_ = priority_limit;
   unanswered_.erase(unanswered_.begin(), std::upper_bound(unanswered_.begin(), unanswered_.end(), send_time));
@@ -44,11 +38,6 @@ Duration ProbeMonitor::get_overdue_time(Instant now, Duration expected_round_tri
 
 Duration ProbeMonitor::get_latest_round_trip(Instant now) const {
   return std::max(answer_time_ - answered_send_time_, unanswered_.empty() ? 0us : now - unanswered_.front());
-}
-
-Duration ProbeMonitor::get_round_trip_since(Instant start) const {
-  return previous_send_time_ < start ? Duration::max()
-                                     : std::max(previous_round_trip_, answer_time_ - answered_send_time_);
 }
 
 Priority ProbeMonitor::get_priority_limit(Instant now) const {

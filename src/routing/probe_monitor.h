@@ -10,10 +10,6 @@ namespace wovenline {
 
 class ProbeMonitor {
  public:
-  ProbeMonitor() = default;
-  // The advertised round trip stands in for the least measured one, in case the first probes already meet a queue.
-  explicit ProbeMonitor(Duration advertised_round_trip) : min_round_trip_(advertised_round_trip) {}
-
   void record_sent_probe(Instant now);
   void record_answer(Instant now, Instant send_time, Priority priority_limit);
   // A relay on the path reported that it cannot forward the probe.
@@ -23,10 +19,6 @@ class ProbeMonitor {
   Duration get_overdue_time(Instant now, Duration expected_round_trip) const;
   // The round trip of the newest answer, or the age of an unanswered probe if that is more.
   Duration get_latest_round_trip(Instant now) const;
-  // The send time since which every answer has met a long queue, or kNever.
-  Instant get_queue_start() const { return queue_start_; }
-  // The longer round trip of the two newest answers, if both probes were sent since start; else Duration::max().
-  Duration get_round_trip_since(Instant start) const;
   // True from a rejection until a later probe is answered.
   bool is_rejected() const { return rejected_send_time_ > answered_send_time_; }
   // The send time of the newest answered probe, or kDistantPast.
@@ -42,10 +34,6 @@ class ProbeMonitor {
   Instant answered_send_time_ = kDistantPast;
   Instant rejected_send_time_ = kDistantPast;
   Instant answer_time_ = kDistantPast;
-  Instant previous_send_time_ = kDistantPast;
-  Instant queue_start_ = kNever;
-  Duration previous_round_trip_{};
-  Duration min_round_trip_ = Duration::max();
   Duration smoothed_round_trip_{};
   Priority priority_limit_ = kNoPriorityLimit;
 };

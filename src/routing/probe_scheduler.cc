@@ -11,9 +11,7 @@ constexpr Duration kActiveProbeInterval = 90ms;
 constexpr Duration kFullLinkProbeInterval = 190ms;
 constexpr Duration kBackupProbeInterval = 1s;
 // Above the jitter of a wired path.
-constexpr Duration kDoubtOverdueTime = 20ms;
-// From the first slow probe: the time in which a link drains its queue, a round trip, and two probes of each backup.
-constexpr Duration kQueueComparisonTime = 1200ms;
+constexpr Duration kMaxUsualOverdueTime = 20ms;
 
 // Bounds the probes of the backups beyond their routine ones. A failover needs a burst of them, but on a narrow link a
 // lasting alert would fill the link with probes and so sustain itself.
@@ -31,17 +29,11 @@ bool is_probe_due(Instant now, const CandidatePath& path, const CandidatePaths& 
   if (path.is_free() || !path.metrics.usable) return false;
   const Instant last_send_time = path.probes.get_last_send_time();
   if (path.is_healthy() && last_send_time < candidates.get_last_failure_time()) return true;
-  // Two probes tell whether a backup shares a new queue.
-  const auto awaits_comparison = [&](const CandidatePath& used) {
-    return used.slot_count > 0 && used.is_queueing_audio() &&
-           last_send_time < used.probes.get_queue_start() + kQueueComparisonTime;
-  };
-  const bool is_in_doubt = path.is_healthy()
-                               ? candidates.is_failing() || path.get_overdue_time(now) > kDoubtOverdueTime ||
-                                     candidates.has_path(awaits_comparison)
-                               : now - path.failure_start < kFailureDuration;
+  const bool needs_confirmation = path.is_healthy()
+                                      ? candidates.is_failing() || path.get_overdue_time(now) > kMaxUsualOverdueTime
+                                      : now - path.failure_start < kFailureDuration;
   const Duration audio_interval = path.metrics.crosses_full_region_pair ? kFullLinkProbeInterval : kActiveProbeInterval;
-  const Duration interval = is_in_doubt          ? kActiveProbeInterval
+  const Duration interval = needs_confirmation   ? kActiveProbeInterval
                             : path.carries_audio ? audio_interval
                                                  : kBackupProbeInterval;
   return now - last_send_time >= interval;

@@ -9,13 +9,6 @@ namespace {
 // The audio of three flows.
 constexpr DataRate kMinHeadroom = DataRate::from_kbit_s(250);
 
-// A trunk that shares a collapse loses more than this, even if its packets are small.
-constexpr uint8_t kMaxClearLossPercent = 2;
-
-bool is_clear(const LinkAdvert& link) {
-  return link.limit_code == kNoLimitCode && link.headroom_code == 0 && link.loss_percent <= kMaxClearLossPercent;
-}
-
 bool is_full(const LinkAdvert& link) {
   const std::optional<DataRate> headroom = decode_headroom(link.headroom_code);
   return link.carries_media && (link.limit_code < kNoLimitCode || (headroom && *headroom < kMinHeadroom));
@@ -53,7 +46,6 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
     incoming_loss_percent = std::max(incoming_loss_percent, state.loss_percent);
     outgoing_loss_percents_[region] = std::max(outgoing_loss_percents_[region], state.loss_percent);
     ++link.media_link_count;
-    link.has_clear_media_link |= is_clear(state);
     link.loss_percent_sum += state.loss_percent;
     link.min_limit_code = std::min(link.min_limit_code, state.limit_code);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <vector>
 
 #include "routing/advert.h"
@@ -28,8 +29,14 @@ struct RegionPairState {
   bool has_failed_link = false;
   // A link with media sheds or has almost no headroom. Failed links count, because a full queue makes links suspect.
   bool is_full = false;
-  // A usable link carries media with no sign of a bottleneck.
-  bool has_clear_media_link = false;
+
+  // The mean delay of the links, unless delay_ms differs from it by more than noise. Otherwise all ingresses would
+  // prefer the link whose measurement happens to be lowest.
+  float remove_noise(float delay_ms) const {
+    if (usable_link_count == 0) return delay_ms;
+    const float mean_ms = delay_sum_ms / static_cast<float>(usable_link_count);
+    return std::abs(delay_ms - mean_ms) < 3 + mean_ms / 10 ? mean_ms : delay_ms;
+  }
 };
 
 class RegionGraph {

@@ -37,6 +37,9 @@ concept Optional = requires(Value value) {
   value.has_value();
 };
 
+// A DataRate is a uint32_t in this unit, which reaches 1.7 Tbit/s.
+inline constexpr DataRate kRateUnit = DataRate::from_bytes_per_second(50);
+
 inline void write_varint(ByteWriter& writer, uint32_t value) {
   for (; value >= 0x80; value >>= 7) writer.write<uint8_t>(value | 0x80);
   writer.write<uint8_t>(value);
@@ -82,6 +85,8 @@ void write_value(ByteWriter& writer, const Value& value) {
     writer.write<uint16_t>(std::clamp<int64_t>(value / 1ms, 0, UINT16_MAX));
   } else if constexpr (std::is_same_v<Value, bool> || std::is_enum_v<Value>) {
     writer.write<uint8_t>(static_cast<uint8_t>(value));
+  } else if constexpr (std::is_same_v<Value, DataRate>) {
+    write_varint(writer, static_cast<uint32_t>(std::clamp<double>(value / kRateUnit + 0.5, 0, UINT32_MAX)));
   } else if constexpr (std::is_same_v<Value, uint32_t>) {
     write_varint(writer, value);
   } else if constexpr (std::is_integral_v<Value>) {
@@ -139,6 +144,8 @@ void read_value(ByteReader& reader, Value& value) {
     value = reader.read<uint16_t>() * 1ms;
   } else if constexpr (std::is_same_v<Value, bool> || std::is_enum_v<Value>) {
     value = static_cast<Value>(reader.read<uint8_t>());
+  } else if constexpr (std::is_same_v<Value, DataRate>) {
+    value = kRateUnit * read_varint(reader);
   } else if constexpr (std::is_same_v<Value, uint32_t>) {
     value = read_varint(reader);
   } else if constexpr (std::is_integral_v<Value>) {

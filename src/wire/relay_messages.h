@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/access_messages.h"
+#include "wire/bottleneck_load.h"
 #include "wire/priority.h"
 
 namespace wovenline {
@@ -12,10 +13,10 @@ enum class TrunkMessageType : uint8_t {
   kRouting,
   // Followed by a byte that is 1 if the sender requests the trunk, then a probe of the mesh clock.
   kHeartbeat,
-  // Followed by an AudioLimitMessage. Type 2 is reserved.
-  kAudioLimit = 3,
-  // Followed by a BottleneckMessage.
-  kBottleneck,
+  // Followed by a LaneReportMessage.
+  kLaneReport,
+  // Followed by an AllocationMessage.
+  kAllocation,
 };
 
 // Each relay on the route lowers priority_limit to that of its outgoing trunk.
@@ -48,7 +49,16 @@ struct LocationReply {
   auto tie_fields() { return std::tie(location); }
 };
 
+// To the sender of a probe, from the relay whose trunk to next_hop is behind a bottleneck. Unlike the reply to the
+// probe, it does not cross that bottleneck's queue.
+struct BottleneckNotice {
+  RelayId next_hop = kNoRelay;
+  BottleneckLoad load;
+
+  auto tie_fields() { return std::tie(next_hop, load); }
+};
+
 // The body of a packet of Stream::kRelay.
-using RelayMessage = std::variant<ProbeRequest, ProbeReply, LocationRequest, LocationReply>;
+using RelayMessage = std::variant<ProbeRequest, ProbeReply, LocationRequest, LocationReply, BottleneckNotice>;
 
 }  // namespace wovenline

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "routing/router_mesh.h"
 #include "routing/topology_builder.h"
 
@@ -11,6 +13,7 @@ namespace {
 constexpr RelayId kIngress = 1;
 constexpr RelayId kEgress = 2;
 constexpr size_t kFlowCount = 600;
+constexpr DataRate kFlowRate = DataRate::from_kbit_s(400);
 constexpr Duration kStep = 20ms;
 
 // One ingress with 400 kbit/s flows to one egress, a direct link of 35 ms, and detours of 40, 52 and 66 ms through
@@ -40,8 +43,17 @@ class PathSelectorTest : public testing::Test {
       const double carried = std::min(1.0, capacity / (count_flows(next_hop) + 0.001));
       const double video_share = std::max(0.0, (carried - 0.15) / 0.85);
       builder_.get_link(kIngress, next_hop).limit_code = carried == 1 ? kNoLimitCode : 8 + 8 * video_share;
+      if (carried < 1) measured_hops_.insert(next_hop);
     }
     selector_->set_topology(now_, builder_.build_topology(kIngress));
+    for (const RelayId next_hop : measured_hops_) {
+      const DataRate media_rate = kFlowRate * count_flows(next_hop);
+      selector_->record_bottleneck(now_, kIngress, next_hop,
+                                   {.capacity = kFlowRate * (capacities_[next_hop] / 0.9),
+                                    .audio_rate = media_rate * 0.15,
+                                    .media_rate = media_rate,
+                                    .is_shared = is_bottleneck_shared_});
+    }
   }
 
   void send_packets() {
@@ -89,6 +101,9 @@ class PathSelectorTest : public testing::Test {
   Instant now_;
   // In flows, by first hop.
   std::map<RelayId, double> capacities_;
+  // Those whose capacity has been exceeded, and is therefore known.
+  std::set<RelayId> measured_hops_;
+  bool is_bottleneck_shared_ = true;
   std::vector<RelayId> black_holes_;
   std::multimap<Instant, PathProbeResult> answers_;
   std::array<RelayId, kFlowCount> next_hops_{};
@@ -129,7 +144,7 @@ TEST_F(PathSelectorTest, DeadPathIsEvacuatedAtOnceOverAllBackupsAndReturnIsSlow)
 }
 
 TEST_F(PathSelectorTest, FlowsFromACollapsedTrunkAreSpreadOverAllBackups) {
-  // Relay 6 is in the egress's region. Its loss-free trunk makes the collapse look like that of one relay pair.
+  // Relay 6 is in the egress's region. The collapse is not known to affect its trunk.
   std::vector<RelayContact> contacts = make_contacts({1, 1, 1, 1, 1, 1});
   contacts[5].region = contacts[kEgress - 1].region;
   builder_ = TopologyBuilder(contacts);
@@ -138,6 +153,8 @@ TEST_F(PathSelectorTest, FlowsFromACollapsedTrunkAreSpreadOverAllBackups) {
   for (RelayId neighbour : {2, 6}) builder_.get_link(kIngress, neighbour).carries_media = true;
   run_for(1s);
   builder_.get_link(kIngress, kEgress).loss_percent = 40;
+  capacities_ = {{kEgress, 20}};
+  is_bottleneck_shared_ = false;
   run_for(kStep);
   for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
 }
@@ -151,7 +168,7 @@ TEST_F(PathSelectorTest, MoveSoonAfterAFalseAlarmIsNotLimitedToTheFirstPathThatA
   selector_->set_neighbour_usable(now_, kEgress, true);
   run_for(4 * kStep);
   ASSERT_EQ(count_flows(kEgress), kFlowCount);
-  builder_.get_link(kIngress, kEgress).limit_code = 1;
+  capacities_ = {{kEgress, 10}};
   run_for(kStep);
   for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
 }

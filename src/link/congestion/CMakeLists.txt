@@ -1,1 +1,0 @@
-wovenline_add_library(congestion wovenline_wire)

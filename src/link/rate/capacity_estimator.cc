@@ -1,0 +1,287 @@
+#include "link/rate/capacity_estimator.h"
+
+#include <cmath>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// One audio flow and control messages.
+constexpr DataRate kMinCapacity = DataRate::from_kbit_s(100);
+// The time over which a rate is measured, and the longer one for a path with random loss and few datagrams.
+constexpr Duration kRateWindow = 125ms;
+constexpr Duration kLongRateWindow = 300ms;
+constexpr double kMinRateDatagramCount = 100;
+constexpr Duration kQueueWindow = 50ms;
+
+// Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
+constexpr double kMaxUntestedLoss = 0.16;
+constexpr double kMaxCompensatedLoss = 0.6;
+// A sample with more than this beyond the path's loss is left to the detector.
+constexpr double kMaxTrackedLossRise = 0.6;
+// The path's loss is averaged over whichever is longer.
+constexpr Duration kLossAveragingTime = 700ms;
+constexpr double kLossAveragingCount = 300;
+
+// What may be added to the path's own loss and delay, and for how many periods, in each phase.
+constexpr double kUnlimitedLossMargin = 0.08;
+constexpr double kHoldLossMargin = 0.1;
+constexpr double kProbeLossMargin = 0.04;
+constexpr Duration kUnlimitedQueueMargin = 14ms;
+constexpr Duration kHoldQueueMargin = 12ms;
+constexpr Duration kProbeQueueMargin = 6ms;
+constexpr double kLossPeriodCount = 5;
+constexpr double kProbeLossPeriodCount = 2.5;
+constexpr double kQueuePeriodCount = 3;
+constexpr double kProbeQueuePeriodCount = 1.5;
+
+// A backoff sends at this share of what arrived, less what drains the queue in kDrainTime.
+constexpr double kBackoffGain = 0.85;
+constexpr double kMinBackoffGain = 0.2;
+constexpr Duration kDrainTime = 300ms;
+// A test needs this much feedback on datagrams that were sent at its rate.
+constexpr Duration kMinTestDuration = 100ms;
+constexpr Duration kMaxTestDuration = 400ms;
+constexpr double kMinTestDatagramCount = 50;
+// A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
+constexpr Duration kMinCertainQueueDelay = 60ms;
+constexpr Duration kMinQueueChange = 8ms;
+// A signal is refuted by a delivery of this multiple of its own, and of this share of what was sent before it.
+constexpr double kMinRefutingRatio = 1.3;
+constexpr double kMinRefutingShare = 0.8;
+constexpr double kMinRefutingDatagramCount = 20;
+// A host that has stalled will stall again, so its delay is tolerated up to this, and decays with kStallMemory.
+constexpr Duration kMaxStallDelay = 100ms;
+constexpr Duration kStallMemory = 8s;
+// A bottleneck whose delay stays below this is a policer.
+constexpr Duration kMaxPolicerDelay = 5ms;
+
+// Pacing below the capacity keeps bursts in the lanes' own queues, where audio overtakes them.
+constexpr double kHoldGain = 0.95;
+// The pause before a probe grows by this with each failed probe.
+constexpr Duration kProbeInterval = 500ms;
+constexpr int kMaxProbeIntervalCount = 4;
+// While the media takes at most this share, none is shed, and probes only keep the estimate current for admission.
+constexpr double kMaxFittingShare = 0.85;
+constexpr Duration kFittingProbeInterval = 8s;
+// A capacity of this multiple of the needed rate calls for no probe, and is forgotten after kCapacityLifetime.
+constexpr double kSufficientHeadroom = 1.35;
+constexpr Duration kCapacityLifetime = 20s;
+
+// A probe's growth per feedback delay, which is a round trip plus kDetectionDelay: near the known capacity, and at
+// most. In between, it grows by kGrowthPerRise times the share by which the capacity has risen.
+constexpr Duration kDetectionDelay = 100ms;
+constexpr double kMinProbeGrowth = 0.06;
+constexpr double kMaxProbeGrowth = 0.5;
+constexpr double kGrowthPerRise = 1.2;
+// A probe's measurement counts from this multiple of the known capacity on; less may be noise.
+constexpr double kMinCapacityRise = 1.06;
+// Without feedback a probe stops at this multiple of the capacity.
+constexpr double kMaxProbeLead = 2;
+// A signal during a probe at which less than this share of the capacity arrives is not the probe's own.
+constexpr double kCapacityFallShare = 0.7;
+
+Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent_after = kDistantPast) {
+  const Delivery delivery = pool.sum_delivery({now - kRateWindow, sent_after});
+  const bool is_noisy = delivery.lost_bytes > 0 && delivery.datagram_count < kMinRateDatagramCount;
+  return is_noisy ? pool.sum_delivery({now - kLongRateWindow, sent_after}) : delivery;
+}
+
+}  // namespace
+
+void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, DataRate needed_rate,
+                                        Duration round_trip_time) {
+  track_path(now, pool);
+  if (phase_ == Phase::kBackoff) return continue_backoff(now, pool);
+  if (std::optional<SampleRange> range = detector_.detect_congestion(now, pool, get_thresholds())) {
+    // The first period may have begun before the congestion.
+    range->reported_after = std::max(range->reported_after + (now - range->reported_after) / 3, now - kLongRateWindow);
+    const Delivery signal = pool.sum_delivery(*range);
+    const bool is_fall = add_path_loss(signal.delivered_rate) < probe_start_capacity_ * kCapacityFallShare;
+    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, signal, needed_rate);
+  }
+  if (phase_ == Phase::kHold) continue_hold(now, needed_rate);
+  if (phase_ == Phase::kProbe) continue_probe(now, pool, needed_rate, round_trip_time);
+}
+
+void CapacityEstimator::adopt_capacity(Instant now, DataRate capacity) {
+  capacity_ = capacity;
+  enter_phase(now, capacity > DataRate() ? Phase::kHold : Phase::kUnlimited);
+}
+
+void CapacityEstimator::enter_phase(Instant now, Phase phase) {
+  phase_ = phase;
+  phase_start_time_ = now;
+  if (phase != Phase::kProbe) detector_.restart_detection(now);
+  if (phase != Phase::kUnlimited) return;
+  capacity_ = {};
+  is_policed_ = false;
+}
+
+CongestionThresholds CapacityEstimator::get_thresholds() const {
+  if (phase_ == Phase::kProbe) {
+    return {path_loss_, path_loss_ + kProbeLossMargin, path_delay_ + kProbeQueueMargin, kProbeLossPeriodCount,
+            kProbeQueuePeriodCount};
+  }
+  if (phase_ == Phase::kHold) {
+    return {path_loss_, path_loss_ + kHoldLossMargin, path_delay_ + kHoldQueueMargin, kLossPeriodCount,
+            kQueuePeriodCount};
+  }
+  return {path_loss_, std::max(path_loss_, kMaxUntestedLoss) + kUnlimitedLossMargin,
+          path_delay_ + stall_delay_ + kUnlimitedQueueMargin, kLossPeriodCount, kQueuePeriodCount};
+}
+
+DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
+  return std::max(delivered_rate * (1 / (1 - std::min(path_loss_, kMaxCompensatedLoss))), kMinCapacity);
+}
+
+void CapacityEstimator::track_path(Instant now, const LanePool& pool) {
+  if (const Delivery recent = pool.sum_delivery({now - kQueueWindow}); recent.datagram_count > 0) {
+    if (recent.queue_delay < path_delay_) path_delay_ -= (path_delay_ - recent.queue_delay) / 8;
+    queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
+  }
+  stall_delay_ -= stall_delay_ * std::min(now - update_time_, kStallMemory).count() / kStallMemory.count();
+  const Delivery latest = pool.sum_delivery({std::exchange(update_time_, now), phase_start_time_});
+  const double weight = std::min(to_seconds(latest.duration) / to_seconds(kLossAveragingTime),
+                                 latest.datagram_count / kLossAveragingCount);
+  const bool may_rise = (phase_ == Phase::kUnlimited || phase_ == Phase::kHold) && !detector_.has_queue() &&
+                        !detector_.has_lasting_loss() && latest.get_loss() < path_loss_ + kMaxTrackedLossRise;
+  path_loss_ = std::min(path_loss_ + (latest.get_loss() - path_loss_) * std::min(weight, 1.0),
+                        may_rise ? std::max(path_loss_ + weight * kProbeLossMargin, kMaxUntestedLoss) : path_loss_);
+}
+
+void CapacityEstimator::start_backoff(Instant now, const Delivery& signal, DataRate needed_rate) {
+  backoff_ = {.signal = signal,
+              .delivered_rate = signal.delivered_rate,
+              .previous_capacity = capacity_,
+              .needed_rate = needed_rate,
+              .max_queue_delay = queue_delay_,
+              .test_queue_delay = queue_delay_,
+              .test_range = {now, now}};
+  enter_phase(now, Phase::kBackoff);
+}
+
+// After an outage or a host's stall, more arrives than a bottleneck that caused the signal could deliver.
+bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) const {
+  const Delivery latest = pool.sum_delivery({std::max(now - kQueueWindow, phase_start_time_)});
+  return latest.datagram_count >= kMinRefutingDatagramCount &&
+         latest.delivered_rate > backoff_.signal.delivered_rate * kMinRefutingRatio &&
+         queue_delay_ <= std::max(backoff_.max_queue_delay / 2, kMaxPolicerDelay) &&
+         latest.delivered_rate > std::min(backoff_.signal.send_rate, backoff_.needed_rate) * kMinRefutingShare;
+}
+
+void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
+  if (backoff_.previous_capacity == DataRate() && is_signal_refuted(now, pool)) {
+    stall_delay_ = std::clamp(backoff_.max_queue_delay, stall_delay_, kMaxStallDelay);
+    return enter_phase(now, Phase::kUnlimited);
+  }
+  const bool has_queue = queue_delay_ > kHoldQueueMargin;
+  backoff_.max_queue_delay = std::max(backoff_.max_queue_delay, queue_delay_);
+  const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, phase_start_time_ - kQueueWindow)});
+  const bool has_grown = queue_delay_ > kMinCertainQueueDelay &&
+                         queue_delay_ + path_delay_ > backoff_.signal.queue_delay + 2 * kMinQueueChange;
+  // While a queue stands, the bottleneck is busy.
+  if (recent.duration >= kMinTestDuration && (has_grown || recent.delivered_rate > backoff_.delivered_rate)) {
+    backoff_.delivered_rate = recent.delivered_rate;
+  }
+  if (has_grown) capacity_ = add_path_loss(backoff_.delivered_rate);
+
+  const Delivery test = pool.sum_delivery(backoff_.test_range);
+  if (test.datagram_count == 0) backoff_.test_queue_delay = queue_delay_;
+  if (test.duration < (test.datagram_count < kMinTestDatagramCount ? kMaxTestDuration : kMinTestDuration)) return;
+  const Duration queue_change = queue_delay_ - std::exchange(backoff_.test_queue_delay, queue_delay_);
+  backoff_.test_range.reported_after = now;
+  if (has_queue && queue_change < -kMinQueueChange) return;
+
+  const bool has_drained = !has_queue && backoff_.max_queue_delay > queue_delay_ + kMinQueueChange;
+  const bool is_bottleneck = has_drained || queue_change > kMinQueueChange || !is_loss_independent(test);
+  if (is_bottleneck) {
+    // Audio is not paced below its own rate, so the test may have overloaded the bottleneck too.
+    const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue;
+    path_loss_ = std::clamp(test.get_loss() - std::sqrt(test.get_loss() / test.datagram_count) / 2, 0.0,
+                            was_test_below ? std::max(path_loss_, kMaxUntestedLoss) : path_loss_);
+    capacity_ = add_path_loss(backoff_.delivered_rate);
+    is_policed_ = backoff_.max_queue_delay < kMaxPolicerDelay;
+    if (capacity_ < backoff_.previous_capacity * kCapacityFallShare || backoff_.previous_capacity == DataRate()) {
+      failed_probe_count_ = 0;
+    }
+  } else {
+    path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
+    path_delay_ += std::exchange(queue_delay_, 0us);
+    capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
+  }
+  adopt_capacity(now, capacity_);
+}
+
+// True if the test's loss is much closer to that of the signal than to what a bottleneck would cause at its rate.
+bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
+  const double signal_loss = backoff_.signal.get_loss();
+  const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
+  const double bottleneck_loss = std::max(path_loss_, overflow);
+  if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
+  return 2 * std::abs(test.get_loss() - signal_loss) < std::abs(test.get_loss() - bottleneck_loss);
+}
+
+void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {
+  const Duration elapsed = now - phase_start_time_;
+  const Duration interval = needed_rate < capacity_ * kMaxFittingShare
+                                ? kFittingProbeInterval
+                                : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);
+  if (capacity_ >= needed_rate * kSufficientHeadroom) {
+    if (elapsed >= kCapacityLifetime) enter_phase(now, Phase::kUnlimited);
+  } else if (elapsed >= interval && !detector_.has_queue()) {
+    probe_start_capacity_ = capacity_;
+    probe_rate_ = capacity_ * kHoldGain;
+    enter_phase(now, Phase::kProbe);
+  }
+}
+
+void CapacityEstimator::continue_probe(Instant now, const LanePool& pool, DataRate needed_rate,
+                                       Duration round_trip_time) {
+  const Delivery recent = measure_recent_delivery(now, pool, phase_start_time_);
+  const DataRate throughput = std::min(add_path_loss(recent.delivered_rate), recent.send_rate);
+  if (recent.duration >= kMinTestDuration && throughput > probe_start_capacity_ * kMinCapacityRise) {
+    capacity_ = std::max(capacity_, throughput);
+  }
+  const double rise = capacity_ / probe_start_capacity_;
+  if (capacity_ >= needed_rate * kSufficientHeadroom) {
+    return enter_phase(now, rise >= kSufficientHeadroom ? Phase::kUnlimited : Phase::kHold);
+  }
+  const double growth = std::min(kMinProbeGrowth + kGrowthPerRise * (rise - 1), kMaxProbeGrowth);
+  const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(round_trip_time + kDetectionDelay);
+  probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_ * kHoldGain, capacity_ * kMaxProbeLead);
+}
+
+void CapacityEstimator::end_probe(Instant now, const Delivery& signal) {
+  // One short measurement has half the weight of a capacity that has held.
+  const DataRate throughput = add_path_loss(signal.delivered_rate);
+  if (capacity_ > probe_start_capacity_) {
+    capacity_ = std::max(throughput, probe_start_capacity_);
+  } else if (signal.send_rate > capacity_) {
+    capacity_ = (capacity_ + std::min(throughput, signal.send_rate)) * 0.5;
+  }
+  failed_probe_count_ = capacity_ > probe_start_capacity_ * kSufficientHeadroom ? 0 : failed_probe_count_ + 1;
+  is_policed_ = is_policed_ && !detector_.has_queue();
+  enter_phase(now, Phase::kHold);
+}
+
+DataRate CapacityEstimator::get_send_rate() const {
+  const double drain_share = to_seconds(queue_delay_) / to_seconds(kDrainTime);
+  switch (phase_) {
+    case Phase::kBackoff:
+      return add_path_loss(backoff_.delivered_rate) * std::max(kBackoffGain - drain_share, kMinBackoffGain);
+    case Phase::kHold:
+      return capacity_ * std::clamp(1 - drain_share, kMinBackoffGain, kHoldGain);
+    case Phase::kProbe:
+      return probe_rate_;
+    case Phase::kUnlimited:
+      break;
+  }
+  return {};
+}
+
+DataRate CapacityEstimator::get_deliverable_rate() const {
+  return phase_ == Phase::kBackoff ? backoff_.delivered_rate : capacity_ * (1 - path_loss_);
+}
+
+}  // namespace wovenline

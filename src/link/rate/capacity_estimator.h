@@ -1,0 +1,79 @@
+#pragma once
+
+#include "link/rate/congestion_detector.h"
+
+namespace wovenline {
+
+// Finds the capacity of a region pair, and the rate at which its lanes may send together. See docs/congestion.md.
+class CapacityEstimator {
+ public:
+  // Starts from the capacity that another estimator has found, which may be zero.
+  void adopt_capacity(Instant now, DataRate capacity);
+  // needed_rate is what all offered media would cost.
+  void update_estimate(Instant now, const LanePool& pool, DataRate needed_rate, Duration round_trip_time);
+
+  // Zero while unlimited.
+  DataRate get_send_rate() const;
+  // Before random loss. Zero until a bottleneck is confirmed.
+  DataRate get_capacity() const { return capacity_; }
+  // What can arrive. It is known from the start of a backoff, and zero while unlimited.
+  DataRate get_deliverable_rate() const;
+  double get_path_loss() const { return path_loss_; }
+  // Beyond the path's own delay.
+  Duration get_queue_delay() const { return queue_delay_; }
+  bool is_policed() const { return is_policed_; }
+  bool is_backing_off() const { return phase_ == Phase::kBackoff; }
+  bool is_probing() const { return phase_ == Phase::kProbe; }
+  bool needs_reports() const { return phase_ != Phase::kUnlimited || detector_.has_evidence(); }
+
+ private:
+  enum class Phase : uint8_t {
+    kUnlimited,
+    // The rate is below what arrived during a signal. That drains a queue, and shows whether the rate was the cause.
+    kBackoff,
+    kHold,
+    // Padding raises the rate until a signal, or until all media fits.
+    kProbe,
+  };
+  struct Backoff {
+    Delivery signal;
+    // The best measurement of what the congested path delivers.
+    DataRate delivered_rate;
+    DataRate previous_capacity;
+    DataRate needed_rate;
+    Duration max_queue_delay{};
+    // The queue delay at the start of the running test, which covers test_range.
+    Duration test_queue_delay{};
+    SampleRange test_range;
+  };
+
+  void enter_phase(Instant now, Phase phase);
+  CongestionThresholds get_thresholds() const;
+  DataRate add_path_loss(DataRate delivered_rate) const;
+  void track_path(Instant now, const LanePool& pool);
+  void start_backoff(Instant now, const Delivery& signal, DataRate needed_rate);
+  bool is_signal_refuted(Instant now, const LanePool& pool) const;
+  void continue_backoff(Instant now, const LanePool& pool);
+  bool is_loss_independent(const Delivery& test) const;
+  void continue_hold(Instant now, DataRate needed_rate);
+  void continue_probe(Instant now, const LanePool& pool, DataRate needed_rate, Duration round_trip_time);
+  void end_probe(Instant now, const Delivery& signal);
+
+  Phase phase_ = Phase::kUnlimited;
+  Instant phase_start_time_ = kDistantPast;
+  Instant update_time_ = kDistantPast;
+  CongestionDetector detector_;
+  DataRate capacity_;
+  bool is_policed_ = false;
+  // The loss and the queue delay that sending less does not remove.
+  double path_loss_ = 0;
+  Duration path_delay_{};
+  Duration stall_delay_{};
+  Duration queue_delay_{};
+  Backoff backoff_;
+  DataRate probe_rate_;
+  DataRate probe_start_capacity_;
+  int failed_probe_count_ = 0;
+};
+
+}  // namespace wovenline

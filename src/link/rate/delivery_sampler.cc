@@ -1,0 +1,87 @@
+#include "link/rate/delivery_sampler.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// The base delay rises by 1 ms a second until a sample lowers it, which covers five times the clocks' drift.
+constexpr int kBaseRiseDivisor = 1000;
+constexpr int kJitterSmoothing = 16;  // Acknowledgements.
+constexpr Duration kRoundTripWindow = 150ms;
+// After a longer pause, the time since the previous datagram says nothing about a rate.
+constexpr Duration kMaxSendGap = 300ms;
+
+}  // namespace
+
+void DeliverySampler::Interval::append_interval(const Interval& next) {
+  if (next.feedback_count > 0) last_send_time = next.last_send_time;
+  send_duration += next.send_duration;
+  arrival_duration += next.arrival_duration;
+  datagram_count += next.datagram_count;
+  delivered_bytes += next.delivered_bytes;
+  lost_bytes += next.lost_bytes;
+  max_lost_bytes = std::max(max_lost_bytes, next.max_lost_bytes);
+  queue_delay_sum += next.queue_delay_sum;
+  feedback_count += next.feedback_count;
+}
+
+DeliverySample DeliverySampler::Interval::to_sample(Instant now) const {
+  return {now - last_send_time,
+          static_cast<uint32_t>(send_duration.count()),
+          static_cast<uint32_t>(arrival_duration.count()),
+          datagram_count,
+          delivered_bytes,
+          lost_bytes,
+          lost_bytes - max_lost_bytes,
+          queue_delay_sum / feedback_count};
+}
+
+void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback) {
+  if (now - window_start_time_ >= kRoundTripWindow) {
+    min_round_trip_times_ = {feedback.round_trip_time, min_round_trip_times_[0]};
+    window_start_time_ = now;
+  }
+  min_round_trip_times_[0] = std::min(min_round_trip_times_[0], feedback.round_trip_time);
+
+  Interval interval{.last_send_time = feedback.send_time,
+                    .datagram_count = feedback.delivered_datagrams + feedback.lost_datagrams,
+                    .delivered_bytes = feedback.delivered_bytes,
+                    .lost_bytes = feedback.lost_bytes,
+                    .max_lost_bytes = feedback.lost_bytes};
+  if (feedback.send_time > send_time_) {
+    const Duration previous_delay = delay_;
+    interval.queue_delay_sum = measure_queue_delay(feedback);
+    interval.feedback_count = 1;
+    interval.send_duration = feedback.send_time - std::exchange(send_time_, feedback.send_time);
+    interval.arrival_duration = std::max(interval.send_duration + delay_ - previous_delay, 0us);
+  }
+  if (interval.send_duration <= kMaxSendGap) running_.append_interval(interval);
+}
+
+Duration DeliverySampler::measure_queue_delay(const LinkFeedback& feedback) {
+  const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
+  if (send_time_ == kDistantPast) delay_ = base_delay_ = delay;
+  // The limit keeps a step or a growing queue from being learned as jitter.
+  const Duration change = std::min(std::chrono::abs(delay - std::exchange(delay_, delay)), 2 * jitter_ + 2ms);
+  jitter_ += (change - jitter_) / kJitterSmoothing;
+  base_delay_ = std::min(base_delay_ + (feedback.send_time - send_time_) / kBaseRiseDivisor, delay);
+  return std::max(delay - base_delay_ - 2 * jitter_, 0us);
+}
+
+bool DeliverySampler::finish_interval() {
+  if (running_.feedback_count == 0) return false;
+  earlier_.append_interval(newest_);
+  newest_ = std::exchange(running_, {});
+  return newest_.to_sample({}).may_be_congested();
+}
+
+InlineVector<DeliverySample, 2> DeliverySampler::take_samples(Instant now) {
+  InlineVector<DeliverySample, 2> samples;
+  for (const Interval& interval : {std::exchange(earlier_, {}), std::exchange(newest_, {})}) {
+    if (interval.feedback_count > 0) samples.push_back(interval.to_sample(now));
+  }
+  return samples;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,48 @@
+// Offered media rates by priority.
+#pragma once
+
+#include <array>
+
+#include "link/rate/trunk_messages.h"
+
+namespace wovenline {
+
+// A bin holds 2 ranks of original audio, or 8 ranks of other media.
+constexpr size_t get_priority_bin(Priority priority) {
+  return priority < kOriginalAudioLimit ? priority / 2 : kOriginalAudioLimit / 2 + (priority - kOriginalAudioLimit) / 8;
+}
+inline constexpr size_t kPriorityBinCount = get_priority_bin(kNoPriorityLimit);
+
+// The sum over several lanes.
+class PriorityRates {
+ public:
+  void add_rates(const std::vector<BinRate>& rates);
+  DataRate get_rate_below(Priority limit) const;
+  // The highest limit that admits at most rate, or else only the first bin with media.
+  Priority find_limit(DataRate rate) const;
+
+ private:
+  std::array<DataRate, kPriorityBinCount> rates_{};
+};
+
+// Measures one lane. It remembers the rates of shed video, whose senders stop offering it.
+class PriorityRateMeter {
+ public:
+  void add_bytes(Priority priority, size_t size);
+  // Folds the bytes of the last `elapsed` into the averages. Video from withheld_limit on may be withheld upstream.
+  void update_rates(Duration elapsed, Priority withheld_limit);
+  DataRate get_rate_below(Priority limit) const;
+  std::vector<BinRate> list_rates() const;
+
+ private:
+  struct Bin {
+    float byte_count = 0;
+    float bytes_per_second = 0;
+  };
+
+  // Empty until the first message, since most trunks of a large mesh carry no media.
+  std::vector<Bin> bins_;
+  Duration video_duration_{};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,119 @@
+#include "link/rate/region_pair_controller.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Shares of the capacity above which video is shed, and up to which it is restored.
+constexpr double kVideoShedUtilization = 0.91;
+constexpr double kVideoRestoreUtilization = 0.85;
+// The same for original audio, whose cost counts no redundancy and only the headers of full datagrams.
+constexpr double kAudioShedUtilization = 0.95;
+constexpr double kAudioRestoreUtilization = 0.85;
+// A deficit: less arrives than this multiple of the audio, and than this share of what is sent.
+constexpr double kMinAudioCost = 1.1;
+constexpr double kMaxDeficitShare = 0.92;
+constexpr Duration kDeficitWindow = 125ms;
+// Established audio is shed after a deficit of this length. New calls with this share of the capacity need none.
+constexpr Duration kMinDeficitDuration = 100ms;
+constexpr double kMinDeficitDatagramCount = 250;
+constexpr double kMinBurstShare = 0.8;
+constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
+// A limit takes about this long to reach the senders, and their traffic to arrive.
+constexpr Duration kMinShedDuration = 400ms;
+// Redundancy keeps a queue of this delay from draining once audio has this share of the bottleneck.
+constexpr Duration kStandingQueueDelay = 25ms;
+constexpr double kMaxRedundantAudioShare = 0.3;
+// All lanes keep reporting for this long after the last evidence of congestion.
+constexpr Duration kReportingHoldTime = 200ms;
+constexpr Duration kExemptionWindow = 250ms;
+
+}  // namespace
+
+void RegionPairController::add_report(Instant now, LaneId lane, const TrunkReport& report) {
+  if (!std::exchange(has_report_, true)) estimator_.adopt_capacity(now, report.known_capacity);
+  if (report.may_be_congested()) evidence_time_ = now;
+  pool_.add_report(now, lane, report);
+}
+
+const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
+  pool_.remove_expired(now);
+  pacing_start_time_ = allocation_.is_paced() ? std::min(pacing_start_time_, now) : kNever;
+  if (now - evidence_time_ < kReportingHoldTime) {
+    pool_.update_exemptions({now - kExemptionWindow});
+  } else {
+    pool_.clear_evidence();
+  }
+  const PoolLoad load = pool_.sum_load();
+  const DataRate audio_rate = load.offered.get_rate_below(kOriginalAudioLimit);
+  const DataRate media_rate =
+      audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
+  estimator_.update_estimate(now, pool_,
+                             media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead,
+                             load.round_trip_time);
+  if (estimator_.needs_reports()) evidence_time_ = now;
+
+  allocation_ = {.send_rate = estimator_.get_send_rate(),
+                 .capacity = estimator_.get_capacity(),
+                 .priority_limit = choose_priority_limit(now, load),
+                 .path_loss_percent = static_cast<uint8_t>(100 * estimator_.get_path_loss() + 0.5),
+                 .is_probing = estimator_.is_probing(),
+                 .is_policed = estimator_.is_policed(),
+                 .requests_reports = now - evidence_time_ < kReportingHoldTime};
+  if (!allocation_.is_paced()) return allocation_;
+  const DataRate deliverable_rate = estimator_.get_deliverable_rate();
+  allocation_.total_demand = load.demand;
+  allocation_.allows_redundancy =
+      estimator_.get_queue_delay() < kStandingQueueDelay || audio_rate < deliverable_rate * kMaxRedundantAudioShare;
+  allocation_.load = {deliverable_rate, audio_rate, media_rate, estimator_.get_queue_delay(),
+                      pool_.is_bottleneck_shared()};
+  return allocation_;
+}
+
+bool RegionPairController::has_call_burst(const PoolLoad& load) const {
+  const DataRate new_rate =
+      load.offered.get_rate_below(kOriginalAudioLimit) - load.offered.get_rate_below(kEstablishedAudioLimit);
+  return new_rate > std::max(estimator_.get_deliverable_rate() * kMinBurstShare, kMinBurstRate);
+}
+
+// An estimate can be wrong, so audio is shed only while less than the admitted audio is seen to arrive.
+Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad& load) {
+  const DataRate audio_rate = load.offered.get_rate_below(std::min(allocation_.priority_limit, kOriginalAudioLimit));
+  const Delivery paced = pool_.sum_delivery({now - kDeficitWindow, pacing_start_time_});
+  const bool has_deficit =
+      paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);
+  deficit_start_time_ = has_deficit ? std::min(deficit_start_time_, now) : kNever;
+  const bool is_overload = now - deficit_start_time_ >= kMinDeficitDuration &&
+                           pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount;
+  if (is_overload) return 0;
+  return has_call_burst(load) || allocation_.priority_limit < kOriginalAudioLimit ? kEstablishedAudioLimit
+                                                                                  : kOriginalAudioLimit;
+}
+
+Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad& load) {
+  const Priority min_limit = find_protected_limit(now, load);
+  DataRate capacity = estimator_.get_capacity();
+  // Audio is not paced, so a backoff cannot test a burst of new calls without shedding it.
+  if (capacity == DataRate() && has_call_burst(load)) capacity = estimator_.get_deliverable_rate();
+  if (capacity == DataRate()) return kNoPriorityLimit;
+  const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
+  // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
+  const auto find_limit = [&](double video_utilization, double audio_utilization) {
+    return std::max(
+        load.offered.find_limit((capacity * video_utilization - load.overhead) * media_share),
+        std::min(load.offered.find_limit(capacity * (audio_utilization * media_share)), kOriginalAudioLimit));
+  };
+  const Priority limit = allocation_.priority_limit;
+  const Priority restored_limit = find_limit(kVideoRestoreUtilization, kAudioRestoreUtilization);
+  if (const Priority shed_limit = std::max(find_limit(kVideoShedUtilization, kAudioShedUtilization), min_limit);
+      shed_limit < limit) {
+    shed_time_ = now;
+    return shed_limit < kOriginalAudioLimit ? std::max(restored_limit, min_limit) : shed_limit;
+  }
+  const bool may_restore =
+      limit < kOriginalAudioLimit || (now - shed_time_ >= kMinShedDuration && !estimator_.is_backing_off());
+  return may_restore ? std::max(limit, restored_limit) : limit;
+}
+
+}  // namespace wovenline

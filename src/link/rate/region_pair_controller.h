@@ -1,0 +1,33 @@
+#pragma once
+
+#include "link/rate/capacity_estimator.h"
+
+namespace wovenline {
+
+// Decides one send rate and one priority limit for all lanes from one region to another that share a bottleneck.
+class RegionPairController {
+ public:
+  void add_report(Instant now, LaneId lane, const TrunkReport& report);
+  // Called every kTrunkReportInterval while the allocation requests reports or a sample may be congested, and otherwise
+  // every kSlowTrunkReportInterval. The allocation applies to the lanes that are not exempt.
+  const TrunkAllocation& update_allocation(Instant now);
+  // The lanes that have reported within kTrunkMessageLifetime.
+  std::vector<PooledLane> list_lanes() const { return pool_.list_lanes(); }
+
+ private:
+  bool has_call_burst(const PoolLoad& load) const;
+  // Media below the result is carried whatever the capacity.
+  Priority find_protected_limit(Instant now, const PoolLoad& load);
+  Priority choose_priority_limit(Instant now, const PoolLoad& load);
+
+  LanePool pool_;
+  CapacityEstimator estimator_;
+  TrunkAllocation allocation_;
+  bool has_report_ = false;
+  Instant shed_time_ = kDistantPast;
+  Instant evidence_time_ = kDistantPast;
+  Instant deficit_start_time_ = kNever;
+  Instant pacing_start_time_ = kNever;
+};
+
+}  // namespace wovenline

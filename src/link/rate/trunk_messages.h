@@ -1,0 +1,103 @@
+// What the lanes from one region to another exchange with their RegionPairController. Rates are in IP bytes.
+#pragma once
+
+#include <tuple>
+#include <vector>
+
+#include "common/inline_vector.h"
+#include "wire/bottleneck_load.h"
+#include "wire/priority.h"
+
+namespace wovenline {
+
+// Of a lane's reports while its region pair shows congestion, and of the controller's updates.
+inline constexpr Duration kTrunkReportInterval = 25ms;
+// Of the reports, and of unchanged allocations, at all other times.
+inline constexpr Duration kSlowTrunkReportInterval = 400ms;
+// A report or an allocation that is not renewed within this time no longer applies.
+inline constexpr Duration kTrunkMessageLifetime = 1s;
+
+// The fate of consecutive datagrams of one lane.
+struct DeliverySample {
+  // From the sending of the last datagram to the report.
+  Duration age{};
+  uint32_t send_duration_us = 0;
+  uint32_t arrival_duration_us = 0;
+  uint32_t datagram_count = 0;
+  uint32_t delivered_bytes = 0;
+  uint32_t lost_bytes = 0;
+  // Without the acknowledgement that reported the most loss. An outage is reported by one, and an overflow by many.
+  uint32_t dispersed_lost_bytes = 0;
+  // The mean one-way delay above its minimum, without jitter.
+  Duration queue_delay{};
+
+  auto tie_fields() {
+    return std::tie(age, send_duration_us, arrival_duration_us, datagram_count, delivered_bytes, lost_bytes,
+                    dispersed_lost_bytes, queue_delay);
+  }
+
+  // Both bounds are just below what makes a signal on an unlimited region pair.
+  bool may_be_congested() const { return lost_bytes > delivered_bytes / 4 || queue_delay > 10ms; }
+};
+
+struct BinRate {
+  // See get_priority_bin.
+  uint8_t bin = 0;
+  DataRate rate;
+
+  auto tie_fields() { return std::tie(bin, rate); }
+};
+
+struct TrunkReport {
+  InlineVector<DeliverySample, 2> samples;
+  Duration round_trip_time{};
+  // The lane's weight in the division of the send rate: the cost of its media, and the rate that drains its backlog.
+  DataRate demand;
+  // What the lane sends beyond its media and the retransmissions that the path's loss requires.
+  DataRate overhead;
+  // From the last allocation. A controller that replaces a failed one starts from it.
+  DataRate known_capacity;
+  // Shed media included. Empty if the previous rates still apply.
+  std::vector<BinRate> offered_rates;
+
+  auto tie_fields() { return std::tie(samples, round_trip_time, demand, overhead, known_capacity, offered_rates); }
+
+  bool may_be_congested() const { return !samples.empty() && samples.back().may_be_congested(); }
+};
+
+struct TrunkAllocation {
+  // For all lanes together, whose demands sum to total_demand. Zero means unpaced.
+  DataRate send_rate;
+  DataRate total_demand;
+  // Before random loss. Zero until a bottleneck is confirmed.
+  DataRate capacity;
+  Priority priority_limit = kNoPriorityLimit;
+  // The loss that sending less does not remove.
+  uint8_t path_loss_percent = 0;
+  // Padding fills send_rate.
+  bool is_probing = false;
+  // The bottleneck drops without queueing.
+  bool is_policed = false;
+  // False while redundant audio would keep a queue from draining.
+  bool allows_redundancy = true;
+  // The lanes report every kTrunkReportInterval.
+  bool requests_reports = false;
+  BottleneckLoad load;
+
+  bool operator==(const TrunkAllocation&) const = default;
+  auto tie_fields() {
+    return std::tie(send_rate, total_demand, capacity, priority_limit, path_loss_percent, is_probing, is_policed,
+                    allows_redundancy, requests_reports, load);
+  }
+
+  bool is_paced() const { return send_rate > DataRate(); }
+  double get_path_loss() const { return path_loss_percent / 100.0; }
+};
+
+// The bytes that one byte of media takes with its retransmissions or parity, which needs a margin above the loss.
+constexpr double get_repair_cost_factor(double path_loss) {
+  const double loss = std::min(path_loss, 0.5);
+  return 1 + 1.2 * loss / (1 - loss);
+}
+
+}  // namespace wovenline

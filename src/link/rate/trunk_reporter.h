@@ -1,0 +1,53 @@
+#pragma once
+
+#include "link/link_policy.h"
+#include "link/rate/delivery_sampler.h"
+#include "link/rate/priority_rates.h"
+
+namespace wovenline {
+
+// Measures one lane, and decides when its RegionPairController needs a report.
+class TrunkReporter {
+ public:
+  explicit TrunkReporter(Instant now) : load_time_(now) {}
+
+  void record_offered_bytes(Priority priority, size_t size, bool is_admitted);
+  void record_feedback(Instant now, const LinkFeedback& feedback) { sampler_.record_feedback(now, feedback); }
+  // allocation is the one in force. A lane without media has nothing to report.
+  std::optional<TrunkReport> take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation);
+
+  // See TrunkReport::demand.
+  DataRate get_demand(size_t backlog_bytes) const;
+  DataRate get_reported_demand() const { return reported_demand_; }
+  // The admitted original audio. It follows a rise within one report interval.
+  DataRate get_audio_rate() const { return audio_rate_; }
+  // When the lane itself last had loss or a queue that may be congestion.
+  Instant get_evidence_time() const { return evidence_time_; }
+  bool has_new_evidence() const { return next_interval_time_ - evidence_time_ < 3 * kTrunkReportInterval / 2; }
+  const DeliverySampler& get_sampler() const { return sampler_; }
+
+ private:
+  void update_load(const LinkSummary& summary, const TrunkAllocation& allocation);
+
+  DeliverySampler sampler_;
+  PriorityRateMeter offered_;
+  // Since load_time_.
+  double admitted_bytes_ = 0;
+  double admitted_audio_bytes_ = 0;
+  // LinkCounters::sent_bytes without padding, at load_time_.
+  uint64_t sent_bytes_ = 0;
+  DataRate audio_rate_;
+  DataRate media_cost_;
+  DataRate overhead_;
+  DataRate reported_demand_;
+  // The lowest recent limit. Traffic above it may not have returned yet.
+  Priority withheld_limit_ = kNoPriorityLimit;
+  Instant withheld_time_ = kDistantPast;
+  bool has_unreported_load_ = false;
+  Instant load_time_;
+  Instant next_interval_time_ = kDistantPast;
+  Instant report_time_ = kDistantPast;
+  Instant evidence_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,72 @@
+#include "relay/region_pair_exchange.h"
+
+#include "common/random.h"
+
+namespace wovenline {
+namespace {
+
+// A capacity outlasts an outage of this length, in which no lane reports.
+constexpr Duration kControllerLifetime = 3s;
+
+LaneId make_lane_id(RelayId sender, LaneKey lane) { return LaneId{sender} << 32 | lane.to_integer(); }
+
+}  // namespace
+
+void RegionPairExchange::submit_report(const std::string& far_region, const LaneReportMessage& message) {
+  RelayId owner = self_;
+  if (far_region != own_region_) {
+    const uint64_t key = hash_bytes({reinterpret_cast<const uint8_t*>(far_region.data()), far_region.size()});
+    uint64_t highest_hash = mix_bits(key + self_);
+    for (const RelayId peer : peers_) {
+      if (mix_bits(key + peer) < highest_hash) continue;
+      highest_hash = mix_bits(key + peer);
+      owner = peer;
+    }
+  }
+  output_.send_report(owner, message);
+}
+
+void RegionPairExchange::receive_report(Instant now, const std::string& far_region, RelayId sender,
+                                        const LaneReportMessage& message) {
+  FarRegion& region = regions_[far_region];
+  region.controller.add_report(now, make_lane_id(sender, message.lane), message.report);
+  region.report_time = now;
+  // A calm region pair is updated only at its renewals.
+  if (!region.sent_messages.contains(sender) || message.report.may_be_congested()) {
+    region.update_time = std::min(region.update_time, now + kTrunkReportInterval);
+    timeout_ = std::min(timeout_, region.update_time);
+  }
+}
+
+Instant RegionPairExchange::poll(Instant now) {
+  if (now < timeout_) return timeout_;
+  std::erase_if(regions_, [now](const auto& entry) { return now - entry.second.report_time > kControllerLifetime; });
+  timeout_ = kNever;
+  for (auto& [name, region] : regions_) {
+    if (region.update_time <= now) update_region(now, region);
+    timeout_ = std::min(timeout_, region.update_time);
+  }
+  return timeout_;
+}
+
+void RegionPairExchange::update_region(Instant now, FarRegion& region) {
+  const TrunkAllocation& allocation = region.controller.update_allocation(now);
+  std::map<RelayId, AllocationMessage> messages;
+  for (const auto& [id, is_exempt] : region.controller.list_lanes()) {
+    const LaneKey lane = LaneKey::from_integer(static_cast<uint32_t>(id));
+    AllocationMessage& message =
+        messages.try_emplace(id >> 32, AllocationMessage{lane.neighbour, allocation}).first->second;
+    if (is_exempt) message.exempt_lanes.push_back(lane);
+  }
+  if (now >= region.renewal_time) {
+    region.renewal_time = now + kSlowTrunkReportInterval;
+    region.sent_messages.clear();
+  }
+  for (const auto& [relay, message] : messages) {
+    if (region.sent_messages[relay] != message) output_.send_allocation(relay, message);
+  }
+  region.sent_messages = std::move(messages);
+  region.update_time = allocation.requests_reports ? now + kTrunkReportInterval : region.renewal_time;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <tuple>
+
+#include "common/units.h"
+
+namespace wovenline {
+
+// The load and capacity of a bottleneck, as routing needs them.
+struct BottleneckLoad {
+  // After random loss. Zero while no bottleneck is known.
+  DataRate capacity;
+  // Offered, without repair: original audio, and all media.
+  DataRate audio_rate;
+  DataRate media_rate;
+  Duration queue_delay{};
+  // False if other trunks of the region pair have been measured not to cross the bottleneck.
+  bool is_shared = true;
+
+  bool operator==(const BottleneckLoad&) const = default;
+  auto tie_fields() { return std::tie(capacity, audio_rate, media_rate, queue_delay, is_shared); }
+};
+
+}  // namespace wovenline
