@@ -277,9 +277,7 @@ void Coordinator::apply_allocation(const AllocationMessage& message) {
   for (const RelayId id : list_usable_neighbours(*region)) {
     for (const auto& lane_entry : neighbours_.at(id).lanes) {
       const LaneKey lane{id, lane_entry.first};
-      const TrunkAllocation allocation =
-          message.exempt_lanes.contains(lane) ? TrunkAllocation{.requests_reports = true} : message.allocation;
-      post_to_lane(lane, [allocation](Worker& owner, LaneKey key) {
+      post_to_lane(lane, [allocation = message.get_allocation(lane)](Worker& owner, LaneKey key) {
         if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_allocation(allocation);
       });
     }

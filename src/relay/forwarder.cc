@@ -111,7 +111,7 @@ bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   // An egress that is heard on a suspect trunk is behind a queue or a one-way failure. A black hole is not suspect.
   const TrunkConnection* lane = worker_.trunks.find_lane({egress, 0});
   return (lane != nullptr && lane->get_link().is_suspect() && has_recent_receive(lane->get_link(), failure_time)) ||
-         worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
+         worker_.topology->has_failed_region_link(egress, worker_.shared.config.self.id) ||
          worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
 }
 

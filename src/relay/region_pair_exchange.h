@@ -27,6 +27,10 @@ struct AllocationMessage {
 
   bool operator==(const AllocationMessage&) const = default;
   auto tie_fields() { return std::tie(far_relay, allocation, exempt_lanes); }
+
+  TrunkAllocation get_allocation(LaneKey lane) const {
+    return exempt_lanes.contains(lane) ? TrunkAllocation{.requests_reports = true} : allocation;
+  }
 };
 
 class RegionPairOutput {

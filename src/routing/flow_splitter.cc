@@ -28,7 +28,7 @@ constexpr Duration kFalseAlarmWindow = 150ms;
 
 // Flows leave an overloaded bottleneck until it has this utilization: by its audio, and by all its media.
 constexpr double kTargetAudioUtilization = 0.72;
-constexpr double kTargetMediaUtilization = 0.9;
+constexpr double kTargetMediaUtilization = 0.87;
 // Other moves fill a bottleneck to this much less.
 constexpr double kUtilizationHysteresis = 0.15;
 // If no path has spare capacity, flows leave those that exceed the common utilization by this factor.
@@ -66,6 +66,8 @@ constexpr double kSpareCapacityShare = 0.25;
 // A path attracts flows once it has been healthy for this long and has answered a probe within kConfirmationAge.
 constexpr Duration kRecoveryDuration = 1s;
 constexpr Duration kConfirmationAge = 2s;
+// After flows have left a path for an overload, it attracts none for this long.
+constexpr Duration kHoldDown = 20s;
 
 // Probes cannot show that a path holds the audio. Under that load, a narrow or lossy link shows within this time.
 constexpr Duration kTrialDuration = 600ms;
@@ -179,7 +181,7 @@ void FlowSplitter::move_flows(Instant now, bool seeks_gain) {
       path.overload_start = path.inferior_start = kNever;
       continue;
     }
-    std::optional<Move> move = plan_evacuation(path);
+    std::optional<Move> move = plan_evacuation(now, path);
     if (!move) move = plan_offload(now, path);
     if (move) last_forced_move_time_ = now;
     if (!move && seeks_gain) move = plan_improvement(now, path);
@@ -187,11 +189,13 @@ void FlowSplitter::move_flows(Instant now, bool seeks_gain) {
   }
 }
 
-std::optional<FlowSplitter::Move> FlowSplitter::plan_evacuation(const CandidatePath& path) const {
+std::optional<FlowSplitter::Move> FlowSplitter::plan_evacuation(Instant now, const CandidatePath& path) const {
   if (path.health < PathHealth::kSilent && !path.metrics.crosses_draining_relay) return std::nullopt;
   const auto is_target = [&](const CandidatePath& target) {
     if (!path.metrics.usable) return target.metrics.usable;
     if (!target.is_healthy()) return false;
+    if (path.health == PathHealth::kSilent && share_bottleneck(path, target) && is_overloaded_by_audio(now, path))
+      return false;
     // If the egress is dead or this relay was paused, every path is silent and a move would gain nothing.
     if (path.health == PathHealth::kSilent) return target.probes.get_answered_send_time() >= path.failure_start;
     return path.health == PathHealth::kDown ||
@@ -263,7 +267,9 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
   const bool is_urgent = path.is_unrepairable();
   const auto get_fitting_fraction = [&](const CandidatePath& target) {
     if (is_urgent) return target.is_shedding_audio() || is_overloaded_by_audio(now, target) ? 0.0 : 1.0;
-    if (now < target.next_trial_time || target.priority_limit < kNoPriorityLimit) return 0.0;
+    if (now < std::max(target.next_trial_time, target.offload_time + kHoldDown) ||
+        target.priority_limit < kNoPriorityLimit)
+      return 0.0;
     return get_fitting_share(target, region_rate_ * (1 / kSpareCapacityShare));
   };
   const auto get_gain = [&](const CandidatePath& target) {

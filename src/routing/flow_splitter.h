@@ -45,7 +45,7 @@ class FlowSplitter {
   // The share of a move of rate that fits into the bottleneck of path; 1 if none is known.
   double get_fitting_share(const CandidatePath& path, DataRate rate) const;
 
-  std::optional<Move> plan_evacuation(const CandidatePath& path) const;
+  std::optional<Move> plan_evacuation(Instant now, const CandidatePath& path) const;
   std::optional<Move> plan_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_improvement(Instant now, CandidatePath& path) const;
   void execute_move(Instant now, CandidatePath& path, const Move& move);

@@ -46,13 +46,12 @@ constexpr double kMinTestDatagramCount = 50;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
 constexpr Duration kMinCertainQueueDelay = 60ms;
 constexpr Duration kMinQueueChange = 8ms;
+// So is a delay that comes with this much loss.
+constexpr double kMinOverflowLoss = 0.58;
 // A signal is refuted by a delivery of this multiple of its own, and of this share of what was sent before it.
 constexpr double kMinRefutingRatio = 1.3;
 constexpr double kMinRefutingShare = 0.8;
 constexpr double kMinRefutingDatagramCount = 20;
-// A host that has stalled will stall again, so its delay is tolerated up to this, and decays with kStallMemory.
-constexpr Duration kMaxStallDelay = 100ms;
-constexpr Duration kStallMemory = 8s;
 // A bottleneck whose delay stays below this is a policer.
 constexpr Duration kMaxPolicerDelay = 5ms;
 
@@ -128,7 +127,7 @@ CongestionThresholds CapacityEstimator::get_thresholds() const {
             kQueuePeriodCount};
   }
   return {path_loss_, std::max(path_loss_, kMaxUntestedLoss) + kUnlimitedLossMargin,
-          path_delay_ + stall_delay_ + kUnlimitedQueueMargin, kLossPeriodCount, kQueuePeriodCount};
+          path_delay_ + kUnlimitedQueueMargin, kLossPeriodCount, kQueuePeriodCount};
 }
 
 DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
@@ -140,7 +139,6 @@ void CapacityEstimator::track_path(Instant now, const LanePool& pool) {
     if (recent.queue_delay < path_delay_) path_delay_ -= (path_delay_ - recent.queue_delay) / 8;
     queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
   }
-  stall_delay_ -= stall_delay_ * std::min(now - update_time_, kStallMemory).count() / kStallMemory.count();
   const Delivery latest = pool.sum_delivery({std::exchange(update_time_, now), phase_start_time_});
   const double weight = std::min(to_seconds(latest.duration) / to_seconds(kLossAveragingTime),
                                  latest.datagram_count / kLossAveragingCount);
@@ -161,7 +159,7 @@ void CapacityEstimator::start_backoff(Instant now, const Delivery& signal, DataR
   enter_phase(now, Phase::kBackoff);
 }
 
-// After an outage or a host's stall, more arrives than a bottleneck that caused the signal could deliver.
+// After an outage, more arrives than a bottleneck that caused the signal could deliver.
 bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) const {
   const Delivery latest = pool.sum_delivery({std::max(now - kQueueWindow, phase_start_time_)});
   return latest.datagram_count >= kMinRefutingDatagramCount &&
@@ -172,7 +170,6 @@ bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) con
 
 void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   if (backoff_.previous_capacity == DataRate() && is_signal_refuted(now, pool)) {
-    stall_delay_ = std::clamp(backoff_.max_queue_delay, stall_delay_, kMaxStallDelay);
     return enter_phase(now, Phase::kUnlimited);
   }
   const bool has_queue = queue_delay_ > kHoldQueueMargin;
@@ -194,12 +191,13 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   if (has_queue && queue_change < -kMinQueueChange) return;
 
   const bool has_drained = !has_queue && backoff_.max_queue_delay > queue_delay_ + kMinQueueChange;
-  const bool is_bottleneck = has_drained || queue_change > kMinQueueChange || !is_loss_independent(test);
+  const bool is_overflow = has_queue && std::max(test.get_loss(), backoff_.signal.get_loss()) > kMinOverflowLoss;
+  const bool is_bottleneck = has_drained || is_overflow || queue_change > kMinQueueChange || !is_loss_independent(test);
   if (is_bottleneck) {
     // Audio is not paced below its own rate, so the test may have overloaded the bottleneck too.
     const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue;
     path_loss_ = std::clamp(test.get_loss() - std::sqrt(test.get_loss() / test.datagram_count) / 2, 0.0,
-                            was_test_below ? std::max(path_loss_, kMaxUntestedLoss) : path_loss_);
+                            was_test_below ? kMaxCompensatedLoss : path_loss_);
     capacity_ = add_path_loss(backoff_.delivered_rate);
     is_policed_ = backoff_.max_queue_delay < kMaxPolicerDelay;
     if (capacity_ < backoff_.previous_capacity * kCapacityFallShare || backoff_.previous_capacity == DataRate()) {
@@ -217,9 +215,9 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
 bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   const double signal_loss = backoff_.signal.get_loss();
   const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
-  const double bottleneck_loss = std::max(path_loss_, overflow);
   if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
-  return 2 * std::abs(test.get_loss() - signal_loss) < std::abs(test.get_loss() - bottleneck_loss);
+  if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3;
+  return test.get_loss() > (signal_loss + std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * 0.6))) / 2;
 }
 
 void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {

@@ -68,7 +68,6 @@ class CapacityEstimator {
   // The loss and the queue delay that sending less does not remove.
   double path_loss_ = 0;
   Duration path_delay_{};
-  Duration stall_delay_{};
   Duration queue_delay_{};
   Backoff backoff_;
   DataRate probe_rate_;

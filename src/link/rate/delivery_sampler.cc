@@ -11,6 +11,13 @@ constexpr int kJitterSmoothing = 16;  // Acknowledgements.
 constexpr Duration kRoundTripWindow = 150ms;
 // After a longer pause, the time since the previous datagram says nothing about a rate.
 constexpr Duration kMaxSendGap = 300ms;
+// A stall ends with a fall of the delay by at least this much, during which this multiple of the peak rate arrives.
+constexpr Duration kMinStallDelay = 15ms;
+constexpr double kMinReleaseRatio = 2;
+constexpr uint32_t kMinReleaseDatagramCount = 12;
+// The host will stall again, so such a delay counts as no queue, up to this limit and for about kStallMemory.
+constexpr Duration kMaxStallDelay = 100ms;
+constexpr Duration kStallMemory = 4s;
 
 }  // namespace
 
@@ -37,7 +44,7 @@ DeliverySample DeliverySampler::Interval::to_sample(Instant now) const {
           queue_delay_sum / feedback_count};
 }
 
-void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback) {
+void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate) {
   if (now - window_start_time_ >= kRoundTripWindow) {
     min_round_trip_times_ = {feedback.round_trip_time, min_round_trip_times_[0]};
     window_start_time_ = now;
@@ -51,10 +58,12 @@ void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback)
                     .max_lost_bytes = feedback.lost_bytes};
   if (feedback.send_time > send_time_) {
     const Duration previous_delay = delay_;
-    interval.queue_delay_sum = measure_queue_delay(feedback);
+    const Duration queue_delay = measure_queue_delay(feedback);
     interval.feedback_count = 1;
     interval.send_duration = feedback.send_time - std::exchange(send_time_, feedback.send_time);
     interval.arrival_duration = std::max(interval.send_duration + delay_ - previous_delay, 0us);
+    update_stall_delay(interval, previous_delay - base_delay_, send_rate);
+    interval.queue_delay_sum = std::max(queue_delay - stall_delay_, 0us);
   }
   if (interval.send_duration <= kMaxSendGap) running_.append_interval(interval);
 }
@@ -67,6 +76,18 @@ Duration DeliverySampler::measure_queue_delay(const LinkFeedback& feedback) {
   jitter_ += (change - jitter_) / kJitterSmoothing;
   base_delay_ = std::min(base_delay_ + (feedback.send_time - send_time_) / kBaseRiseDivisor, delay);
   return std::max(delay - base_delay_ - 2 * jitter_, 0us);
+}
+
+// A stalled host releases its datagrams at once, and a queue no faster than the bottleneck.
+void DeliverySampler::update_stall_delay(const Interval& interval, Duration previous_queue_delay, DataRate send_rate) {
+  const double decay = std::max(1 - to_seconds(interval.send_duration) / to_seconds(kStallMemory), 0.0);
+  peak_send_rate_ = std::max(peak_send_rate_ * decay, send_rate);
+  stall_delay_ = from_seconds(to_seconds(stall_delay_) * decay);
+  const bool is_release =
+      interval.send_duration - interval.arrival_duration >= std::max(kMinStallDelay, interval.arrival_duration) &&
+      interval.delivered_bytes > kMinReleaseRatio * peak_send_rate_.get_bytes_in(interval.arrival_duration) &&
+      interval.datagram_count >= kMinReleaseDatagramCount;
+  if (is_release && previous_queue_delay < kMaxStallDelay) stall_delay_ = std::max(stall_delay_, previous_queue_delay);
 }
 
 bool DeliverySampler::finish_interval() {

@@ -10,7 +10,7 @@ namespace wovenline {
 // Turns one lane's acknowledgements into DeliverySamples.
 class DeliverySampler {
  public:
-  void record_feedback(Instant now, const LinkFeedback& feedback);
+  void record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate);
   // Ends a sampling interval. Returns true if it had enough loss or queue delay to be reported at once; the intervals
   // that have not are merged into one sample.
   bool finish_interval();
@@ -38,6 +38,7 @@ class DeliverySampler {
   };
 
   Duration measure_queue_delay(const LinkFeedback& feedback);
+  void update_stall_delay(const Interval& interval, Duration previous_queue_delay, DataRate send_rate);
 
   Interval running_;
   Interval newest_;
@@ -47,6 +48,8 @@ class DeliverySampler {
   Duration delay_{};
   Duration base_delay_{};
   Duration jitter_{};
+  Duration stall_delay_{};
+  DataRate peak_send_rate_;
   std::array<Duration, 2> min_round_trip_times_{kDeliveryDeadline, kDeliveryDeadline};
   Instant window_start_time_ = kDistantPast;
 };

@@ -87,7 +87,7 @@ void TrunkPolicy::record_offered_bytes(Priority priority, size_t size, bool is_d
 
 void TrunkPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
   has_long_queue_ = feedback.round_trip_time > summary.round_trip.get_minimum() + kLongQueueRoundTripRise;
-  reporter_.record_feedback(receive_time, feedback);
+  reporter_.record_feedback(receive_time, feedback, summary.send_rate);
   if (feedback.send_time <= acknowledged_send_time_) return;
   const Instant previous_send_time = std::exchange(acknowledged_send_time_, feedback.send_time);
   const Duration elapsed = std::min(feedback.send_time - previous_send_time, kAckLagMemory);
@@ -145,7 +145,8 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
   decision.control_waits_for_audio = allocation_.is_paced();
   if (allocation_.is_paced() && summary.now - summary.last_media_time < kSlowTrunkReportInterval) {
     decide_pacing(summary, decision);
-  } else if (summary.backlog_bytes > 0 && summary.now - lag_time_ < kResumptionTime) {
+  } else if (summary.backlog_bytes > 0 && summary.now - lag_time_ < kResumptionTime &&
+             allocation_.get_path_loss() < kMinLastingLoss) {
     const bool awaits_allocation = reporter_.has_new_evidence() && summary.now - lag_time_ < kAllocationDelay;
     decision.optional_traffic_rate =
         reporter_.get_demand(summary.backlog_bytes) * (awaits_allocation ? kCautiousResumeShare : 1);

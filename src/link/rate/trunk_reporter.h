@@ -12,7 +12,9 @@ class TrunkReporter {
   explicit TrunkReporter(Instant now) : load_time_(now) {}
 
   void record_offered_bytes(Priority priority, size_t size, bool is_admitted);
-  void record_feedback(Instant now, const LinkFeedback& feedback) { sampler_.record_feedback(now, feedback); }
+  void record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate) {
+    sampler_.record_feedback(now, feedback, send_rate);
+  }
   // allocation is the one in force. A lane without media has nothing to report.
   std::optional<TrunkReport> take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation);
 
