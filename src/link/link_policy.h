@@ -119,6 +119,8 @@ struct RateDecision {
 
   // Reported in LinkStatistics. While it is set, a peer that is heard but acknowledges nothing is suspected later.
   std::optional<DataRate> capacity;
+  // The queues of both directions. Any peer is suspected this much later.
+  Duration queue_delay{};
 
   bool carries_media(Priority priority, bool is_duplicate) const {
     return priority < priority_limit && (accepts_duplicates || !(is_duplicate || is_duplicate_audio(priority)));

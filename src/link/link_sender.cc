@@ -182,7 +182,8 @@ LinkSummary LinkSender::make_summary(Instant now) const {
 
   policy_update_time_ = now + decision_.update_interval;
   decision_.repair.retransmits_media = decision_.repair.retransmits_media && summary.is_repairable;
-  liveness_.set_congested(decision_.rate.capacity.has_value());
+  liveness_.set_congested(decision_.rate.capacity || decision_.rate.queue_delay > 0us);
+  liveness_.set_queue_delay(decision_.rate.queue_delay);
   pacers_.refill_pacers(now, decision_.rate, !is_window_full(now));
   if (!accepted_duplicates || decision_.rate.accepts_duplicates) return;
   // The policy would take the queued duplicates for a backlog.

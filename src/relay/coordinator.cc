@@ -272,10 +272,11 @@ void Coordinator::receive_report(RelayId sender, const LaneReportMessage& messag
 
 // Lanes without media get it too, since a failover may move flows to them.
 void Coordinator::apply_allocation(const AllocationMessage& message) {
-  const std::string* region = find_region(message.far_relay);
-  if (region == nullptr) return;
-  for (const RelayId id : list_usable_neighbours(*region)) {
-    for (const auto& lane_entry : neighbours_.at(id).lanes) {
+  if (find_region(message.far_relay) == nullptr) return;
+  const Directory& directory = topology_->get_directory();
+  for (const auto& [id, neighbour] : neighbours_) {
+    if (directory.find_region(id) != directory.find_region(message.far_relay)) continue;
+    for (const auto& lane_entry : neighbour.lanes) {
       const LaneKey lane{id, lane_entry.first};
       post_to_lane(lane, [allocation = message.get_allocation(lane)](Worker& owner, LaneKey key) {
         if (TrunkConnection* connection = owner.trunks.find_lane(key)) connection->set_allocation(allocation);

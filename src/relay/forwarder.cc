@@ -110,8 +110,12 @@ bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   const auto& [egress, failure_time] = suspicion;
   // An egress that is heard on a suspect trunk is behind a queue or a one-way failure. A black hole is not suspect.
   const TrunkConnection* lane = worker_.trunks.find_lane({egress, 0});
-  return (lane != nullptr && lane->get_link().is_suspect() && has_recent_receive(lane->get_link(), failure_time)) ||
-         worker_.topology->has_failed_region_link(egress, worker_.shared.config.self.id) ||
+  if (lane != nullptr && lane->get_link().is_suspect()) {
+    // After a cut the egress probes its own detours at once, which takes half the time of an answer.
+    const Instant probe_time = worker_.relay_messages.get_last_probe_time(egress);
+    if (has_recent_receive(lane->get_link(), failure_time) || probe_time >= failure_time) return true;
+  }
+  return worker_.topology->has_failed_region_link(egress, worker_.shared.config.self.id) ||
          worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
 }
 

@@ -64,6 +64,9 @@ bool RelayMessageHandler::pass_probe(Packet& packet, const TrunkConnection* next
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const ProbeRequest& request) {
+  const RelayId origin = header.route.front();
+  if (origin >= probe_times_.size()) probe_times_.resize(origin + 1, kDistantPast);
+  probe_times_[origin] = worker_.now;
   send_reply(header, ProbeReply{request.probe_id, true, std::min(request.priority_limit, worker_.cpu.get_limit())});
 }
 

@@ -20,6 +20,11 @@ class RelayMessageHandler {
   // Stores location at the call's rendezvous relays, which answer with the other participant's.
   void publish_location(CallId call_id, ParticipantIndex participant, const CallerLocation& location);
 
+  // When a probe that relay had sent last arrived, or kDistantPast.
+  Instant get_last_probe_time(RelayId relay) const {
+    return relay < probe_times_.size() ? probe_times_[relay] : kDistantPast;
+  }
+
   // Handles a packet of Stream::kRelay at the end of its route.
   void receive_packet(const Packet& packet);
   // Called before such a packet is sent on next_lane, which is null if the hop has failed. It updates a probe, using
@@ -41,6 +46,7 @@ class RelayMessageHandler {
   ExpiringTable<std::pair<CallId, ParticipantIndex>, CallerLocation> locations_;
   // By ingress, its worker and next hop.
   ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;
+  std::vector<Instant> probe_times_;
   std::vector<PathProbe> due_probes_;
 };
 

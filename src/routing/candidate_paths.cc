@@ -172,7 +172,9 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
     if (other.bottleneck && other.bottleneck->get_audio_utilization() > kMaxCopyUtilization) continue;
     const size_t shared_count = count_shared_parts(path, other);
     // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
-    if (share_region_pair(path, other) && (path.metrics.headroom || other.metrics.headroom)) continue;
+    if (share_region_pair(path, other) &&
+        (path.bottleneck ? path.bottleneck->load.is_shared : path.metrics.headroom || other.metrics.headroom))
+      continue;
     const bool is_independent = shared_count == 0 || other.metrics.miss_probability < path.metrics.miss_probability / 2;
     // Under severe loss any other trunk helps, and the copies reveal whether it is really as lossy as its region pair.
     if (path.is_healthy() && !is_independent && path.metrics.max_loss_fraction < kSevereLossFraction) continue;

@@ -17,11 +17,15 @@ constexpr Duration kQueueWindow = 50ms;
 // Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
 constexpr double kMaxUntestedLoss = 0.16;
 constexpr double kMaxCompensatedLoss = 0.6;
-// A sample with more than this beyond the path's loss is left to the detector.
+// A sample counts with at most this much beyond the path's loss, since it may be the start of an overflow.
 constexpr double kMaxTrackedLossRise = 0.6;
 // The path's loss is averaged over whichever is longer.
 constexpr Duration kLossAveragingTime = 700ms;
 constexpr double kLossAveragingCount = 300;
+
+// Delay that is the path's own may be jitter, so half as much again, up to this, counts as no queue.
+constexpr Duration kMaxDelayNoise = 16ms;
+constexpr int kPathDelaySmoothing = 16;  // Updates.
 
 // What may be added to the path's own loss and delay, and for how many periods, in each phase.
 constexpr double kUnlimitedLossMargin = 0.08;
@@ -43,6 +47,9 @@ constexpr Duration kDrainTime = 300ms;
 constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
 constexpr double kMinTestDatagramCount = 50;
+constexpr double kVerdictDeviationCount = 1.5;
+// Random loss may begin together with a bottleneck, and be this share of its signal.
+constexpr double kMaxRandomLossShare = 0.6;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
 constexpr Duration kMinCertainQueueDelay = 60ms;
 constexpr Duration kMinQueueChange = 8ms;
@@ -79,6 +86,8 @@ constexpr double kMinCapacityRise = 1.06;
 constexpr double kMaxProbeLead = 2;
 // A signal during a probe at which less than this share of the capacity arrives is not the probe's own.
 constexpr double kCapacityFallShare = 0.7;
+
+Duration add_delay_noise(Duration delay) { return delay + std::min(delay / 2, kMaxDelayNoise); }
 
 Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent_after = kDistantPast) {
   const Delivery delivery = pool.sum_delivery({now - kRateWindow, sent_after});
@@ -136,16 +145,17 @@ DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
 
 void CapacityEstimator::track_path(Instant now, const LanePool& pool) {
   if (const Delivery recent = pool.sum_delivery({now - kQueueWindow}); recent.datagram_count > 0) {
-    if (recent.queue_delay < path_delay_) path_delay_ -= (path_delay_ - recent.queue_delay) / 8;
+    path_delay_ -= std::max(path_delay_ - add_delay_noise(recent.queue_delay), 0us) / kPathDelaySmoothing;
     queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
   }
   const Delivery latest = pool.sum_delivery({std::exchange(update_time_, now), phase_start_time_});
-  const double weight = std::min(to_seconds(latest.duration) / to_seconds(kLossAveragingTime),
-                                 latest.datagram_count / kLossAveragingCount);
-  const bool may_rise = (phase_ == Phase::kUnlimited || phase_ == Phase::kHold) && !detector_.has_queue() &&
-                        !detector_.has_lasting_loss() && latest.get_loss() < path_loss_ + kMaxTrackedLossRise;
-  path_loss_ = std::min(path_loss_ + (latest.get_loss() - path_loss_) * std::min(weight, 1.0),
-                        may_rise ? std::max(path_loss_ + weight * kProbeLossMargin, kMaxUntestedLoss) : path_loss_);
+  if (phase_ == Phase::kBackoff || detector_.has_queue() || detector_.has_lasting_loss()) return;
+  const double weight = std::min(
+      {to_seconds(latest.duration) / to_seconds(kLossAveragingTime), latest.datagram_count / kLossAveragingCount, 1.0});
+  const double change = std::min(latest.get_loss() - path_loss_, kMaxTrackedLossRise);
+  const double max_loss = phase_ == Phase::kProbe ? probe_start_loss_ : std::max(tested_loss_, kMaxUntestedLoss);
+  path_loss_ = std::min(path_loss_ + change * weight, max_loss);
+  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
 }
 
 void CapacityEstimator::start_backoff(Instant now, const Delivery& signal, DataRate needed_rate) {
@@ -153,6 +163,7 @@ void CapacityEstimator::start_backoff(Instant now, const Delivery& signal, DataR
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
               .needed_rate = needed_rate,
+              .start_queue_delay = queue_delay_,
               .max_queue_delay = queue_delay_,
               .test_queue_delay = queue_delay_,
               .test_range = {now, now}};
@@ -175,29 +186,39 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   const bool has_queue = queue_delay_ > kHoldQueueMargin;
   backoff_.max_queue_delay = std::max(backoff_.max_queue_delay, queue_delay_);
   const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, phase_start_time_ - kQueueWindow)});
-  const bool has_grown = queue_delay_ > kMinCertainQueueDelay &&
-                         queue_delay_ + path_delay_ > backoff_.signal.queue_delay + 2 * kMinQueueChange;
-  // While a queue stands, the bottleneck is busy.
-  if (recent.duration >= kMinTestDuration && (has_grown || recent.delivered_rate > backoff_.delivered_rate)) {
+  const bool has_grown =
+      queue_delay_ > std::max(kMinCertainQueueDelay, backoff_.start_queue_delay + 2 * kMinQueueChange);
+  // Only a bottleneck that is sent more than it delivers can lower the measurement.
+  const bool is_saturated =
+      has_grown && recent.send_rate * kBackoffGain > std::max(recent.delivered_rate, backoff_.delivered_rate);
+  if (recent.duration >= kMinTestDuration && (is_saturated || recent.delivered_rate > backoff_.delivered_rate)) {
     backoff_.delivered_rate = recent.delivered_rate;
   }
   if (has_grown) capacity_ = add_path_loss(backoff_.delivered_rate);
 
   const Delivery test = pool.sum_delivery(backoff_.test_range);
-  if (test.datagram_count == 0) backoff_.test_queue_delay = queue_delay_;
-  if (test.duration < (test.datagram_count < kMinTestDatagramCount ? kMaxTestDuration : kMinTestDuration)) return;
+  if (test.datagram_count == 0) {
+    backoff_.test_queue_delay = queue_delay_;
+    backoff_.test_range.reported_after = now;
+  }
+  if (now - backoff_.test_range.reported_after < kMaxTestDuration &&
+      (test.duration < kMinTestDuration || test.datagram_count < kMinTestDatagramCount)) {
+    return;
+  }
   const Duration queue_change = queue_delay_ - std::exchange(backoff_.test_queue_delay, queue_delay_);
   backoff_.test_range.reported_after = now;
   if (has_queue && queue_change < -kMinQueueChange) return;
 
   const bool has_drained = !has_queue && backoff_.max_queue_delay > queue_delay_ + kMinQueueChange;
   const bool is_overflow = has_queue && std::max(test.get_loss(), backoff_.signal.get_loss()) > kMinOverflowLoss;
-  const bool is_bottleneck = has_drained || is_overflow || queue_change > kMinQueueChange || !is_loss_independent(test);
+  const bool is_bottleneck =
+      has_drained || is_overflow || (has_grown && queue_change > kMinQueueChange) || !is_loss_independent(test);
   if (is_bottleneck) {
     // Audio is not paced below its own rate, so the test may have overloaded the bottleneck too.
     const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue;
-    path_loss_ = std::clamp(test.get_loss() - std::sqrt(test.get_loss() / test.datagram_count) / 2, 0.0,
-                            was_test_below ? kMaxCompensatedLoss : path_loss_);
+    const double deviation = std::sqrt(test.get_loss() / test.datagram_count);
+    if (was_test_below) path_loss_ = std::max(path_loss_, test.get_loss() - deviation / 2);
+    path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxCompensatedLoss});
     capacity_ = add_path_loss(backoff_.delivered_rate);
     is_policed_ = backoff_.max_queue_delay < kMaxPolicerDelay;
     if (capacity_ < backoff_.previous_capacity * kCapacityFallShare || backoff_.previous_capacity == DataRate()) {
@@ -205,9 +226,10 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
     }
   } else {
     path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
-    path_delay_ += std::exchange(queue_delay_, 0us);
+    path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
     capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
   }
+  tested_loss_ = path_loss_ + kUnlimitedLossMargin;
   adopt_capacity(now, capacity_);
 }
 
@@ -216,8 +238,12 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   const double signal_loss = backoff_.signal.get_loss();
   const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
   if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
-  if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3;
-  return test.get_loss() > (signal_loss + std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * 0.6))) / 2;
+  // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
+  const double noise =
+      queue_delay_ > kHoldQueueMargin ? kVerdictDeviationCount * std::sqrt(signal_loss / test.datagram_count) : 0;
+  if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3 + noise;
+  const double remaining_loss = std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * kMaxRandomLossShare));
+  return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;
 }
 
 void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {
@@ -227,8 +253,9 @@ void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {
                                 : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);
   if (capacity_ >= needed_rate * kSufficientHeadroom) {
     if (elapsed >= kCapacityLifetime) enter_phase(now, Phase::kUnlimited);
-  } else if (elapsed >= interval && !detector_.has_queue()) {
+  } else if (elapsed >= interval && queue_delay_ < kHoldQueueMargin) {
     probe_start_capacity_ = capacity_;
+    probe_start_loss_ = path_loss_;
     probe_rate_ = capacity_ * kHoldGain;
     enter_phase(now, Phase::kProbe);
   }

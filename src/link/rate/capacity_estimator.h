@@ -41,6 +41,7 @@ class CapacityEstimator {
     DataRate delivered_rate;
     DataRate previous_capacity;
     DataRate needed_rate;
+    Duration start_queue_delay{};
     Duration max_queue_delay{};
     // The queue delay at the start of the running test, which covers test_range.
     Duration test_queue_delay{};
@@ -68,10 +69,13 @@ class CapacityEstimator {
   // The loss and the queue delay that sending less does not remove.
   double path_loss_ = 0;
   Duration path_delay_{};
+  // The last backoff allows path_loss_ to rise to this.
+  double tested_loss_ = 0;
   Duration queue_delay_{};
   Backoff backoff_;
   DataRate probe_rate_;
   DataRate probe_start_capacity_;
+  double probe_start_loss_ = 0;
   int failed_probe_count_ = 0;
 };
 

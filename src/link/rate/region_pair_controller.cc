@@ -22,8 +22,8 @@ constexpr double kMinBurstShare = 0.8;
 constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kMinShedDuration = 400ms;
-// Redundancy keeps a queue of this delay from draining once audio has this share of the bottleneck.
-constexpr Duration kStandingQueueDelay = 25ms;
+// A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
+constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
 // All lanes keep reporting for this long after the last evidence of congestion.
 constexpr Duration kReportingHoldTime = 200ms;
@@ -66,8 +66,9 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   allocation_.total_demand = load.demand;
   allocation_.allows_redundancy =
       estimator_.get_queue_delay() < kStandingQueueDelay || audio_rate < deliverable_rate * kMaxRedundantAudioShare;
-  allocation_.load = {deliverable_rate, audio_rate, media_rate, estimator_.get_queue_delay(),
-                      pool_.is_bottleneck_shared()};
+  // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
+  const Duration queue_delay = allocation_.capacity > DataRate() ? estimator_.get_queue_delay() : 0us;
+  allocation_.load = {deliverable_rate, audio_rate, media_rate, queue_delay, pool_.is_bottleneck_shared()};
   return allocation_;
 }
 

@@ -24,6 +24,10 @@ constexpr Duration kEvidenceLifetime = 60s;
 
 // Redundancy would arrive late behind such queues, and keep them from draining.
 constexpr Duration kLongQueueRoundTripRise = 150ms;
+// Queues beyond this postpone suspicion, by a multiple that allows for their growth, and at most by kMaxQueueDelay.
+constexpr Duration kMinQueueDelay = 50ms;
+constexpr int kQueueGrowthFactor = 2;
+constexpr Duration kMaxQueueDelay = 400ms;
 // Admitted audio and its retransmissions may use these multiples of its rate, whatever the lane's share: usually, and
 // while a queue drains.
 constexpr double kAudioHeadroom = 2.2;
@@ -86,7 +90,7 @@ void TrunkPolicy::record_offered_bytes(Priority priority, size_t size, bool is_d
 }
 
 void TrunkPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
-  has_long_queue_ = feedback.round_trip_time > summary.round_trip.get_minimum() + kLongQueueRoundTripRise;
+  round_trip_rise_ = feedback.round_trip_time - summary.round_trip.get_minimum();
   reporter_.record_feedback(receive_time, feedback, summary.send_rate);
   if (feedback.send_time <= acknowledged_send_time_) return;
   const Instant previous_send_time = std::exchange(acknowledged_send_time_, feedback.send_time);
@@ -141,6 +145,8 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
   decision.max_unacknowledged_time =
       sampler.get_round_trip_time() + 4 * sampler.get_jitter() +
       (allocation_.is_paced() ? kMaxPacedAckLag : std::min(peak_ack_lag_ + kAckLagMargin, kMaxAckLag));
+  const Duration queue_delay = std::max(round_trip_rise_, 2 * allocation_.load.queue_delay);
+  if (queue_delay > kMinQueueDelay) decision.queue_delay = std::min(kQueueGrowthFactor * queue_delay, kMaxQueueDelay);
   // A datagram of its own adds 60 bytes to a probe or an acknowledgement, which on a narrow link can exceed the audio.
   decision.control_waits_for_audio = allocation_.is_paced();
   if (allocation_.is_paced() && summary.now - summary.last_media_time < kSlowTrunkReportInterval) {
@@ -173,7 +179,7 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   decision.priority_limit = allocation_.priority_limit;
   const Duration datagram_duration = allocation_.is_policed ? kMaxPolicedDatagramDuration : kMaxDatagramDuration;
   decision.max_datagram_size = std::max<double>(allocation_.capacity.get_bytes_in(datagram_duration), kMinDatagramSize);
-  if (allocation_.load.audio_rate > allocation_.load.capacity * kMinBatchedAudioShare) {
+  if (allocation_.load.audio_rate > allocation_.load.capacity * kMinBatchedAudioShare && !repair_.uses_audio_parity()) {
     decision.batch_delay =
         std::max(decision.batch_delay, allocation_.is_policed ? kPolicedBatchDelay : kLimitedBatchDelay);
   }
@@ -191,7 +197,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
       .send_gap = summary.send_gap};
   const bool is_paced = allocation_.is_paced();
   const double path_loss = allocation_.get_path_loss();
-  const double observed_loss = loss.get_recent_loss_fraction();
+  const double observed_loss = std::max(loss.get_recent_loss_fraction(), is_paced ? path_loss : 0);
   // Behind a bottleneck, part of the loss may be overflow. Copies of audio with a low share only displace video.
   conditions.loss_fraction = std::min(observed_loss, path_loss + (is_paced ? 0 : kMaxUnverifiedLoss));
   conditions.is_audio_cheap = is_audio_share_low(summary);
@@ -232,6 +238,10 @@ void TrunkPolicy::decide_acks(const LinkSummary& summary, AckDecision& decision)
   // This shortens the timeout by the peer's acknowledgement delay.
   decision.requests_immediate_audio_ack = repair_.expects_outages() && is_outage_possible(summary);
   decision.detects_outage_losses = detects_outage_losses();
+}
+
+bool TrunkPolicy::allows_redundancy() const {
+  return allocation_.allows_redundancy && round_trip_rise_ < kLongQueueRoundTripRise;
 }
 
 // A policer that has run out of tokens looks the same, and repeats would prolong that.

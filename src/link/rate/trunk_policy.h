@@ -34,7 +34,7 @@ class TrunkPolicy : public LinkPolicy {
   void decide_repair(const LinkSummary& summary, RepairDecision& decision) const;
   void decide_acks(const LinkSummary& summary, AckDecision& decision) const;
 
-  bool allows_redundancy() const { return allocation_.allows_redundancy && !has_long_queue_; }
+  bool allows_redundancy() const;
   // Behind a bottleneck, a silence can be the time that other traffic takes.
   bool detects_outage_losses() const { return repair_.expects_outages() && !allocation_.is_paced(); }
   bool is_outage_possible(const LinkSummary& summary) const;
@@ -47,7 +47,8 @@ class TrunkPolicy : public LinkPolicy {
   RepairPolicy repair_;
   Instant rate_interval_start_;
   OutageRecovery recovery_;
-  bool has_long_queue_ = false;
+  // Of the newest acknowledgement, above the minimum.
+  Duration round_trip_rise_{};
   bool was_suspect_ = false;
   // Offered since the last update, without duplicates.
   size_t offered_bytes_ = 0;

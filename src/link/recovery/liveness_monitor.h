@@ -38,6 +38,8 @@ class LivenessMonitor {
   // Behind a bottleneck, a peer that is heard but acknowledges nothing more often has a full queue before it than a
   // failure, and failover would add to the load.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
+  // Suspicion waits this much longer, since queues delay all that the peer sends.
+  void set_queue_delay(Duration delay) { queue_delay_ = delay; }
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
   Instant get_next_timeout() const {
     return std::min(std::min(timeout_time_, requested_probe_time_),
@@ -56,9 +58,10 @@ class LivenessMonitor {
   static constexpr Duration kCongestedSuspicionDelay = 200ms;
 
   Instant get_suspicion_time() const {
-    if (!is_congested_ || suspicion_time_ == kNever) return suspicion_time_;
-    return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_,
-                      suspicion_time_ + kCongestedSuspicionDelay);
+    if (suspicion_time_ == kNever) return kNever;
+    const Duration max_delay = is_congested_ ? kCongestedSuspicionDelay : 0us;
+    return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_, suspicion_time_ + max_delay) +
+           queue_delay_;
   }
   Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
 
@@ -71,6 +74,7 @@ class LivenessMonitor {
   Instant requested_probe_time_ = kNever;
   Duration round_trip_bound_;
   Duration suspicion_delay_;
+  Duration queue_delay_{};
   Duration idle_probe_interval_;
   Duration next_idle_interval_;
   Random random_;
