@@ -26,6 +26,7 @@ constexpr double kLossAveragingCount = 300;
 // Delay that is the path's own may be jitter, so half as much again, up to this, counts as no queue.
 constexpr Duration kMaxDelayNoise = 16ms;
 constexpr int kPathDelaySmoothing = 16;  // Updates.
+constexpr Duration kDeficitDuration = 400ms;
 
 // What may be added to the path's own loss and delay, and for how many periods, in each phase.
 constexpr double kUnlimitedLossMargin = 0.08;
@@ -48,6 +49,7 @@ constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
 constexpr double kMinTestDatagramCount = 50;
 constexpr double kVerdictDeviationCount = 1.5;
+constexpr double kMaxEarlyLossShare = 0.5;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
@@ -87,6 +89,10 @@ constexpr double kMaxProbeLead = 2;
 // A signal during a probe at which less than this share of the capacity arrives is not the probe's own.
 constexpr double kCapacityFallShare = 0.7;
 
+bool has_overflow_loss(const Delivery& delivery) {
+  return delivery.get_loss() - delivery.get_loss_deviation() / 2 > kMinOverflowLoss;
+}
+
 Duration add_delay_noise(Duration delay) { return delay + std::min(delay / 2, kMaxDelayNoise); }
 
 Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent_after = kDistantPast) {
@@ -97,25 +103,28 @@ Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent
 
 }  // namespace
 
-void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, DataRate needed_rate,
-                                        Duration round_trip_time) {
-  track_path(now, pool);
+void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const RateNeeds& needs) {
+  needs_ = needs;
+  track_path_delay(now, pool);
+  track_path_loss(now, pool);
   if (phase_ == Phase::kBackoff) return continue_backoff(now, pool);
   if (std::optional<SampleRange> range = detector_.detect_congestion(now, pool, get_thresholds())) {
     // The first period may have begun before the congestion.
     range->reported_after = std::max(range->reported_after + (now - range->reported_after) / 3, now - kLongRateWindow);
     const Delivery signal = pool.sum_delivery(*range);
     const bool is_fall = add_path_loss(signal.delivered_rate) < probe_start_capacity_ * kCapacityFallShare;
-    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, signal, needed_rate);
+    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, signal);
   }
-  if (phase_ == Phase::kHold) continue_hold(now, needed_rate);
-  if (phase_ == Phase::kProbe) continue_probe(now, pool, needed_rate, round_trip_time);
+  if (phase_ == Phase::kHold) continue_hold(now);
+  if (phase_ == Phase::kProbe) continue_probe(now, pool);
 }
 
 void CapacityEstimator::adopt_capacity(Instant now, DataRate capacity) {
   capacity_ = capacity;
   enter_phase(now, capacity > DataRate() ? Phase::kHold : Phase::kUnlimited);
 }
+
+bool CapacityEstimator::has_queue() const { return queue_delay_ > kHoldQueueMargin; }
 
 void CapacityEstimator::enter_phase(Instant now, Phase phase) {
   phase_ = phase;
@@ -143,11 +152,21 @@ DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
   return std::max(delivered_rate * (1 / (1 - std::min(path_loss_, kMaxCompensatedLoss))), kMinCapacity);
 }
 
-void CapacityEstimator::track_path(Instant now, const LanePool& pool) {
+void CapacityEstimator::track_path_delay(Instant now, const LanePool& pool) {
   if (const Delivery recent = pool.sum_delivery({now - kQueueWindow}); recent.datagram_count > 0) {
     path_delay_ -= std::max(path_delay_ - add_delay_noise(recent.queue_delay), 0us) / kPathDelaySmoothing;
     queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
   }
+  if (path_delay_ < kHoldQueueMargin || now - phase_start_time_ < kDeficitDuration) return;
+  // The delay was a full queue after all, if the audio does not get through.
+  const Delivery recent = pool.sum_delivery({now - kDeficitDuration});
+  if (recent.delivered_rate < needs_.audio_rate * kBackoffGain && has_overflow_loss(recent)) {
+    path_delay_ = 0us;
+    path_loss_ = tested_loss_ = 0;
+  }
+}
+
+void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
   const Delivery latest = pool.sum_delivery({std::exchange(update_time_, now), phase_start_time_});
   if (phase_ == Phase::kBackoff || detector_.has_queue() || detector_.has_lasting_loss()) return;
   const double weight = std::min(
@@ -158,11 +177,10 @@ void CapacityEstimator::track_path(Instant now, const LanePool& pool) {
   tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
 }
 
-void CapacityEstimator::start_backoff(Instant now, const Delivery& signal, DataRate needed_rate) {
+void CapacityEstimator::start_backoff(Instant now, const Delivery& signal) {
   backoff_ = {.signal = signal,
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
-              .needed_rate = needed_rate,
               .start_queue_delay = queue_delay_,
               .max_queue_delay = queue_delay_,
               .test_queue_delay = queue_delay_,
@@ -176,14 +194,16 @@ bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) con
   return latest.datagram_count >= kMinRefutingDatagramCount &&
          latest.delivered_rate > backoff_.signal.delivered_rate * kMinRefutingRatio &&
          queue_delay_ <= std::max(backoff_.max_queue_delay / 2, kMaxPolicerDelay) &&
-         latest.delivered_rate > std::min(backoff_.signal.send_rate, backoff_.needed_rate) * kMinRefutingShare;
+         latest.delivered_rate > std::min(backoff_.signal.send_rate, needs_.media_cost) * kMinRefutingShare;
 }
 
 void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   if (backoff_.previous_capacity == DataRate() && is_signal_refuted(now, pool)) {
+    const double lasting_loss = pool.sum_delivery({now - kQueueWindow}).get_loss();
+    tested_loss_ = path_loss_ =
+        std::max(path_loss_, std::min(lasting_loss, backoff_.signal.get_loss()) - kProbeLossMargin);
     return enter_phase(now, Phase::kUnlimited);
   }
-  const bool has_queue = queue_delay_ > kHoldQueueMargin;
   backoff_.max_queue_delay = std::max(backoff_.max_queue_delay, queue_delay_);
   const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, phase_start_time_ - kQueueWindow)});
   const bool has_grown =
@@ -207,16 +227,32 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   }
   const Duration queue_change = queue_delay_ - std::exchange(backoff_.test_queue_delay, queue_delay_);
   backoff_.test_range.reported_after = now;
-  if (has_queue && queue_change < -kMinQueueChange) return;
+  if (has_queue() && queue_change < -kMinQueueChange) return;
 
-  const bool has_drained = !has_queue && backoff_.max_queue_delay > queue_delay_ + kMinQueueChange;
-  const bool is_overflow = has_queue && std::max(test.get_loss(), backoff_.signal.get_loss()) > kMinOverflowLoss;
-  const bool is_bottleneck =
-      has_drained || is_overflow || (has_grown && queue_change > kMinQueueChange) || !is_loss_independent(test);
+  finish_backoff(now, test, (has_grown && queue_change > kMinQueueChange) || is_bottleneck_confirmed(test));
+}
+
+bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
+  if (!has_queue()) {
+    // The delay also falls while the lanes learn a new jitter, but the loss then stays.
+    const bool has_drained = backoff_.max_queue_delay > queue_delay_ + kMinQueueChange &&
+                             test.get_loss() < std::max(path_loss_, kMaxUntestedLoss) + kHoldLossMargin;
+    return has_drained || !is_loss_independent(test);
+  }
+  // The delay stands, which a full queue does while audio or other traffic overloads it. Such a queue grows before it
+  // drops, and a worse path brings its delay and loss together.
+  const bool has_loss_followed = test.get_loss() > path_loss_ + kProbeLossMargin &&
+                                 backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare;
+  const bool has_grown = backoff_.max_queue_delay > backoff_.start_queue_delay + kMinCertainQueueDelay;
+  return has_grown || (has_loss_followed && test.delivered_rate < needs_.audio_rate) || has_overflow_loss(test) ||
+         has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
+}
+
+void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool is_bottleneck) {
   if (is_bottleneck) {
     // Audio is not paced below its own rate, so the test may have overloaded the bottleneck too.
-    const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue;
-    const double deviation = std::sqrt(test.get_loss() / test.datagram_count);
+    const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue();
+    const double deviation = test.get_loss_deviation();
     if (was_test_below) path_loss_ = std::max(path_loss_, test.get_loss() - deviation / 2);
     path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxCompensatedLoss});
     capacity_ = add_path_loss(backoff_.delivered_rate);
@@ -240,20 +276,20 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
   // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
   const double noise =
-      queue_delay_ > kHoldQueueMargin ? kVerdictDeviationCount * std::sqrt(signal_loss / test.datagram_count) : 0;
+      has_queue() || overflow > signal_loss ? kVerdictDeviationCount * std::sqrt(signal_loss / test.datagram_count) : 0;
   if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3 + noise;
   const double remaining_loss = std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * kMaxRandomLossShare));
   return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;
 }
 
-void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {
+void CapacityEstimator::continue_hold(Instant now) {
   const Duration elapsed = now - phase_start_time_;
-  const Duration interval = needed_rate < capacity_ * kMaxFittingShare
+  const Duration interval = needs_.media_cost < capacity_ * kMaxFittingShare
                                 ? kFittingProbeInterval
                                 : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);
-  if (capacity_ >= needed_rate * kSufficientHeadroom) {
+  if (capacity_ >= needs_.media_cost * kSufficientHeadroom) {
     if (elapsed >= kCapacityLifetime) enter_phase(now, Phase::kUnlimited);
-  } else if (elapsed >= interval && queue_delay_ < kHoldQueueMargin) {
+  } else if (elapsed >= interval && !has_queue()) {
     probe_start_capacity_ = capacity_;
     probe_start_loss_ = path_loss_;
     probe_rate_ = capacity_ * kHoldGain;
@@ -261,19 +297,18 @@ void CapacityEstimator::continue_hold(Instant now, DataRate needed_rate) {
   }
 }
 
-void CapacityEstimator::continue_probe(Instant now, const LanePool& pool, DataRate needed_rate,
-                                       Duration round_trip_time) {
+void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
   const Delivery recent = measure_recent_delivery(now, pool, phase_start_time_);
   const DataRate throughput = std::min(add_path_loss(recent.delivered_rate), recent.send_rate);
   if (recent.duration >= kMinTestDuration && throughput > probe_start_capacity_ * kMinCapacityRise) {
     capacity_ = std::max(capacity_, throughput);
   }
   const double rise = capacity_ / probe_start_capacity_;
-  if (capacity_ >= needed_rate * kSufficientHeadroom) {
+  if (capacity_ >= needs_.media_cost * kSufficientHeadroom) {
     return enter_phase(now, rise >= kSufficientHeadroom ? Phase::kUnlimited : Phase::kHold);
   }
   const double growth = std::min(kMinProbeGrowth + kGrowthPerRise * (rise - 1), kMaxProbeGrowth);
-  const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(round_trip_time + kDetectionDelay);
+  const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(needs_.round_trip_time + kDetectionDelay);
   probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_ * kHoldGain, capacity_ * kMaxProbeLead);
 }
 

@@ -4,13 +4,20 @@
 
 namespace wovenline {
 
+struct RateNeeds {
+  // The least that must arrive for the admitted audio.
+  DataRate audio_rate;
+  // What all offered media would cost.
+  DataRate media_cost;
+  Duration round_trip_time{};
+};
+
 // Finds the capacity of a region pair, and the rate at which its lanes may send together. See docs/congestion.md.
 class CapacityEstimator {
  public:
   // Starts from the capacity that another estimator has found, which may be zero.
   void adopt_capacity(Instant now, DataRate capacity);
-  // needed_rate is what all offered media would cost.
-  void update_estimate(Instant now, const LanePool& pool, DataRate needed_rate, Duration round_trip_time);
+  void update_estimate(Instant now, const LanePool& pool, const RateNeeds& needs);
 
   // Zero while unlimited.
   DataRate get_send_rate() const;
@@ -40,7 +47,6 @@ class CapacityEstimator {
     // The best measurement of what the congested path delivers.
     DataRate delivered_rate;
     DataRate previous_capacity;
-    DataRate needed_rate;
     Duration start_queue_delay{};
     Duration max_queue_delay{};
     // The queue delay at the start of the running test, which covers test_range.
@@ -48,22 +54,27 @@ class CapacityEstimator {
     SampleRange test_range;
   };
 
+  bool has_queue() const;
   void enter_phase(Instant now, Phase phase);
   CongestionThresholds get_thresholds() const;
   DataRate add_path_loss(DataRate delivered_rate) const;
-  void track_path(Instant now, const LanePool& pool);
-  void start_backoff(Instant now, const Delivery& signal, DataRate needed_rate);
+  void track_path_delay(Instant now, const LanePool& pool);
+  void track_path_loss(Instant now, const LanePool& pool);
+  void start_backoff(Instant now, const Delivery& signal);
   bool is_signal_refuted(Instant now, const LanePool& pool) const;
   void continue_backoff(Instant now, const LanePool& pool);
+  bool is_bottleneck_confirmed(const Delivery& test) const;
+  void finish_backoff(Instant now, const Delivery& test, bool is_bottleneck);
   bool is_loss_independent(const Delivery& test) const;
-  void continue_hold(Instant now, DataRate needed_rate);
-  void continue_probe(Instant now, const LanePool& pool, DataRate needed_rate, Duration round_trip_time);
+  void continue_hold(Instant now);
+  void continue_probe(Instant now, const LanePool& pool);
   void end_probe(Instant now, const Delivery& signal);
 
   Phase phase_ = Phase::kUnlimited;
   Instant phase_start_time_ = kDistantPast;
   Instant update_time_ = kDistantPast;
   CongestionDetector detector_;
+  RateNeeds needs_;
   DataRate capacity_;
   bool is_policed_ = false;
   // The loss and the queue delay that sending less does not remove.

@@ -1,6 +1,7 @@
 // The recent reports of all lanes from one region to another, and which of those lanes share a bottleneck.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <map>
 
@@ -31,6 +32,8 @@ struct Delivery {
   Duration duration{};
 
   double get_loss() const { return sent_bytes > 0 ? lost_bytes / sent_bytes : 0; }
+  // An upper bound on its standard error under independent loss.
+  double get_loss_deviation() const { return std::sqrt(get_loss() / (datagram_count + 1)); }
 };
 
 // Selects samples by the time of their report and by the send time of their first datagram.

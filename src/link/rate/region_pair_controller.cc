@@ -49,9 +49,8 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const DataRate audio_rate = load.offered.get_rate_below(kOriginalAudioLimit);
   const DataRate media_rate =
       audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
-  estimator_.update_estimate(now, pool_,
-                             media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead,
-                             load.round_trip_time);
+  const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
+  estimator_.update_estimate(now, pool_, {get_admitted_audio_rate(load), media_cost, load.round_trip_time});
   if (estimator_.needs_reports()) evidence_time_ = now;
 
   allocation_ = {.send_rate = estimator_.get_send_rate(),
@@ -80,7 +79,7 @@ bool RegionPairController::has_call_burst(const PoolLoad& load) const {
 
 // An estimate can be wrong, so audio is shed only while less than the admitted audio is seen to arrive.
 Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad& load) {
-  const DataRate audio_rate = load.offered.get_rate_below(std::min(allocation_.priority_limit, kOriginalAudioLimit));
+  const DataRate audio_rate = get_admitted_audio_rate(load);
   const Delivery paced = pool_.sum_delivery({now - kDeficitWindow, pacing_start_time_});
   const bool has_deficit =
       paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);

@@ -15,6 +15,9 @@ class RegionPairController {
   std::vector<PooledLane> list_lanes() const { return pool_.list_lanes(); }
 
  private:
+  DataRate get_admitted_audio_rate(const PoolLoad& load) const {
+    return load.offered.get_rate_below(std::min(allocation_.priority_limit, kOriginalAudioLimit));
+  }
   bool has_call_burst(const PoolLoad& load) const;
   // Media below the result is carried whatever the capacity.
   Priority find_protected_limit(Instant now, const PoolLoad& load);

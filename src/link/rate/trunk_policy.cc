@@ -128,6 +128,7 @@ void TrunkPolicy::update_decision(const LinkSummary& summary, LinkDecision& deci
   update_repair_conditions(summary, decision.rate);
   decide_repair(summary, decision.repair);
   decide_acks(summary, decision.acks);
+  decision.update_interval = allocation_.requests_reports ? kTrunkReportInterval / 2 : kTrunkReportInterval;
 }
 
 // The lane's present demand replaces the reported one, so a key frame or a failover raises its share at once.
