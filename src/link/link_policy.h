@@ -233,8 +233,8 @@ class LinkPolicy {
   virtual void record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) = 0;
   // This process has not run for duration.
   virtual void record_local_stall(Instant now, Duration duration) = 0;
-  // Called at the start, after feedback, at a timeout, when suspicion or the path changes, on Link::update_policy, and
-  // every update_interval. decision holds the previous values.
+  // Called at the start, after feedback, at a timeout, while the in-flight bound is exceeded, when suspicion or the
+  // path changes, on Link::update_policy, and every update_interval. decision holds the previous values.
   virtual void update_decision(const LinkSummary& summary, LinkDecision& decision) = 0;
   // See RepairDecision::planning_slack.
   virtual RepairPlan plan_repair(const RepairRequest& request) = 0;

@@ -129,7 +129,7 @@ void LinkSender::request_flush(Instant now) {
 void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& frame) {
   record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
-  const bool was_overdue = liveness_.is_suspect() || liveness_.get_timeout_count() > 0;
+  const bool was_overdue = liveness_.is_suspect() || liveness_.get_timeout_count() > 0 || is_window_full(now);
   const bool is_progress = detector_.process_ack(now, arrival_time, frame, liveness_.is_suspect());
   if (decision_.acks.detects_outage_losses) detector_.detect_outage_losses(now, frame);
   if (is_progress) liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound());
@@ -217,11 +217,11 @@ void LinkSender::poll(Instant now, DatagramSink& sink) {
   record_activity(now);
   last_poll_time_ = now;
   const size_t queued_bytes = queue_.get_queued_bytes();
-  if (const bool is_loss_due = now >= detector_.get_loss_time(); is_loss_due || now >= policy_update_time_) {
+  if (now >= std::min(detector_.get_loss_time(), policy_update_time_) || is_window_full(now)) {
     detector_.run_timers(now);
     update_policy(now);
   } else {
-    pacers_.refill_pacers(now, decision_.rate, !is_window_full(now));
+    pacers_.refill_pacers(now, decision_.rate, /*allows_padding=*/true);
   }
   liveness_.set_idle_trunk(now - last_media_time_ > kMediaIdleTime);
   if (now >= std::min(liveness_.get_next_timeout(), tail_probe_time_)) run_probe_timers(now);
