@@ -247,7 +247,7 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
   const double fraction = 1 - goal / utilization;
   const Duration delay =
       std::min(kOffloadDelay + kOffloadDelayPerCost * static_cast<int>(extra_cost), kMaxOffloadDelay);
-  const bool is_abandoned = has_unlimited_target && fraction > kMaxPartialFraction;
+  const bool is_abandoned = has_unlimited_target && 1 - goal / get_utilization(path) > kMaxPartialFraction;
   if (!is_for_audio && now - path.overload_start < (is_abandoned ? delay - kOffloadDelay : delay)) return std::nullopt;
 
   const auto weights =

@@ -211,7 +211,8 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   // Only a bottleneck that is sent more than it delivers can lower the measurement.
   const bool is_saturated =
       has_grown && recent.send_rate * kBackoffGain > std::max(recent.delivered_rate, backoff_.delivered_rate);
-  if (recent.duration >= kMinTestDuration && (is_saturated || recent.delivered_rate > backoff_.delivered_rate)) {
+  if (recent.duration >= kMinTestDuration &&
+      (is_saturated || has_overflow_loss(recent) || recent.delivered_rate > backoff_.delivered_rate)) {
     backoff_.delivered_rate = recent.delivered_rate;
   }
   if (has_grown) capacity_ = add_path_loss(backoff_.delivered_rate);
@@ -241,17 +242,21 @@ bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
   }
   // The delay stands, which a full queue does while audio or other traffic overloads it. Such a queue grows before it
   // drops, and a worse path brings its delay and loss together.
-  const bool has_loss_followed = test.get_loss() > path_loss_ + kProbeLossMargin &&
-                                 backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare;
+  const bool has_loss = test.get_loss() - test.get_loss_deviation() > path_loss_;
+  const bool has_loss_followed =
+      backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare && test.delivered_rate < needs_.audio_rate;
   const bool has_grown = backoff_.max_queue_delay > backoff_.start_queue_delay + kMinCertainQueueDelay;
-  return has_grown || (has_loss_followed && test.delivered_rate < needs_.audio_rate) || has_overflow_loss(test) ||
-         has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
+  return has_grown ||
+         (has_loss && (has_loss_followed || needs_.has_load_jumped || backoff_.previous_capacity > DataRate())) ||
+         has_overflow_loss(test) || has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
 }
 
 void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool is_bottleneck) {
   if (is_bottleneck) {
     // Audio is not paced below its own rate, so the test may have overloaded the bottleneck too.
-    const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain && !has_queue();
+    const bool was_test_below = test.delivered_rate < backoff_.delivered_rate * kHoldGain &&
+                                test.send_rate * (1 - kMaxUntestedLoss) < add_path_loss(backoff_.delivered_rate) &&
+                                !has_queue();
     const double deviation = test.get_loss_deviation();
     if (was_test_below) path_loss_ = std::max(path_loss_, test.get_loss() - deviation / 2);
     path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxCompensatedLoss});

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxLaneCount = 3200;
 constexpr size_t kMaxSampleCount = 40;
 // A lane whose samples cover less than this share of the others' time was idle for the rest.
-constexpr double kMinCoveredShare = 0.75;
+constexpr double kMinCoveredShare = 0.85;
 
 // A lane does not share a bottleneck if it has under this share of the others' loss and queue delay, provided that it
 // should have lost kMinExpectedLossCount datagrams, or met kMinConclusiveQueueDelay with kMinDatagramCount datagrams.

@@ -14,12 +14,15 @@ constexpr double kAudioRestoreUtilization = 0.85;
 // A deficit: less arrives than this multiple of the audio, and than this share of what is sent.
 constexpr double kMinAudioCost = 1.1;
 constexpr double kMaxDeficitShare = 0.92;
-constexpr Duration kDeficitWindow = 125ms;
+constexpr Duration kDeficitWindow = 200ms;
 // Established audio is shed after a deficit of this length. New calls with this share of the capacity need none.
 constexpr Duration kMinDeficitDuration = 100ms;
 constexpr double kMinDeficitDatagramCount = 250;
 constexpr double kMinBurstShare = 0.8;
 constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
+// Audio beyond this multiple of its average, plus kMinBurstRate, is a jump of the load.
+constexpr double kMinLoadJump = 1.5;
+constexpr Duration kUsualAudioAveragingTime = 2s;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kMinShedDuration = 400ms;
 // A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
@@ -32,7 +35,10 @@ constexpr Duration kExemptionWindow = 250ms;
 }  // namespace
 
 void RegionPairController::add_report(Instant now, LaneId lane, const TrunkReport& report) {
-  if (!std::exchange(has_report_, true)) estimator_.adopt_capacity(now, report.known_capacity);
+  if (update_time_ == kDistantPast) {
+    update_time_ = now;
+    estimator_.adopt_capacity(now, report.known_capacity);
+  }
   if (report.may_be_congested()) evidence_time_ = now;
   pool_.add_report(now, lane, report);
 }
@@ -50,7 +56,11 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const DataRate media_rate =
       audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
   const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
-  estimator_.update_estimate(now, pool_, {get_admitted_audio_rate(load), media_cost, load.round_trip_time});
+  estimator_.update_estimate(now, pool_,
+                             {get_admitted_audio_rate(load), media_cost, load.round_trip_time,
+                              audio_rate > usual_audio_rate_ * kMinLoadJump + kMinBurstRate});
+  const double weight = to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kUsualAudioAveragingTime);
+  usual_audio_rate_ += (audio_rate - usual_audio_rate_) * std::min(weight, 1.0);
   if (estimator_.needs_reports()) evidence_time_ = now;
 
   allocation_ = {.send_rate = estimator_.get_send_rate(),

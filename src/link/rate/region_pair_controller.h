@@ -26,7 +26,8 @@ class RegionPairController {
   LanePool pool_;
   CapacityEstimator estimator_;
   TrunkAllocation allocation_;
-  bool has_report_ = false;
+  DataRate usual_audio_rate_;
+  Instant update_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
   Instant evidence_time_ = kDistantPast;
   Instant deficit_start_time_ = kNever;

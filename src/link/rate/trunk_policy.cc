@@ -28,10 +28,11 @@ constexpr Duration kLongQueueRoundTripRise = 150ms;
 constexpr Duration kMinQueueDelay = 50ms;
 constexpr int kQueueGrowthFactor = 2;
 constexpr Duration kMaxQueueDelay = 400ms;
-// Admitted audio and its retransmissions may use these multiples of its rate, whatever the lane's share: usually, and
-// while a queue drains.
+// Admitted audio and its retransmissions may use these multiples of its rate, whatever the lane's share: usually, while
+// a queue drains, and while other audio is shed.
 constexpr double kAudioHeadroom = 2.2;
 constexpr double kDrainingAudioHeadroom = 1.5;
+constexpr double kShedAudioHeadroom = 1.05;
 constexpr DataRate kMinLaneRate = DataRate::from_kbit_s(150);
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
@@ -170,7 +171,9 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
 
 void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decision) const {
   const DataRate share = get_rate_share(summary);
-  const double audio_headroom = allows_redundancy() ? kAudioHeadroom : kDrainingAudioHeadroom;
+  const double audio_headroom = allocation_.priority_limit < kOriginalAudioLimit ? kShedAudioHeadroom
+                                : allows_redundancy()                            ? kAudioHeadroom
+                                                                                 : kDrainingAudioHeadroom;
   decision.rate = std::max({share, reporter_.get_audio_rate() * audio_headroom, kMinLaneRate});
   decision.optional_traffic_rate = share;
   if (allocation_.is_probing && !summary.is_suspect) decision.padding_rate = share;
