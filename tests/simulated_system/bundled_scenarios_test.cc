@@ -32,7 +32,8 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
-                         testing::Values("extra/churn_behind_bottleneck", "extra/long_audio_frames",
+                         testing::Values("extra/churn_behind_bottleneck", "faults/adsl_video_never_returns",
+                                         "faults/long_audio_frames", "extra/long_audio_frames",
                                          "extra/region_without_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
