@@ -36,3 +36,14 @@ stayed, because it already sees every datagram.
 **Readings of the definitions.** Where a definition allows two, the checker takes the one that is harder on the mesh:
 `first_audio` waits for both directions and counts a call without audio at its full length, a `degraded` status in a
 flow's dropped partial window is false unless a whole window nearby is bad, and histograms round up.
+
+## Two violations that could not be counted
+
+`loop` and `over_six_relays` read the route that the SDK reports, and the parser that the SDK shares with relays refused
+such routes. A faulty mesh would have shown only as loss. Now the parser accepts any route that the header can state, and
+relays check it where they forward.
+
+`tests/faulty_relay` replaces two functions at link time, so that the ingress writes a bad route and no relay checks it. The
+packets really take that route, and the product has no switch for it. Tracing each packet inside the network model would
+also catch a relay that falsifies the header. It was not built: datagrams are encrypted, packets are split and rebuilt from
+parity, and copies may legitimately reach one relay twice.

@@ -96,3 +96,31 @@ used 1.9 cores and ran 4.5 to 7 ms late at p99, against a limit of 10. Two runs 
 0.11% and 0.08% of audio and 54% and 3% of video2, with 2.04 and 1.67 wire bytes. With four workers the next run was valid: 0.03%,
 1.3% and 1.64. A floor of four workers on large machines came first. It is replaced by an estimate that counts each
 group's hops and the repair of the scenario's highest loss, which gives this scenario six.
+
+## A third less: shared sockets and fewer wake-ups
+
+On 8-core VMs the emulator took 21 µs per datagram. Its profile was flat, but a quarter of it was TCP writes, and as much
+again was sleeping and waking other threads, which exits the VM. Two changes:
+
+- 64 callers share one wildcard socket. The objections above did not hold: an ephemeral port keeps clusters apart, the socket
+  is bound to the loopback interface, and at a 1 ms poll there is a batch to read.
+- With multiplexed callers, emulator and load threads run every 1 ms.
+
+One plane of world_320 (40 relays, 655 calls) on 8 VMs, real processes, cores over all machines:
+
+| | Emulator | Load generator | Relays | `excess_latency_p50_ms` |
+|---|---|---|---|---|
+| Before, two runs | 7.24, 7.21 | 5.97, 5.84 | 7.35, 7.41 | 13.8, 13.5 |
+| Both changes, two runs | 4.81, 5.16 | 4.51, 4.92 | 7.22, 7.89 | 15.0, 15.2 |
+| Then with threads for the busiest machine ([several-machines.md](several-machines.md)), 1 ms | 6.32 | 5.48 | 7.68 | |
+| The same at 0.5 ms | 7.53 | 6.30 | 7.61 | |
+| The same at 0.25 ms | 9.54 | 7.55 | 8.04 | |
+| The same at 1 ms, with the hosts' BBR on the streams instead of Reno | 6.34 | 5.46 | 7.67 | |
+
+So the interval explains about all of the gain at this density, and the shared sockets were not measured alone; they do remove
+a descriptor per caller. Reno made no measurable difference either, and stays so that hosts behave alike. video0 varied from
+95.8 to 99.9% over these runs. We first blamed the interval, but a 1 ms run reached 99.9%: the busiest relay ran at 70% of
+its core, and shed video whenever its host was slower.
+
+The load generator's remaining cost is the SDK's protocol code for two callers per call. In the simulator the lab's own code is 10
+to 15% of the time on three scenarios, with no function above 2%, so it was left alone.

@@ -22,3 +22,13 @@ the region link) sees the traffic before the first one has spaced it, and a cut 
 **Checks.** `tests/network` measures each condition against its setting: for example, 15% in 10 ms outages gives 15 ± 1.5%
 and 10 ± 0.8 ms over 100 s. Of 83 re-saved forms of a scenario and of the round-trip table, none was misread. Semicolons,
 tabs and trailing separators were rejected at first and are now read; the rest get an error with the line.
+
+## Packet queues, varying caps and TCP
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| A cap that varies | The rate is a hash of link and time, and a packet's finish time integrates it. Threads and machines agree without state. | Using the rate at the time of arrival: a packet behind a 600 ms queue would leave at a rate three draws old. |
+| Competing TCP | CUBIC packet by packet, advanced whenever a datagram reaches the cap. It needs no timer, so `run` and `simulate` share it. At 1% loss it is within 20% of the Reno response function. | Kernel TCP through the emulator cannot be simulated. A fluid model has no bursts, and never loses the last slot of a queue to an audio packet. |
+| Key frames on demand | The frames after an extra key frame shrink until it is repaid. | Without that, one request a second at a multiple of 12 is a third over the ticket's rate, and the test would measure the policer. |
+
+The TCP model has no retransmission timeout, so after an outage it returns sooner than Linux would.
