@@ -1,7 +1,11 @@
 #include "relay/caller_session.h"
 
 #include "link/rate/link_policies.h"
-#include "relay/worker.h"
+#include "relay/caller_table.h"
+#include "relay/connection_table.h"
+#include "relay/forwarder.h"
+#include "relay/relay_message_handler.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -24,16 +28,17 @@ constexpr double kMaxEchoesPerSecond = 50;
 constexpr DataRate kMaxBypassRate = DataRate::from_kbit_s(300);
 constexpr DataRate kMaxOverloadedBypassRate = DataRate::from_kbit_s(500);
 
-LinkConfig make_link_config(const Worker& worker) {
+LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kAccess, kIdleProbeInterval, worker.shared.config.link_tuning};
 }
 
 }  // namespace
 
-CallerSession::CallerSession(Worker& worker, const Grant& grant, KeyId grant_key_id, const SessionKeys& keys,
-                             const NetworkPath& path, Duration round_trip_time)
-    : Connection(worker, make_link_config(worker),
+CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, KeyId grant_key_id,
+                             const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
+    : Connection(worker, parts.connections, make_link_config(worker),
                  make_link_policy(make_link_config(worker), worker.now, worker.random()), keys, path, round_trip_time),
+      parts_(parts),
       grant_(grant),
       grant_key_id_(grant_key_id),
       rank_(grant.call_id, worker.now),
@@ -41,10 +46,10 @@ CallerSession::CallerSession(Worker& worker, const Grant& grant, KeyId grant_key
   service_.draining = worker.is_draining();
 }
 
-void CallerSession::handle_open() { worker_.callers.add_session(*this); }
+void CallerSession::handle_open() { parts_.callers.add_session(*this); }
 
 void CallerSession::handle_close() {
-  worker_.callers.remove_session(*this);
+  parts_.callers.remove_session(*this);
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   finish_recording(SessionEnd::kLost);
 }
@@ -67,7 +72,7 @@ bool CallerSession::send_compressed_packet(Packet& packet, const MessageOptions&
   // The caller does not read this field, and each change of it would start a context.
   packet.header.delay_ahead = {};
   PacketHeaderBuffer buffer;
-  worker_.connections.mark_connection(*this);
+  parts_.connections.mark_connection(*this);
   return link_.send_message(worker_.now, compressor_.compress_header(worker_.now, packet.header, buffer), packet.body,
                             options);
 }
@@ -84,13 +89,13 @@ void CallerSession::handle_packet(Packet& packet) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   mark_active();
-  if (worker_.forwarder.drop_if_expired(header)) return;
+  if (parts_.forwarder.drop_if_expired(header)) return;
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   peer_relays_ = header.alternates;
   const IngressResult result =
-      worker_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
+      parts_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
   rank_.record_limit(worker_.now, result.priority_limit);
@@ -129,7 +134,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
       std::max(round_trip_time_ - heartbeat_.clock_savings, 0us) + worker_.shared.config.max_wall_clock_error;
   header.rank = 0;
   header.alternates = {};
-  if (std::optional<MessageOptions> options = worker_.forwarder.get_message_options(header)) {
+  if (std::optional<MessageOptions> options = parts_.forwarder.get_message_options(header)) {
     options->hops_ahead = 0;
     options->is_frame_part = is_video(header.stream);
     options->deferrable = header.stream == Stream::kReport || (is_video(header.stream) && may_defer_video(*options));
@@ -205,7 +210,7 @@ void CallerSession::handle_request(const RelayListRequest& request) {
 }
 
 void CallerSession::handle_request(const CallerLocation& location) {
-  worker_.relay_messages.publish_location(grant_.call_id, grant_.participant, location);
+  parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, location);
 }
 
 void CallerSession::handle_request(const Detach& detach) {
@@ -229,7 +234,7 @@ void CallerSession::record_quality(const ReceptionCounts& quality) {
   for (size_t index = 0; index < kLayerCount; ++index) {
     counts.expected_packets[index] = std::max(counts.expected_packets[index], counted_.expected_packets[index]);
   }
-  if (is_primary()) worker_.callers.add_received_packets(counted_, counts);
+  if (is_primary()) parts_.callers.add_received_packets(counted_, counts);
   counted_ = counts;
 }
 
@@ -278,7 +283,7 @@ void CallerSession::send_grant() {
 
 void CallerSession::update_service(const ServiceState& service) {
   const bool allows_bypass =
-      worker_.callers.has_only_bottlenecks_below(service.route_overloaded ? kMaxOverloadedBypassRate : kMaxBypassRate);
+      parts_.callers.has_only_bottlenecks_below(service.route_overloaded ? kMaxOverloadedBypassRate : kMaxBypassRate);
   if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);

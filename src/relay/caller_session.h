@@ -11,11 +11,24 @@
 
 namespace wovenline {
 
+class CallerTable;
+class Forwarder;
+class RelayMessageHandler;
+
 // One caller's attachment to this relay, as its primary or as a standby. Both roles carry media both ways.
 class CallerSession final : public Connection {
  public:
-  CallerSession(Worker& worker, const Grant& grant, KeyId grant_key_id, const SessionKeys& keys,
-                const NetworkPath& path, Duration round_trip_time);
+  // The parts of its worker that it calls.
+  struct Parts {
+    ConnectionTable& connections;
+    CallerTable& callers;
+    Forwarder& forwarder;
+    RelayMessageHandler& relay_messages;
+  };
+
+  // parts outlives the connection.
+  CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, KeyId grant_key_id,
+                const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time);
 
   // Sends a packet that has reached its egress. Returns false if the caller has stopped answering.
   bool deliver_packet(Packet& packet);
@@ -61,6 +74,7 @@ class CallerSession final : public Connection {
   void send_state(uint32_t heartbeat_sequence);
   void send_grant();
 
+  const Parts& parts_;
   Grant grant_;
   KeyId grant_key_id_;
   Policer policer_;

@@ -1,6 +1,7 @@
 #include "relay/caller_table.h"
 
-#include "relay/worker.h"
+#include "relay/connection_table.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -19,7 +20,8 @@ constexpr Duration kBottleneckMemory = 1s;
 
 }  // namespace
 
-CallerTable::CallerTable(Worker& worker) : worker_(worker), revoked_calls_(kMaxRevokedCount, kRevocationLifetime) {}
+CallerTable::CallerTable(WorkerContext& worker, const CallerSession::Parts& parts)
+    : worker_(worker), parts_(parts), revoked_calls_(kMaxRevokedCount, kRevocationLifetime) {}
 
 void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   const std::optional<Grant> grant = open_grant(hello.credential, worker_.keys);
@@ -30,13 +32,13 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   worker_.hello_limiter.record_answer(worker_.now, hello);
   if (const std::optional<RejectReason> reason = check_grant(*grant)) {
     worker_.increment_counter(RelayCounter::kRejectedHandshakes);
-    return worker_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));
+    return parts_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));
   }
   const KeyId key_id = hello.credential[1];
-  worker_.connections.accept_connection(
+  parts_.connections.accept_connection(
       hello, source, grant->proof_key,
       [this, grant = *grant, key_id](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
-        return std::make_unique<CallerSession>(worker_, grant, key_id, keys, path, round_trip_time);
+        return std::make_unique<CallerSession>(worker_, parts_, grant, key_id, keys, path, round_trip_time);
       });
 }
 

@@ -9,7 +9,7 @@ namespace wovenline {
 
 class CallerTable {
  public:
-  explicit CallerTable(Worker& worker);
+  CallerTable(WorkerContext& worker, const CallerSession::Parts& parts);
 
   void receive_hello(const NetworkPath& source, const Hello& hello);
   // Replaces an earlier session of the same caller.
@@ -39,7 +39,8 @@ class CallerTable {
  private:
   std::optional<RejectReason> check_grant(const Grant& grant);
 
-  Worker& worker_;
+  WorkerContext& worker_;
+  const CallerSession::Parts parts_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
   ExpiringTable<CallId, bool> revoked_calls_;
   Instant bottleneck_time_ = kDistantPast;

@@ -1,31 +1,35 @@
 #include "relay/connection.h"
 
-#include "relay/worker.h"
+#include "relay/connection_table.h"
+#include "relay/worker_context.h"
+#include "wire/access_messages.h"
 
 namespace wovenline {
 
-Connection::Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy,
-                       const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
+Connection::Connection(WorkerContext& worker, ConnectionTable& connections, const LinkConfig& config,
+                       std::unique_ptr<LinkPolicy> policy, const SessionKeys& keys, const NetworkPath& path,
+                       Duration round_trip_time)
     : worker_(worker),
+      connections_(connections),
       link_(config,
             {.remote_id = keys.remote_id,
              .send_key = keys.send_key,
              .receive_key = keys.receive_key,
              .path = path,
              .round_trip_time = round_trip_time,
-             .store = &worker.connections.get_store()},
+             .store = &connections.get_store()},
             std::move(policy), worker.now, worker.random()),
       id_(keys.local_id),
       maintenance_time_(worker.now) {}
 
 bool Connection::send_packet(const Packet& packet, const MessageOptions& options) {
   PacketHeaderBuffer buffer;
-  worker_.connections.mark_connection(*this);
+  connections_.mark_connection(*this);
   return link_.send_message(worker_.now, encode_packet_header(packet.header, buffer), packet.body, options);
 }
 
 bool Connection::send_control_message(Bytes header, Bytes body) {
-  worker_.connections.mark_connection(*this);
+  connections_.mark_connection(*this);
   return link_.send_message(worker_.now, header, body, {.latest_departure = worker_.now + kControlMessageLifetime});
 }
 
@@ -33,19 +37,19 @@ void Connection::close_connection(Duration linger_time) {
   if (closed_) return;
   closed_ = true;
   maintenance_time_ = worker_.now + linger_time;
-  worker_.connections.mark_connection(*this);
+  connections_.mark_connection(*this);
   handle_close();
 }
 
 void Connection::request_probe() {
   link_.request_probe(worker_.now);
-  worker_.connections.mark_connection(*this);
+  connections_.mark_connection(*this);
 }
 
 void Connection::request_maintenance(Instant time) {
   if (closed_ || time >= maintenance_time_) return;
   maintenance_time_ = time;
-  worker_.connections.mark_connection(*this);
+  connections_.mark_connection(*this);
 }
 
 void Connection::open_connection() {

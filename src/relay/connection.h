@@ -7,13 +7,15 @@
 
 namespace wovenline {
 
-struct Worker;
+class ConnectionTable;
+struct WorkerContext;
 
 // A link that a worker owns: to a caller, or one lane of a trunk. ConnectionTable runs it.
 class Connection : protected MessageHandler {
  public:
-  Connection(Worker& worker, const LinkConfig& config, std::unique_ptr<LinkPolicy> policy, const SessionKeys& keys,
-             const NetworkPath& path, Duration round_trip_time);
+  Connection(WorkerContext& worker, ConnectionTable& connections, const LinkConfig& config,
+             std::unique_ptr<LinkPolicy> policy, const SessionKeys& keys, const NetworkPath& path,
+             Duration round_trip_time);
 
   // Both return false if the link shed the message.
   bool send_packet(const Packet& packet, const MessageOptions& options);
@@ -51,7 +53,8 @@ class Connection : protected MessageHandler {
   bool is_closed() const { return closed_; }
   void request_maintenance(Instant time);
 
-  Worker& worker_;
+  WorkerContext& worker_;
+  ConnectionTable& connections_;
   Link link_;
 
  private:

@@ -1,6 +1,6 @@
 #include "relay/connection_table.h"
 
-#include "relay/worker.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -13,7 +13,7 @@ constexpr size_t kStoreCapacity = 256 << 20;
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(Worker& worker)
+ConnectionTable::ConnectionTable(WorkerContext& worker)
     : worker_(worker), store_(kStoreCapacity), pending_(kMaxPendingCount, kPendingLifetime) {}
 
 ConnectionId ConnectionTable::allocate_id() {

@@ -14,7 +14,7 @@ class ConnectionTable {
   using Factory =
       std::function<std::unique_ptr<Connection>(const SessionKeys&, const NetworkPath&, Duration round_trip_time)>;
 
-  explicit ConnectionTable(Worker& worker);
+  explicit ConnectionTable(WorkerContext& worker);
 
   ConnectionId allocate_id();
   // Answers an authenticated hello.
@@ -48,7 +48,7 @@ class ConnectionTable {
   bool insert_connection(std::unique_ptr<Connection> connection);
   void erase_connection(Connection& connection);
 
-  Worker& worker_;
+  WorkerContext& worker_;
   MessageStore store_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   ExpiringTable<ConnectionId, PendingConnection> pending_;

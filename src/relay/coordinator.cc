@@ -18,7 +18,7 @@ constexpr size_t kMaxHeartbeatSize = 128;
 
 }  // namespace
 
-Coordinator::Coordinator(Worker& worker, MeshTime wall_time)
+Coordinator::Coordinator(WorkerContext& worker, MeshTime wall_time)
     : worker_(worker),
       router_({worker.shared.config.self, worker.shared.config.seeds}, worker.now, worker.random()),
       clock_({worker.shared.config.max_wall_clock_error,

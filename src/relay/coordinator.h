@@ -5,6 +5,7 @@
 #include <map>
 
 #include "clock/mesh_clock.h"
+#include "relay/mailbox.h"
 #include "relay/region_pair_exchange.h"
 #include "relay/relay_status.h"
 #include "relay/trunk_table.h"
@@ -15,7 +16,7 @@ namespace wovenline {
 
 class Coordinator final : private RouterOutput, private RegionPairOutput {
  public:
-  Coordinator(Worker& worker, MeshTime wall_time);
+  Coordinator(WorkerContext& worker, MeshTime wall_time);
 
   // Events from the workers that own the lanes. A lane's round_trip_time is its minimum; its delay is not set.
   void open_lane(const LaneSession& session);
@@ -71,7 +72,7 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   void publish_clock();
   void post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task);
 
-  Worker& worker_;
+  WorkerContext& worker_;
   Router router_;
   MeshClock clock_;
   RegionPairExchange region_pairs_;

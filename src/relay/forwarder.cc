@@ -1,6 +1,9 @@
 #include "relay/forwarder.h"
 
-#include "relay/worker.h"
+#include "relay/caller_table.h"
+#include "relay/relay_message_handler.h"
+#include "relay/trunk_table.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -99,8 +102,8 @@ EgressSuspicion Forwarder::find_suspicion(const PathChoice& path) const {
   const RelayId egress = path.route.back();
   // On a nearly full path, lost probes mean congestion, which duplicates would add to.
   Instant failure_time = path.is_egress_suspect && !is_nearly_full(path) ? path.failure_time : kDistantPast;
-  if (worker_.trunks.has_failed_recently(egress)) {
-    failure_time = std::max(failure_time, worker_.trunks.get_neighbour(egress).failure_time);
+  if (trunks_.has_failed_recently(egress)) {
+    failure_time = std::max(failure_time, trunks_.get_neighbour(egress).failure_time);
   }
   if (failure_time == kDistantPast || is_egress_alive({egress, failure_time})) return {};
   return {egress, failure_time};
@@ -109,10 +112,10 @@ EgressSuspicion Forwarder::find_suspicion(const PathChoice& path) const {
 bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   const auto& [egress, failure_time] = suspicion;
   // An egress that is heard on a suspect trunk is behind a queue or a one-way failure. A black hole is not suspect.
-  const TrunkConnection* lane = worker_.trunks.find_lane({egress, 0});
+  const TrunkConnection* lane = trunks_.find_lane({egress, 0});
   if (lane != nullptr && lane->get_link().is_suspect()) {
     // After a cut the egress probes its own detours at once, which takes half the time of an answer.
-    const Instant probe_time = worker_.relay_messages.get_last_probe_time(egress);
+    const Instant probe_time = relay_messages_.get_last_probe_time(egress);
     if (has_recent_receive(lane->get_link(), failure_time) || probe_time >= failure_time) return true;
   }
   return worker_.topology->has_failed_region_link(egress, worker_.shared.config.self.id) ||
@@ -141,7 +144,7 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
   const PacketHeader& header = packet.header;
   if (header.hop_index + 1U == header.route.size()) return try_delivery(packet);
   const RelayId next_hop = header.route[header.hop_index + 1];
-  const NeighbourView neighbour = worker_.trunks.get_neighbour(next_hop);
+  const NeighbourView neighbour = trunks_.get_neighbour(next_hop);
   TrunkConnection* lane = nullptr;
   if (neighbour.lane_count != 0) {
     const uint8_t lane_index =
@@ -151,12 +154,12 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
       worker_.hand_off_packet(owner_index, packet);
       return {};
     }
-    lane = worker_.trunks.find_lane({next_hop, lane_index});
+    lane = trunks_.find_lane({next_hop, lane_index});
   }
   const bool is_lane_usable = lane != nullptr && !lane->get_link().is_suspect();
   MessageBuffer probe_buffer;
   if (header.stream == Stream::kRelay &&
-      !worker_.relay_messages.pass_probe(packet, is_lane_usable ? lane : nullptr, probe_buffer)) {
+      !relay_messages_.pass_probe(packet, is_lane_usable ? lane : nullptr, probe_buffer)) {
     return {};
   }
   if (!is_lane_usable) return {HopFault::kFailed, lane};
@@ -171,10 +174,10 @@ Forwarder::HopResult Forwarder::try_delivery(Packet& packet) {
   if (owner_index != worker_.index) {
     worker_.hand_off_packet(owner_index, packet);
   } else if (header.stream == Stream::kRelay) {
-    worker_.relay_messages.receive_packet(packet);
+    relay_messages_.receive_packet(packet);
   } else {
     // The receiver may have left this relay, or this relay may have restarted.
-    CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1);
+    CallerSession* session = callers_.find_session(header.call_id, header.sender ^ 1);
     if (session == nullptr || !session->deliver_packet(packet)) return {HopFault::kNoReceiver};
   }
   return {};
@@ -209,7 +212,7 @@ SendList Forwarder::resolve_fault(const Packet& packet, const HopResult& hop) {
   for (const PacketSend& send : sends) {
     if (send.stays_on_hop && hop.lane != nullptr) {
       Packet staying{send.header, packet.body};
-      send_on_lane(*hop.lane, staying, worker_.trunks.get_neighbour(header.route[header.hop_index + 1]).delay);
+      send_on_lane(*hop.lane, staying, trunks_.get_neighbour(header.route[header.hop_index + 1]).delay);
     } else {
       worker_.increment_counter(RelayCounter::kDetouredPackets);
       worker_.cpu.recovery.charge_work(CpuWork::kDetour);

@@ -8,7 +8,10 @@
 
 namespace wovenline {
 
-struct Worker;
+class CallerTable;
+class TrunkTable;
+class RelayMessageHandler;
+struct WorkerContext;
 class TrunkConnection;
 
 struct IngressResult {
@@ -23,7 +26,8 @@ struct IngressResult {
 // Every packet passed in has header.route[header.hop_index] equal to this relay, unless stated otherwise.
 class Forwarder {
  public:
-  explicit Forwarder(Worker& worker) : worker_(worker) {}
+  Forwarder(WorkerContext& worker, CallerTable& callers, TrunkTable& trunks, RelayMessageHandler& relay_messages)
+      : worker_(worker), callers_(callers), trunks_(trunks), relay_messages_(relay_messages) {}
 
   // The packet has no route yet; its alternates are the receiver's relays. It crosses avoided_relay, which may be
   // kNoRelay, only as its egress or for lack of another route.
@@ -76,7 +80,10 @@ class Forwarder {
   // Returns false if the send is due now.
   bool defer_send(const PacketSend& send, Bytes body, Duration replay_delay);
 
-  Worker& worker_;
+  WorkerContext& worker_;
+  CallerTable& callers_;
+  TrunkTable& trunks_;
+  RelayMessageHandler& relay_messages_;
   Instant last_media_time_ = kDistantPast;
   std::multimap<Instant, DeferredSend> deferred_sends_;
 };

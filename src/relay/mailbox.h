@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "common/bytes.h"
+#include "common/datagram.h"
 
 namespace wovenline {
 
@@ -23,6 +23,33 @@ struct MailBatch {
     tasks.clear();
     records.clear();
   }
+
+  // A record is a datagram from source, or a packet if that is null.
+  void append_record(const NetworkPath* source, Bytes header, Bytes body) {
+    const RecordHeader record{static_cast<uint32_t>(header.size() + body.size()), source != nullptr,
+                              source != nullptr ? *source : NetworkPath{}};
+    for (Bytes part : {Bytes(reinterpret_cast<const uint8_t*>(&record), sizeof record), header, body}) {
+      records.insert(records.end(), part.begin(), part.end());
+    }
+  }
+
+  // Calls visitor(source, bytes) for each record.
+  template <typename Visitor>
+  void visit_records(Visitor visitor) {
+    for (MutableBytes remaining = records; !remaining.empty();) {
+      RecordHeader header;
+      std::memcpy(&header, remaining.data(), sizeof header);
+      visitor(header.is_datagram ? &header.source : nullptr, remaining.subspan(sizeof header, header.size));
+      remaining = remaining.subspan(sizeof header + header.size);
+    }
+  }
+
+ private:
+  struct RecordHeader {
+    uint32_t size = 0;
+    bool is_datagram = false;
+    NetworkPath source;
+  };
 };
 
 // The only way into a worker from another thread. It locks once per batch, not per packet.

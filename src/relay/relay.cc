@@ -56,7 +56,7 @@ void Relay::record_load(size_t worker_index, const LoadSample& sample) {
 }
 
 const RelayCounters& Relay::get_counters(size_t worker_index) const {
-  return implementation_->workers[worker_index]->get_counters();
+  return implementation_->workers[worker_index]->counters;
 }
 
 void Relay::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound) {

@@ -1,6 +1,9 @@
 #include "relay/relay_message_handler.h"
 
-#include "relay/worker.h"
+#include "relay/caller_table.h"
+#include "relay/forwarder.h"
+#include "relay/trunk_connection.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -16,8 +19,10 @@ constexpr size_t kMaxRecentNoticeCount = 16'384;
 
 }  // namespace
 
-RelayMessageHandler::RelayMessageHandler(Worker& worker)
+RelayMessageHandler::RelayMessageHandler(WorkerContext& worker, CallerTable& callers, Forwarder& forwarder)
     : worker_(worker),
+      callers_(callers),
+      forwarder_(forwarder),
       locations_(kMaxLocationCount, kLocationLifetime),
       recent_notices_(kMaxRecentNoticeCount, kNoticeInterval) {}
 
@@ -86,7 +91,7 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationReply& reply) {
-  if (CallerSession* session = worker_.callers.find_session(header.call_id, header.sender ^ 1)) {
+  if (CallerSession* session = callers_.find_session(header.call_id, header.sender ^ 1)) {
     session->send_message(reply.location);
   }
 }
@@ -111,7 +116,7 @@ void RelayMessageHandler::send_message(const Route& route, CallId call_id, Parti
   MessageBuffer buffer;
   Packet packet{{.stream = Stream::kRelay, .sender = sender, .call_id = call_id, .route = route},
                 encode_message(message, buffer)};
-  worker_.forwarder.forward_packet(packet);
+  forwarder_.forward_packet(packet);
 }
 
 // A reply retraces its request, so a probe depends on no other relay than those it checks.

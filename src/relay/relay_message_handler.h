@@ -8,12 +8,14 @@
 
 namespace wovenline {
 
-struct Worker;
+class CallerTable;
+class Forwarder;
+struct WorkerContext;
 class TrunkConnection;
 
 class RelayMessageHandler {
  public:
-  explicit RelayMessageHandler(Worker& worker);
+  RelayMessageHandler(WorkerContext& worker, CallerTable& callers, Forwarder& forwarder);
 
   // Sends the path probes that are due.
   void poll();
@@ -42,7 +44,9 @@ class RelayMessageHandler {
   void send_message(const Route& route, CallId call_id, ParticipantIndex sender, const RelayMessage& message);
   void send_reply(const PacketHeader& request_header, const RelayMessage& message);
 
-  Worker& worker_;
+  WorkerContext& worker_;
+  CallerTable& callers_;
+  Forwarder& forwarder_;
   ExpiringTable<std::pair<CallId, ParticipantIndex>, CallerLocation> locations_;
   // By ingress, its worker and next hop.
   ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;

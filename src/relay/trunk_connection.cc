@@ -1,6 +1,11 @@
 #include "relay/trunk_connection.h"
 
-#include "relay/worker.h"
+#include "relay/caller_table.h"
+#include "relay/connection_table.h"
+#include "relay/coordinator.h"
+#include "relay/forwarder.h"
+#include "relay/trunk_table.h"
+#include "relay/worker_context.h"
 
 namespace wovenline {
 namespace {
@@ -15,11 +20,11 @@ constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
 
-LinkConfig make_link_config(const Worker& worker) {
+LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
 }
 
-std::unique_ptr<TrunkPolicy> make_policy(Worker& worker, LaneKey key) {
+std::unique_ptr<TrunkPolicy> make_policy(WorkerContext& worker, LaneKey key) {
   return std::make_unique<TrunkPolicy>(
       make_link_config(worker), worker.now, [&worker, key](Instant /*now*/, const TrunkReport& report) {
         worker.post_to_coordinator([message = LaneReportMessage{key, report}](Coordinator& coordinator) {
@@ -30,9 +35,11 @@ std::unique_ptr<TrunkPolicy> make_policy(Worker& worker, LaneKey key) {
 
 }  // namespace
 
-TrunkConnection::TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys,
-                                 const NetworkPath& path, Duration round_trip_time)
-    : Connection(worker, make_link_config(worker), make_policy(worker, session.key), keys, path, round_trip_time),
+TrunkConnection::TrunkConnection(WorkerContext& worker, const Parts& parts, const LaneSession& session,
+                                 const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
+    : Connection(worker, parts.connections, make_link_config(worker), make_policy(worker, session.key), keys, path,
+                 round_trip_time),
+      parts_(parts),
       policy_(static_cast<TrunkPolicy&>(link_.get_policy())),
       session_(session),
       open_time_(worker.now) {}
@@ -49,7 +56,7 @@ void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
   policy_.set_allocation(worker_.now, allocation);
   if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;
   link_.update_policy(worker_.now);
-  worker_.connections.mark_connection(*this);
+  parts_.connections.mark_connection(*this);
 }
 
 std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
@@ -62,7 +69,7 @@ std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
 
 void TrunkConnection::handle_open() {
-  if (!worker_.trunks.add_lane(*this)) return;
+  if (!parts_.trunks.add_lane(*this)) return;
   worker_.post_to_coordinator([session = session_](Coordinator& coordinator) { coordinator.open_lane(session); });
   report_measurement();
 }
@@ -74,12 +81,12 @@ void TrunkConnection::count_sent_bytes() {
 
 void TrunkConnection::handle_close() {
   count_sent_bytes();
-  if (!worker_.trunks.remove_lane(*this)) return;
+  if (!parts_.trunks.remove_lane(*this)) return;
   worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.close_lane(key); });
 }
 
 void TrunkConnection::prefetch_for_messages(std::span<const Bytes> messages) {
-  worker_.callers.prefetch_receivers(messages);
+  parts_.callers.prefetch_receivers(messages);
 }
 
 void TrunkConnection::handle_packet(Packet& packet) {
@@ -88,7 +95,7 @@ void TrunkConnection::handle_packet(Packet& packet) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
   if (header.stream != Stream::kRelay && !std::exchange(has_received_media_, true)) link_.set_receives_media(true);
-  worker_.forwarder.route_from_trunk(packet);
+  parts_.forwarder.route_from_trunk(packet);
 }
 
 bool TrunkConnection::handle_control_message(Bytes message) {
@@ -100,18 +107,18 @@ bool TrunkConnection::handle_control_message(Bytes message) {
 void TrunkConnection::handle_suspicion_change() {
   suspect_since_ = link_.is_suspect() ? worker_.now : kNever;
   report_measurement();
-  if (!link_.is_suspect()) return worker_.trunks.cancel_dial(session_.key);
+  if (!link_.is_suspect()) return parts_.trunks.cancel_dial(session_.key);
   request_maintenance(worker_.now + kRedialDelay);
   // The detours below must already avoid this hop; the coordinator's update comes later.
   worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
-  worker_.forwarder.replay_unacknowledged(link_);
+  parts_.forwarder.replay_unacknowledged(link_);
 }
 
 void TrunkConnection::check_overload() {
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
-  if (is_onset && !link_.is_suspect()) worker_.forwarder.replay_unacknowledged(link_);
+  if (is_onset && !link_.is_suspect()) parts_.forwarder.replay_unacknowledged(link_);
 }
 
 Instant TrunkConnection::run_maintenance() {
@@ -143,7 +150,7 @@ void TrunkConnection::report_measurement() {
   overload_.record_statistics(statistics);
   if (link_.get_priority_limit() < kNoPriorityLimit) {
     worker_.trunk_congestion_time = worker_.now;
-    worker_.callers.record_bottleneck(policy_.get_allocation().capacity);
+    parts_.callers.record_bottleneck(policy_.get_allocation().capacity);
   }
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),

@@ -7,6 +7,10 @@
 
 namespace wovenline {
 
+class TrunkTable;
+class CallerTable;
+class Forwarder;
+
 struct LaneKey {
   RelayId neighbour = kNoRelay;
   uint8_t lane_index = 0;
@@ -32,8 +36,17 @@ struct LaneSession {
 // One session of one lane of a trunk. It reports its state to the coordinator.
 class TrunkConnection final : public Connection {
  public:
-  TrunkConnection(Worker& worker, const LaneSession& session, const SessionKeys& keys, const NetworkPath& path,
-                  Duration round_trip_time);
+  // The parts of its worker that it calls.
+  struct Parts {
+    ConnectionTable& connections;
+    TrunkTable& trunks;
+    CallerTable& callers;
+    Forwarder& forwarder;
+  };
+
+  // parts outlives the connection.
+  TrunkConnection(WorkerContext& worker, const Parts& parts, const LaneSession& session, const SessionKeys& keys,
+                  const NetworkPath& path, Duration round_trip_time);
 
   void send_routed_packet(const Packet& packet, const MessageOptions& options);
 
@@ -61,6 +74,7 @@ class TrunkConnection final : public Connection {
   double estimate_loss(const LinkStatistics& statistics) const;
   void report_measurement();
 
+  const Parts& parts_;
   TrunkPolicy& policy_;
   const LaneSession session_;
   const Instant open_time_;

@@ -1,6 +1,8 @@
 #include "relay/trunk_table.h"
 
-#include "relay/worker.h"
+#include "relay/connection_table.h"
+#include "relay/worker_context.h"
+#include "wire/access_messages.h"
 
 namespace wovenline {
 namespace {
@@ -20,7 +22,7 @@ void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
   Dial& dial = entry->second;
   dial.contact = contact;
   if (!is_new) return;
-  dial.local_id = worker_.connections.allocate_id();
+  dial.local_id = parts_.connections.allocate_id();
   dial.interval = kFirstHelloInterval;
   dial.next_hello_time = next_hello_time_ = worker_.now;
 }
@@ -52,7 +54,7 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
   for (const SocketAddress& address : dial.contact.addresses) {
     if ((address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) &&
         worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello)) {
-      worker_.connections.queue_datagram({address}, dial.initiator->build_hello(worker_.now));
+      parts_.connections.queue_datagram({address}, dial.initiator->build_hello(worker_.now));
     }
   }
   dial.next_hello_time = worker_.align_timeout(worker_.now + dial.interval);
@@ -76,10 +78,10 @@ void TrunkTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   const size_t owner_index = shared.lanes.get_lane_worker(session.key.neighbour, session.key.lane_index);
   if (owner_index != worker_.index) return worker_.hand_off_datagram(owner_index, source, hello.datagram);
   worker_.hello_limiter.record_answer(worker_.now, hello);
-  worker_.connections.accept_connection(
+  parts_.connections.accept_connection(
       hello, source, mesh_key->secret,
       [this, session](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
-        return std::make_unique<TrunkConnection>(worker_, session, keys, path, round_trip_time);
+        return std::make_unique<TrunkConnection>(worker_, parts_, session, keys, path, round_trip_time);
       });
 }
 
@@ -94,8 +96,8 @@ void TrunkTable::receive_reply(ConnectionId id, const NetworkPath& source, Bytes
   if (acceptance == nullptr) return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
   const LaneSession session{entry->first, std::min(acceptance->lane_count, worker_.shared.lanes.get_max_lane_count()),
                             dial.key_id, worker_.shared.config.self.id};
-  worker_.connections.add_connection(
-      std::make_unique<TrunkConnection>(worker_, session, acceptance->keys, source, acceptance->round_trip_time));
+  parts_.connections.add_connection(std::make_unique<TrunkConnection>(worker_, parts_, session, acceptance->keys,
+                                                                      source, acceptance->round_trip_time));
 }
 
 bool TrunkTable::add_lane(TrunkConnection& connection) {

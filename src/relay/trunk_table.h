@@ -24,7 +24,7 @@ struct NeighbourView {
 
 class TrunkTable {
  public:
-  explicit TrunkTable(Worker& worker) : worker_(worker) {}
+  TrunkTable(WorkerContext& worker, const TrunkConnection::Parts& parts) : worker_(worker), parts_(parts) {}
 
   // Sends hellos until the lane has a new session or cancel_dial is called. It does nothing if already dialling.
   void dial_lane(LaneKey key, const RelayContact& contact);
@@ -62,7 +62,8 @@ class TrunkTable {
 
   void send_hello(LaneKey key, Dial& dial);
 
-  Worker& worker_;
+  WorkerContext& worker_;
+  const TrunkConnection::Parts parts_;
   absl::flat_hash_map<uint32_t, TrunkConnection*> lanes_;
   absl::flat_hash_map<RelayId, NeighbourView> neighbours_;
   std::map<LaneKey, Dial> dials_;

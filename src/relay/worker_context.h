@@ -1,0 +1,69 @@
+#pragma once
+
+#include "clock/mesh_clock.h"
+#include "relay/cpu_budget.h"
+#include "relay/expiring_table.h"
+#include "relay/hello_limiter.h"
+#include "relay/shared_state.h"
+#include "wire/packet.h"
+
+namespace wovenline {
+
+class Coordinator;
+
+// What the parts of one worker have in common: the time, copies of the relay's state, counters and outgoing mail. It
+// refers to none of the parts.
+struct WorkerContext {
+  WorkerContext(SharedState& shared_state, size_t worker_index, Instant start_time);
+
+  // Mail is delivered in order, at the end of the current or next poll. A worker may post to itself.
+  void post_task(size_t worker_index, WorkerTask task) { outboxes[worker_index].tasks.push_back(std::move(task)); }
+  void post_to_all(const WorkerTask& task) {
+    for (MailBatch& outbox : outboxes) outbox.tasks.push_back(task);
+  }
+  void post_to_coordinator(std::function<void(Coordinator&)> task);
+  void hand_off_datagram(size_t worker_index, const NetworkPath& source, Bytes datagram) {
+    outboxes[worker_index].append_record(&source, {}, datagram);
+  }
+  void hand_off_packet(size_t worker_index, const Packet& packet);
+
+  // Rate-limited, so it may be called for every unroutable packet.
+  void request_path(RelayId destination);
+  bool is_draining() const { return drain_start_time != kNever; }
+  bool has_congested_trunk() const { return now - trunk_congestion_time < kCongestionMemory; }
+
+  // Rounds a periodic timeout to this relay's 100 ms grid, so that an idle relay wakes rarely.
+  Instant align_timeout(Instant timeout) const;
+  void increment_counter(RelayCounter counter) { ++counters[static_cast<size_t>(counter)]; }
+
+  SharedState& shared;
+  const size_t index;
+  Instant now;
+  Random random;
+  MeshKeys keys;
+  // When keys last changed.
+  Instant keys_time;
+  // When a trunk of this worker last had a priority limit.
+  Instant trunk_congestion_time = kDistantPast;
+  // nullopt until the relay has mesh time, and while the last reading is too old to be a proof.
+  std::optional<MeshClockReading> clock;
+  std::shared_ptr<const Topology> topology;
+  CpuBudget cpu;
+  HelloLimiter hello_limiter;
+  PathSelector paths;
+  // See RelayStatus.
+  SentBytes access_bytes{};
+  std::map<std::string, SentBytes> trunk_bytes;
+  Instant drain_start_time = kNever;
+  RelayCounters counters{};
+  std::vector<MailBatch> outboxes;
+
+ private:
+  // Outlasts a redial, after which a trunk has forgotten its limit.
+  static constexpr Duration kCongestionMemory = 5s;
+
+  const Instant grid_origin_;
+  ExpiringTable<RelayId, bool> path_requests_;
+};
+
+}  // namespace wovenline
