@@ -14,6 +14,8 @@ constexpr Duration kSlowHelloInterval = 250ms;
 constexpr Duration kMaxHelloInterval = 2s;
 // After this long without an answer the relay has probably lost the session, or UDP is blocked.
 constexpr Duration kRedialDelay = 300ms;
+// A retransmission timeout of TCP behind a full queue.
+constexpr Duration kMaxStreamSilence = 500ms;
 // How often a link over TLS checks whether UDP works again.
 constexpr Duration kUdpRetryInterval = 2s;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
@@ -63,10 +65,12 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
       link->send_message(context_.now, encode_packet_header(packet.header, buffer), packet.body, options);
     });
   }
+  const std::optional<DataRate> capacity = link_ ? get_policy().get_capacity() : std::nullopt;
   link_ = std::move(link);
   compressor_ = {};
   link_->set_background(background_);
   get_policy().set_role(primary_ ? AccessRole::kPrimary : AccessRole::kStandby);
+  if (capacity && primary_) get_policy().adopt_capacity(context_.now, *capacity);
   reported_link_bytes_ = 0;
   link_id_ = keys.local_id;
   link_start_time_ = next_heartbeat_time_ = context_.now;
@@ -250,7 +254,10 @@ void RelayConnection::update_dial() {
 
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const ClientConfig& config = context_.config;
-  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && (link_ || hello_count_ >= kFastHelloCount);
+  // TCP delivers in one direction only while the other works too, so such a stream is merely behind a queue.
+  const bool is_stream_alive = uses_tls() && context_.now - link_->get_last_receive_time() < kMaxStreamSilence;
+  const bool tries_tls =
+      allow_tls && config.has_tls && !is_healthy() && !is_stream_alive && (link_ || hello_count_ >= kFastHelloCount);
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;

@@ -53,14 +53,14 @@ void AccessProber::postpone_pulses(Instant now, bool has_capacity_changed) {
 }
 
 std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const AccessSample& sample,
-                                                          Duration smoothed_delay, double random_loss_fraction,
-                                                          bool has_cross_traffic) {
+                                                          const AccessPathState& path) {
   Pulse& pulse = *pulse_;
   if (!pulse.first_sample) {
     pulse.first_sample = sample;
     // An undetected queue of the previous pulse must not count as the initial state.
-    const bool follows_pulse = success_count_ > 0 && !has_cross_traffic;
-    initial_delay_ = follows_pulse ? std::min(smoothed_delay, initial_delay_ + kMaxPulseExcess / 2) : smoothed_delay;
+    const bool follows_pulse = success_count_ > 0 && !path.has_cross_traffic;
+    initial_delay_ =
+        follows_pulse ? std::min(path.smoothed_delay, initial_delay_ + kMaxPulseExcess / 2) : path.smoothed_delay;
   }
   // After the pulse, its queue drains about as fast as it grew.
   const Duration distance = std::chrono::abs(sample.send_time - pulse.end_time);
@@ -72,7 +72,7 @@ std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const Acc
     return std::nullopt;
   }
 
-  const AccessProbeResult result = evaluate_pulse(pulse, sample, random_loss_fraction, has_cross_traffic);
+  const AccessProbeResult result = evaluate_pulse(pulse, sample, path);
   const int previous_success_count = success_count_;
   postpone_pulses(now, result.has_succeeded && previous_success_count > 0);
   if (result.has_succeeded) {
@@ -84,27 +84,28 @@ std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const Acc
 }
 
 AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessSample& next_sample,
-                                               double random_loss_fraction, bool has_cross_traffic) {
+                                               const AccessPathState& path) {
   const AccessSample& start = *pulse.first_sample;
-  if (pulse.last_sample.index <= start.index || pulse.share_moment < kMinShareMoment ||
-      AccessSpan(start, pulse.last_sample).get_send_rate() < pulse.capacity) {
-    return {start};
-  }
+  if (pulse.last_sample.index <= start.index || pulse.share_moment < kMinShareMoment) return {start};
+  const DataRate rate = std::min(pulse.rate, AccessSpan(start, pulse.last_sample).get_send_rate() * (1 + kPulseError));
+  if (rate < (pulse.capacity + pulse.rate) * 0.5) return {start};
   const AccessSpan span(start, next_sample);
   const double datagram_count = std::max(span.sent_bytes / kFullDatagramBytes, kMinDatagramCount);
-  const double excess_loss = span.get_loss_fraction() - random_loss_fraction;
-  const bool has_loss = excess_loss > 2 * std::sqrt((random_loss_fraction + kLossFloor) / datagram_count);
+  const double excess_loss = span.get_loss_fraction() - path.random_loss_fraction;
+  const bool has_loss = excess_loss > 2 * std::sqrt((path.random_loss_fraction + kLossFloor) / datagram_count);
   const Duration growth =
-      from_seconds(pulse.growth_moment / pulse.share_moment) - (has_cross_traffic ? kMaxPulseExcess : 0ms);
+      from_seconds(pulse.growth_moment / pulse.share_moment) - (path.has_cross_traffic ? kMaxPulseExcess : 0ms);
   const double duration_s = to_seconds(pulse.end_time - pulse.start_time);
   const double excess_s = std::max(to_seconds(growth), 0.0) + (has_loss ? excess_loss * duration_s : 0);
-  const DataRate throughput = pulse.rate * (duration_s / (duration_s + excess_s));
+  const DataRate throughput = rate * (duration_s / (duration_s + excess_s));
 
   AccessProbeResult result{.start = start,
                            .is_conclusive = true,
                            .has_succeeded = excess_s < to_seconds(kMaxPulseExcess),
                            .has_queue = growth >= kMaxPulseExcess};
-  result.min_capacity = throughput * (1 - kPulseError * (has_cross_traffic && !result.has_succeeded ? 2 : 1));
+  const double error =
+      kPulseError * (path.has_cross_traffic && !result.has_succeeded ? 2 : 1) + to_seconds(path.jitter) / duration_s;
+  result.min_capacity = throughput * (1 / (1 + error));
   // Jitter can hide the queue of the smallest pulse, and an outage can explain the loss of any.
   if (result.has_succeeded && pulse.step_index == 0) result.min_capacity = {};
   result.max_capacity = std::max(throughput * (1 + kPulseError / 2), pulse.capacity * (has_loss ? 1 : 1 - kPulseError));

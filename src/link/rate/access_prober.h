@@ -19,6 +19,14 @@ struct AccessProbeResult {
   DataRate max_capacity;
 };
 
+// What is known of the link before a sample.
+struct AccessPathState {
+  Duration smoothed_delay{};
+  Duration jitter{};
+  double random_loss_fraction = 0;
+  bool has_cross_traffic = false;
+};
+
 // Looks for more capacity with pulses of padding. A pulse is so short that the queue which it can leave is harmless,
 // and ends before any feedback on it, so the round trip does not matter. Each success permits a faster pulse at once.
 class AccessProber {
@@ -37,9 +45,8 @@ class AccessProber {
   // Zero outside a pulse.
   DataRate get_pulse_rate(Instant now) const { return pulse_ && now < pulse_->end_time ? pulse_->rate : DataRate(); }
   bool needs_sample(const AccessSample& sample) const { return pulse_ && sample.send_time >= pulse_->start_time; }
-  // smoothed_delay is that of the samples before sample.
-  std::optional<AccessProbeResult> add_sample(Instant now, const AccessSample& sample, Duration smoothed_delay,
-                                              double random_loss_fraction, bool has_cross_traffic);
+
+  std::optional<AccessProbeResult> add_sample(Instant now, const AccessSample& sample, const AccessPathState& path);
 
  private:
   struct Pulse {
@@ -56,7 +63,7 @@ class AccessProber {
   };
 
   static AccessProbeResult evaluate_pulse(const Pulse& pulse, const AccessSample& next_sample,
-                                          double random_loss_fraction, bool has_cross_traffic);
+                                          const AccessPathState& path);
 
   std::optional<Pulse> pulse_;
   // The smoothed delay before the newest pulse.

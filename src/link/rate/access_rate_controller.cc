@@ -83,12 +83,11 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
 
 void AccessRateController::process_sample(Instant now, const AccessSample& previous, Duration round_trip_time) {
   const AccessSpan span(previous, sample_);
-  const Duration smoothed_delay = delay_.get_smoothed_delay();
+  const AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_};
   delay_.add_sample(sample_);
   if (!measurement_) share_with_cross_traffic(now, span, round_trip_time);
   if (prober_.needs_sample(sample_)) {
-    const auto result =
-        prober_.add_sample(now, sample_, smoothed_delay, get_random_loss_fraction(), has_cross_traffic_);
+    const auto result = prober_.add_sample(now, sample_, path);
     if (result) apply_probe_result(now, *result);
   } else if (sample_.send_time <= signal_time_) {
     if (measurement_) continue_measurement(now);
