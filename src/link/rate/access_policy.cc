@@ -60,7 +60,8 @@ constexpr double kMaxUnverifiedLoss = 0.17;
 // Absorbs a wake-up that is 2 ms late.
 constexpr Duration kBurstTime = 3ms;
 // Audio may run ahead of the pacer by one datagram of video and three packets.
-constexpr double kAudioLeadBytes = 600;
+constexpr double kMaxAudioLeadBytes = 600;
+constexpr Duration kMaxAudioLead = 20ms;
 // Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
 constexpr Duration kMaxDatagramTime = 15ms;
 constexpr double kMinDatagramBytes = 600;
@@ -73,9 +74,9 @@ constexpr double kMaxOverloadedAudioBacklogBytes = 300;
 // The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
 // further millisecond adds two to the queue.
 constexpr Duration kMaxRoundTripGrowth = 15ms;
-// Once acknowledgements are this late, audio leaves in batches.
+// Then, and once acknowledgements are this late, audio leaves in batches.
 constexpr Duration kMinBatchingOverdueTime = 250ms;
-constexpr Duration kOverdueBatchDelay = 50ms;
+constexpr Duration kAudioBatchDelay = 40ms;
 // Beyond the round trip, its jitter and the peer's acknowledgement delay: one lost acknowledgement.
 constexpr Duration kOverdueMargin = 25ms;
 
@@ -202,10 +203,13 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   decision.capacity = get_capacity();
   decision.rate = rate.pacing_rate;
   decision.burst_bytes = rate.pacing_rate.get_bytes_in(is_policed ? kBurstTime / 3 : kBurstTime);
-  decision.audio_lead_bytes = is_policed ? 0
-                              : decision.capacity
-                                  ? std::min<double>(decision.max_datagram_size, kMaxDatagramSize) + kAudioLeadBytes
-                                  : kUnlimitedBytes;
+  decision.audio_lead_bytes = is_policed ? 0 : kUnlimitedBytes;
+  if (decision.capacity && !is_policed) {
+    const size_t video_size =
+        demand_.carried_video_rate > DataRate() ? std::min(decision.max_datagram_size, kMaxDatagramSize) : 0;
+    decision.audio_lead_bytes =
+        static_cast<double>(video_size) + std::min(decision.capacity->get_bytes_in(kMaxAudioLead), kMaxAudioLeadBytes);
+  }
   decision.max_debt_bytes = 2 * kMaxDatagramSize;
   decision.external_bytes += std::exchange(external_bytes_, 0);
   decision.padding_rate = rate.is_probing && !is_standby() && !summary.is_suspect ? rate.pacing_rate : DataRate();
@@ -225,7 +229,8 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   decision.max_audio_backlog_bytes = is_audio_overloaded ? kMaxOverloadedAudioBacklogBytes : kUnlimitedBytes;
   // Two audio packets in each datagram save a sixth of the bytes.
   const Duration overdue_time = summary.now - summary.oldest_unacknowledged_time - decision.max_unacknowledged_time;
-  decision.batch_delay = overdue_time > kMinBatchingOverdueTime && !is_standby() ? kOverdueBatchDelay : 0ms;
+  decision.batch_delay =
+      (overdue_time > kMinBatchingOverdueTime || is_audio_overloaded) && !is_standby() ? kAudioBatchDelay : 0ms;
   decision.control_waits_for_audio = is_audio_overloaded || is_feedback_overdue_ || (is_policed && !has_ample_rate());
 }
 

@@ -93,9 +93,12 @@ AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessS
   const double datagram_count = std::max(span.sent_bytes / kFullDatagramBytes, kMinDatagramCount);
   const double excess_loss = span.get_loss_fraction() - path.random_loss_fraction;
   const bool has_loss = excess_loss > 2 * std::sqrt((path.random_loss_fraction + kLossFloor) / datagram_count);
-  const Duration growth =
-      from_seconds(pulse.growth_moment / pulse.share_moment) - (path.has_cross_traffic ? kMaxPulseExcess : 0ms);
   const double duration_s = to_seconds(pulse.end_time - pulse.start_time);
+  // What the pulse adds to a full link of twice its rate, on which that rate is still a fair share.
+  const double fair_growth_s =
+      path.shared_send_rate ? std::max(1 - *path.shared_send_rate / rate, 0.0) * duration_s / 2 : 0;
+  const Duration growth = from_seconds(pulse.growth_moment / pulse.share_moment) -
+                          (path.has_cross_traffic ? std::max(kMaxPulseExcess, from_seconds(fair_growth_s)) : 0ms);
   const double excess_s = std::max(to_seconds(growth), 0.0) + (has_loss ? excess_loss * duration_s : 0);
   const DataRate throughput = rate * (duration_s / (duration_s + excess_s));
 

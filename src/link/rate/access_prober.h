@@ -25,6 +25,8 @@ struct AccessPathState {
   Duration jitter{};
   double random_loss_fraction = 0;
   bool has_cross_traffic = false;
+  // Set if other traffic certainly fills all that the link leaves at this mean rate.
+  std::optional<DataRate> shared_send_rate;
 };
 
 // Looks for more capacity with pulses of padding. A pulse is so short that the queue which it can leave is harmless,

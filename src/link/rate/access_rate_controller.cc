@@ -8,8 +8,8 @@ namespace {
 
 // Of arrival time. Acknowledgements of gaps can follow each other more closely.
 constexpr Duration kMinSampleSpacing = 10ms;
-// Enough for acknowledgements and half of the audio.
-constexpr DataRate kMinCapacity = DataRate::from_kbit_s(48);
+// Enough for acknowledgements and a third of the audio.
+constexpr DataRate kMinCapacity = DataRate::from_kbit_s(40);
 constexpr DataRate kMaxCapacity = DataRate::from_mbit_s(1000);
 // The share of the capacity that is paced between probes; the rest covers the error of the estimate.
 constexpr double kHoldGain = 0.93;
@@ -19,6 +19,7 @@ constexpr Duration kThroughputSpan = 200ms;
 // capacity. TCP in congestion avoidance fills a queue more slowly, and backing off would only hand it the link.
 constexpr double kMaxOverloadedThroughput = 0.85;
 constexpr double kMinSaturatedUtilization = 0.85;
+constexpr double kMaxUnderusedUtilization = 0.45;
 constexpr double kMinYieldingCopyShare = 0.2;
 // A link without a limit may queue a key frame for this long.
 constexpr Duration kMaxBurstQueueDelay = 35ms;
@@ -40,8 +41,10 @@ constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
 // Between the two predictions. It is under a half because the run that raised the signal was selected for its loss.
 constexpr double kLossTestThreshold = 0.35;
-// Only a queue this long shows that audio alone exceeds the capacity. A shorter one may be that of other traffic.
+// Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity. A shorter one may
+// be that of other traffic.
 constexpr Duration kMinAudioOverloadDelay = 170ms;
+constexpr double kMinAudioOverloadLoss = 0.1;
 
 // A frame that is lost behind this much queue has overflowed it.
 constexpr Duration kMinOverflowDelay = 13ms;
@@ -83,7 +86,10 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
 
 void AccessRateController::process_sample(Instant now, const AccessSample& previous, Duration round_trip_time) {
   const AccessSpan span(previous, sample_);
-  const AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_};
+  const AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_,
+                             cross_traffic_.is_certain(now) ? std::optional(demand_.essential_rate + demand_.copy_rate +
+                                                                            demand_.carried_video_rate)
+                                                            : std::nullopt};
   delay_.add_sample(sample_);
   if (!measurement_) share_with_cross_traffic(now, span, round_trip_time);
   if (prober_.needs_sample(sample_)) {
@@ -136,13 +142,13 @@ void AccessRateController::raise_capacity() {
 
 void AccessRateController::detect_congestion(Instant now, const AccessSample& previous) {
   if (const auto start = delay_.find_growth_start();
-      start && (is_saturated({*start, sample_}) || has_steep_growth({*start, sample_}))) {
+      start && (is_saturated(now, {*start, sample_}) || has_steep_growth({*start, sample_}))) {
     loss_test_.reset();
     is_policed_ = false;
     start_measurement(now, {.start = *start,
                             .min_capacity = demand_.essential_rate * kAudioHeadroom,
                             .needs_queue = true,
-                            .is_tentative = !is_saturated({*start, sample_})});
+                            .is_tentative = !is_saturated(now, {*start, sample_})});
   } else if (loss_test_) {
     continue_loss_test();
   } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
@@ -150,8 +156,10 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
   }
 }
 
-bool AccessRateController::is_saturated(const AccessSpan& span) const {
-  if (get_excess_delay() > kMaxForeignQueueDelay) return true;
+bool AccessRateController::is_saturated(Instant now, const AccessSpan& span) const {
+  // Far below the known capacity, a queue that grows slowly is still more likely that of other traffic.
+  const bool is_underused = is_limited_ && span.get_send_rate() < capacity_ * kMaxUnderusedUtilization;
+  if (get_excess_delay() > (is_underused ? kLateQueueDelay : cross_traffic_.get_max_queue_delay(now))) return true;
   if (has_cross_traffic_) return false;
   // Copies can yield at no cost to the media.
   if (!is_limited_ && demand_.copy_rate > span.get_send_rate() * kMinYieldingCopyShare) return true;
@@ -172,7 +180,7 @@ void AccessRateController::handle_excess_loss(Instant now, const AccessSample& s
   } else {
     loss_test_ = {.former_capacity = get_capacity()};
   }
-  is_policed_ = get_excess_delay() <= kMaxBurstQueueDelay;
+  is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
   start_measurement(now, {.start = start, .min_capacity = min_capacity});
 }
 
@@ -191,19 +199,25 @@ void AccessRateController::start_measurement(Instant now, const Measurement& mea
 void AccessRateController::continue_measurement(Instant now) {
   if (measurement_->needs_queue && !delay_.has_queue()) return finish_measurement();
   measurement_->peak_queue_delay = std::max(measurement_->peak_queue_delay, delay_.get_queue_delay());
+  drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
+  cross_traffic_.record_own_queue(now, get_excess_delay());
   const AccessSpan span(measurement_->start, sample_);
+  const AccessSpan later(measurement_->signal, sample_);
+  // Once late feedback has held the video back, the throughput is no longer the capacity.
+  if (later.send_duration > kThroughputSpan / 4 && later.get_send_rate() < capacity_ * kMaxUnderusedUtilization) return;
   DataRate throughput = span.get_throughput(get_random_loss_fraction());
   // The span's first bytes may have passed before the capacity fell, so its later part gives an upper bound.
-  if (const AccessSpan later(measurement_->signal, sample_); later.arrival_duration > kThroughputSpan / 2) {
+  if (later.arrival_duration > kThroughputSpan / 2) {
     const double max_error = to_seconds(4 * get_jitter()) / to_seconds(later.arrival_duration);
     throughput = std::min(throughput, later.get_throughput(get_random_loss_fraction()) * (1.1 + max_error));
   }
-  if (delay_.get_queue_delay() > kMinAudioOverloadDelay) measurement_->min_capacity = kMinCapacity;
+  const bool overflows_queue = delay_.get_queue_delay() > kMaxBurstQueueDelay + get_jitter() &&
+                               span.get_loss_fraction() > get_random_loss_fraction() + kMinAudioOverloadLoss;
+  if ((delay_.get_queue_delay() > kMinAudioOverloadDelay || overflows_queue) &&
+      span.arrival_duration > kThroughputSpan && !has_cross_traffic_)
+    measurement_->min_capacity = kMinCapacity;
   capacity_ = std::min(std::max({throughput, measurement_->min_capacity, kMinCapacity}),
                        measurement_->was_limited ? measurement_->former_capacity : kMaxCapacity);
-  drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
-  cross_traffic_.record_own_queue(now, delay_.get_queue_delay() - 4 * get_jitter());
-
   if (loss_test_) {
     loss_test_->loss_fraction = span.get_loss_fraction();
     loss_test_->delivery_rate = span.get_throughput(0);
@@ -229,7 +243,7 @@ void AccessRateController::continue_loss_test() {
       std::max(1 - loss_test_->delivery_rate / span.get_send_rate(), get_random_loss_fraction());
   const double threshold = std::lerp(bottleneck_loss, loss_test_->loss_fraction, kLossTestThreshold);
   const double progress = static_cast<double>(span.sample_count) / kMaxLossTestSampleCount;
-  const bool is_random = span.get_loss_fraction() >= threshold;
+  const bool is_random = span.get_loss_fraction() >= threshold && (is_policed_ || has_cross_traffic_);
   if (!is_random && progress < 1 && span.get_loss_fraction() > std::lerp(bottleneck_loss, threshold, progress)) return;
   const LossTest test = *std::exchange(loss_test_, std::nullopt);
   if (!is_random) return;
@@ -268,6 +282,7 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
 
 void AccessRateController::update_probing(Instant now) {
   if (prober_.is_active() || measurement_ || loss_test_ || now < drain_end_time_) return;
+  if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now)) return;
   const bool has_video = demand_.video_rate > DataRate();
   const bool needs_recovery_rate = demand_.recovery_rate > DataRate();
   DataRate goal = needs_recovery_rate ? demand_.essential_rate + demand_.recovery_rate : DataRate();
@@ -287,7 +302,7 @@ void AccessRateController::update_probing(Instant now) {
 
 void AccessRateController::apply_probe_result(Instant now, const AccessProbeResult& result) {
   restart_detection();
-  if (get_excess_delay() > kMaxForeignQueueDelay)
+  if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now))
     return start_measurement(now, {.start = result.start, .min_capacity = demand_.essential_rate * kAudioHeadroom});
   if (!result.is_conclusive) return;
   capacity_ = std::clamp(capacity_, result.min_capacity,

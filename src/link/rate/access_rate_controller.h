@@ -90,7 +90,7 @@ class AccessRateController {
   void restart_detection();
   void raise_capacity();
   void detect_congestion(Instant now, const AccessSample& previous);
-  bool is_saturated(const AccessSpan& span) const;
+  bool is_saturated(Instant now, const AccessSpan& span) const;
   bool has_steep_growth(const AccessSpan& span) const;
   void handle_excess_loss(Instant now, const AccessSample& start);
   void start_measurement(Instant now, const Measurement& measurement);
