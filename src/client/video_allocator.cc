@@ -15,7 +15,7 @@ constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 60s;
 constexpr int kTrialDelayFactor = 3;
 // The rest of the rate drains the backlog of a key frame.
-constexpr double kTargetUtilization = 0.9;
+constexpr double kTargetUtilization = 0.95;
 
 }  // namespace
 

@@ -70,11 +70,11 @@ constexpr Duration kMaxPolicedDatagramTime = 4ms;
 constexpr double kMinPolicedDatagramBytes = 400;
 // While audio alone exceeds the capacity, a longer backlog would make all of it late.
 constexpr double kAudioOverloadShare = 0.9;
-constexpr double kMaxOverloadedAudioBacklogBytes = 300;
+constexpr Duration kMaxOverloadedAudioBacklog = 18ms;
 // The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
 // further millisecond adds two to the queue.
 constexpr Duration kMaxRoundTripGrowth = 15ms;
-// Then, and once acknowledgements are this late, audio leaves in batches.
+// Once acknowledgements are this late, audio leaves in batches.
 constexpr Duration kMinBatchingOverdueTime = 250ms;
 constexpr Duration kAudioBatchDelay = 40ms;
 // Beyond the round trip, its jitter and the peer's acknowledgement delay: one lost acknowledgement.
@@ -218,7 +218,7 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
       std::min(summary.round_trip.get_smoothed(),
                std::min(recent_round_trip_time_.get_minimum(), summary.round_trip.get_smoothed()) +
                    4 * controller_.get_jitter() + kMaxRoundTripGrowth) +
-      2 * controller_.get_jitter() + kMaxAckDelay;
+      2 * controller_.get_jitter() + kMaxAckDelay * (controller_.has_cross_traffic() ? 2 : 1);
   const double datagram_size =
       is_policed ? std::max(rate.pacing_rate.get_bytes_in(kMaxPolicedDatagramTime), kMinPolicedDatagramBytes)
                  : std::max(decision.capacity.value_or(DataRate()).get_bytes_in(kMaxDatagramTime), kMinDatagramBytes);
@@ -226,11 +226,11 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   // The replay of a failover must not wait for the transmission of whole large datagrams on both callers' links.
   if (is_standby() && video_demand_ == DataRate()) decision.max_datagram_size = kMinPolicedDatagramBytes;
   const bool is_audio_overloaded = decision.capacity && rate.pacing_rate < demand_.essential_rate * kAudioOverloadShare;
-  decision.max_audio_backlog_bytes = is_audio_overloaded ? kMaxOverloadedAudioBacklogBytes : kUnlimitedBytes;
+  decision.max_audio_backlog_bytes =
+      is_audio_overloaded ? decision.capacity->get_bytes_in(kMaxOverloadedAudioBacklog) : kUnlimitedBytes;
   // Two audio packets in each datagram save a sixth of the bytes.
   const Duration overdue_time = summary.now - summary.oldest_unacknowledged_time - decision.max_unacknowledged_time;
-  decision.batch_delay =
-      (overdue_time > kMinBatchingOverdueTime || is_audio_overloaded) && !is_standby() ? kAudioBatchDelay : 0ms;
+  decision.batch_delay = overdue_time > kMinBatchingOverdueTime && !is_standby() ? kAudioBatchDelay : 0ms;
   decision.control_waits_for_audio = is_audio_overloaded || is_feedback_overdue_ || (is_policed && !has_ample_rate());
 }
 

@@ -106,8 +106,10 @@ AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessS
                            .is_conclusive = true,
                            .has_succeeded = excess_s < to_seconds(kMaxPulseExcess),
                            .has_queue = growth >= kMaxPulseExcess};
-  const double error =
-      kPulseError * (path.has_cross_traffic && !result.has_succeeded ? 2 : 1) + to_seconds(path.jitter) / duration_s;
+  const double error = kPulseError * (result.has_succeeded     ? 1
+                                      : path.has_cross_traffic ? 1.5
+                                                               : 0.5) +
+                       to_seconds(path.jitter) / duration_s;
   result.min_capacity = throughput * (1 / (1 + error));
   // Jitter can hide the queue of the smallest pulse, and an outage can explain the loss of any.
   if (result.has_succeeded && pulse.step_index == 0) result.min_capacity = {};

@@ -36,6 +36,8 @@ constexpr Duration kTimelyQueueDelay = 80ms;
 // For the rate of TCP Reno, by the formula of Mathis et al., and the advantage of CUBIC over it.
 constexpr double kTcpSegmentSize = 1500;
 constexpr double kCubicGain = 1.2;
+// About ten seconds, which behind a long queue is one cycle of TCP.
+constexpr double kSharedLossSampleCount = 500;
 // About 300 to 900 ms.
 constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
@@ -65,12 +67,13 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   totals_.lost_bytes += feedback.lost_bytes;
   const bool is_first = sample_.send_time == kDistantPast;
   if (!is_first && feedback.peer_arrival_time - sample_.arrival_time < kMinSampleSpacing) return;
-  if (external_bytes_ > 0 && !is_first) {
+  if (is_first) external_bytes_ = 0;
+  if (external_bytes_ > 0) {
     const double share = to_seconds(feedback.send_time - sample_.send_time) /
                          to_seconds(std::max(external_time_ - sample_.send_time, 1us));
     const auto size = static_cast<uint64_t>(static_cast<double>(external_bytes_) * std::clamp(share, 0.0, 1.0));
     external_bytes_ -= size;
-    totals_.delivered_bytes += size;
+    if (feedback.lost_bytes == 0) totals_.delivered_bytes += size;
   }
   totals_.send_time = feedback.send_time;
   totals_.arrival_time = feedback.peer_arrival_time;
@@ -112,10 +115,15 @@ void AccessRateController::process_sample(Instant now, const AccessSample& previ
 void AccessRateController::share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time) {
   cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
   has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
-  if (!has_cross_traffic_) unshared_loss_fraction_ = get_random_loss_fraction();
-  const double loss_fraction = get_random_loss_fraction() - unshared_loss_fraction_;
-  if (loss_fraction <= 0) return;
-  const double window_bytes = kTcpSegmentSize * std::sqrt(1.5 / loss_fraction);
+  if (!has_cross_traffic_) {
+    unshared_loss_fraction_ = get_random_loss_fraction();
+    shared_loss_fraction_ = 0;
+    return;
+  }
+  shared_loss_fraction_ +=
+      (span.get_loss_fraction() - unshared_loss_fraction_ - shared_loss_fraction_) / kSharedLossSampleCount;
+  if (shared_loss_fraction_ <= 0) return;
+  const double window_bytes = kTcpSegmentSize * std::sqrt(1.5 / shared_loss_fraction_);
   const DataRate fair_rate = demand_.essential_rate + demand_.reserved_copy_rate +
                              DataRate::from_bytes(window_bytes * kCubicGain, std::max<Duration>(round_trip_time, 1ms));
   if (fair_rate >= std::min(capacity_, demand_.essential_rate + demand_.video_rate)) return;
@@ -141,8 +149,7 @@ void AccessRateController::raise_capacity() {
 }
 
 void AccessRateController::detect_congestion(Instant now, const AccessSample& previous) {
-  if (const auto start = delay_.find_growth_start();
-      start && (is_saturated(now, {*start, sample_}) || has_steep_growth({*start, sample_}))) {
+  if (const auto start = delay_.find_growth_start(); start && is_own_queue(now, {*start, sample_})) {
     loss_test_.reset();
     is_policed_ = false;
     start_measurement(now, {.start = *start,
@@ -154,6 +161,14 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
   } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
     handle_excess_loss(now, *run_start);
   }
+}
+
+bool AccessRateController::is_own_queue(Instant now, const AccessSpan& span) const {
+  // A link that has carried far more than audio is unlikely to have fallen below it.
+  const DataRate audio_rate = demand_.essential_rate * kAudioHeadroom;
+  if (span.get_send_rate() < audio_rate && capacity_ * kMaxUnderusedUtilization > audio_rate)
+    return get_excess_delay() > kLateQueueDelay;
+  return is_saturated(now, span) || has_steep_growth(span);
 }
 
 bool AccessRateController::is_saturated(Instant now, const AccessSpan& span) const {
@@ -204,10 +219,14 @@ void AccessRateController::continue_measurement(Instant now) {
   const AccessSpan span(measurement_->start, sample_);
   const AccessSpan later(measurement_->signal, sample_);
   // Once late feedback has held the video back, the throughput is no longer the capacity.
-  if (later.send_duration > kThroughputSpan / 4 && later.get_send_rate() < capacity_ * kMaxUnderusedUtilization) return;
+  if (later.send_duration > kThroughputSpan / 4 &&
+      later.get_send_rate() <
+          AccessSpan(measurement_->start, measurement_->signal).get_throughput(0) * kMaxOverloadedThroughput &&
+      later.get_loss_fraction() < kMinAudioOverloadLoss)
+    return;
   DataRate throughput = span.get_throughput(get_random_loss_fraction());
   // The span's first bytes may have passed before the capacity fell, so its later part gives an upper bound.
-  if (later.arrival_duration > kThroughputSpan / 2) {
+  if (later.arrival_duration > kThroughputSpan / 2 && later.get_send_rate() > throughput) {
     const double max_error = to_seconds(4 * get_jitter()) / to_seconds(later.arrival_duration);
     throughput = std::min(throughput, later.get_throughput(get_random_loss_fraction()) * (1.1 + max_error));
   }

@@ -57,6 +57,7 @@ class AccessRateController {
   }
   // Whether each acknowledgement is needed as a sample of its own.
   bool is_measuring() const { return prober_.is_active() || delay_.has_queue(); }
+  bool has_cross_traffic() const { return has_cross_traffic_; }
   // The bottleneck drops datagrams without queueing them first.
   bool is_policed() const { return is_limited_ && is_policed_; }
   double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
@@ -90,6 +91,7 @@ class AccessRateController {
   void restart_detection();
   void raise_capacity();
   void detect_congestion(Instant now, const AccessSample& previous);
+  bool is_own_queue(Instant now, const AccessSpan& span) const;
   bool is_saturated(Instant now, const AccessSpan& span) const;
   bool has_steep_growth(const AccessSpan& span) const;
   void handle_excess_loss(Instant now, const AccessSample& start);
@@ -117,9 +119,10 @@ class AccessRateController {
   DataRate lifted_capacity_;
   bool is_limited_ = false;
   bool is_policed_ = false;
-  // As of the newest sample, and the random loss before that traffic began.
+  // As of the newest sample; the random loss before that traffic began, and the loss that it has added.
   bool has_cross_traffic_ = false;
   double unshared_loss_fraction_ = 0;
+  double shared_loss_fraction_ = 0;
   Instant signal_time_ = kDistantPast;
   Instant drain_end_time_ = kDistantPast;
   AccessDelayDetector delay_;
