@@ -17,6 +17,7 @@ class LinkQuality {
   }
 
   Duration get_round_trip_time() const { return round_trip_time_; }
+  double get_loss_fraction() const { return loss_fraction_; }
   Duration get_lowest_round_trip_time() const { return lowest_round_trip_time_; }
   // The part of the deadline that the link uses: its round trip, and the time to repair its loss.
   Duration get_cost() const { return round_trip_time_ + from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }

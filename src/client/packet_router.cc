@@ -16,6 +16,8 @@ constexpr uint16_t kLastingReportDivisor = 3;
 constexpr Duration kLastingEchoInterval = 4s;
 // Of round trip time, beyond that of the best standby. It costs two of the replayed packets.
 constexpr Duration kMaxFailoverDetour = 35ms;
+// Two losses among a standby's few datagrams.
+constexpr double kMaxFailoverLossFraction = 0.08;
 // About the transmission time of a small datagram on two narrow links.
 constexpr Duration kNarrowReplayMargin = 25ms;
 // The headers of a datagram and of a packet.
@@ -106,7 +108,7 @@ void PacketRouter::replay_missing_audio(const RelayConnection& connection, Insta
   const bool is_probe = &connection != attachments_.get_primary();
   const AttachmentList targets = is_probe ? list_copy_targets(connection, 0) : list_targets();
   // On a narrow link, packets that turn out late would delay the others.
-  const Duration margin = attachments_.is_narrow() ? kNarrowReplayMargin : 0ms;
+  const Duration margin = attachments_.is_narrow() ? TUNE(RG, 25) * 1ms : 0ms;
   history_.replay_packets(context_.now + margin, sent_after, connection.get_contact().id,
                           [&](Packet packet, const MessageOptions& options) {
                             if (loss != nullptr && !loss->window.is_missing(packet.header.sequence)) return false;
@@ -172,7 +174,8 @@ ConnectionList PacketRouter::list_failover_standbys() const {
   // A near standby in another region is the best choice: it survives the loss of the region too.
   const Duration max_round_trip_time = standbys.front()->get_policy().get_base_round_trip_time() + kMaxFailoverDetour;
   return {std::ranges::max(standbys, {}, [&](const RelayConnection* standby) {
-    const bool is_near = standby->get_policy().get_base_round_trip_time() <= max_round_trip_time;
+    const bool is_near = standby->get_policy().get_base_round_trip_time() <= max_round_trip_time &&
+                         standby->get_quality().get_loss_fraction() < kMaxFailoverLossFraction;
     return std::pair(!is_overloaded && !standby->is_home() && is_near, selector_.has_answered_since_outage(*standby));
   })};
 }

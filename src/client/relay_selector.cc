@@ -7,6 +7,10 @@ namespace {
 
 // Less than suspicion takes after a crash, and more than a full datagram takes at 0.2 Mbit/s.
 constexpr Duration kRecentReceiveTime = 62ms;
+// On a narrow link a replay is slow, so it starts after this much silence, about 40 ms before suspicion.
+constexpr Duration kEarlyCopyTime = 78ms;
+// After a false alarm, which shows a link with outages, only suspicion counts for this long.
+constexpr Duration kFalseAlarmHoldTime = 4s;
 constexpr Duration kStandbyProbeInterval = 40ms;
 // An outage of the caller's own link silences every relay. So the primary is replaced only if it stays silent for this
 // long after a standby has answered.
@@ -222,9 +226,10 @@ void RelaySelector::track_outage() {
   // A narrow link has room for copies to one standby only, so it finds out early which of them answer.
   const bool expects_datagrams = link != nullptr && primary.get_policy().is_narrow() &&
                                  peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime &&
-                                 !interruption_.has_access_congestion();
+                                 !interruption_.has_access_congestion() && now >= early_detection_time_;
   const bool is_silent_early = expects_datagrams && now - receive_time >= kRecentReceiveTime;
   if (primary.is_answering() && !is_silent_early) {
+    if (is_primary_down_) early_detection_time_ = now + kFalseAlarmHoldTime;
     outage_start_time_ = promotion_time_ = kNever;
     next_probe_time_ = expects_datagrams ? receive_time + kRecentReceiveTime : kNever;
     is_primary_down_ = false;
@@ -246,7 +251,8 @@ void RelaySelector::track_outage() {
   }
   const bool has_answer =
       std::ranges::any_of(standbys, [this](const auto* standby) { return has_answered_since_outage(*standby); });
-  is_primary_down_ = is_silent || (is_suspect && has_answer);
+  is_primary_down_ =
+      is_silent || (is_silent_early && now - receive_time >= kEarlyCopyTime) || (is_suspect && has_answer);
   // Copies carry the audio meanwhile.
   if (has_answer && !primary.is_answering())
     promotion_time_ = std::min(promotion_time_, now + (is_silent ? kPromotionDelay : kSlowPromotionDelay));

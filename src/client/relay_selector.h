@@ -61,6 +61,7 @@ class RelaySelector {
   // When the standbys were last probed, and when that is due again.
   Instant probe_time_ = kDistantPast;
   Instant next_probe_time_ = kNever;
+  Instant early_detection_time_ = kDistantPast;
   bool is_primary_down_ = false;
   // When the link to a remote standby last showed the congestion of the trunks.
   Instant shared_congestion_time_ = kDistantPast;
