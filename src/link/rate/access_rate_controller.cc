@@ -336,7 +336,7 @@ void AccessRateController::apply_probe_result(Instant now, const AccessProbeResu
 DataRate AccessRateController::get_drain_rate(Instant now, size_t bytes_in_flight) const {
   const Duration measured_delay = delay_.get_queue_delay();
   const Duration predicted_delay = measured_delay - 2 * get_jitter() +
-                                   capacity_.get_time_for(static_cast<double>(bytes_in_flight)) -
+                                   capacity_.get_time_for(static_cast<double>(bytes_in_flight + external_bytes_)) -
                                    (now - sample_.send_time);
   const double gain =
       std::clamp(kHoldGain - to_seconds(predicted_delay) / to_seconds(kDrainTime), kMinDrainGain, kHoldGain);

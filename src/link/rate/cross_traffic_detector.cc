@@ -6,7 +6,7 @@ namespace {
 // The model allows for the usual error of the capacity, and a certain detection for any.
 constexpr double kModelCapacityShare = 0.9;
 constexpr double kCertainCapacityShare = 0.45;
-constexpr Duration kMinForeignDelay = 12ms;
+constexpr Duration kMinForeignDelay = 18ms;
 constexpr Duration kMinForeignTime = 250ms;
 // TCP empties a short queue after each loss, and takes seconds to fill it again.
 constexpr Duration kMemoryTime = 5s;
