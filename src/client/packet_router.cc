@@ -108,7 +108,7 @@ void PacketRouter::replay_missing_audio(const RelayConnection& connection, Insta
   const bool is_probe = &connection != attachments_.get_primary();
   const AttachmentList targets = is_probe ? list_copy_targets(connection, 0) : list_targets();
   // On a narrow link, packets that turn out late would delay the others.
-  const Duration margin = attachments_.is_narrow() ? TUNE(RG, 25) * 1ms : 0ms;
+  const Duration margin = attachments_.is_narrow() ? kNarrowReplayMargin : 0ms;
   history_.replay_packets(context_.now + margin, sent_after, connection.get_contact().id,
                           [&](Packet packet, const MessageOptions& options) {
                             if (loss != nullptr && !loss->window.is_missing(packet.header.sequence)) return false;

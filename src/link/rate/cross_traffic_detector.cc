@@ -19,14 +19,15 @@ constexpr Duration kMaxCertainQueueDelay = 250ms;
 void CrossTrafficDetector::add_sample(Instant now, const AccessSpan& span, Duration queue_delay, DataRate capacity) {
   const Duration modelled_delay = own_queue_delay_ + (capacity * kModelCapacityShare).get_time_for(span.sent_bytes);
   own_queue_delay_ = std::clamp(modelled_delay - span.send_duration, 0us, std::max(queue_delay, 0us));
+  unexplained_duration_ += span.send_duration;
   unexplained_bytes_ += span.sent_bytes;
   if (queue_delay - own_queue_delay_ < kMinForeignDelay) {
-    explained_time_ = now;
+    unexplained_duration_ = {};
     unexplained_bytes_ = 0;
   }
-  if (now - explained_time_ >= kMinForeignTime) {
+  if (unexplained_duration_ >= kMinForeignTime) {
     is_certain_ = (is_certain_ && now - detection_time_ < kMemoryTime) ||
-                  unexplained_bytes_ < capacity.get_bytes_in(now - explained_time_) * kCertainCapacityShare;
+                  unexplained_bytes_ < capacity.get_bytes_in(unexplained_duration_) * kCertainCapacityShare;
     detection_time_ = now;
     if (is_certain_) long_queue_time_ = kDistantPast;
   }
@@ -35,7 +36,7 @@ void CrossTrafficDetector::add_sample(Instant now, const AccessSpan& span, Durat
 
 void CrossTrafficDetector::record_own_queue(Instant now, Duration queue_delay) {
   own_queue_delay_ = queue_delay;
-  explained_time_ = now;
+  unexplained_duration_ = {};
   unexplained_bytes_ = 0;
   if (queue_delay <= get_max_queue_delay(now)) return;
   long_queue_time_ = now;

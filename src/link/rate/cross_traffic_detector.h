@@ -21,8 +21,8 @@ class CrossTrafficDetector {
 
  private:
   Duration own_queue_delay_{};
-  // When the model last explained the queue, and the bytes sent since.
-  Instant explained_time_ = kNever;
+  // The send time and the bytes since the model last explained the queue.
+  Duration unexplained_duration_{};
   double unexplained_bytes_ = 0;
   Instant detection_time_ = kDistantPast;
   Instant long_queue_time_ = kDistantPast;
