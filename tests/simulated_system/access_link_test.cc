@@ -1,0 +1,75 @@
+// Whole calls on slow, lossy and shared access links; see docs/access-links.md.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+// call holds the keys of a group of calls from region a. The far region b and the near region c are linked to it.
+Scenario make_scenario(const std::string& call, const std::string& events = "", int duration_s = 12) {
+  return parse_scenario("duration_s = " + std::to_string(duration_s) + R"(
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 20 }, { between = ["a", "c"], delay_ms = 7 },
+         { between = ["b", "c"], delay_ms = 22 }]
+calls = [{ name = "main", from = "a", )" +
+                            call + " }]\nevents = [" + events + "]\n",
+                        "test.toml");
+}
+
+class AccessLinkTest : public testing::Test {
+ protected:
+  void simulate_scenario(const Scenario& scenario) { report_ = Simulation(scenario, 1).finish_run().flatten(); }
+  double get_field(const std::string& pointer) const { return report_.at(pointer); }
+
+ private:
+  nlohmann::json report_;
+};
+
+TEST_F(AccessLinkTest, ThinLossyLinkDeliversMoreThanPlainUdp) {
+  simulate_scenario(make_scenario(R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 40, )"
+                                  "jitter_ms = 20, loss_percent = 5, capacity_mbit_s = 0.15, queue_ms = 200 }"));
+  // Without repair, two such links deliver 90.25%.
+  EXPECT_GE(get_field("/audio/on_time_percent"), 95);
+}
+
+TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
+  simulate_scenario(make_scenario(
+      R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));
+  // After 27 kbit/s of headers and control messages, the link holds 65% of the audio.
+  EXPECT_GE(get_field("/audio/on_time_percent"), 50);
+}
+
+TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {
+  simulate_scenario(make_scenario(
+      R"(to = "b", count = 1, video_kbit_s = [300, 300], access = { delay_ms = 10, capacity_mbit_s = 3, queue_ms = 200 })",
+      R"({ at_s = 0, action = "set_access", group = "main", percent = 50, competing_flows = 1 })", 40));
+  EXPECT_GE(get_field("/audio/min_flow_on_time_percent"), 98);
+  EXPECT_GE(get_field("/video1/complete_frame_percent"), 70);
+  EXPECT_GE(get_field("/wire/competing_share_percent"), 100);
+}
+
+TEST_F(AccessLinkTest, CallersOnNarrowLinksOutlastTheLossOfTheirRegion) {
+  simulate_scenario(make_scenario(R"(to = "a", count = 8, video_kbit_s = [], access = { delay_ms = 32, )"
+                                  "jitter_ms = 18, loss_percent = 3, capacity_mbit_s = 0.21, queue_ms = 350 }",
+                                  R"({ at_s = 3, action = "kill", target = "a" })"));
+  EXPECT_GE(get_field("/audio/on_time_percent"), 98.5);
+  EXPECT_LE(get_field("/audio/max_gap_ms"), 600);
+}
+
+TEST_F(AccessLinkTest, CallerReturnsToItsRestartedRelay) {
+  const Scenario scenario = make_scenario(R"(to = "b", count = 1, video_kbit_s = [])",
+                                          R"({ at_s = 1, until_s = 3, action = "kill", target = "a" })", 30);
+  Simulation simulation(scenario, 1);
+  const auto get_statistics = [&](Duration time) {
+    simulation.run_until(time);
+    return simulation.get_caller(0).get_client()->get_statistics();
+  };
+  const RelayId assigned_relay = get_statistics(0s).primary_relay;
+  EXPECT_NE(get_statistics(2s).primary_relay, assigned_relay);
+  EXPECT_EQ(get_statistics(28s).primary_relay, assigned_relay);
+}
+
+}  // namespace
+}  // namespace wovenline
