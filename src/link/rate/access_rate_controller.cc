@@ -164,9 +164,10 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
 }
 
 bool AccessRateController::is_own_queue(Instant now, const AccessSpan& span) const {
-  // A link that has carried far more than audio is unlikely to have fallen below it.
+  // While a link has shed everything but audio, a further fall is less likely than other traffic.
   const DataRate audio_rate = demand_.essential_rate * kAudioHeadroom;
-  if (span.get_send_rate() < audio_rate && capacity_ * kMaxUnderusedUtilization > audio_rate)
+  if (span.get_send_rate() < audio_rate &&
+      std::max(capacity_, demand_.video_rate) * kMaxUnderusedUtilization > audio_rate && capacity_ > audio_rate)
     return get_excess_delay() > kLateQueueDelay;
   return is_saturated(now, span) || has_steep_growth(span);
 }

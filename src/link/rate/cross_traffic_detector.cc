@@ -5,7 +5,7 @@ namespace {
 
 // The model allows for the usual error of the capacity, and a certain detection for any.
 constexpr double kModelCapacityShare = 0.9;
-constexpr double kCertainCapacityShare = 0.45;
+constexpr double kCertainCapacityShare = 0.72;
 constexpr Duration kMinForeignDelay = 18ms;
 constexpr Duration kMinForeignTime = 250ms;
 // TCP empties a short queue after each loss, and takes seconds to fill it again.
@@ -26,8 +26,8 @@ void CrossTrafficDetector::add_sample(Instant now, const AccessSpan& span, Durat
     unexplained_bytes_ = 0;
   }
   if (unexplained_duration_ >= kMinForeignTime) {
-    is_certain_ = (is_certain_ && now - detection_time_ < kMemoryTime) ||
-                  unexplained_bytes_ < capacity.get_bytes_in(unexplained_duration_) * kCertainCapacityShare;
+    const Duration busy_time = (capacity * kCertainCapacityShare).get_time_for(unexplained_bytes_);
+    is_certain_ = is_certain(now) || unexplained_duration_ - busy_time > queue_delay / 2 + kMinForeignDelay;
     detection_time_ = now;
     if (is_certain_) long_queue_time_ = kDistantPast;
   }
