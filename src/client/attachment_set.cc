@@ -44,7 +44,10 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
 
 bool AttachmentSet::charge_recovery(size_t size) {
   const AccessPolicy& policy = get_first().get_policy();
-  DataRate rate = policy.get_spare_rate() + (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
+  // The spare rate must first drain a queue.
+  const bool has_queue = policy.is_narrow() && get_first().get_quality().has_queue();
+  DataRate rate = (has_queue ? DataRate() : policy.get_spare_rate()) +
+                  (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
   // Copies then take the place of the primary's own audio.
   if (!get_first().is_answering()) rate = std::max(rate, policy.get_capacity().value_or(DataRate()));
   const double refill_bytes = rate.get_bytes_in(context_.now - std::exchange(recovery_charge_time_, context_.now));

@@ -9,6 +9,8 @@ constexpr Duration kRecoveryHoldTime = 1s;
 constexpr Duration kCongestionHoldTime = 2s;
 // On a congested path, a shorter interruption is a full queue.
 constexpr Duration kCongestedRecoveryDelay = 250ms;
+// Relays drop late audio but no report, so only the absence of two reports is silence behind a queue.
+constexpr Duration kCongestedSilenceTime = 560ms;
 // The mesh moves a flow off a lossy path within this time.
 constexpr Duration kLossRecoveryDelay = 500ms;
 
@@ -48,8 +50,11 @@ void InterruptionMonitor::run_maintenance() {
   Duration delay = is_congested() && attachments_.has_healthy_relay() ? kCongestedRecoveryDelay : 0ms;
   if (!needs_recovery_ && !is_silent) delay = kLossRecoveryDelay;
   needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
-  // Every relay lies behind an access link's queue. While late packets still arrive, nothing else has failed.
-  if (has_access_congestion() && !peer_.is_peer_silent() && !peer_.get_report().peer_silent) needs_recovery_ = false;
+  // Every relay lies behind an access link's queue. While reports still arrive, nothing else has failed.
+  if (has_access_congestion() && peer_.get_silence_duration() < kCongestedSilenceTime &&
+      (!peer_.get_report().peer_silent || peer_.get_report().path_too_slow ||
+       peer_.get_peer_reception() != Reception::kUnreachable))
+    needs_recovery_ = false;
 }
 
 // A new silence after lasting loss is a new failure.

@@ -70,7 +70,7 @@ constexpr Duration kMaxPolicedDatagramTime = 4ms;
 constexpr double kMinPolicedDatagramBytes = 400;
 // While audio alone exceeds the capacity, a longer backlog would make all of it late.
 constexpr double kAudioOverloadShare = 0.9;
-constexpr Duration kMaxOverloadedAudioBacklog = 18ms;
+constexpr Duration kMaxOverloadedAudioBacklog = 24ms;
 // The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
 // further millisecond adds two to the queue.
 constexpr Duration kMaxRoundTripGrowth = 15ms;
@@ -84,8 +84,9 @@ constexpr Duration kOverdueMargin = 25ms;
 
 void AccessPolicy::RateAverage::finish_interval(Duration elapsed) {
   const DataRate sample = DataRate::from_bytes(std::exchange(pending_bytes, 0), elapsed);
-  const double weight =
-      sample > rate * kStartFactor ? 1 : std::min(to_seconds(elapsed) / to_seconds(kDemandAveragingTime), 1.0);
+  // The first interval of a flow holds the packets that waited for the link, and must not dominate for long.
+  averaged_time = sample > rate * kStartFactor ? elapsed : std::min(averaged_time + elapsed, kDemandAveragingTime);
+  const double weight = std::min(to_seconds(elapsed) / to_seconds(averaged_time), 1.0);
   rate += (sample - rate) * weight;
   if (rate < DataRate::from_kbit_s(1)) rate = {};
 }

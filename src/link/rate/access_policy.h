@@ -48,6 +48,7 @@ class AccessPolicy final : public LinkPolicy {
   struct RateAverage {
     double pending_bytes = 0;
     DataRate rate;
+    Duration averaged_time{};
     void finish_interval(Duration elapsed);
   };
 

@@ -77,7 +77,7 @@ std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const Acc
   postpone_pulses(now, result.has_succeeded && previous_success_count > 0);
   if (result.has_succeeded) {
     success_count_ = previous_success_count + 1;
-  } else if (result.is_conclusive && previous_success_count == 0) {
+  } else if (previous_success_count == 0) {
     failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
   }
   return result;
