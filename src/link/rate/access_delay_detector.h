@@ -22,6 +22,7 @@ class AccessDelayDetector {
   // Of the newest sample, above the lowest recent delay.
   Duration get_queue_delay() const { return newest_.get_delay() - get_base_delay(); }
   Duration get_smoothed_delay() const { return smoothed_delay_; }
+  Duration get_smoothed_queue_delay() const { return smoothed_delay_ - std::min(get_base_delay(), smoothed_delay_); }
   // About a quarter of the range of uniform jitter.
   Duration get_jitter() const { return jitter_; }
 

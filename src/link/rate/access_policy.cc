@@ -37,6 +37,9 @@ constexpr double kReservedCopyCount = 1.3;
 constexpr double kUnprovenRateGain = 1.3;
 // With one, they fill this share of the pacing rate.
 constexpr double kCopyUtilization = 0.97;
+// Copies that fill a narrow link yield to a queue between these two, so that an error of the capacity leaves none.
+constexpr Duration kMaxFullCopyQueueDelay = 20ms;
+constexpr Duration kMaxCopyQueueDelay = 55ms;
 // The credit for copies holds this long of their rate, and at least eight audio packets.
 constexpr Duration kCopyCreditTime = 60ms;
 constexpr double kMinCopyCreditBytes = 1200;
@@ -243,6 +246,11 @@ void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
   copy_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, offered_audio_.rate * kReservedCopyCount));
   const Duration elapsed = now - std::exchange(update_time_, now);
   if (is_feedback_overdue_) copy_rate_ = {};
+  if (is_narrow()) {
+    const Duration margin = kMaxCopyQueueDelay - controller_.get_standing_queue_delay();
+    copy_rate_ =
+        copy_rate_ * std::clamp(to_seconds(margin) / to_seconds(kMaxCopyQueueDelay - kMaxFullCopyQueueDelay), 0.0, 1.0);
+  }
   copy_credit_bytes_ = std::min(copy_credit_bytes_ + copy_rate_.get_bytes_in(elapsed), get_max_copy_credit());
 }
 

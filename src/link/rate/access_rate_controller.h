@@ -61,6 +61,8 @@ class AccessRateController {
   // The bottleneck drops datagrams without queueing them first.
   bool is_policed() const { return is_limited_ && is_policed_; }
   double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
+  // The smoothed queue beyond the mean of the jitter.
+  Duration get_standing_queue_delay() const { return delay_.get_smoothed_queue_delay() - 2 * get_jitter(); }
   Duration get_jitter() const { return delay_.get_jitter(); }
 
  private:

@@ -12,7 +12,9 @@ class FrameSmoother {
  public:
   // A sample with much loss may be a frame that overflowed a short queue. If it comes with a queue, that is certain.
   void add_sample(Instant now, Instant send_time, const AccessSpan& span, bool has_queue) {
-    if (span.sent_bytes - span.delivered_bytes < kMinOverflowBytes || send_time <= overflow_time_) return;
+    if (span.sent_bytes - span.delivered_bytes < (has_queue ? kMinOverflowBytes : kMinUnqueuedOverflowBytes) ||
+        send_time <= overflow_time_)
+      return;
     const bool is_repeated = now - overflow_time_ < kOverflowMemory;
     if (is_repeated && !has_queue) return;
     overflow_gain_ = is_repeated ? std::max(overflow_gain_ * kOverflowBackoff, kMinOverflowGain) : kMaxGain;
@@ -32,7 +34,9 @@ class FrameSmoother {
   }
 
  private:
+  // Two full datagrams, and three, which random loss of 1% seldom takes from one sample.
   static constexpr double kMinOverflowBytes = 2500;
+  static constexpr double kMinUnqueuedOverflowBytes = 4000;
   // At this gain, a key frame of twelve times the mean takes 115 ms.
   static constexpr double kMaxGain = 3.5;
   static constexpr double kMinOverflowGain = 1.5;
