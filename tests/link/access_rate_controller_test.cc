@@ -46,6 +46,8 @@ class AccessRateControllerTest : public testing::Test {
   Duration delay_ = 30ms;
   Duration jitter_ = 5ms;
   double loss_fraction_ = 0;
+  Instant now_{10s};
+  Instant busy_end_time_;
   AccessRate rate_;
   AccessRateController controller_{1};
 
@@ -74,15 +76,13 @@ class AccessRateControllerTest : public testing::Test {
       feedback_.delivered_bytes += datagram.size;
       feedback_.send_time = datagram.send_time;
       feedback_.peer_arrival_time = datagram.arrival_time.time_since_epoch() + 1h;
-      feedback_.round_trip_time = now_ - datagram.send_time;
+      feedback_.round_trip_time = datagram.arrival_time + 30ms - datagram.send_time;
     }
     if (feedback_.delivered_bytes == 0) return;
     bytes_in_flight_ -= feedback_.delivered_bytes + feedback_.lost_bytes;
-    controller_.record_feedback(now_, std::exchange(feedback_, {}));
+    controller_.record_feedback(now_, std::exchange(feedback_, {}), 60ms);
   }
 
-  Instant now_{10s};
-  Instant busy_end_time_;
   Instant last_arrival_time_;
   double credit_bytes_ = 0;
   size_t bytes_in_flight_ = 0;
@@ -140,6 +140,14 @@ TEST_F(AccessRateControllerTest, RandomLossDoesNotLowerTheCapacityOfALimitedLink
   loss_fraction_ = 0.1;
   run_for(20s);
   EXPECT_NEAR(get_capacity_kbit_s(), 600, 90);
+}
+
+TEST_F(AccessRateControllerTest, QueueThatIsFullBeforeTheFirstSampleIsDrained) {
+  capacity_ = DataRate::from_kbit_s(200);
+  loss_fraction_ = 0.1;
+  busy_end_time_ = now_ + queue_limit_;
+  run_for(4s);
+  EXPECT_LE(run_for(10s), 100ms);
 }
 
 TEST_F(AccessRateControllerTest, OutageSetsNoLimit) {

@@ -20,7 +20,7 @@ constexpr int kSmoothingSampleCount = 3;
 
 }  // namespace
 
-void AccessDelayDetector::add_sample(const AccessSample& sample) {
+void AccessDelayDetector::add_sample(const AccessSample& sample, Duration round_trip_excess) {
   const Duration delay = sample.get_delay();
   const bool is_first = newest_.send_time == kDistantPast;
   const Duration change = is_first ? 0us : delay - newest_.get_delay();
@@ -28,6 +28,8 @@ void AccessDelayDetector::add_sample(const AccessSample& sample) {
   update_jitter(change);
   smoothed_delay_ = is_first ? delay : smoothed_delay_ + (delay - smoothed_delay_) / kSmoothingSampleCount;
   base_delay_.add_sample(sample.send_time, delay, kBaseDelayWindow);
+  initial_base_delay_ = std::max(initial_base_delay_, delay - round_trip_excess);
+  if (initial_base_delay_ > base_delay_.get_minimum() - kMinDelayGrowth) initial_base_delay_ = Duration::max();
   reference_delay_ = std::clamp(reference_delay_, get_base_delay(), delay);
 
   const Duration queue_threshold = reference_delay_ + 2 * jitter_ + kMinQueueDelay;

@@ -12,7 +12,8 @@ namespace wovenline {
 // a span is the link's capacity. A delay that is high but steady, as after a change of the path, yields no span.
 class AccessDelayDetector {
  public:
-  void add_sample(const AccessSample& sample);
+  // round_trip_excess is what the queues of both directions add to the sample's round trip.
+  void add_sample(const AccessSample& sample, Duration round_trip_excess);
   // Growth counts from the next sample on.
   void restart_detection();
 
@@ -27,12 +28,15 @@ class AccessDelayDetector {
   Duration get_jitter() const { return jitter_; }
 
  private:
-  Duration get_base_delay() const { return base_delay_.get_minimum(); }
+  Duration get_base_delay() const { return std::min(base_delay_.get_minimum(), initial_base_delay_); }
   Duration get_growth_threshold() const;
   void update_jitter(Duration delay_change);
 
   AccessSample newest_;
   RecentMinimum base_delay_;
+  // The burst at the start of a call can fill the queue before the first sample. Until the queue has been seen empty,
+  // the base is therefore bounded by the round trip of the handshake.
+  Duration initial_base_delay_ = Duration::min();
   // The lowest delay since restart_detection.
   Duration reference_delay_ = Duration::max();
   Duration smoothed_delay_{};

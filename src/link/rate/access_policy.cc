@@ -114,7 +114,7 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
 void AccessPolicy::record_feedback(const LinkSummary& /*summary*/, Instant receive_time, const LinkFeedback& feedback) {
   recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
-  if (!is_standby()) controller_.record_feedback(receive_time, feedback);
+  if (!is_standby()) controller_.record_feedback(receive_time, feedback, get_base_round_trip_time());
 }
 
 void AccessPolicy::set_role(AccessRole role) {

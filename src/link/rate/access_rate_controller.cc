@@ -62,7 +62,7 @@ constexpr Duration kLimitLifetime = 8s;
 
 }  // namespace
 
-void AccessRateController::record_feedback(Instant now, const LinkFeedback& feedback) {
+void AccessRateController::record_feedback(Instant now, const LinkFeedback& feedback, Duration base_round_trip_time) {
   totals_.delivered_bytes += feedback.delivered_bytes + feedback.delivered_passive_bytes;
   totals_.lost_bytes += feedback.lost_bytes;
   const bool is_first = sample_.send_time == kDistantPast;
@@ -73,28 +73,29 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
                          to_seconds(std::max(external_time_ - sample_.send_time, 1us));
     const auto size = static_cast<uint64_t>(static_cast<double>(external_bytes_) * std::clamp(share, 0.0, 1.0));
     external_bytes_ -= size;
-    if (feedback.lost_bytes == 0) totals_.delivered_bytes += size;
+    // Their time and their fate are not known exactly, so they count only up to half of the link's own bytes.
+    if (feedback.lost_bytes == 0)
+      totals_.delivered_bytes += std::min(size, (totals_.delivered_bytes - sample_.delivered_bytes) / 2);
   }
   totals_.send_time = feedback.send_time;
   totals_.arrival_time = feedback.peer_arrival_time;
   ++totals_.index;
   const AccessSample previous = std::exchange(sample_, totals_);
-  if (is_first) {
-    delay_.add_sample(sample_);
-    restart_detection();
-  } else {
-    process_sample(now, previous, feedback.round_trip_time);
-  }
+  const AccessPathState path = get_path_state(now);
+  delay_.add_sample(sample_, feedback.round_trip_time - std::min(base_round_trip_time, feedback.round_trip_time));
+  if (is_first) return restart_detection();
+  if (!measurement_) share_with_cross_traffic(now, {previous, sample_}, feedback.round_trip_time);
+  process_sample(now, previous, path);
 }
 
-void AccessRateController::process_sample(Instant now, const AccessSample& previous, Duration round_trip_time) {
-  const AccessSpan span(previous, sample_);
-  const AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_,
-                             cross_traffic_.is_certain(now) ? std::optional(demand_.essential_rate + demand_.copy_rate +
-                                                                            demand_.carried_video_rate)
-                                                            : std::nullopt};
-  delay_.add_sample(sample_);
-  if (!measurement_) share_with_cross_traffic(now, span, round_trip_time);
+AccessPathState AccessRateController::get_path_state(Instant now) const {
+  AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_};
+  if (cross_traffic_.is_certain(now))
+    path.shared_send_rate = demand_.essential_rate + demand_.copy_rate + demand_.carried_video_rate;
+  return path;
+}
+
+void AccessRateController::process_sample(Instant now, const AccessSample& previous, const AccessPathState& path) {
   if (prober_.needs_sample(sample_)) {
     const auto result = prober_.add_sample(now, sample_, path);
     if (result) apply_probe_result(now, *result);
@@ -106,7 +107,7 @@ void AccessRateController::process_sample(Instant now, const AccessSample& previ
     if (loss_test_) loss_test_->start = sample_;
   } else {
     raise_capacity();
-    smoother_.add_sample(now, sample_.send_time, span, get_excess_delay() > kMinOverflowDelay);
+    smoother_.add_sample(now, sample_.send_time, {previous, sample_}, get_excess_delay() > kMinOverflowDelay);
     detect_congestion(now, previous);
   }
 }

@@ -35,7 +35,7 @@ class AccessRateController {
  public:
   explicit AccessRateController(uint64_t seed) : prober_(seed) {}
 
-  void record_feedback(Instant now, const LinkFeedback& feedback);
+  void record_feedback(Instant now, const LinkFeedback& feedback, Duration base_round_trip_time);
   // What the caller's other links sent through the same bottleneck counts as this link's throughput.
   void record_external_bytes(Instant now, size_t size);
   // Feedback on the datagrams that were sent until now yields no signal.
@@ -88,7 +88,8 @@ class AccessRateController {
     AccessSample start;
   };
 
-  void process_sample(Instant now, const AccessSample& previous, Duration round_trip_time);
+  AccessPathState get_path_state(Instant now) const;
+  void process_sample(Instant now, const AccessSample& previous, const AccessPathState& path);
   void share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time);
   void restart_detection();
   void raise_capacity();
