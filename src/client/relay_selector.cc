@@ -225,7 +225,8 @@ void RelaySelector::track_outage() {
   const Instant receive_time = link != nullptr ? link->get_last_receive_time() : kDistantPast;
   // A narrow link has room for copies to one standby only, so it finds out early which of them answer.
   const bool expects_datagrams = link != nullptr && primary.get_policy().is_narrow() &&
-                                 peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime &&
+                                 !primary.get_policy().is_minimal() && peer_.was_peer_sending_audio() &&
+                                 peer_.get_silence_duration() < kAudioEchoTime &&
                                  !interruption_.has_access_congestion() && now >= early_detection_time_;
   const bool is_silent_early = expects_datagrams && now - receive_time >= kRecentReceiveTime;
   if (primary.is_answering() && !is_silent_early) {

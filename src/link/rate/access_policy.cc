@@ -51,7 +51,10 @@ constexpr Duration kPiggybackTime = 25ms;
 constexpr double kDatagramHeaderBytes = 55;
 // From this spare rate on, extra acknowledgements, probes and repeats cannot congest the link.
 constexpr DataRate kAmpleSpareRate = DataRate::from_kbit_s(300);
-// A link is probed for that rate once it has carried audio for this long, which is after the burst of a call's start.
+// A second flow of audio needs no control messages of its own.
+constexpr double kMinSecondFlowShare = 0.85;
+// A link is probed for kAmpleSpareRate once it has carried audio for this long, which is after the burst of a call's
+// start.
 constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
 constexpr Duration kFirstProbeDelay = 1500ms;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
@@ -198,6 +201,10 @@ void AccessPolicy::update_video_payload_rate() {
 
 bool AccessPolicy::is_narrow() const { return get_capacity() && get_spare_rate() < kAmpleSpareRate; }
 
+bool AccessPolicy::is_minimal() const {
+  return get_capacity() && get_spare_rate() < demand_.essential_rate * kMinSecondFlowShare;
+}
+
 bool AccessPolicy::has_ample_rate() const {
   return !is_standby() && !is_feedback_overdue_ && get_spare_rate() >= kAmpleSpareRate;
 }
@@ -235,7 +242,8 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   // Two audio packets in each datagram save a sixth of the bytes.
   const Duration overdue_time = summary.now - summary.oldest_unacknowledged_time - decision.max_unacknowledged_time;
   decision.batch_delay = overdue_time > kMinBatchingOverdueTime && !is_standby() ? kAudioBatchDelay : 0ms;
-  decision.control_waits_for_audio = is_audio_overloaded || is_feedback_overdue_ || (is_policed && !has_ample_rate());
+  decision.control_waits_for_audio =
+      is_audio_overloaded || is_minimal() || is_feedback_overdue_ || (is_policed && !has_ample_rate());
 }
 
 void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
@@ -289,9 +297,9 @@ void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decis
   decision.repair.max_copy_backlog_bytes = is_ample ? kUnlimitedBytes : kMinCopyCreditBytes / 2;
   decision.repair.splits_messages =
       conditions.loss_fraction < tuning_.max_splitting_loss_fraction || repair_.is_parity_dominant(summary.send_rate);
-  decision.repair.timeout_repeat = !tuning_.uses_retransmission              ? TimeoutRepeat::kNone
-                                   : may_repeat && repair_.has_had_outages() ? TimeoutRepeat::kUntilAcknowledged
-                                                                             : TimeoutRepeat::kOnce;
+  decision.repair.timeout_repeat = !tuning_.uses_retransmission || is_minimal() ? TimeoutRepeat::kNone
+                                   : may_repeat && repair_.has_had_outages()    ? TimeoutRepeat::kUntilAcknowledged
+                                                                                : TimeoutRepeat::kOnce;
 }
 
 RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
@@ -312,8 +320,8 @@ RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
   const double cost = static_cast<double>(request.size) + (shares_datagram ? 5 : kDatagramHeaderBytes);
   if (is_audio) requested_copies_.pending_bytes += cost * plan.copy_count;
   // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill.
-  if (is_narrow() && !request.is_retransmission && copy_rate_ < demand_.copy_rate * 0.5 &&
-      request.slack > 2 * repair_.get_conditions().round_duration)
+  if (is_narrow() && copy_rate_ < demand_.copy_rate * 0.5 &&
+      request.slack > repair_.get_conditions().round_duration * 3 / 2)
     plan.copy_count = 0;
   const uint8_t requested_count = std::exchange(plan.copy_count, 0);
   for (; plan.copy_count < requested_count; ++plan.copy_count) {
