@@ -1,0 +1,66 @@
+# Rate control on callers' links
+
+Figures are simulated unless marked. "Breaches" are seeds of a scorecard family, of 200, that break a promise.
+
+**Problem.** One controller served trunks and callers. On a 150 kbit/s link with 5% loss it delivered 3% of the audio. Repair
+built a queue, the peer saw silence, and recovery then sent 54 kbit/s through the standbys, which no controller counted. The
+state was self-sustaining: the same link without loss delivered 75%, or 100% if the limit began after the call.
+
+## Options
+
+Audio on time over 36 links of 125 to 210 kbit/s, from the prototype in `experiments/rate_control.patch`:
+
+| Option | Audio on time | Verdict |
+|---|---|---|
+| The shared controller | 57% | |
+| No copies above 35 ms of queue | 71% | Too little |
+| Also no copies through standbys at all | 88% | Removes failover copies |
+| A new controller alone | 82% | Standby traffic still fills the link |
+| A new controller with one rate for all of a caller's links | 95.5% | **Chosen** |
+| The same controller on trunks | | Failed six bundled scenarios: siblings take shared loss for path loss |
+
+## From the prototype to the product
+
+Breaches on the tuning seeds, 1 to 200:
+
+| Version | thin_access | access_fall | mobile_failover | competing_flows | cellular |
+|---|---|---|---|---|---|
+| Shared controller | 24 | 24 | 25 | 2 | 8 |
+| The prototype's law: a continuous ramp after each hold | 23 | 42 | 27 | 14 | |
+| Pulses in place of the ramp, spread frames, a floor for audio | 8 | 9 | 6 | 0 | 0 |
+| With the changes below | 2 | 2 | 0 | 0 | 0 |
+
+The ramp was worse than what it replaced because each failed probe left 80 to 130 ms of queue, on both callers' links. A pulse
+ends before its result is known, so its queue is bounded whatever the round trip.
+
+| Change | Own gain |
+|---|---|
+| Video waits as soon as acknowledgements are late | access_fall bad windows 3.8% to 2.4% |
+| A pulse proves its rate less an allowance for jitter | access_fall breaches 6 to 2, thin_access 4 to 2 |
+| Loss fails a pulse only two standard deviations above the usual loss | At 15% random loss the capacity no longer ratchets down to 82 kbit/s |
+| A standing queue at a low rate is taken for other traffic | competing_flows video 82% to 94% of its share |
+| That allowance is capped at 110 ms unless the evidence is certain | Removed runaway queues on thin links, which the previous change had introduced |
+| Messages expire by the base round trip, which follows a longer path | Not measured alone |
+| Standby links' samples are ignored | Not measured alone; they are too sparse to give a rate |
+
+No gain, and removed: repeats during an outage on narrow links, a lower rate after a drain, and throttling audio before any feedback
+shows the capacity.
+
+## Copies or parity
+
+Audio on time with 5% loss on both callers' links and no time for a retransmission:
+
+| Link, kbit/s | No repair | A copy for the share of packets that fits | Parity in the same bytes |
+|---|---|---|---|
+| 110 | 89.5% | 78.0% | 78.4% |
+| 125 | 90.3% | 93.0% | 92.4% |
+| 150 | 90.3% | 96.9% | 97.0% |
+
+Parity gained nothing, so copies stay. Both did harm at 110 kbit/s by keeping a queue. Copies now yield to a queue, and the base
+delay is anchored at the handshake, which together gave 87.6% there: still below no repair.
+
+## TLS
+
+Behind a kernel token bucket that falls from 20 to 0.5 Mbit/s (real processes, `tests/sdk/kernel_queue_test.cc`), two of five runs
+lost 8 to 12% of the audio. The cause was redialling during the queue, not the controller. With that fixed, eight of eight runs
+deliver all audio and lowest-layer video from 1.5 s after the fall. The test has no propagation delay.
