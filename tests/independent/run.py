@@ -1,67 +1,83 @@
-#!/usr/bin/env python3
-"""Checks the promises on real processes, through the public interfaces only. Run `make build` first.
-
-Exits with 1 if a promise is broken or the checker misses a mutation. See journal/independent-check.md.
-"""
+#!/usr/bin/python3 -B
+"""Checks the promises on real processes in network namespaces. Exits with status 1 if a check fails. See README.md."""
 import argparse
+import json
+import os
+import pathlib
+import resource
+import shutil
 import subprocess
 import sys
-import tempfile
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
-from pathlib import Path
+import traceback
 
-from checker import Checker
-from mutations import MUTATIONS, list_undetected_mutations
-from recording import load_recording, record_scenario
-from scenarios import BROKEN_SCENARIO, SCENARIOS
+from checks import Span
+from scenarios import NEGATIVE_CONTROL_FAILURES, SCENARIOS
+from testbed import Testbed
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
-REPOSITORY_DIRECTORY = SOURCE_DIRECTORY.parents[1]
-ALL_SCENARIOS = {scenario.name: scenario for scenario in [*SCENARIOS, BROKEN_SCENARIO]}
+REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 
 
-def check_scenario(arguments, name):
-    """Returns whether the scenario passed, and its report."""
-    scenario, directory = ALL_SCENARIOS[name], arguments.out / name
-    if not (directory / "recording.json").exists():
-        record_scenario(scenario, directory, arguments.build / "wovenline", arguments.out / "recording_caller")
-    recording = load_recording(directory)
-    if scenario is BROKEN_SCENARIO:
-        undetected = list_undetected_mutations(scenario, recording)
-        return not undetected, f"{name}: 2 real faults and {len(MUTATIONS)} mutations, undetected: {undetected}"
-    checker = Checker(scenario, recording).check_recording()
-    lines = [f"{name}: {'FAILED' if checker.failures else 'passed'}",
-             "  " + ", ".join(f"{key}={round(value, 2)}" for key, value in sorted(checker.values.items()))]
-    for promise, failures in checker.failures.items():
-        lines += [f"  {promise}: {len(failures)}", *(f"    {text}" for text in failures[:arguments.examples])]
-    return not checker.failures, "\n".join(lines)
+def evaluate_checks(testbed):
+    rows = []
+    for check, arguments in testbed.expectations:
+        span = arguments[0] if arguments and isinstance(arguments[0], Span) else None
+        scope = f"{span.from_s:g} to {span.until_s:g} s {span.group_prefixes}".strip() if span else ""
+        rows.append({"check": check.__name__.removeprefix("check_"), "scope": scope,
+                     **check(testbed.record, *arguments)._asdict()})
+    return rows
+
+
+def run_scenario(name, build_directory, output_directory):
+    """Prints one line per check, writes result.json, and returns whether the scenario passed."""
+    shutil.rmtree(output_directory, ignore_errors=True)
+    output_directory.mkdir(parents=True)
+    testbed = Testbed(build_directory, output_directory)
+    SCENARIOS[name](testbed)
+    testbed.finish_run()
+    rows = evaluate_checks(testbed)
+    (output_directory / "result.json").write_text(json.dumps(rows, indent=1))
+    print(f"{name}: the busiest relay used {max(testbed.relay_loads.values())} cores in the warm-up")
+    for row in rows:
+        breaches = row["breaches"]
+        details = f" [{len(breaches)}: {'; '.join(breaches[:3])}]" if breaches else ""
+        print(f"  {'FAIL' if breaches else 'ok  '} {row['check']} {row['scope']}: {row['measurement']}{details}")
+    failed_checks = {row["check"] for row in rows if row["breaches"]}
+    return failed_checks >= NEGATIVE_CONTROL_FAILURES if name == "negative_control" else not failed_checks
+
+
+def run_isolated(name, arguments):
+    """Runs a scenario as the first process of new PID and network namespaces, so that nothing outlives it."""
+    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+    status = subprocess.call(["unshare", *user_options, "--net", "--pid", "--mount-proc", "--kill-child",
+                              sys.executable, "-B", __file__, name, "--isolated",
+                              "--build-directory", arguments.build_directory, "--out", arguments.out])
+    print(f"{name} {'passed' if status == 0 else 'FAILED'}", flush=True)
+    return status == 0
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="SCENARIO", help=f"default: {', '.join(ALL_SCENARIOS)}")
-    parser.add_argument("--build", type=Path, default=REPOSITORY_DIRECTORY / "build", help="the build directory")
-    parser.add_argument("--out", type=Path, help="the output directory; a recording in it is checked, not repeated")
-    parser.add_argument("--jobs", type=int, default=2, help="concurrent clusters, of up to 4 cores each")
-    parser.add_argument("--examples", type=int, default=5, help="failures to print per promise")
+    parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), help=f"default: {' '.join(SCENARIOS)}")
+    parser.add_argument("--build-directory", type=pathlib.Path, default=REPOSITORY / "build")
+    parser.add_argument("--out", type=pathlib.Path, default=REPOSITORY / "build" / "independent",
+                        help="each scenario replaces the subdirectory of its name")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    if unknown_names := set(arguments.names) - set(ALL_SCENARIOS):
-        parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
-    arguments.build = arguments.build.resolve()
-    arguments.out = (arguments.out or Path(tempfile.mkdtemp(prefix="wovenline-independent-"))).resolve()
-    arguments.out.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["cc", "-O2", "-Wall", "-Wextra", SOURCE_DIRECTORY / "recording_caller.c",
-                    f"-I{REPOSITORY_DIRECTORY / 'include'}", f"-L{arguments.build}", f"-Wl,-rpath,{arguments.build}",
-                    "-lwovenline", "-o", arguments.out / "recording_caller"], check=True)
-    print(f"Recordings are in {arguments.out}", flush=True)
-    has_passed = True
-    with ProcessPoolExecutor(arguments.jobs) as executor:
-        for is_passed, report in executor.map(partial(check_scenario, arguments), arguments.names or ALL_SCENARIOS):
-            print(report, flush=True)
-            has_passed &= is_passed
-    return 0 if has_passed else 1
+    if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
+        parser.error(f"unknown scenarios: {' '.join(sorted(unknown_names))}")
+    if not arguments.isolated:
+        sys.exit(not all([run_isolated(name, arguments) for name in arguments.scenarios]))
+    os.environ["PATH"] += ":/usr/sbin"
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    name, has_passed = arguments.scenarios[0], False
+    try:
+        has_passed = run_scenario(name, arguments.build_directory.resolve(), arguments.out.resolve() / name)
+    except (Exception, KeyboardInterrupt):
+        traceback.print_exc()
+    sys.stdout.flush()
+    # A normal exit would wait for the backend's threads.
+    os._exit(not has_passed)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -1,259 +1,398 @@
-"""Scenarios of the independent check. Times are in seconds from the start of the measurement."""
-from dataclasses import dataclass, field
+"""The scenarios. Each function plays faults on a Testbed, and adds the checks whose preconditions they meet.
 
-THREE_LAYERS = (150, 250, 400)
+One flow's audio takes about 76 kbit/s of a trunk, headers included.
+"""
+import os
+import signal
+import subprocess
 
+from checks import (Span, check_admission_limit, check_admission_progress, check_audio, check_failovers, check_gaps,
+                    check_layer_order, check_no_delivery, check_transport, check_video, check_whole_calls)
+from nodes import Node
+from testbed import Group
 
-@dataclass
-class Group:
-    """Calls that the check admits and records itself."""
-    name: str
-    count: int
-    regions: tuple
-    video_kbit_s: tuple = ()
-    start_s: float = -4
-    ramp_s: float = 1
-    # The call is deleted at this time while both callers keep sending. Its ID is then admitted again, and another
-    # pair of callers opens the revoked tickets.
-    delete_s: float | None = None
-    # (kill time, restart time) of the second participant, which restarts with its first ticket.
-    restarts: tuple = ()
-    # (SIGSTOP time, SIGCONT time) of the second participant.
-    pauses: tuple = ()
-    # The second participant first joins at this time.
-    join_s: float | None = None
-    # Spans in which no path exists in at least one direction, so only the status and the recovery are checked.
-    outages: tuple = ()
+VIDEO_KBIT_S = 150, 250, 400
+TRIANGLE = {"ab": 35, "ac": 20, "bc": 30}
+# 210 calls. Each link carries 5.3 Mbit/s of audio and about 13 Mbit/s of video.
+TRIANGLE_CALLS = [group for pair in TRIANGLE
+                  for group in (Group(f"{pair}_voice", pair, 55), Group(f"{pair}_video", pair, 15, VIDEO_KBIT_S))]
+# 200 calls on one link: 15.2 Mbit/s of audio and about 35 Mbit/s of video.
+PAIR_CALLS = [Group("ab_voice", "ab", 160), Group("ab_video", "ab", 40, VIDEO_KBIT_S)]
 
 
-@dataclass
-class Scenario:
-    name: str
-    duration_s: float
-    regions: dict
-    links: list
-    groups: list
-    events: list
-    # [[calls]] that `wovenline up` carries as unrecorded background load.
-    background: list
-    mesh: dict = field(default_factory=dict)
-    tuning: dict = field(default_factory=dict)
-    # Spans in which every flow must have 98% of its audio on time.
-    audio_spans: tuple = ()
-    # (from, until, layer, minimum on-time percent over all flows)
-    video_spans: tuple = ()
-    checks_layer_order: bool = False
-    # docs/control.md: about 1 s while a leader is reachable, and 9 s more if the revocation is lost with a leader.
-    deletion_limit_s: float = 2
+def crash_nodes(testbed, nodes, at_s, until_s, while_down=lambda: None):
+    testbed.wait_until(at_s)
+    for node in nodes:
+        node.kill_process()
+    while_down()
+    testbed.wait_until(until_s)
+    for node in nodes:
+        node.start_process()
 
 
-def make_link(first, second, delay_ms, **conditions):
-    return {"between": [first, second], "delay_ms": delay_ms, **conditions}
+def pause_processes(testbed, processes, at_s, until_s):
+    for time_s, number in (at_s, signal.SIGSTOP), (until_s, signal.SIGCONT):
+        testbed.wait_until(time_s)
+        for process in processes:
+            process.send_signal(number)
 
 
-def make_event(at_s, until_s, action, **keys):
-    return {"at_s": at_s, **({} if until_s is None else {"until_s": until_s}), "action": action, **keys}
+def cut_links(testbed, pairs, at_s, until_s, one_way=False):
+    testbed.wait_until(at_s)
+    testbed.set_cuts(*pairs, one_way=one_way)
+    testbed.wait_until(until_s)
+    testbed.set_cuts()
 
 
-def make_background(source, destination, count, video_kbit_s=(), **keys):
-    return {"name": f"background_{source}_{destination}".replace("*", "any"), "count": count, "from": source,
-            "to": destination, "video_kbit_s": list(video_kbit_s), "ramp_s": 2, **keys}
+def expect_protected_audio(testbed, span):
+    for check in check_gaps, check_audio, check_layer_order:
+        testbed.add_check(check, span)
 
 
-UNEVEN_REGIONS = {"a": 3, "b": 2, "c": 1, "d": 2}
-UNEVEN_LINKS = [make_link("a", "b", 35, jitter_ms=3), make_link("a", "c", 18), make_link("c", "b", 28, jitter_ms=2),
-                make_link("a", "d", 55, reverse_delay_ms=40), make_link("b", "d", 22), make_link("c", "d", 45)]
-ZIPF_CHURN = [make_background("*", "*", 14, [200], mean_duration_s=9)]
-PAIR_BACKGROUND = [make_background("a", "b", 10, mean_duration_s=12)]
+def expect_recovery(testbed, fault_end_s):
+    """Ends a scenario: audio is whole 3 s after the last fault, and all video is back after 10 s."""
+    testbed.wait_until(fault_end_s + 13)
+    testbed.add_check(check_audio, Span(fault_end_s + 3, fault_end_s + 13))
+    for group in testbed.groups.values():
+        if group.video_kbit_s:
+            span = Span(fault_end_s + 10, fault_end_s + 13, group.name)
+            testbed.add_check(check_video, span, len(group.video_kbit_s) - 1, 90)
 
-SCENARIOS = [
-    Scenario(
-        "overlapping_failures", 42, UNEVEN_REGIONS, UNEVEN_LINKS,
-        [Group("ab", 6, ("a", "b"), (150, 250)), Group("ad", 3, ("a", "d"), (150,)), Group("cd", 3, ("c", "d")),
-         Group("local", 2, ("a", "a")), Group("arriving", 8, ("b", "a"), start_s=2, ramp_s=30)],
-        [make_event(1, 40, "set_link", between=["a", "c"], loss_percent=6, burst_ms=15),
-         make_event(3, 12, "cut_link", between=["a", "b"], one_way=True),
-         make_event(6, 11, "kill", target="c-0"), make_event(6.3, 13, "kill", target="a-0"),
-         make_event(15, 19, "pause", target="b-0"), make_event(15.1, 21, "kill", target="a-1"),
-         make_event(16, 24, "kill", target="control-leader", disk="empty"),
-         make_event(23, 29, "black_hole", target="a-2"), make_event(25, 31, "cut_link", between=["d", "a"]),
-         make_event(31, 37, "kill", target="b"), make_event(33, 38, "drain", target="d-0")],
-        ZIPF_CHURN),
-    Scenario(
-        "rolling_failures_without_control", 42, UNEVEN_REGIONS, UNEVEN_LINKS,
-        [Group("ab", 6, ("a", "b"), (150,)), Group("cd", 4, ("c", "d")),
-         Group("late_join", 3, ("a", "d"), join_s=14), Group("restart", 3, ("b", "a"), restarts=((9, 21), (30, 30.2)))],
-        [*(make_event(1, None, "kill", target=f"control-{index}") for index in range(3)),
-         make_event(3, 18, "kill", target="a-0"), make_event(6, 24, "kill", target="a-1"),
-         make_event(9, 27, "kill", target="a-2"), make_event(12, 30, "kill", target="b-0"),
-         make_event(15, 33, "kill", target="d-1"), make_event(22, 36, "pause", target="b-1"),
-         make_event(28, 38, "kill", target="c-0"), make_event(34, 39, "kill", target="a-0")],
-        [make_background("*", "*", 12, [200])]),
-    Scenario(
-        "shared_bottleneck", 48, {"a": 3, "b": 2}, [make_link("a", "b", 40, jitter_ms=2)],
-        [Group("video", 7, ("a", "b"), THREE_LAYERS), Group("voice", 5, ("b", "a"))],
-        [make_event(3, 13, "set_link", between=["a", "b"], capacity_mbit_s=5.5, queue_ms=120),
-         make_event(13, 23, "set_link", between=["a", "b"], capacity_mbit_s=2.8, queue_ms=30, loss_percent=3),
-         make_event(17, 22, "kill", target="a-1"),
-         make_event(23, 31, "set_link", between=["b", "a"], one_way=True, capacity_mbit_s=3.5, queue_ms=0)],
-        PAIR_BACKGROUND, audio_spans=((3, 13), (13, 23), (23, 31)),
-        video_spans=((7, 13, 1, 90), (42, 48, 3, 90)), checks_layer_order=True),
-    Scenario(
-        "sudden_deep_queue", 36, {"a": 2, "m": 1, "b": 2}, [make_link("a", "m", 25), make_link("m", "b", 45)],
-        [Group("through", 6, ("a", "b"), THREE_LAYERS), Group("short", 3, ("m", "b"), THREE_LAYERS)],
-        [make_event(3, 13, "set_link", between=["m", "b"], capacity_mbit_s=2.6, queue_ms=500),
-         make_event(2, 24, "set_link", between=["a", "m"], one_way=True, loss_percent=10),
-         make_event(20, 25, "set_link", between=["m", "b"], capacity_mbit_s=2.6, queue_ms=15)],
-        [make_background("a", "b", 6)], audio_spans=((3, 13), (15, 25)), video_spans=((34, 36, 1, 90),),
-        checks_layer_order=True),
-    Scenario(
-        "hostile_chain", 40, {"a": 2, "b": 1, "c": 2, "d": 1, "e": 1, "f": 2},
-        [make_link(first, second, 17, jitter_ms=3) for first, second in zip("abcde", "bcdef")],
-        [Group("six_relays", 5, ("a", "f"), (150, 250)), Group("middle", 3, ("b", "e"))],
-        [make_event(1, 39, "brownout", region="b", duplicate_percent=20, corrupt_percent=4, reorder_percent=15),
-         make_event(4, 16, "brownout", region="d", loss_percent=12, burst_ms=20),
-         make_event(10, 26, "set_link", between=["f", "e"], one_way=True, loss_percent=25),
-         make_event(18, 24, "kill", target="c-0"), make_event(21, 34, "set_link", between=["d", "e"], mtu=1100),
-         make_event(28, 33, "pause", target="c-1"), make_event(30, 35, "kill", target="f-0")],
-        [make_background("*", "*", 8, [200], mean_duration_s=9)], audio_spans=((4, 16), (16, 28))),
-    Scenario(
-        "clock_steps_at_deadline", 42, {"a": 2, "b": 2, "c": 1},
-        [make_link("a", "b", 60), make_link("a", "c", 20), make_link("c", "b", 70)],
-        [Group("far", 5, ("a", "b"), (150,), outages=((22, 36),)), Group("near", 3, ("a", "c")),
-         Group("paused", 3, ("c", "a"), (150,), pauses=((5, 5.45), (12, 14), (30, 30.38)))],
-        [make_event(2, 10, "step_clock", target="a-0", offset_ms=300),
-         make_event(6, None, "step_clock", target="b", offset_ms=-180),
-         make_event(12, 20, "step_clock", target="c-0", offset_ms=3600000),
-         make_event(14, 16, "kill", target="b-0"), make_event(17, 19, "kill", target="b-1"),
-         make_event(22, 36, "set_link", between=["a", "b"], delay_ms=340, reverse_delay_ms=5, jitter_ms=70),
-         make_event(22, 36, "cut_link", between=["c", "b"]),
-         make_event(27, None, "step_clock", target="a-1", offset_ms=90)],
-        ZIPF_CHURN),
-    Scenario(
-        "outages_and_deletion", 44, {"a": 2, "b": 2, "c": 1},
-        [make_link("a", "b", 45), make_link("a", "c", 20)],
-        [Group("cut_off", 5, ("a", "b"), (150,), outages=((3, 7), (14, 18), (25, 25.6), (33, 37))),
-         Group("healthy", 3, ("a", "c"), (150,)), Group("deleted", 3, ("c", "a"), (150,), delete_s=9),
-         Group("restart", 3, ("a", "c"), (150,), restarts=((4, 4.05), (11, 13), (20, 32)))],
-        [make_event(3, 7, "cut_link", between=["a", "b"]),
-         make_event(14, 18, "cut_link", between=["a", "b"], one_way=True),
-         make_event(25, 25.6, "cut_link", between=["b", "a"], one_way=True),
-         make_event(33, 37, "set_link", between=["a", "b"], loss_percent=85)],
-        ZIPF_CHURN),
-    Scenario(
-        "control_minority", 55, {"a": 2, "b": 1, "c": 1},
-        [make_link("a", "b", 20), make_link("a", "c", 30), make_link("b", "c", 25)],
-        [Group("established", 4, ("a", "b"), (150,)), Group("arriving", 12, ("c", "a"), start_s=1, ramp_s=46),
-         Group("deleted", 2, ("a", "c"), delete_s=11.9)],
-        [make_event(2, 5, "kill", target="control-leader", disk="old"),
-         make_event(12, 17, "pause", target="control-leader"),
-         make_event(20, 26, "partition", sides=[["control-0"], ["control-1", "control-2"]]),
-         make_event(28, 31, "kill", target="control-1", disk="empty"),
-         make_event(31.5, 37, "kill", target="control-2"),
-         make_event(44, 46, "kill", target="control-0", disk="old"), make_event(44, 47, "kill", target="control-1"),
-         make_event(44, 49, "kill", target="control-2"), make_event(13, 18, "kill", target="a-0")],
-        ZIPF_CHURN, mesh={"control_regions": ["a", "b", "c"]}, deletion_limit_s=11),
-    Scenario(
-        "five_control_nodes", 45, {"a": 2, "b": 2}, [make_link("a", "b", 30, loss_percent=5)],
-        [Group("established", 4, ("a", "b"), (150,)), Group("arriving", 10, ("b", "a"), start_s=1, ramp_s=36)],
-        [make_event(2, 6, "kill", target="control-leader", disk="empty"),
-         make_event(2.2, 6, "kill", target="control-follower", disk="old"),
-         make_event(16, 22, "pause", target="control-leader"), make_event(18, 23, "pause", target="control-follower"),
-         make_event(26, 33, "partition", sides=[["control-0", "control-3"], ["control-1", "control-2", "control-4"]]),
-         make_event(28, 30, "kill", target="control-0", disk="old"),
-         make_event(36, 38, "kill", target="control-leader", disk="old")],
-        PAIR_BACKGROUND, mesh={"control_nodes": 5}),
-    Scenario(
-        "last_path", 40, {"a": 3, "b": 3, "c": 1, "edge": 1},
-        [make_link("a", "b", 50), make_link("a", "c", 15), make_link("edge", "a", 12, jitter_ms=6)],
-        [Group("ab", 6, ("a", "b"), (150,)), Group("cb", 2, ("c", "b")), Group("edge", 4, ("edge", "b"), (150,))],
-        [*(make_event(3, 14, "cut_link", between=[f"a-{first}", f"b-{second}"])
-           for first in range(3) for second in range(3) if (first, second) != (2, 1)),
-         make_event(1, None, "kill", target="edge-0"),
-         make_event(8, 30, "set_link", between=["edge", "a"], loss_percent=10, burst_ms=20),
-         *(make_event(17 + 1.5 * index, 17.8 + 1.5 * index, "cut_link", between=["a-0", "b-0"]) for index in range(8)),
-         *(make_event(18 + 2 * index, 18.4 + 2 * index, "pause", target="b-1") for index in range(5)),
-         make_event(31, 37, "partition", sides=[["a-0", "b-0"], ["a-1", "a-2", "b-1", "b-2", "c-0"]])],
-        PAIR_BACKGROUND),
-    Scenario(
-        "narrow_alternate", 36, {"a": 2, "b": 2, "c": 2},
-        [make_link("a", "b", 45), make_link("a", "c", 30), make_link("c", "b", 35, capacity_mbit_s=4.5, queue_ms=60)],
-        [Group("ab", 8, ("a", "b"), THREE_LAYERS), Group("bystander", 3, ("c", "b"), (150,))],
-        [make_event(4, 16, "cut_link", between=["a", "b"]),
-         make_event(21, 31, "set_link", between=["b", "a"], one_way=True, loss_percent=45)],
-        [make_background("a", "b", 6, mean_duration_s=12)], mesh={"relay_workers": 2},
-        audio_spans=((5, 15), (21, 31)), checks_layer_order=True),
-    Scenario(
-        "audio_exceeds_link", 36, {"a": 2, "b": 2}, [make_link("a", "b", 35)],
-        [Group("old", 6, ("a", "b"), (150,), outages=((3, 24),)),
-         Group("new", 10, ("b", "a"), start_s=-2, outages=((3, 24),))],
-        [make_event(3, 14, "set_link", between=["a", "b"], capacity_mbit_s=1, queue_ms=80),
-         make_event(14, 24, "set_link", between=["a", "b"], one_way=True, capacity_mbit_s=0.7, queue_ms=0)],
-        [make_background("a", "b", 4)], checks_layer_order=True),
-    Scenario(
-        "long_paths", 42, {"a": 2, "b": 3, "c": 1},
-        [make_link("a", "b", 135, jitter_ms=4), make_link("a", "c", 70), make_link("c", "b", 85)],
-        [Group("ab", 8, ("a", "b"), (150,)), Group("restart", 2, ("b", "a"), restarts=((12.1, 12.6), (26, 28)))],
-        [make_event(1, 9, "set_link", between=["a", "b"], loss_percent=15),
-         make_event(12, 17, "kill", target="a-0"), make_event(12, 17, "kill", target="b-0"),
-         make_event(20, 25, "cut_link", between=["b", "a"], one_way=True),
-         make_event(27, 32, "black_hole", target="b-1"), make_event(35, 40, "kill", target="a")],
-        ZIPF_CHURN, audio_spans=((1, 9),)),
-    Scenario(
-        "marginal_loss", 44, {"a": 1, "b": 1}, [make_link("a", "b", 170)],
-        [Group("main", 10, ("a", "b"))],
-        [*(make_event(3 + 1.7 * index, 3.12 + 1.7 * index, "cut_link", between=["a", "b"], one_way=True)
-           for index in range(7)),
-         make_event(24, 36, "set_link", between=["b", "a"], one_way=True, loss_percent=12, burst_ms=40)],
-        PAIR_BACKGROUND),
-    Scenario(
-        "two_disputed_clocks", 40, {"a": 1, "b": 1}, [make_link("a", "b", 30)],
-        [Group("main", 6, ("a", "b"), (150,), outages=((8, 34),))],
-        [make_event(2, None, "step_clock", target="a-0", offset_ms=120),
-         make_event(4, None, "step_clock", target="b-0", offset_ms=-120),
-         make_event(8, 20, "set_link", between=["a", "b"], delay_ms=330, reverse_delay_ms=3, jitter_ms=90),
-         make_event(12, 13, "kill", target="b-0"),
-         make_event(20, 34, "set_link", between=["a", "b"], delay_ms=3, reverse_delay_ms=330, jitter_ms=90),
-         make_event(26, 27, "kill", target="a-0")],
-        [make_background("a", "b", 5)]),
-    Scenario(
-        "old_disk_without_other_holder", 45, {"a": 2, "b": 1}, [make_link("a", "b", 20)],
-        [Group("arriving", 8, ("a", "b"), start_s=2, ramp_s=5),
-         Group("deleted", 3, ("a", "b"), delete_s=32)],
-        [make_event(1, 8.2, "pause", target="control-2"), make_event(8, 20, "kill", target="control-0"),
-         make_event(8, 9, "kill", target="control-1", disk="old"),
-         make_event(28, 30, "kill", target="control-leader", disk="empty"),
-         make_event(33, 35, "kill", target="a-0"), make_event(36, 37, "kill", target="b-0")],
-        PAIR_BACKGROUND),
-    Scenario(
-        "ring_at_relay_limit", 40, dict.fromkeys("abcdefghij", 1),
-        [make_link(first, second, 12) for first, second in zip("abcdefghij", "bcdefghija")],
-        [Group("six_relays", 4, ("a", "f"), (150,)), Group("nine_relays", 3, ("a", "c"), outages=((3, 12), (26, 33)))],
-        [make_event(3, 12, "cut_link", between=["b", "c"]), make_event(18, 23, "cut_link", between=["h", "i"]),
-         make_event(26, 33, "black_hole", target="b-0")],
-        [make_background("a", "d", 5)]),
-    Scenario(
-        "silent_relays", 44, UNEVEN_REGIONS, UNEVEN_LINKS,
-        [Group("ab", 8, ("a", "b"), (150,)), Group("local", 3, ("a", "a")), Group("cd", 3, ("c", "d")),
-         Group("restart", 3, ("d", "a"), restarts=((5, 5.01), (15, 15.01), (24, 27)))],
-        [make_event(3, 9, "black_hole", target="a-0"), make_event(3, 9, "black_hole", target="b-0"),
-         make_event(13, 19, "black_hole", target="a"),
-         make_event(23, 29, "pause", target="a"), make_event(23, 29, "pause", target="d"),
-         make_event(33, 40, "black_hole", target="b-1"), make_event(33.1, 40, "kill", target="b-0"),
-         make_event(35, 40, "black_hole", target="c-0")],
-        ZIPF_CHURN),
-    Scenario(
-        "greedy_neighbours", 36, {"a": 2, "b": 2}, [make_link("a", "b", 30, capacity_mbit_s=7, queue_ms=40)],
-        [Group("video", 6, ("a", "b"), THREE_LAYERS), Group("arriving", 8, ("b", "a"), (150,), start_s=4, ramp_s=16)],
-        [make_event(10, 28, "set_link", between=["a", "b"], loss_percent=8, burst_ms=10),
-         make_event(22, 30, "drain", target="a-0")],
-        [make_background("a", "b", 4, [300, 500], rate_multiplier=6, start_s=2)],
-        audio_spans=((0, 10), (10, 22), (22, 34)), checks_layer_order=True),
-]
 
-# Negative control: with repair off and the only path cut without a declared outage, the check must fail.
-BROKEN_SCENARIO = Scenario(
-    "negative_control", 14, {"a": 1, "b": 1}, [make_link("a", "b", 30)], [Group("main", 3, ("a", "b"), (150,))],
-    [make_event(1, 7, "set_link", between=["a", "b"], loss_percent=15),
-     make_event(9, 11, "cut_link", between=["a", "b"])], [],
-    tuning={"retransmission": False, "copies": False, "parity": "off"}, audio_spans=((1, 7),))
+def play_short(testbed):
+    """The form that CI runs."""
+    testbed.start_mesh(TRIANGLE, [Group("voice", "ab", 16), Group("video", "ab", 4, VIDEO_KBIT_S)], retained_share=0.5)
+    testbed.set_link("ab", loss_percent=15, damage_percent=2)
+    leader = testbed.list_controls_leader_first()[0]
+    crash_nodes(testbed, [testbed.nodes["a-0"], leader], 1, 3, leader.erase_disk)
+    cut_links(testbed, [(f"a-{index}", "b") for index in range(2)], 5, 7)
+    testbed.wait_until(8)
+    testbed.add_check(check_gaps, Span(0, 8))
+
+
+def play_full_video(testbed):
+    """Every call has three layers, and admission is tried beyond the capacity."""
+    rates = 300, 500, 800
+    testbed.start_mesh({"ab": 35}, [Group(pair, pair, count, rates) for pair, count in
+                                    (("ab", 60), ("aa", 70), ("bb", 70))])
+    extra_count = sum(bool(testbed.backend.admit_call(f"extra-{index}", "ab")) for index in range(20))
+    testbed.add_check(check_admission_limit, 2 * (200 + extra_count), 4 * testbed.capacity_callers)
+    for index in range(20):
+        testbed.run_in_background(testbed.backend.request_decision, "DELETE", f"extra-{index}")
+    crash_nodes(testbed, testbed.select_nodes("a-0"), 5, 10)
+    expect_protected_audio(testbed, Span(0, 4.5))
+    testbed.add_check(check_video, Span(0, 4.5), 2, 98)
+    testbed.add_check(check_gaps, Span(0, 23))
+    expect_recovery(testbed, 10)
+
+
+def play_relay_faults(testbed):
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    crash_nodes(testbed, testbed.select_nodes("a-0"), 1, 4)
+    pause_processes(testbed, testbed.select_nodes("b-1"), 8, 11)
+    crash_nodes(testbed, testbed.select_nodes("a-1", "b-0"), 15, 18)
+    crash_nodes(testbed, testbed.select_nodes("c-0"), 22, 22)
+    testbed.wait_until(26)
+    testbed.nodes["b-1"].drain_process()
+    testbed.nodes["b-1"].start_process()
+    crash_nodes(testbed, testbed.select_nodes("c-", "control-"), 37, 41)
+    testbed.add_check(check_gaps, Span(0, 54))
+    expect_recovery(testbed, 41)
+
+
+def play_link_faults(testbed):
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    for pair in TRIANGLE:
+        testbed.set_link(pair, loss_percent=15, jitter_ms=5, damage_percent=1)
+    expect_protected_audio(testbed, Span(0, 10))
+    testbed.add_check(check_video, Span(3, 10), 2, 90)
+    cut_links(testbed, ["ab"], 11, 14)
+    for pair in TRIANGLE:
+        testbed.set_link(pair)
+    cut_links(testbed, ["ca"], 18, 21, one_way=True)
+    for start_s in 24, 26, 28:
+        cut_links(testbed, ["bc"], start_s, start_s + 1.3)
+    cut_links(testbed, ["ac", "bc"], 33, 39)
+    testbed.add_check(check_gaps, Span(0, 33))
+    testbed.add_check(check_gaps, Span(32, 52, "ab"))
+    testbed.add_check(check_gaps, Span(testbed.get_time_s(), 52))
+    expect_recovery(testbed, 39)
+
+
+def play_control_faults(testbed, control_count=3):
+    """Each fault hits a minority that includes the leader, except for the last, which is a crash of all nodes."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS + [Group("late", "ab", 10, starts_late=True)],
+                       control_count=control_count, retained_share=0.5)
+    for node in testbed.controls:
+        node.save_disk()
+
+    def begin_fault():
+        testbed.record.unexpected_exits += testbed.wait_for_health()
+        return testbed.list_controls_leader_first()[:control_count // 2], testbed.get_time_s() + 1
+
+    minority, start_s = begin_fault()
+    pause_processes(testbed, minority, start_s, start_s + 7)
+    testbed.add_check(check_admission_progress, Span(start_s, start_s + 7))
+    minority, start_s = begin_fault()
+    cut_links(testbed, [(first.name, second.name) for first in minority for second in testbed.controls
+                        if second not in minority], start_s, start_s + 7)
+    testbed.add_check(check_admission_progress, Span(start_s, start_s + 7))
+    testbed.start_late_group("late")
+    for change_disk in Node.erase_disk, Node.restore_old_disk, lambda node: node.damage_disk("db"):
+        minority, start_s = begin_fault()
+        crash_nodes(testbed, minority, start_s, start_s + 5, lambda: list(map(change_disk, minority)))
+        testbed.add_check(check_admission_progress, Span(start_s, start_s + 5))
+    minority, start_s = begin_fault()
+    crash_nodes(testbed, testbed.controls, start_s, start_s + 1, lambda: minority[0].damage_disk("*.wal"))
+    _, end_s = begin_fault()
+    testbed.wait_until(end_s + 2)
+    testbed.add_check(check_admission_progress, Span(start_s, end_s + 2))
+    expect_protected_audio(testbed, Span(0, end_s))
+
+
+def play_five_control_faults(testbed):
+    play_control_faults(testbed, control_count=5)
+
+
+def play_stale_majority(testbed):
+    """Calls are stored on two nodes only. One returns with an old disk beside the third, while the other is down."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS + [Group("deleted", "ab", 10)], retained_share=0.5)
+    for index in testbed.call_indices["deleted"]:
+        testbed.backend.request_decision("DELETE", f"media-{index}")
+    testbed.add_check(check_no_delivery, Span(testbed.get_time_s() + 2, 35, "deleted"))
+    leader, follower, isolated = testbed.list_controls_leader_first()
+    follower.save_disk()
+    testbed.wait_until(5)
+    testbed.set_cuts((isolated.name, leader.name), (isolated.name, follower.name))
+    testbed.add_check(check_admission_progress, Span(5, 12))
+    testbed.wait_until(12)
+    leader.kill_process()
+    crash_nodes(testbed, [follower], 12, 13, follower.restore_old_disk)
+    testbed.set_cuts()
+    testbed.wait_until(21)
+    leader.start_process()
+    testbed.wait_until(40)
+    testbed.add_check(check_admission_progress, Span(21, 40))
+    expect_protected_audio(testbed, Span(0, 40, tuple(TRIANGLE)))
+
+
+def play_wrong_clocks(testbed):
+    """The delay from a to b straddles the deadline, so that a wrong clock bound lets late packets through."""
+    testbed.start_mesh({"ab": 30}, PAIR_CALLS + [Group("suspended", "ab", 4)])
+    pause_processes(testbed, testbed.clients["suspended", 1], 0, 0.7)
+    for time_s, name, offset_ms in (1, "a-0", 3_600_000), (3, "b-1", -150), (6, "a-0", 0), (6, "b-1", 0):
+        testbed.wait_until(time_s)
+        testbed.nodes[name].set_clock(offset_ms)
+    expect_protected_audio(testbed, Span(0, 8, "ab"))
+    testbed.wait_until(8.5)
+    forward_link = testbed.network.links["ab"][0]
+    forward_link.set_conditions(delay_ms=370, jitter_ms=40)
+    for step in range(1, 11):
+        testbed.wait_until(10 + step / 2)
+        for node in testbed.select_nodes("b-"):
+            node.set_clock(-8 * step, 2 + 8 * step)
+    forward_link.set_conditions(delay_ms=410)
+    for time_s, prefix, offset_ms in (17, "b-", -120), (23, "a-", 120):
+        nodes = testbed.select_nodes(prefix)
+        testbed.wait_until(time_s - 1)
+        for node in nodes:
+            node.set_clock(offset_ms, "unsynchronized")
+        crash_nodes(testbed, nodes, time_s, time_s + 1, lambda: list(map(Node.erase_disk, nodes)))
+    testbed.wait_until(29)
+    forward_link.set_conditions()
+    testbed.add_check(check_audio, Span(33, 38))
+    testbed.wait_until(38)
+    for node in testbed.select_nodes("a-", "b-"):
+        node.set_clock(0)
+    expect_recovery(testbed, 38)
+
+
+def play_capacity_falls(testbed):
+    testbed.start_mesh({"ab": 40}, PAIR_CALLS)
+    for start_s, conditions in ((0, dict(kbit_s=36_000, queue_ms=100)), (12, dict(kbit_s=22_000, queue_packets=60)),
+                                (24, dict(kbit_s=30_000, queue_ms=500, loss_percent=15))):
+        testbed.set_link("ab", **conditions)
+        testbed.measure_queue_drops(testbed.network.links["ab"], start_s + 3, start_s + 12)
+        expect_protected_audio(testbed, Span(start_s, start_s + 12))
+    testbed.add_check(check_video, Span(5, 12), 0, 90)
+    testbed.add_check(check_failovers, Span(0, 24))
+    testbed.set_link("ab")
+    expect_recovery(testbed, 36)
+
+
+def play_narrow_detour(testbed):
+    """The calls of a capped, then cut link need a detour that holds all audio but little video."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    testbed.set_link("ac", kbit_s=22_000)
+    testbed.set_link("bc", kbit_s=22_000, queue_packets=50)
+    testbed.wait_until(3)
+    testbed.set_link("ab", kbit_s=8_000)
+    cut_links(testbed, ["ab"], 15, 27)
+    expect_protected_audio(testbed, Span(3, 14.5))
+    testbed.add_check(check_gaps, Span(0, 40))
+    expect_protected_audio(testbed, Span(15, 27, ("ac", "bc")))
+    expect_protected_audio(testbed, Span(16, 27, "ab"))
+    for pair in TRIANGLE:
+        testbed.set_link(pair)
+    expect_recovery(testbed, 27)
+
+
+def play_audio_overload(testbed):
+    """The only link holds two thirds of the audio."""
+    testbed.start_mesh({"ab": 40}, PAIR_CALLS)
+    testbed.set_link("ab", kbit_s=10_000)
+    testbed.measure_queue_drops(testbed.network.links["ab"], 6, 20)
+    testbed.add_check(check_whole_calls, Span(6, 20), 33)
+    testbed.add_check(check_failovers, Span(0, 20))
+    testbed.set_link("ab")
+    expect_recovery(testbed, 20)
+
+
+def play_trunk_beside_tcp(testbed):
+    testbed.start_mesh({"ab": 25}, PAIR_CALLS)
+    hosts = [region.add_host() for region in testbed.network.regions.values()]
+    for start_s, queue_ms in (0, 50), (15, 200):
+        testbed.set_link("ab", kbit_s=60_000, queue_ms=queue_ms)
+        testbed.run_tcp_transfers([hosts, hosts[::-1]] * 4, start_s + 15)
+        expect_protected_audio(testbed, Span(start_s, start_s + 15))
+        testbed.add_check(check_video, Span(start_s + 5, start_s + 15), 0, 50)
+    testbed.add_check(check_failovers, Span(0, 30))
+    testbed.set_link("ab")
+    expect_recovery(testbed, 30)
+
+
+def start_mobile_mesh(testbed, names, uses_tls):
+    groups = [Group(name, "ab", 4, VIDEO_KBIT_S, access_delay_ms=20) for name in names]
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS + groups,
+                       prepare_nodes=lambda: testbed.set_udp_blocks(*(names if uses_tls else ())))
+    testbed.add_check(check_transport, Span(0, 20, tuple(names)), uses_tls)
+    expect_protected_audio(testbed, Span(0, 20, tuple(TRIANGLE)))
+    for name in names:
+        expect_protected_audio(testbed, Span(0, 20, name))
+
+
+def play_thin_links(testbed, uses_tls=False):
+    """Callers' links fall below their video rate. TLS promises less under random loss, so it gets none."""
+    links = {"mobile_200k": dict(kbit_s=200, queue_ms=100), "mobile_deep_queue": dict(kbit_s=500, queue_ms=1000),
+             "mobile_short_queue": dict(kbit_s=600, queue_packets=8)}
+    if not uses_tls:
+        links["mobile_lossy"] = dict(kbit_s=500, queue_ms=100, loss_percent=10, jitter_ms=15)
+    start_mobile_mesh(testbed, list(links), uses_tls)
+    for name, conditions in links.items():
+        testbed.set_access(name, **conditions)
+    testbed.measure_queue_drops([link for name in links for link in testbed.list_access_links(name)], 5, 20)
+    testbed.add_check(check_failovers, Span(0, 20, "mobile"))
+    testbed.add_check(check_audio, Span(5, 20, "mobile"))
+    testbed.add_check(check_video, Span(10, 20, ("mobile_deep_queue", "mobile_short_queue")), 0, 50)
+    for name in links:
+        testbed.set_access(name)
+    expect_recovery(testbed, testbed.get_time_s())
+
+
+def play_thin_links_over_tls(testbed):
+    play_thin_links(testbed, uses_tls=True)
+
+
+def play_access_beside_tcp(testbed, uses_tls=False):
+    """Each mobile caller shares 2 Mbit/s with a download or an upload."""
+    queues = {"mobile_60ms": dict(queue_ms=60), "mobile_200ms": dict(queue_ms=200),
+              "mobile_pfifo": dict(queue_packets=30)}
+    start_mobile_mesh(testbed, list(queues), uses_tls)
+    region = testbed.network.regions["a"]
+    server = region.add_host()
+    for name, queue in queues.items():
+        testbed.set_access(name, kbit_s=2000, **queue)
+    callers = [(region.callers, ip) for name in queues for ip in testbed.list_first_caller_ips(name)]
+    testbed.run_tcp_transfers([(server, caller) if index % 2 else (caller, server)
+                               for index, caller in enumerate(callers)], 20)
+    testbed.add_check(check_failovers, Span(0, 20, "mobile"))
+    testbed.add_check(check_video, Span(10, 20, "mobile"), 0, 50)
+    expect_recovery(testbed, 21)
+
+
+def play_access_beside_tcp_over_tls(testbed):
+    play_access_beside_tcp(testbed, uses_tls=True)
+
+
+def play_tls_failover(testbed):
+    """UDP is blocked for 70 callers from the start and for 70 more in mid-call. Then their relays fail."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS, prepare_nodes=lambda: testbed.set_udp_blocks("ab_voice", "ab_video"))
+    testbed.set_udp_blocks("ab_voice", "ab_video", "ac_voice", "ac_video")
+    testbed.add_check(check_transport, Span(5, 9, "a"), True)
+    expect_protected_audio(testbed, Span(5, 9.5))
+    crash_nodes(testbed, testbed.select_nodes("a-0"), 10, 13)
+    pause_processes(testbed, testbed.select_nodes("a-1"), 19, 22)
+    testbed.wait_until(25)
+    testbed.set_udp_blocks()
+    testbed.add_check(check_gaps, Span(5, 38))
+    expect_recovery(testbed, 25)
+
+
+def play_cpu_shortage(testbed):
+    """The relays share one core with more and more busy processes. Later they all stall at once."""
+    testbed.start_mesh({"ab": 30}, PAIR_CALLS)
+    relays, cores = testbed.select_nodes("a-", "b-"), os.sched_getaffinity(0)
+    for node in relays:
+        node.set_cores({max(cores)})
+    expect_protected_audio(testbed, Span(0, 6))
+    testbed.wait_until(6)
+    # The scheduler then grants each relay half of the CPU time that it used in the warm-up.
+    competitor_count = round(2 / max(testbed.relay_loads.values())) - len(relays)
+    competitors = [subprocess.Popen(["taskset", "--cpu-list", str(max(cores)), "sh", "-c", "while :; do :; done"])
+                   for _ in range(competitor_count)]
+    testbed.add_check(check_whole_calls, Span(12, 24), 25)
+    testbed.add_check(check_layer_order, Span(12, 24))
+    testbed.wait_until(24)
+    for process in competitors:
+        process.kill()
+    for node in relays:
+        node.set_cores(cores)
+    testbed.add_check(check_audio, Span(27, 32))
+    pause_processes(testbed, relays, 33, 34)
+    expect_recovery(testbed, 34)
+
+
+def play_hop_limit(testbed):
+    """A chain of ten regions. Callers reach adjacent regions too, so a call from a to j needs eight relays."""
+    chain = {first + second: 8 for first, second in zip("abcdefghi", "bcdefghij")}
+    shortcuts = {"a" + name: 8 for name in "cdefghij"}
+    groups = [Group("near", "af", 60), Group("near_video", "ej", 20, VIDEO_KBIT_S), Group("near_short", "bd", 60),
+              Group("near_middle", "ch", 50), Group("far", "aj", 10)]
+    testbed.start_mesh(chain | shortcuts, groups, relays_per_region=1, control_count=1)
+    # The control node is in a, so the shortcuts go on carrying TCP to its port.
+    devices = ", ".join(testbed.network.links[pair][0].device for pair in shortcuts)
+    testbed.network.set_drop_rules("shortcuts", [f"iifname {{ {devices} }} th dport 7000",
+                                                 f"iifname {{ {devices} }} th sport 7000"])
+    testbed.add_check(check_gaps, Span(0, 15, "near"))
+    testbed.add_check(check_no_delivery, Span(1, 14, "far"))
+    expect_protected_audio(testbed, Span(2, 15, "near"))
+    testbed.wait_until(15)
+    testbed.network.set_drop_rules("shortcuts", [])
+    expect_recovery(testbed, 15.5)
+
+
+def play_negative_control(testbed):
+    """Violates the promises' assumptions on real processes. The checks in NEGATIVE_CONTROL_FAILURES must fail."""
+    def falsify_clocks():
+        testbed.set_link("ab", delay_ms=430)
+        testbed.nodes["b-0"].set_clock(-150)
+
+    testbed.start_mesh({"ab": 30}, [Group("video", "ab", 10, VIDEO_KBIT_S)], relays_per_region=1, control_count=1,
+                       prepare_nodes=falsify_clocks)
+    testbed.backend.send_request(testbed.controls[0].ip, "DELETE", "/v1/calls/media-0")
+    testbed.wait_until(3)
+    testbed.set_link("ab")
+    testbed.wait_until(8)
+    testbed.nodes["b-0"].send_signal(signal.SIGUSR2)
+    crash_nodes(testbed, testbed.select_nodes("b-0"), 9, 9)
+    expect_protected_audio(testbed, Span(0, 9))
+    testbed.add_check(check_video, Span(0, 9), 2, 90)
+    testbed.add_check(check_whole_calls, Span(0, 9), 33)
+    testbed.add_check(check_no_delivery, Span(0, 9))
+    testbed.add_check(check_failovers, Span(0, 9))
+    testbed.add_check(check_transport, Span(0, 9), True)
+
+
+NEGATIVE_CONTROL_FAILURES = {"deliveries", "ledger", "node_health", "gaps", "audio", "video", "whole_calls",
+                             "no_delivery", "failovers", "transport"}
+SCENARIOS = {name.removeprefix("play_"): function for name, function in globals().items() if name.startswith("play_")}
