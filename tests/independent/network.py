@@ -68,9 +68,11 @@ class Namespace:
         self.run_command("ip -batch -", "\n".join(commands) + "\n")
 
     def set_drop_rules(self, table, matches):
-        """Replaces the rules of table. An arriving packet is dropped if it meets any of matches."""
-        rules = "".join(f"{match} drop\n" for match in matches)
-        chain = f"chain arrivals {{\ntype filter hook prerouting priority 0\n{rules}}}"
+        self.set_rules(table, [f"{match} drop" for match in matches])
+
+    def set_rules(self, table, rules):
+        """Replaces the nftables rules of table, which apply to arriving packets."""
+        chain = "\n".join(["chain arrivals {", "type filter hook prerouting priority 0", *rules, "}"])
         self.run_command("nft -f -", f"table ip {table}\ndelete table ip {table}\ntable ip {table} {{\n{chain}\n}}\n")
 
 

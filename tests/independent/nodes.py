@@ -1,4 +1,5 @@
 """Relay and control processes, deployed as docs/deployment.md describes."""
+import http.client
 import os
 import pathlib
 import re
@@ -65,6 +66,14 @@ class Node:
         temporary_file = self.directory / "clock_offset.new"
         temporary_file.write_text(f"{offset_ms} {error_bound}\n")
         temporary_file.replace(self.directory / "clock_offset")
+
+    def set_black_hole(self, is_enabled):
+        """The relay then acknowledges everything and forwards nothing."""
+        with self.namespace.enter_namespace():
+            connection = http.client.HTTPConnection("127.0.0.1", 7501, timeout=5)
+            connection.request("POST", f"/black_hole?enabled={int(is_enabled)}")
+        if (status := connection.getresponse().status) >= 300:
+            raise RuntimeError(f"POST /black_hole on {self.name} gave status {status}")
 
     def save_disk(self):
         self.send_signal(signal.SIGSTOP)

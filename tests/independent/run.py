@@ -1,6 +1,7 @@
 #!/usr/bin/python3 -B
 """Checks the promises on real processes in network namespaces. Exits with status 1 if a check fails. See README.md."""
 import argparse
+import collections
 import json
 import os
 import pathlib
@@ -10,7 +11,8 @@ import subprocess
 import sys
 import traceback
 
-from checks import Span
+from checks import Span, compute_on_time_percent, select_flows, split_into_windows
+from record import SECOND_US
 from scenarios import NEGATIVE_CONTROL_FAILURES, SCENARIOS
 from testbed import Testbed
 
@@ -27,20 +29,41 @@ def evaluate_checks(testbed):
     return rows
 
 
+def write_timeline(testbed, path):
+    """Writes each group's on-time percentage of each layer, for every second."""
+    with open(path, "w") as file:
+        for group in testbed.groups.values():
+            seconds = collections.defaultdict(list)
+            for window in split_into_windows(select_flows(testbed.record, Span(0, 3600, group.name)), SECOND_US):
+                seconds[(window.start_us - testbed.record.start_us) // SECOND_US].append(window)
+            for layer, name in enumerate(["audio", "video0", "video1", "video2"][:1 + len(group.video_kbit_s)]):
+                print(group.name, name, *(f"{second}:{compute_on_time_percent(windows, layer):.0f}"
+                                          for second, windows in sorted(seconds.items())), file=file)
+
+
+def read_cpu_ticks():
+    names = "user nice system idle iowait irq softirq steal".split()
+    return collections.Counter(dict(zip(names, map(int, pathlib.Path("/proc/stat").read_text().split()[1:9]))))
+
+
 def run_scenario(name, build_directory, output_directory):
     """Prints one line per check, writes result.json, and returns whether the scenario passed."""
     shutil.rmtree(output_directory, ignore_errors=True)
     output_directory.mkdir(parents=True)
     testbed = Testbed(build_directory, output_directory)
+    initial_ticks = read_cpu_ticks()
     SCENARIOS[name](testbed)
+    ticks = read_cpu_ticks() - initial_ticks
     testbed.finish_run()
     rows = evaluate_checks(testbed)
     (output_directory / "result.json").write_text(json.dumps(rows, indent=1))
-    print(f"{name}: the busiest relay used {max(testbed.relay_loads.values())} cores in the warm-up")
+    print(f"{name}: the busiest relay used {max(testbed.relay_loads.values())} cores in the warm-up; the machine had"
+          f" {ticks['idle'] / ticks.total():.0%} idle and {ticks['steal'] / ticks.total():.0%} steal time")
     for row in rows:
         breaches = row["breaches"]
         details = f" [{len(breaches)}: {'; '.join(breaches[:3])}]" if breaches else ""
         print(f"  {'FAIL' if breaches else 'ok  '} {row['check']} {row['scope']}: {row['measurement']}{details}")
+    write_timeline(testbed, output_directory / "timeline.txt")
     failed_checks = {row["check"] for row in rows if row["breaches"]}
     return failed_checks >= NEGATIVE_CONTROL_FAILURES if name == "negative_control" else not failed_checks
 

@@ -119,6 +119,22 @@ def play_link_faults(testbed):
     expect_recovery(testbed, 39)
 
 
+def play_silent_faults(testbed):
+    """New addresses, a relay that forwards nothing, and a network that drops large datagrams without ICMP."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    testbed.rebind_callers("ab_video")
+    for time_s, is_enabled in (4, True), (9, False):
+        testbed.wait_until(time_s)
+        testbed.nodes["b-0"].set_black_hole(is_enabled)
+    crash_nodes(testbed, testbed.select_nodes("a-1"), 13, 15, lambda: testbed.rebind_callers("ac_video"))
+    for time_s, matches in (20, ["ip protocol udp ip length > 1124"]), (30, []):
+        testbed.wait_until(time_s)
+        testbed.network.set_drop_rules("mtu", matches)
+    testbed.add_check(check_gaps, Span(-1, 43))
+    testbed.add_check(check_audio, Span(21, 30))
+    expect_recovery(testbed, 30)
+
+
 def play_control_faults(testbed, control_count=3):
     """Each fault hits a minority that includes the leader, except for the last, which is a crash of all nodes."""
     testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS + [Group("late", "ab", 10, starts_late=True)],
@@ -205,6 +221,16 @@ def play_wrong_clocks(testbed):
     for node in testbed.select_nodes("a-", "b-"):
         node.set_clock(0)
     expect_recovery(testbed, 38)
+
+
+def play_false_clock_bound(testbed):
+    """Relays reboot in turn with a wrong clock that the kernel claims to be right. The others must outvote each."""
+    testbed.start_mesh({"ab": 30}, PAIR_CALLS)
+    testbed.network.links["ab"][0].set_conditions(delay_ms=370, jitter_ms=60)
+    for time_s, name, offset_ms in (2, "b-0", -120), (8, "b-1", -120), (14, "a-0", 120):
+        testbed.nodes[name].set_clock(offset_ms)
+        crash_nodes(testbed, testbed.select_nodes(name), time_s, time_s + 1, testbed.nodes[name].erase_disk)
+    testbed.wait_until(22)
 
 
 def play_capacity_falls(testbed):

@@ -165,6 +165,16 @@ class Testbed:
             f"ip protocol udp ip {field} {{ {', '.join(self.list_first_caller_ips(name))} }}"
             for name in group_names for field in ("saddr", "daddr")])
 
+    def rebind_callers(self, group_name):
+        """Gives the first participants new addresses, as a NAT does, and drops what is sent to the old ones."""
+        region = self.network.regions[self.groups[group_name].regions[0]]
+        rules = []
+        for index in self.call_indices[group_name]:
+            old_ip, new_ip = region.get_caller_ip(2 * index), region.get_caller_ip(2 * index + 10_000)
+            rules += [f"ip daddr {old_ip} drop", f"ip saddr {old_ip} ip saddr set {new_ip}",
+                      f"ip daddr {new_ip} ip daddr set {old_ip}"]
+        region.access_router.set_rules(group_name, rules)
+
     def run_tcp_transfers(self, endpoint_pairs, until_s):
         start_s = self.get_time_s()
         transfers = list(self.executor.map(lambda pair: TcpTransfer(*pair), endpoint_pairs))
