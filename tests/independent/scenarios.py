@@ -354,16 +354,16 @@ def play_tls_failover(testbed):
     expect_recovery(testbed, 25)
 
 
-def play_cpu_shortage(testbed):
-    """The relays share one core with more and more busy processes. Later they all stall at once."""
+def play_cpu_shortage(testbed, cpu_share=0.5):
+    """The relays share one core with busy processes. Later they all stall at once."""
     testbed.start_mesh({"ab": 30}, PAIR_CALLS)
     relays, cores = testbed.select_nodes("a-", "b-"), os.sched_getaffinity(0)
     for node in relays:
         node.set_cores({max(cores)})
     expect_protected_audio(testbed, Span(0, 6))
     testbed.wait_until(6)
-    # The scheduler then grants each relay half of the CPU time that it used in the warm-up.
-    competitor_count = round(2 / max(testbed.relay_loads.values())) - len(relays)
+    # The scheduler then grants each relay cpu_share of the CPU time that it used in the warm-up.
+    competitor_count = round(1 / cpu_share / max(testbed.relay_loads.values())) - len(relays)
     competitors = [subprocess.Popen(["taskset", "--cpu-list", str(max(cores)), "sh", "-c", "while :; do :; done"])
                    for _ in range(competitor_count)]
     testbed.add_check(check_whole_calls, Span(12, 24), 25)
@@ -376,6 +376,10 @@ def play_cpu_shortage(testbed):
     testbed.add_check(check_audio, Span(27, 32))
     pause_processes(testbed, relays, 33, 34)
     expect_recovery(testbed, 34)
+
+
+def play_severe_cpu_shortage(testbed):
+    play_cpu_shortage(testbed, cpu_share=0.2)
 
 
 def play_hop_limit(testbed):
