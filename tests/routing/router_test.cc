@@ -160,7 +160,8 @@ double measure_storm_kbit_s(const std::vector<size_t>& region_sizes) {
   mesh.start_all_relays();
   mesh.run_for(500ms);
   const Duration start_time = 500ms + wait_until_converged(mesh);
-  EXPECT_LE(start_time, 8s);
+  const Duration max_convergence_time = contacts.size() <= 320 ? 4s : 8s;
+  EXPECT_LE(start_time, max_convergence_time);
   mesh.run_for(2s);
   mesh.reset_statistics();
   is_lossy = true;
@@ -177,7 +178,7 @@ double measure_storm_kbit_s(const std::vector<size_t>& region_sizes) {
     if (contact.region == "r3") mesh.start_relay(contact.id);
   }
   const Duration restart_time = wait_until_converged(mesh);
-  EXPECT_LE(restart_time, 8s);
+  EXPECT_LE(restart_time, max_convergence_time);
   std::cout << contacts.size() << " relays: start-up " << to_seconds(start_time) << " s, region restart "
             << to_seconds(restart_time) << " s, peak " << mesh.get_max_kbit_s() << " kbit/s, "
             << mesh.get_message_count() << " messages, " << mesh.get_dialled_pair_count() << " pairs\n";
