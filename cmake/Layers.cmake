@@ -27,7 +27,7 @@ function(wovenline_add_tests name label)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE WOVENLINE_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   WOVENLINE_BINARY="${PROJECT_BINARY_DIR}/wovenline")
-  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  target_link_libraries(${name}_test PRIVATE wovenline_test_main ${ARGN})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${label} TIMEOUT 600)
   if(NOT TARGET ${label}_tests)
     add_custom_target(${label}_tests)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
@@ -179,6 +181,8 @@ LinkSummary LinkSender::make_summary(Instant now) const {
   if (feedback) policy_->record_feedback(summary, detector_.get_feedback_time(), *feedback);
   const bool accepted_duplicates = decision_.rate.accepts_duplicates;
   policy_->update_decision(summary, decision_);
+  WOVENLINE_ASSERT(!decision_.rate.capacity || decision_.rate.rate > DataRate(),
+                   "a link with a known capacity is paced");
 
   policy_update_time_ = now + decision_.update_interval;
   decision_.repair.retransmits_media = decision_.repair.retransmits_media && summary.is_repairable;
@@ -351,6 +355,7 @@ bool LinkSender::send_next_datagram(Instant now, DatagramSink& sink) {
 }
 
 void LinkSender::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
+  WOVENLINE_ASSERT(get_pacer_ready_time(kEssentialQueues) <= now, "the pacing rate bounds every message");
   const BuiltDatagram datagram = builder_.send_chunks(now, queues, sink);
   record_datagram(now, datagram);
   if (datagram.needs_tail_probe && decision_.acks.sends_tail_probes) tail_probe_count_ = kTailProbeDelays.size();

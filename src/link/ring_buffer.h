@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "common/assertion.h"
 #include "common/prefetch.h"
 
 namespace wovenline {
@@ -41,8 +42,10 @@ class RingBuffer {
     --size_;
   }
 
-  // index is from get_begin_index() to get_end_index().
-  void pop_below(uint64_t index) { size_ -= index - std::exchange(begin_, index); }
+  void pop_below(uint64_t index) {
+    WOVENLINE_ASSERT(index - begin_ <= size_, "index is from get_begin_index() to get_end_index()");
+    size_ -= index - std::exchange(begin_, index);
+  }
 
   void prefetch_element(uint64_t index) const {
     if (capacity_ > 0) prefetch_object((*this)[index]);

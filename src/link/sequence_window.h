@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "common/assertion.h"
 #include "common/units.h"
 
 namespace wovenline {
@@ -16,8 +17,8 @@ class SequenceWindow {
 
   // False for a number that was inserted or is too old to tell.
   bool is_new(uint64_t number) const { return number >= end_ || (number >= begin_ && !is_set(number)); }
-  // number must be new.
   void insert_number(Instant now, uint64_t number) {
+    WOVENLINE_ASSERT(is_new(number), "a datagram or message is accepted at most once");
     const uint64_t word = number / 64;
     if (word > last_word_) advance_to_word(now, word);
     (is_recent(word) ? recent_words_[word % kRecentWordCount] : words_[get_word_index(number)]) |= uint64_t{1}

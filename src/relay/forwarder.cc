@@ -1,5 +1,6 @@
 #include "relay/forwarder.h"
 
+#include "common/assertion.h"
 #include "relay/caller_table.h"
 #include "relay/relay_message_handler.h"
 #include "relay/trunk_table.h"
@@ -186,6 +187,7 @@ Forwarder::HopResult Forwarder::try_delivery(Packet& packet) {
 void Forwarder::send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay) {
   const std::optional<MessageOptions> options = get_message_options(packet.header);
   if (!options) return;
+  WOVENLINE_ASSERT(is_valid_route(packet.header.route), "a route has at most 6 relays and no loop");
   ++packet.header.hop_index;
   packet.header.delay_ahead -= hop_delay;
   lane.send_routed_packet(packet, *options);

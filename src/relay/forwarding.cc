@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
@@ -21,10 +23,13 @@ bool may_duplicate(const PacketHeader& header, const ForwardingView& view) {
 
 // sends holds the original.
 void add_duplicate(SendList& sends, PacketSend duplicate) {
+  WOVENLINE_ASSERT(sends.size() == 1, "a decision adds at most one duplicate");
+  WOVENLINE_ASSERT(!sends[0].header.is_duplicate, "a duplicate is never duplicated");
   sends[0].header.has_duplicate = true;
   duplicate.header.is_duplicate = true;
   duplicate.header.has_duplicate = false;
   duplicate.header.rank = get_copy_rank(duplicate.header.rank);
+  WOVENLINE_ASSERT(duplicate.header.get_priority() >= kOriginalAudioLimit, "duplicates are shed before original audio");
   sends.push_back(duplicate);
 }
 

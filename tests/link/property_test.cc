@@ -44,6 +44,12 @@ TEST(SequenceWindow, GrowsToHoldTheLastSecond) {
   EXPECT_TRUE(window.is_new(0));
 }
 
+TEST(SequenceWindow, SecondInsertionFailsAnAssertion) {
+  SequenceWindow window(0, 1024);
+  window.insert_number(Instant{}, 7);
+  EXPECT_THROW(window.insert_number(Instant{}, 7), std::logic_error);
+}
+
 // The mode and the burst duration.
 class ParityRoundTrip : public testing::TestWithParam<std::pair<ParityMode, Duration>> {};
 

@@ -1,5 +1,6 @@
 #include "lab/simulator/simulation.h"
 
+#include "common/assertion.h"
 #include "lab/simulator/engine/addressing.h"
 #include "lab/simulator/layout.h"
 
@@ -33,6 +34,7 @@ Simulation::Simulation(Scenario scenario, size_t thread_count)
       backend_(scheduler_, control_, plan_, results_.record.calls,
                [this](size_t call_index, const std::array<Ticket, 2>& tickets) { start_call(call_index, tickets); }),
       engine_(network_, plan_layout(scenario_, plan_), get_start_time(scenario_), thread_count) {
+  enable_assertions();
   rebinds_.add_events(scenario_.events, 0us);
   Random random(combine_hashes(scenario_.seed, scenario_.relays.size()));
   for (RelayIndex relay = 0; relay < scenario_.relays.size(); ++relay) add_relay(relay, random);

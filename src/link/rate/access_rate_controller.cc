@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
@@ -210,6 +212,7 @@ void AccessRateController::start_measurement(Instant now, const Measurement& mea
   signal_time_ = now;
   loss_.discard_run();
   continue_measurement(now);
+  WOVENLINE_ASSERT(capacity_ <= max_capacity, "a congestion signal never raises the capacity");
   prober_.postpone_pulses(now, capacity_ * kMaxSteadyCapacityRatio < max_capacity);
 }
 

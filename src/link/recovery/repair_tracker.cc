@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 
 const StoredMessage* RepairTracker::find_unexpired_message(Instant now, const ChunkReference& chunk) const {
@@ -22,6 +24,7 @@ uint32_t RepairTracker::schedule_copies(Instant now, ChunkReference chunk, const
   const StoredMessage* message = find_unexpired_message(now, chunk);
   Fragment* fragment = message != nullptr ? track_chunk(chunk, *message) : nullptr;
   if (fragment == nullptr) return chunk.fragment_id;
+  WOVENLINE_ASSERT(!message->is_duplicate, "a duplicate gets no copies");
   const uint8_t copy_count = budget_.charge_copies(message->traffic_class, chunk.size, plan.copy_count);
   fragment->pending_count += copy_count;
   for (int index = 0; index < copy_count; ++index) {

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "common/assertion.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "runtime/support/files.h"
 
@@ -13,6 +14,7 @@ wovenline::FuzzTarget selected_target;
 }  // namespace
 
 extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments*/) {
+  wovenline::enable_assertions();
   const char* name = std::getenv("WOVENLINE_FUZZ_TARGET");
   for (const wovenline::FuzzTarget& target : wovenline::list_fuzz_targets()) {
     if (name == nullptr) std::cout << target.name << '\n';
