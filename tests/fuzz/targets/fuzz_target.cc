@@ -11,6 +11,7 @@ MeshKeys make_fuzz_keys() { return {{{.id = 1, .secret = {1, 2, 3}}}}; }
 
 std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets = list_format_targets();
+  for (const FuzzTarget& target : list_message_targets()) targets.push_back(target);
   targets.push_back(get_routing_target());
   targets.push_back(get_link_target());
   for (const FuzzTarget& target : list_mesh_targets()) targets.push_back(target);

@@ -34,6 +34,7 @@ RelayContact make_fuzz_contact(RelayId relay);
 MeshKeys make_fuzz_keys();
 
 std::vector<FuzzTarget> list_format_targets();
+std::vector<FuzzTarget> list_message_targets();
 FuzzTarget get_routing_target();
 FuzzTarget get_link_target();
 std::vector<FuzzTarget> list_mesh_targets();
