@@ -10,8 +10,10 @@ namespace wovenline {
 namespace {
 
 constexpr size_t kRoundCount = 40;
-// Enough to start retransmissions, copies and parity.
+// Enough to start retransmissions and copies.
 constexpr double kLossFraction = 0.15;
+// With this many video messages per round, a link also sends parity.
+constexpr size_t kParityMessageCount = 8;
 
 struct MessageCounter final : MessageHandler {
   void handle_message(Bytes message) override {
@@ -30,7 +32,9 @@ bool run_link_session(Bytes input) {
   Random random(1);
   MessageCounter counter;
   std::deque<Link> links;
-  const LinkConfig config{.kind = input.empty() || input.back() % 2 == 0 ? LinkKind::kTrunk : LinkKind::kAccess};
+  const uint8_t options = input.empty() ? 0 : input.back();
+  const LinkConfig config{.kind = (options & 1) == 0 ? LinkKind::kTrunk : LinkKind::kAccess};
+  const size_t video_message_count = (options & 2) == 0 ? 1 : kParityMessageCount;
   for (RelayId relay : {1, 2}) {
     const LinkSession session{.path = {make_fuzz_contact(3 - relay).addresses[0]}, .round_trip_time = 20ms};
     Link& link = links.emplace_back(config, session, make_link_policy(config, network.get_time(), relay),
@@ -54,7 +58,9 @@ bool run_link_session(Bytes input) {
         link.send_message(now, {}, Bytes(payload).first(size), {priority, latest_departure});
       };
       send_message(120, make_priority(Layer::kAudio, 0));
-      send_message(1 + random.draw_below(1500), make_priority(Layer::kVideo0, 0));
+      for (size_t index = 0; index < video_message_count; ++index) {
+        send_message(1 + random.draw_below(1500), make_priority(Layer::kVideo0, 0));
+      }
       if (round % 10 == 0) send_message(kMaxMessageSize, std::nullopt);
     }
     network.run_for(10ms);
