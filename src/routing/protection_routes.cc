@@ -25,7 +25,8 @@ std::optional<Detour> search_route(PathFinder& finder, const Route& route, Relay
   if (!found || *found == route || (ends_at_standby && found->contains(egress))) return std::nullopt;
   const PathMetrics metrics = finder.evaluate_route(*found);
   if (metrics.priority_limit < kNoPriorityLimit || metrics.crosses_full_region_pair) return std::nullopt;
-  if (ends_at_standby) found->push_back(egress);
+  // On a route of the maximum length, the standby delivers the packet itself.
+  if (ends_at_standby && found->size() < kMaxRouteLength) found->push_back(egress);
   return Detour{*found, from_milliseconds(metrics.delay_ms)};
 }
 
