@@ -48,6 +48,10 @@ target = "b-1"
 
 
 class MachinesTest(ProcessTestCase):
+    def skip_if_invalid(self, report):
+        if not report["valid"]:
+            self.skipTest("every check passed, but the lab ran over 10 ms late")
+
     def run_on_machines(self, scenario, machines, *arguments, option=""):
         if self.run_command(*UNSHARE, "--time", "--fork", "true", expected_status=None).returncode != 0:
             self.skipTest("this system allows no user namespaces")
@@ -68,11 +72,13 @@ class MachinesTest(ProcessTestCase):
         self.assertLess(report["groups"]["capped"]["video1"]["on_time_percent"], 50)
         logs = [(self.directory / f"machine{index}.log").read_text() for index in range(3)]
         self.assertEqual(len({log.partition("kill control-leader")[2].split()[0] for log in logs}), 1)
+        self.skip_if_invalid(report)
 
     def test_a_run_survives_the_loss_of_a_machine_without_callers(self):
         report = self.run_on_machines(MESH, "10.0.0.1,10.0.0.2,10.0.0.3/relays+control", "2")
         self.assertIn("Machine 2 was lost", str(report["notes"]))
         self.assertIsNone(report["wire"]["relay_pairs"])
+        self.skip_if_invalid(report)
 
     def test_attached_callers_run_on_the_machines_of_their_relays(self):
         report = self.run_on_machines(
@@ -80,6 +86,7 @@ class MachinesTest(ProcessTestCase):
         played = [machine["load_generator"]["lost_percent"] is not None for machine in report["machines"]["each"]]
         self.assertEqual(played, [False, True, True])
         self.assertGreater(report["audio"]["delivered"], 24 * 400)
+        self.skip_if_invalid(report)
 
     def test_multiplexed_callers_meet_the_scenarios_conditions_and_faults(self):
         report = self.run_on_machines(MESH + CAPPED_CALLS_AND_FAULTS, "10.0.0.1,10.0.0.2", option="--multiplex-callers")
@@ -87,6 +94,7 @@ class MachinesTest(ProcessTestCase):
         self.assertGreaterEqual(report["groups"]["main"]["audio"]["latency_p50_ms"], 10 + 30 + 10)
         self.assertGreater(report["groups"]["main"]["video0"]["on_time_percent"], 50)
         self.assertLess(report["groups"]["capped"]["video1"]["on_time_percent"], 50)
+        self.skip_if_invalid(report)
 
     def test_a_bad_machine_list_names_the_cause(self):
         (self.directory / "scenario.toml").write_text(MESH)

@@ -2,6 +2,7 @@
 # Usage: check_late_run.sh STATUS REPORT_FILE
 # Judges a run that ended with a nonzero STATUS. Whether the lab keeps within 10 ms depends on the machine's other
 # tenants, so a run that is invalid for lateness alone, up to 100 ms, is held to the bounds of a valid one.
+# If it meets them, its test is skipped: an invalid run never passes.
 set -euo pipefail
 (($1 == 3)) || exit 1
 jq --exit-status --null-input '
