@@ -41,6 +41,11 @@ INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                                          "extra/oldest_calls_stay_whole", "extra/shared_policer",
                                          "extra/short_lossy_queue", "../tests/independent/reproductions/deep_queue"));
 
+INSTANTIATE_TEST_SUITE_P(CapacityEstimation, BundledScenario,
+                         testing::Values("extra/access_below_audio", "extra/churn_without_bottleneck",
+                                         "extra/far_lossy_bottleneck", "extra/long_queue",
+                                         "extra/policed_mobile_access", "extra/tiny_cell"));
+
 INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
                          testing::Values("extra/narrow_detour", "extra/relay_pair_policer",
                                          "../tests/independent/reproductions/thin_link_many_relays"));
