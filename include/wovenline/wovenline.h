@@ -206,7 +206,7 @@ WOVENLINE_API wovenline_result wovenline_process_io(wovenline_call* call);
 
 /* Describes this thread's last error. Valid until its next error. */
 WOVENLINE_API const char* wovenline_get_last_error(void);
-/* These return static strings, such as "0.1.0", "connected" and "receive_loss". */
+/* These return static strings, such as "0.2.0", "connected" and "receive_loss". */
 WOVENLINE_API const char* wovenline_get_version(void);
 WOVENLINE_API const char* wovenline_get_status_name(wovenline_status status);
 WOVENLINE_API const char* wovenline_get_reason_name(wovenline_reason reason);

@@ -176,7 +176,7 @@ ControlConfig load_control_config(const std::filesystem::path& path) {
   config.min_free_disk_bytes = root.get_integer("min_free_disk_mib", 0, 1 << 30, 256) * kMebibyte;
   config.call_records = {root.has_key("call_record_directory") ? root.get_path("call_record_directory")
                                                                : config.data_directory / "call-records",
-                         root.get_integer("max_call_records_mib", 0, 1 << 30, 1024) * kMebibyte};
+                         static_cast<uint64_t>(root.get_integer("max_call_records_mib", 0, 1 << 30, 1024) * kMebibyte)};
   config.etcd = read_etcd_config(root.get_table("etcd"), addresses);
   config.nodes = read_nodes(root, addresses);
   if (config.find_node(config.name) == nullptr) root.reject_value("name", "is not the name of any of the [[nodes]]");
