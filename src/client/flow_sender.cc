@@ -7,8 +7,6 @@ namespace {
 constexpr size_t kMaxPendingPackets = 640;
 // The receiver refuses send times that go back within an epoch, so a larger correction of mesh time starts a new one.
 constexpr Duration kMaxSendTimeRegression = 500ms;
-// The error of the relays' clocks at both ends, at the default setting.
-constexpr Duration kClockErrorAllowance = 10ms;
 // The delays ahead are estimates, so every packet gets at least this long for its first transmission.
 constexpr Duration kMinDepartureTime = 20ms;
 
@@ -79,14 +77,14 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
                             .epoch = epoch_,
                             .sequence = sequence,
                             .send_time_ms = static_cast<uint16_t>(to_whole_milliseconds(send_time)),
-                            .delay_ahead = peer_access_delay + kClockErrorAllowance / 2};
+                            .delay_ahead = peer_access_delay + kClockErrorAllowance};
   std::array<uint8_t, kMaxPayloadSize + kSealTagSize> body_buffer;
   const MutableBytes body = MutableBytes(body_buffer).first(payload.size() + kSealTagSize);
   cipher_.seal_payload(header, send_time, payload, body, scale);
 
   const RelayNotice& relay_state = primary->get_state();
   const Duration time_left =
-      kDeliveryDeadline - uplink_cost_ - kClockErrorAllowance / 2 - relay_state.route_delay - header.delay_ahead;
+      kDeliveryDeadline - uplink_cost_ - kClockErrorAllowance - relay_state.route_delay - header.delay_ahead;
   // Video shares the kernel messages of the next audio packet on every hop, if each hop can still retransmit it.
   const Duration path_round_trip = uplink_cost_ + 2 * relay_state.route_delay + peer_access_delay;
   const MessageOptions options{.priority = header.get_priority(),

@@ -17,7 +17,7 @@ inline constexpr Duration kClockStateInterval = 5s;
 
 struct MeshClockConfig {
   // A smaller error bound from the kernel is raised to this.
-  Duration min_error_bound = 5ms;
+  Duration min_error_bound{};
   // False for a relay that is configured as the whole mesh, and so has no neighbour to wait for.
   bool expects_neighbours = true;
   // From save_state of an earlier process on the same local clock. Ignored if it is malformed or too old.

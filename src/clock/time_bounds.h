@@ -19,6 +19,10 @@ inline TimeBounds to_time_bounds(Instant local_time, const OffsetInterval& offse
   return {origin + offset.min, origin + offset.max};
 }
 
+// What scheduling assumes that one side of a caller's bounds costs beyond the link's delay: its relay's error bound,
+// the jitter of the samples and their drift.
+inline constexpr Duration kClockErrorAllowance = 5ms;
+
 // Without a proof, a packet is opened only if its send time is within this of the receiver's estimate.
 inline constexpr Duration kMaxEstimateError = 4s;
 

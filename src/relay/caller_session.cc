@@ -130,8 +130,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   PacketHeader& header = packet.header;
   if (header.stream == Stream::kAudio && !recent_audio_.record_packet(header)) return true;
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
-  header.delay_ahead =
-      std::max(round_trip_time_ - heartbeat_.clock_savings, 0us) + worker_.shared.config.max_wall_clock_error;
+  header.delay_ahead = std::max(round_trip_time_ - heartbeat_.clock_savings, 0us) + kClockErrorAllowance;
   header.rank = 0;
   header.alternates = {};
   if (std::optional<MessageOptions> options = parts_.forwarder.get_message_options(header)) {

@@ -23,7 +23,8 @@ struct RelayConfig {
   size_t lanes_per_trunk = 0;
   // The control nodes place at most this many primary callers here.
   uint32_t capacity_callers = 10'000;
-  Duration max_wall_clock_error = 5ms;
+  // A larger error bound from the kernel replaces it.
+  Duration max_wall_clock_error = 1ms;
   // From Relay::export_clock_state of an earlier process on the same monotonic clock; may be empty.
   ByteVector saved_clock_state;
   // How long a drain waits for callers and transit traffic to leave.

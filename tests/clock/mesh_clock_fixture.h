@@ -54,8 +54,8 @@ class MeshClockTest : public testing::Test {
 
   void restart_node(size_t index, const ByteVector& state) {
     Node& node = nodes_[index];
-    node.clock =
-        std::make_unique<MeshClock>(MeshClockConfig{.saved_state = state}, get_local_time(node), get_wall_time(node));
+    node.clock = std::make_unique<MeshClock>(MeshClockConfig{.min_error_bound = 5ms, .saved_state = state},
+                                             get_local_time(node), get_wall_time(node));
     node.clock->observe_wall_clock(get_local_time(node), get_wall_time(node), node.ntp_error_bound);
     // As when the trunks are established anew.
     std::erase_if(probes_,
