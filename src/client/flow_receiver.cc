@@ -11,6 +11,8 @@ constexpr size_t kMaxQueuedPackets = 4096;
 constexpr Duration kHandoffMargin = 1ms;
 // A late packet still shows that the peer is there; an older one may be a replay.
 constexpr Duration kMaxArrivalAge = 1s;
+// Exceeds the interval of the peer's reports.
+constexpr Duration kCurrentEpochTimeout = 300ms;
 
 }  // namespace
 
@@ -67,7 +69,7 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
     ++duplicate_packets_;
     return;
   }
-  const bool is_current_epoch = &epoch == &epochs_.back();
+  const bool is_current_epoch = update_current_epoch(epoch);
   if (is_current_epoch) context_.clock.record_peer_scale(arrival.time_scale);
   // Whatever is missing before this packet was sent no later, so its deadline is no later either.
   if (header.stream != Stream::kReport) {
@@ -95,6 +97,15 @@ FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
   }
   monitor_.start_epoch(context_.now);
   return epochs_.emplace_back(Epoch{.id = id});
+}
+
+// Reordering can make the first packet of an epoch arrive after that of its successor.
+bool FlowReceiver::update_current_epoch(Epoch& epoch) {
+  if (&epoch == &epochs_.back()) return true;
+  if (context_.now - epochs_.back().last_receive_time < kCurrentEpochTimeout) return false;
+  std::swap(epoch, epochs_.back());
+  monitor_.start_epoch(context_.now);
+  return true;
 }
 
 void FlowReceiver::queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival) {

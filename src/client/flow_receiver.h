@@ -50,6 +50,9 @@ class FlowReceiver {
   std::optional<PacketArrival> check_send_time(uint16_t send_time_ms, TimeScaleId scale) const;
   void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
   Epoch& find_or_add_epoch(uint32_t id);
+  // For a new packet of epoch, which becomes the current one if that is silent. Returns true if it is the current one.
+  // It invalidates references to epochs.
+  bool update_current_epoch(Epoch& epoch);
   void queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival);
 
   CallContext& context_;

@@ -70,6 +70,16 @@ TEST_F(FlowReceiverTest, ReplayIsRefusedHoweverOftenTheSenderRestarts) {
   }
 }
 
+TEST_F(FlowReceiverTest, LossIsCountedAfterAnEarlierEpochArrivesOutOfOrder) {
+  EXPECT_TRUE(is_delivered(990ms, 2, 2));
+  EXPECT_TRUE(is_delivered(970ms, 1, 1));
+  for (uint16_t sequence = 4; sequence < 200; sequence += 2) {
+    set_time(1s + sequence * 20ms);
+    EXPECT_TRUE(is_delivered(950ms + sequence * 20ms, sequence, 2));
+  }
+  EXPECT_TRUE(receiver.get_monitor().is_audio_degraded(context.now));
+}
+
 TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   Random random(1);
   DuplicateFilter filter;
