@@ -17,6 +17,8 @@ constexpr uint32_t kMaxThreadCount = 1024;
 
 struct SearchArguments {
   FaultSearchOptions options;
+  bool adds_clock_faults = false;
+  bool has_false_reports = false;
   std::string output_directory;
   uint32_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
 };
@@ -30,6 +32,8 @@ int run_search(SearchArguments& arguments) {
       options.seed_count > INT64_MAX - options.first_seed) {
     throw InputError(fmt::format("--seeds must be at least 1, and its sum with --first-seed at most {}", INT64_MAX));
   }
+  if (arguments.adds_clock_faults) options.clock_faults = ClockFaultKind::kReported;
+  if (arguments.has_false_reports) options.clock_faults = ClockFaultKind::kUnreported;
   options.thread_count = arguments.thread_count;
   options.output_directory = arguments.output_directory;
   create_output_directory(options.output_directory);
@@ -45,8 +49,11 @@ void register_search_faults_command(Command root) {
   command.add_option("--seeds", arguments->options.seed_count, "How many seeds to play");
   command.add_option("--first-seed", arguments->options.first_seed, "The first seed");
   command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
-  command.add_flag("--clock-faults", arguments->options.adds_clock_faults,
+  command.add_flag("--clock-faults", arguments->adds_clock_faults,
                    "Add slews and restarts with wrong wall clocks, which the kernels report, to each scenario");
+  command.add_flag(
+      "--unreported-clock-faults", arguments->has_false_reports,
+      "Add restarts with wrong wall clocks whose kernels claim to be synchronized, in place of --clock-faults");
   command.add_flag("--cpu-faults", arguments->options.adds_cpu_faults,
                    "Add stalls, CPU limits and pauses of all relays to each scenario");
   command.set_action([arguments] { return run_search(*arguments); });

@@ -26,6 +26,10 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   write_duration(writer, interval.min);
   writer.write<uint32_t>(interval.get_width().count());
   writer.write<int32_t>(std::clamp(claim.step_distance, -kMaxClaimedStep, kMaxClaimedStep) / 1ms);
+  if (probe.baseline) {
+    write_duration(writer, probe.baseline->min);
+    write_duration(writer, probe.baseline->max);
+  }
 }
 
 std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
@@ -38,6 +42,7 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   const Duration min_offset = read_duration(reader);
   const Duration width{reader.read<uint32_t>()};
   probe.claim.step_distance = reader.read<int32_t>() * 1ms;
+  if (reader.get_remaining_size() > 0) probe.baseline = {read_duration(reader), read_duration(reader)};
   if (!reader.is_valid()) return std::nullopt;
   if (flags & kHasEcho) probe.echo = echo;
   if (flags & kHasInterval) probe.claim.interval = {min_offset, min_offset + width};

@@ -8,7 +8,8 @@
 
 namespace wovenline {
 
-inline constexpr size_t kClockProbeSize = 45;
+// With a baseline; 45 bytes without.
+inline constexpr size_t kMaxClockProbeSize = 61;
 
 // What a relay states about mesh time, as offsets from one relay's local clock.
 struct ClockClaim {
@@ -17,10 +18,12 @@ struct ClockClaim {
   std::optional<OffsetInterval> interval;
   // The interval comes from a neighbour of the relay, and not from its own kernel.
   bool is_derived = false;
-  // The relay has finished its start-up wait.
+  // The relay has finished its start-up wait. Before that, interval is its kernel's unchecked report.
   bool is_ready = false;
   // The step of the relay's wall clock that it has not accepted, to a millisecond. It saturates at kMaxClaimedStep.
   Duration step_distance{};
+
+  bool is_from_own_kernel() const { return interval && !is_derived && is_ready; }
 };
 
 inline constexpr Duration kMaxClaimedStep = std::chrono::milliseconds{INT32_MAX};
@@ -38,6 +41,9 @@ struct ClockProbe {
   std::optional<Echo> echo;
   ClockClaim claim;
   bool requests_reply = false;
+  // From minus the delay to the sender to plus the delay to the receiver, by the two relays' estimates when the
+  // receiver last used its own kernel. Sent only while it does not.
+  std::optional<OffsetInterval> baseline;
 };
 
 // Omits an interval that is wider than kMaxProvenWidth.

@@ -15,4 +15,18 @@ inline Duration read_duration(ByteReader& reader) {
   return {};
 }
 
+inline constexpr size_t kDriftingIntervalSize = 3 * sizeof(int64_t);
+
+inline void write_interval(ByteWriter& writer, const DriftingInterval& interval) {
+  write_duration(writer, interval.offset.min);
+  write_duration(writer, interval.offset.max);
+  write_duration(writer, interval.time.time_since_epoch());
+}
+
+inline DriftingInterval read_interval(ByteReader& reader, Instant now) {
+  const DriftingInterval interval{{read_duration(reader), read_duration(reader)}, Instant{read_duration(reader)}};
+  if (interval.offset.get_width() < 0us || interval.time > now) reader.invalidate();
+  return interval;
+}
+
 }  // namespace wovenline

@@ -5,20 +5,6 @@
 namespace wovenline {
 namespace {
 
-constexpr size_t kMaxStateSize = 8 * sizeof(int64_t);
-
-void write_interval(ByteWriter& writer, const DriftingInterval& interval) {
-  write_duration(writer, interval.offset.min);
-  write_duration(writer, interval.offset.max);
-  write_duration(writer, interval.time.time_since_epoch());
-}
-
-DriftingInterval read_interval(ByteReader& reader, Instant now) {
-  const DriftingInterval interval{{read_duration(reader), read_duration(reader)}, Instant{read_duration(reader)}};
-  if (interval.offset.get_width() < 0us || interval.time > now) reader.invalidate();
-  return interval;
-}
-
 bool is_expired(const DriftingInterval& interval, Instant now) {
   return interval.get_offset_at(now).get_width() > kMaxProvenWidth;
 }
@@ -56,30 +42,22 @@ std::optional<OffsetInterval> HostClock::get_interval_after_step(Instant now) co
   return report_->get_offset_at(now);
 }
 
-ByteVector HostClock::save_state() const {
-  ByteVector state(kMaxStateSize);
-  ByteWriter writer(state);
-  if (report_) write_interval(writer, *report_);
-  if (step_) {
-    write_interval(writer, step_->previous);
-    write_duration(writer, step_->distance);
-    write_duration(writer, step_->time.time_since_epoch());
-  }
-  state.resize(writer.get_size());
-  return state;
+void HostClock::write_state(ByteWriter& writer) const {
+  write_interval(writer, report_.value_or(DriftingInterval{}));
+  writer.write<uint8_t>(step_ ? 1 : 0);
+  if (!step_) return;
+  write_interval(writer, step_->previous);
+  write_duration(writer, step_->distance);
+  write_duration(writer, step_->time.time_since_epoch());
 }
 
-bool HostClock::restore_state(Instant now, Bytes state) {
-  ByteReader reader(state);
-  const DriftingInterval report = read_interval(reader, now);
-  std::optional<Step> step;
-  if (reader.get_remaining_size() > 0) {
-    step = {read_interval(reader, now), read_duration(reader), Instant{read_duration(reader)}};
+HostClock HostClock::read_state(ByteReader& reader, Instant now) {
+  HostClock clock;
+  clock.report_ = read_interval(reader, now);
+  if (reader.read<uint8_t>() != 0) {
+    clock.step_ = {read_interval(reader, now), read_duration(reader), Instant{read_duration(reader)}};
   }
-  if (!reader.is_complete() || is_expired(report, now)) return false;
-  report_ = report;
-  step_ = step;
-  return true;
+  return clock;
 }
 
 }  // namespace wovenline

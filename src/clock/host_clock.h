@@ -32,10 +32,13 @@ class HostClock {
   std::optional<OffsetInterval> get_interval_after_step(Instant now) const;
   const std::optional<Step>& get_step() const { return step_; }
 
-  // Empty without a report.
-  ByteVector save_state() const;
-  // Returns false, and changes nothing, if state is malformed, expired or from after now.
-  bool restore_state(Instant now, Bytes state);
+  bool has_report() const { return report_.has_value(); }
+
+  static constexpr size_t kMaxStateSize = 8 * sizeof(int64_t) + 1;
+  // Requires a report.
+  void write_state(ByteWriter& writer) const;
+  // Invalidates reader if the state is malformed or from after now.
+  static HostClock read_state(ByteReader& reader, Instant now);
 
  private:
   std::optional<DriftingInterval> report_;

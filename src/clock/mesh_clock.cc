@@ -3,20 +3,20 @@
 #include <functional>
 #include <utility>
 
+#include "clock/clock_serialization.h"
+
 namespace wovenline {
 namespace {
 
-// A relay with no state waits for a neighbour that is ready: for a handshake on the longest path, and longer while a
-// probe exchange is under way.
-constexpr Duration kMinStartupDuration = 900ms;
-constexpr Duration kMaxStartupDuration = 2s;
-// In a longer interval the process was paused, and its neighbours had no chance to answer.
-constexpr Duration kMaxObservationInterval = 400ms;
 constexpr Duration kReadingLifetime = 2s;  // Twice what MeshClockReading promises.
 // How long a step of most wall clocks must last before it is followed. Intervals widen by 12 ms on each side meanwhile.
 constexpr Duration kMinSharedStepAge = 120s;
 // Allows for relays whose wall clocks stepped at different times, and for the expiry of callers' samples.
 constexpr Duration kStepTransitionDuration = 2 * OffsetFilter::kWindow + 10s;
+// Outlasts a reboot. A relay that is absent for longer may be another machine, with other routes.
+constexpr Duration kBaselineLifetime = 1h;
+// Outlasts several lost probes.
+constexpr Duration kRemoteStepTimeout = 6s;
 // The largest distance of MeshClockReading::offset from the earliest possible time.
 constexpr Duration kMaxSchedulingLead = 10ms;
 // An interval from the same region is at most this much wider than at its source.
@@ -61,34 +61,52 @@ MeshClock::MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_t
     : min_error_bound_(config.min_error_bound),
       observation_time_(now),
       wall_offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
-      is_ready_(host_.restore_state(now, config.saved_state) || !config.expects_neighbours),
+      boot_check_(config.expects_neighbours, config.expects_other_regions),
+      remote_step_time_(config.expects_other_regions ? kDistantPast : kNever),
       estimate_(wall_offset_) {
+  restore_state(now, config.saved_state);
   update_interval(now);
 }
 
 void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> error_bound) {
-  running_duration_ += std::min(now - std::exchange(observation_time_, now), kMaxObservationInterval);
+  boot_check_.add_running_time(now - std::exchange(observation_time_, now));
   wall_offset_ = wall_time.time_since_epoch() - now.time_since_epoch();
   std::optional<OffsetInterval> report;
   if (error_bound) report = OffsetInterval::from_point(wall_offset_).widen_by(*error_bound);
   host_.record_report(now, report);
+  std::erase_if(baselines_, [now](const auto& entry) { return now - entry.second.time > kBaselineLifetime; });
   update_interval(now);
 }
 
 void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
-  ClockClaim claim{.estimate = estimate_, .interval = get_host_interval(now), .is_ready = is_ready_};
+  ClockClaim claim{.estimate = estimate_, .is_ready = is_ready_};
+  if (boot_check_.has_passed() || !is_ready_) claim.interval = get_host_interval(now);
   if (const auto& step = host_.get_step()) claim.step_distance = step->distance;
   if (!claim.interval && interval_) {
     claim.interval = interval_->get_offset_at(now);
     claim.is_derived = true;
   }
-  write_clock_probe(writer, neighbours_[neighbour].create_probe(now, claim));
+  NeighbourClock& clock = neighbours_[neighbour];
+  ClockProbe probe = clock.create_probe(now, claim);
+  const auto baseline = baselines_.find(neighbour);
+  if (baseline != baselines_.end() && !clock.get_claim(now).value_or(ClockClaim{}).is_from_own_kernel()) {
+    probe.baseline = baseline->second.offset;
+  }
+  write_clock_probe(writer, probe);
 }
 
-bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes bytes) {
+bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes bytes, bool is_from_other_region) {
   const std::optional<ClockProbe> probe = read_clock_probe(bytes);
-  if (!probe || !neighbours_[neighbour].receive_probe(now, *probe)) return false;
+  if (!probe) return false;
+  NeighbourClock& clock = neighbours_[neighbour];
+  if (!clock.receive_probe(now, *probe)) return false;
+  if (probe->baseline) boot_check_.record_baseline();
+  const std::optional<OffsetInterval> estimate = clock.get_estimate_interval(now);
+  const ClockClaim& claim = probe->claim;
+  if (is_from_other_region && claim.step_distance != 0us) remote_step_time_ = std::max(remote_step_time_, now);
+  if (estimate && (is_from_other_region || claim.is_from_own_kernel())) boot_check_.record_join(claim.is_ready);
   update_interval(now);
+  if (estimate && claim.is_from_own_kernel()) baselines_[neighbour] = {estimate->shift_by(-estimate_), now};
   return probe->requests_reply;
 }
 
@@ -104,15 +122,46 @@ double MeshClock::get_forward_delay_share(RelayId neighbour) const {
   return entry == neighbours_.end() ? 0.5 : entry->second.get_forward_delay_share(estimate_);
 }
 
+ByteVector MeshClock::save_state() const {
+  if (!boot_check_.has_passed() || !host_.has_report()) return {};
+  ByteVector state(HostClock::kMaxStateSize + baselines_.size() * (sizeof(RelayId) + kDriftingIntervalSize));
+  ByteWriter writer(state);
+  host_.write_state(writer);
+  for (const auto& [id, baseline] : baselines_) {
+    writer.write<RelayId>(id);
+    write_interval(writer, baseline);
+  }
+  state.resize(writer.get_size());
+  return state;
+}
+
+void MeshClock::restore_state(Instant now, Bytes state) {
+  ByteReader reader(state);
+  const HostClock host = HostClock::read_state(reader, now);
+  std::map<RelayId, DriftingInterval> baselines;
+  while (reader.is_valid() && reader.get_remaining_size() > 0) {
+    const auto id = reader.read<RelayId>();
+    baselines[id] = read_interval(reader, now);
+  }
+  if (!reader.is_valid() || !host.get_interval(now)) return;
+  host_ = host;
+  baselines_ = std::move(baselines);
+  boot_check_.skip_check();
+}
+
 void MeshClock::update_interval(Instant now) {
   claims_.clear();
   for (const auto& [id, neighbour] : neighbours_) {
     if (const std::optional<ClockClaim> claim = neighbour.get_claim(now)) claims_.push_back(*claim);
   }
-  if (!is_ready_) check_readiness(now);
+  const std::optional<OffsetInterval> baseline_interval = boot_check_.has_passed() ? std::nullopt : run_boot_check(now);
   review_step(now);
 
-  const std::optional<OffsetInterval> interval = select_interval(now);
+  std::optional<OffsetInterval> interval = select_interval(now);
+  if (interval && baseline_interval && baseline_interval->overlaps(*interval)) {
+    interval = std::min(*interval, *baseline_interval, is_narrower);
+  }
+  is_ready_ = is_ready_ || interval || boot_check_.has_passed() || boot_check_.has_startup_timed_out();
   if (interval && interval->get_width() <= kMaxProvenWidth) {
     interval_ = {*interval, now};
     // The wall clock is more accurate than the midpoint of an interval that has crossed an asymmetric link.
@@ -127,14 +176,24 @@ void MeshClock::update_interval(Instant now) {
   }
 }
 
-void MeshClock::check_readiness(Instant now) {
-  is_ready_ = running_duration_ >= (claims_.size() < neighbours_.size() ? kMaxStartupDuration : kMinStartupDuration);
-  for (const ClockClaim& claim : claims_) {
-    if (!claim.is_ready) continue;
-    is_ready_ = true;
-    // Callers already depend on the time of a running relay, so relays that have just started cannot outvote it.
-    if (claim.interval) host_.check_report(now, *claim.interval);
+std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {
+  // No caller depends on the earlier reports.
+  host_.accept_step();
+  const std::optional<OffsetInterval> report = host_.get_interval(now);
+  std::optional<OffsetInterval> result;
+  for (const auto& [id, neighbour] : neighbours_) {
+    if (!report) break;
+    const std::optional<BaselineComparison> comparison = neighbour.compare_with_baseline(now, report->get_midpoint());
+    const auto interval = comparison ? boot_check_.compare_report(*report, *comparison) : std::nullopt;
+    if (interval) result = interval->extend_to(result.value_or(*interval));
   }
+  boot_check_.check_timeouts(claims_.size() < neighbours_.size());
+  if (!boot_check_.has_passed()) return result;
+  for (const ClockClaim& claim : claims_) {
+    // Callers already depend on the time of a running relay, so relays that have just started cannot outvote it.
+    if (claim.interval && claim.is_ready) host_.check_report(now, claim.interval->widen_by(min_error_bound_));
+  }
+  return std::nullopt;
 }
 
 void MeshClock::review_step(Instant now) {
@@ -149,12 +208,15 @@ void MeshClock::review_step(Instant now) {
   int vote_balance = 0;
   for (const ClockClaim& claim : claims_) {
     if (2 * std::chrono::abs(claim.step_distance - distance) < std::chrono::abs(distance)) ++shared_step_count;
-    if (!claim.interval || !claim.is_ready || claim.is_derived) continue;
+    if (!claim.interval || !claim.is_from_own_kernel()) continue;
     if (claim.interval->overlaps(*report)) ++vote_balance;
     if (claim.interval->overlaps(previous)) --vote_balance;
   }
-  if (now - step->time >= kMinSharedStepAge && 2 * shared_step_count > claims_.size() + 1) {
-    step_acceptance_time_ = std::min(step_acceptance_time_, now + kStepTransitionDuration);
+  if (now - step->time >= kMinSharedStepAge && 2 * shared_step_count > claims_.size() + 1 &&
+      now - remote_step_time_ < kRemoteStepTimeout) {
+    // Across a larger step, a packet appears late or from the future, and is dropped either way.
+    const Duration transition_duration = std::chrono::abs(distance) < kMaxProvenWidth ? kStepTransitionDuration : 0us;
+    step_acceptance_time_ = std::min(step_acceptance_time_, now + transition_duration);
   }
   if (vote_balance > 0 || now >= step_acceptance_time_) host_.accept_step();
 }
@@ -170,11 +232,12 @@ std::optional<OffsetInterval> MeshClock::get_host_interval(Instant now) const {
 // While all kernels are truthful, every candidate contains UTC, and the vote only selects the narrowest.
 std::optional<OffsetInterval> MeshClock::select_interval(Instant now) const {
   std::vector<OffsetInterval> candidates;
-  if (const std::optional<OffsetInterval> interval = get_host_interval(now)) candidates.push_back(*interval);
-  const bool is_starting = running_duration_ < 2 * kMaxStartupDuration;
+  if (const std::optional<OffsetInterval> interval = get_host_interval(now); interval && boot_check_.has_passed())
+    candidates.push_back(*interval);
+  const bool counts_unchecked = boot_check_.has_passed() && boot_check_.is_starting();
   const auto add_claims = [&](bool is_derived) {
     for (const ClockClaim& claim : claims_) {
-      if (claim.interval && claim.is_derived == is_derived && (claim.is_ready || is_starting))
+      if (claim.interval && claim.is_derived == is_derived && (claim.is_ready || counts_unchecked))
         candidates.push_back(*claim.interval);
     }
   };

@@ -20,6 +20,9 @@ struct MeshClockConfig {
   Duration min_error_bound{};
   // False for a relay that is configured as the whole mesh, and so has no neighbour to wait for.
   bool expects_neighbours = true;
+  // True for a relay with a seed in another region. It proves no time while its region has been isolated since the
+  // boot.
+  bool expects_other_regions = false;
   // From save_state of an earlier process on the same local clock. Ignored if it is malformed or too old.
   ByteVector saved_state;
 };
@@ -51,7 +54,7 @@ class MeshClock {
   // delayed and reordered.
   void write_probe(Instant now, RelayId neighbour, ByteWriter& writer);
   // Returns true if a probe should be sent back at once.
-  bool receive_probe(Instant now, RelayId neighbour, Bytes bytes);
+  bool receive_probe(Instant now, RelayId neighbour, Bytes bytes, bool is_from_other_region = false);
   void remove_neighbour(RelayId neighbour) { neighbours_.erase(neighbour); }
 
   // nullopt until the neighbours have had time to answer; the relay accepts no caller until then.
@@ -59,12 +62,14 @@ class MeshClock {
   bool is_proven() const { return interval_.has_value(); }
   // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
   double get_forward_delay_share(RelayId neighbour) const;
-  // Empty until the kernel has reported an error bound.
-  ByteVector save_state() const { return host_.save_state(); }
+  // Empty until the kernel has reported an error bound and the boot check has passed.
+  ByteVector save_state() const;
 
  private:
+  void restore_state(Instant now, Bytes state);
   void update_interval(Instant now);
-  void check_readiness(Instant now);
+  // Returns what the neighbours' baselines prove while the check has not passed.
+  std::optional<OffsetInterval> run_boot_check(Instant now);
   void review_step(Instant now);
   std::optional<OffsetInterval> get_host_interval(Instant now) const;
   std::optional<OffsetInterval> select_interval(Instant now) const;
@@ -75,10 +80,14 @@ class MeshClock {
   Instant step_acceptance_time_ = kNever;
   Instant observation_time_;
   Duration wall_offset_;
-  Duration running_duration_{};
-  bool is_ready_;
+  BootCheck boot_check_;
+  bool is_ready_ = false;
+  // When a relay of another region last reported a step; kNever if no other region is expected.
+  Instant remote_step_time_;
 
   std::map<RelayId, NeighbourClock> neighbours_;
+  // See ClockProbe::baseline. They outlive the trunks.
+  std::map<RelayId, DriftingInterval> baselines_;
   // The results of the last update_interval, on the local clock.
   std::vector<ClockClaim> claims_;
   std::optional<DriftingInterval> interval_;

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kClaimLifetime = 6s;  // Outlasts several lost probes.
 // A send time that is further in the past comes from a restarted neighbour.
 constexpr Duration kMaxReordering = 2s;
+// With more jitter, or while a route changes, a few probes can match a baseline by chance.
+constexpr Duration kMaxStableJitter = 12ms;
+constexpr Duration kMinStableDuration = 2500ms;
 // The error of the wall clocks can exceed a short round trip; neither direction is ever reported as free.
 constexpr double kMinDelayShare = 0.05;
 
@@ -29,6 +32,9 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
 
   const Instant remote_receive_time = probe.send_time - probe.echo->hold_time;
   const OffsetInterval offset{probe.send_time - now, remote_receive_time - probe.echo->send_time};
+  if (std::chrono::abs(offset.get_width() - recent_offsets_.front().get_width()) > kMaxStableJitter)
+    stable_start_time_ = kNever;
+  stable_start_time_ = std::min(stable_start_time_, now);
   if (!has_recent_exchange(now) || !offset.overlaps(recent_offsets_.front().widen_by(1ms)))
     recent_offsets_.fill(offset);
   std::shift_right(recent_offsets_.begin(), recent_offsets_.end(), 1);
@@ -40,6 +46,7 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
                                .remote_lower_bound = probe.send_time.time_since_epoch(),
                                .reply_time = now});
   claim_ = probe.claim;
+  baseline_ = probe.baseline;
   return true;
 }
 
@@ -56,6 +63,14 @@ std::optional<OffsetInterval> NeighbourClock::get_estimate_interval(Instant now)
   const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
   if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
   return offset->shift_by(claim_->estimate);
+}
+
+std::optional<BaselineComparison> NeighbourClock::compare_with_baseline(Instant now, Duration wall_offset) const {
+  const std::optional<OffsetInterval> estimate = get_estimate_interval(now);
+  if (!estimate || !baseline_) return std::nullopt;
+  return BaselineComparison{.incoming_error = wall_offset - estimate->min - baseline_->max,
+                            .outgoing_error = wall_offset - estimate->max - baseline_->min,
+                            .is_stable = receive_time_ - stable_start_time_ >= kMinStableDuration};
 }
 
 double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {

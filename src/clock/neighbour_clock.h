@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "clock/boot_check.h"
 #include "clock/clock_probe.h"
 #include "clock/offset_filter.h"
 
@@ -18,6 +19,9 @@ class NeighbourClock {
   std::optional<ClockClaim> get_claim(Instant now) const;
   // From the neighbour's estimate minus the incoming delay to that estimate plus the outgoing delay.
   std::optional<OffsetInterval> get_estimate_interval(Instant now) const;
+  // nullopt unless the neighbour's newest probe has a baseline. wall_offset is the local wall clock minus the local
+  // clock.
+  std::optional<BaselineComparison> compare_with_baseline(Instant now, Duration wall_offset) const;
   double get_forward_delay_share(Duration local_estimate) const;
 
  private:
@@ -34,6 +38,9 @@ class NeighbourClock {
   // The start of the newest exchange, which precedes claim_.
   Instant exchange_time_ = kDistantPast;
   std::optional<ClockClaim> claim_;
+  std::optional<OffsetInterval> baseline_;
+  // Since then, each round trip has been close to the one before.
+  Instant stable_start_time_ = kNever;
 };
 
 }  // namespace wovenline

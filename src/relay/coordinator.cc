@@ -16,16 +16,23 @@ constexpr Duration kClockInterval = 250ms;
 constexpr Duration kDelayResolution = 2ms;
 constexpr size_t kMaxHeartbeatSize = 128;
 
+MeshClockConfig make_clock_config(const RelayConfig& config) {
+  MeshClockConfig clock_config{.min_error_bound = config.max_wall_clock_error,
+                               .expects_neighbours = false,
+                               .saved_state = config.saved_clock_state};
+  for (const RelayContact& seed : config.seeds) {
+    clock_config.expects_neighbours |= seed.id != config.self.id;
+    clock_config.expects_other_regions |= seed.region != config.self.region;
+  }
+  return clock_config;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(WorkerContext& worker, MeshTime wall_time)
     : worker_(worker),
       router_({worker.shared.config.self, worker.shared.config.seeds}, worker.now, worker.random()),
-      clock_({worker.shared.config.max_wall_clock_error,
-              std::any_of(worker.shared.config.seeds.begin(), worker.shared.config.seeds.end(),
-                          [&](const RelayContact& seed) { return seed.id != worker.shared.config.self.id; }),
-              worker.shared.config.saved_clock_state},
-             worker.now, wall_time),
+      clock_(make_clock_config(worker.shared.config), worker.now, wall_time),
       region_pairs_(worker.shared.config.self, *this) {}
 
 Router& Coordinator::access_router() {
@@ -184,7 +191,8 @@ void Coordinator::receive_trunk_message(RelayId id, Bytes message) {
   if (entry == neighbours_.end()) return;
   if (reader.read<uint8_t>() != 0) entry->second.last_needed_time = worker_.now;
   const bool was_proven = clock_.is_proven();
-  if (clock_.receive_probe(worker_.now, id, reader.read_remaining())) send_heartbeat(id, entry->second);
+  if (clock_.receive_probe(worker_.now, id, reader.read_remaining(), is_in_other_region(id)))
+    send_heartbeat(id, entry->second);
   if (!has_clock_ || clock_.is_proven() != was_proven) publish_clock();
 }
 
@@ -200,6 +208,14 @@ Instant Coordinator::poll() {
   if (heartbeat_timeout_ <= worker_.now) run_heartbeats();
   if (clock_timeout_ <= worker_.now) publish_clock();
   return std::min({router_timeout_, heartbeat_timeout_, clock_timeout_, region_pairs_.poll(worker_.now)});
+}
+
+// A seed answers before its advert arrives.
+bool Coordinator::is_in_other_region(RelayId id) const {
+  const RelayConfig& config = worker_.shared.config;
+  if (const std::string* region = find_region(id)) return *region != config.self.region;
+  return std::any_of(config.seeds.begin(), config.seeds.end(),
+                     [&](const RelayContact& seed) { return seed.id == id && seed.region != config.self.region; });
 }
 
 void Coordinator::publish_clock() {

@@ -69,6 +69,7 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   void run_heartbeats();
   void send_heartbeat(RelayId id, const Neighbour& neighbour);
   void send_trunk_message(RelayId neighbour, TrunkMessageType type, Bytes body);
+  bool is_in_other_region(RelayId id) const;
   void publish_clock();
   void post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)> task);
 

@@ -54,8 +54,10 @@ class MeshClockTest : public testing::Test {
 
   void restart_node(size_t index, const ByteVector& state) {
     Node& node = nodes_[index];
-    node.clock = std::make_unique<MeshClock>(MeshClockConfig{.min_error_bound = 5ms, .saved_state = state},
-                                             get_local_time(node), get_wall_time(node));
+    node.clock = std::make_unique<MeshClock>(
+        MeshClockConfig{
+            .min_error_bound = 5ms, .expects_other_regions = nodes_.back().region > 0, .saved_state = state},
+        get_local_time(node), get_wall_time(node));
     node.clock->observe_wall_clock(get_local_time(node), get_wall_time(node), node.ntp_error_bound);
     // As when the trunks are established anew.
     std::erase_if(probes_,
@@ -144,7 +146,8 @@ class MeshClockTest : public testing::Test {
   struct Probe {
     size_t sender = 0;
     size_t receiver = 0;
-    std::array<uint8_t, kClockProbeSize> bytes{};
+    std::array<uint8_t, kMaxClockProbeSize> bytes{};
+    size_t size = 0;
   };
 
   void send_probe(size_t sender, size_t receiver) {
@@ -155,6 +158,7 @@ class MeshClockTest : public testing::Test {
     ByteWriter writer(probe.bytes);
     nodes_[sender].clock->write_probe(get_local_time(nodes_[sender]), receiver + 1, writer);
     ASSERT_TRUE(writer.is_valid());
+    probe.size = writer.get_size();
     const Duration delay =
         distance == 0 ? 250us : (distance > 0 ? eastward_delay_ : westward_delay_) + random_.draw_duration(0ms, 5ms);
     if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay, probe);
@@ -165,7 +169,8 @@ class MeshClockTest : public testing::Test {
     const Probe& probe = entry.mapped();
     time_ = entry.key();
     const Node& node = nodes_[probe.receiver];
-    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, probe.bytes)) {
+    if (node.clock->receive_probe(get_local_time(node), probe.sender + 1, Bytes(probe.bytes).first(probe.size),
+                                  node.region != nodes_[probe.sender].region)) {
       send_probe(probe.receiver, probe.sender);
     }
   }

@@ -28,6 +28,20 @@ TEST_F(MeshClockTest, RegionRebootsWithWrongWallClocks) {
   for (Duration error : kWallClockErrors) {
     run_for(30s, [&] { expect_true_time(); });
     expect_bounds(11ms);
+    for (size_t index : {1, 2}) nodes_[index].wall_error = error;
+    for (size_t index : {1, 2}) reboot_node(index);
+    run_for(3s, [&] { expect_true_time(); });
+    // The round trip with its jitter, and the neighbour's own width.
+    run_for(150s, [&] { expect_bounds(std::min<Duration>(182ms, 4 * std::chrono::abs(error) + 30ms)); });
+    for (Node& node : nodes_) node.wall_error = 0s;
+  }
+}
+
+TEST_F(MeshClockTest, RegionRebootsWithUnsynchronizedKernels) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  for (Duration error : kWallClockErrors) {
+    run_for(30s, [&] { expect_true_time(); });
+    expect_bounds(11ms);
     for (size_t index : {1, 2}) set_wall_error(index, error);
     for (size_t index : {1, 2}) reboot_node(index);
     run_for(3s, [&] { expect_true_time(); });
@@ -45,12 +59,12 @@ TEST_F(MeshClockTest, RebootDuringRouteChangeKeepsTrueTime) {
       expect_bounds(11ms);
       eastward_delay_ = eastward;
       westward_delay_ = westward;
-      set_wall_error(1, error);
+      nodes_[1].wall_error = error;
       reboot_node(1);
       run_for(30s, [&] { expect_true_time(); });
       eastward_delay_ = 120ms;
       westward_delay_ = 40ms;
-      set_wall_error(1, 0s);
+      nodes_[1].wall_error = 0s;
     }
   }
 }
@@ -77,7 +91,7 @@ TEST_F(MeshClockTest, WidthsDoNotAddUpOverRebootsOfDistantRelays) {
 TEST_F(MeshClockTest, CorrectRelayRebootsBesideImpreciseNeighbour) {
   start_mesh({{0ms}, {0ms}});
   run_for(10s);
-  set_wall_error(1, 100ms);
+  nodes_[1].wall_error = 100ms;
   reboot_node(1);
   run_for(10s);
   reboot_node(0);
@@ -187,9 +201,84 @@ TEST_F(MeshClockTest, DistantRelayThatLosesNtpCoversItsDrift) {
   expect_bounds(11ms);
 }
 
+TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
+  cut_links_ = {{0, 2}};
+  start_mesh({{0ms, 0ms}, {0ms}});
+  run_for(30s);
+  cut_links_ = {{0, 2}, {1, 2}};
+  nodes_[2].wall_error = 30ms;
+  reboot_node(2);
+  run_for(5s);
+  cut_links_ = {{1, 2}};
+  for (int step = 0; step < 300 && !nodes_[2].clock->is_proven(); ++step) run_for(10ms);
+  run_for(500ms);
+  cut_links_ = {};
+  run_for(30s, [&] { expect_true_time(); });
+}
+
+TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(10s);
+  set_wall_error(1, -35ms);
+  westward_delay_ = 5ms;
+  eastward_delay_ = 330ms;
+  reboot_node(1);
+  for (Duration delay : {330ms, 330ms, 155ms, 120ms, 120ms}) {
+    eastward_delay_ = delay;
+    run_for(1s, [&] { expect_true_time(); });
+  }
+}
+
+TEST_F(MeshClockTest, TwoWrongRebootsKeepTrueTime) {
+  start_mesh({{0ms}, {0ms}});
+  for (size_t index : {1, 0}) {
+    run_for(10s, [&] { expect_true_time(); });
+    nodes_[index].wall_error = index == 0 ? 60ms : -60ms;
+    reboot_node(index);
+  }
+  run_for(300s, [&] { expect_true_time(); });
+  expect_bounds(270ms);
+}
+
+TEST_F(MeshClockTest, RegionThatRebootedInIsolationJoinsTheOlderScale) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(10s);
+  are_regions_connected_ = false;
+  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
+  for (size_t index : {1, 2}) reboot_node(index);
+  run_for(30s);
+  are_regions_connected_ = true;
+  run_for(2s);
+  run_for(200s, [&] { expect_true_time(); });
+}
+
+TEST_F(MeshClockTest, PartitionThatFollowedItsWrongWallClocksIsNotMistakenForTheOldScale) {
+  start_mesh({{0ms}, {0ms, 0ms}});
+  run_for(10s);
+  are_regions_connected_ = false;
+  for (size_t index : {1, 2}) nodes_[index].wall_error = -30ms;
+  run_for(200s);
+  are_regions_connected_ = true;
+  run_for(2s);
+  run_for(300s, [&] { expect_common_time(); });
+}
+
+TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchangedRoutes) {
+  start_mesh({{0ms}, {0ms}});
+  for (Node& node : nodes_) node.ntp_error_bound = 2ms;
+  run_for(10s);
+  eastward_delay_ = 330ms;
+  reboot_node(1);
+  run_for(30s);
+  expect_bounds(11ms);
+  nodes_[1].wall_error = 30ms;
+  reboot_node(1);
+  run_for(300s, [&] { expect_true_time(); });
+}
+
 TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
   const Instant save_time{1h};
-  MeshClock first_clock({}, save_time, MeshTime{kEpoch});
+  MeshClock first_clock({.expects_neighbours = false}, save_time, MeshTime{kEpoch});
   EXPECT_TRUE(first_clock.save_state().empty());
   first_clock.observe_wall_clock(save_time, MeshTime{kEpoch}, 2ms);
   const ByteVector state = first_clock.save_state();

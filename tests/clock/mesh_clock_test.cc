@@ -108,7 +108,7 @@ TEST_F(MeshClockTest, RelayWithoutAnswersIsReadyAfterTimeoutAndFollowsCorrection
   run_for(510ms);
   nodes_[0].wall_error = 1h;
   run_for(100s, [&] { expect_bounds(32ms); });
-  run_for(60s);
+  run_for(30s);
   expect_bounds(11ms, 1h);
 }
 

@@ -54,14 +54,17 @@ INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                          testing::Values("extra/restart_with_wrong_clock", "extra/reboot_with_wrong_clock",
                                          "extra/reboot_while_cut_off", "extra/calls_on_wide_clock",
                                          "faults/clock_20ms_slow", "faults/all_clocks_wrong", "extra/slewed_clock",
-                                         "extra/mesh_without_ntp", "extra/long_access_links"));
+                                         "extra/reboot_with_slewed_clock", "extra/mesh_without_ntp",
+                                         "extra/long_access_links"));
 
 TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    const std::string text = generate_scenario(seed, true);
-    const std::string untagged_text = absl::StrReplaceAll(text, {{"kernel_status = \"unsynchronized\"\n", ""}});
-    EXPECT_TRUE(untagged_text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
-    EXPECT_EQ(Simulation(parse_scenario(text, "seed.toml"), 1).finish_run().at("violations").at("late"), 0) << seed;
+  for (const ClockFaultKind kind : {ClockFaultKind::kReported, ClockFaultKind::kUnreported}) {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      const std::string text = generate_scenario(seed, kind);
+      const std::string untagged_text = absl::StrReplaceAll(text, {{"kernel_status = \"unsynchronized\"\n", ""}});
+      EXPECT_TRUE(untagged_text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
+      EXPECT_EQ(Simulation(parse_scenario(text, "seed.toml"), 1).finish_run().at("violations").at("late"), 0) << seed;
+    }
   }
 }
 

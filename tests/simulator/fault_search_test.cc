@@ -58,7 +58,11 @@ TEST(PathOracle, RejectsPathsThatAreTooSlowLossyOrNarrow) {
 TEST(ScenarioGenerator, WritesValidScenariosWithEveryAction) {
   std::set<EventAction> actions;
   for (uint64_t seed = 0; seed < 300; ++seed) {
-    for (const Event& event : parse_scenario(generate_scenario(seed, seed % 2 == 1, seed % 3 == 1), "seed.toml").events)
+    for (const Event& event :
+         parse_scenario(
+             generate_scenario(seed, seed % 2 == 1 ? ClockFaultKind::kReported : ClockFaultKind::kNone, seed % 3 == 1),
+             "seed.toml")
+             .events)
       actions.insert(event.action);
   }
   EXPECT_EQ(actions.size(), kEventActionNames.size());

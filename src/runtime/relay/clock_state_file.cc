@@ -11,8 +11,8 @@
 namespace wovenline {
 namespace {
 
-constexpr int kFormatVersion = 3;
-// Holds a file of any version.
+constexpr int kFormatVersion = 4;
+// Holds the baselines of 1,800 neighbours.
 constexpr size_t kMaxFileSize = 64 << 10;
 
 // Throws InputError if the kernel has no boot ID. A time namespace shifts the monotonic clock within one boot.

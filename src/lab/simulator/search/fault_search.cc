@@ -37,7 +37,7 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
       const std::filesystem::path path = options.output_directory / fmt::format("seed-{}.toml", seed);
-      const std::string text = generate_scenario(seed, options.adds_clock_faults, options.adds_cpu_faults);
+      const std::string text = generate_scenario(seed, options.clock_faults, options.adds_cpu_faults);
       const std::vector<BrokenPromise> breaches = check_scenario(parse_scenario(text, path));
       const std::lock_guard lock(mutex);
       std::string comments;

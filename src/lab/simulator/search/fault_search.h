@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/simulator/search/promise_checks.h"
+#include "lab/simulator/search/scenario_generator.h"
 
 namespace wovenline {
 
@@ -11,7 +12,7 @@ struct FaultSearchOptions {
   size_t thread_count = 1;
   // It exists, and gets seed-N.toml for each failing seed.
   std::filesystem::path output_directory;
-  bool adds_clock_faults = false;
+  ClockFaultKind clock_faults = ClockFaultKind::kNone;
   bool adds_cpu_faults = false;
 };
 

@@ -24,8 +24,8 @@ constexpr int kMaxEventCount = 6;
 // Each statement draws at most once, because the order in which function arguments are evaluated is unspecified.
 class ScenarioGenerator {
  public:
-  ScenarioGenerator(uint64_t seed, bool adds_clock_faults, bool adds_cpu_faults)
-      : random_(seed), has_truthful_kernels_(adds_clock_faults) {
+  ScenarioGenerator(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults)
+      : random_(seed), has_truthful_kernels_(clock_faults == ClockFaultKind::kReported) {
     add_line("duration_s = {}\nwarmup_s = 3\nseed = {}", kDurationSeconds, seed);
     add_regions();
     add_mesh();
@@ -33,7 +33,7 @@ class ScenarioGenerator {
     group_count_ = draw_integer(1, kMaxGroupCount);
     for (int group = 0; group < group_count_; ++group) add_group(group);
     for (int count = draw_integer(1, kMaxEventCount); count > 0; --count) add_event();
-    if (adds_clock_faults) add_clock_faults();
+    if (clock_faults != ClockFaultKind::kNone) add_clock_faults();
     for (int count = adds_cpu_faults ? draw_integer(1, 2) : 0; count > 0; --count) add_cpu_fault();
   }
 
@@ -203,8 +203,10 @@ class ScenarioGenerator {
 
   void add_clock_faults() {
     int time_tenths = draw_integer(10, 50);
-    if (random_.draw_chance(0.15)) add_unsynchronized_boot();
-    for (int count = draw_element<int>({0, 1, 2}); count > 0; --count) add_slew();
+    if (has_truthful_kernels_) {
+      if (random_.draw_chance(0.15)) add_unsynchronized_boot();
+      for (int count = draw_element<int>({0, 1, 2}); count > 0; --count) add_slew();
+    }
     for (int count = draw_integer(1, 2); count > 0; --count) time_tenths = add_wrong_clock_restart(time_tenths) + 30;
   }
 
@@ -216,7 +218,7 @@ class ScenarioGenerator {
   void add_step(const std::string& target, int start_tenths, std::optional<int> end_tenths) {
     start_event("step_clock", start_tenths, end_tenths);
     add_clock_offset(target);
-    add_line("kernel_status = \"unsynchronized\"");
+    if (has_truthful_kernels_) add_line("kernel_status = \"unsynchronized\"");
   }
 
   void add_slew() {
@@ -296,8 +298,8 @@ class ScenarioGenerator {
 
 }  // namespace
 
-std::string generate_scenario(uint64_t seed, bool adds_clock_faults, bool adds_cpu_faults) {
-  return ScenarioGenerator(seed, adds_clock_faults, adds_cpu_faults).get_text();
+std::string generate_scenario(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults) {
+  return ScenarioGenerator(seed, clock_faults, adds_cpu_faults).get_text();
 }
 
 }  // namespace wovenline
