@@ -29,6 +29,8 @@ constexpr Duration kBackgroundInterval = 2s;
 constexpr Duration kMaxBackgroundDialDelay = 700ms;
 // Longer than the heartbeat intervals, so the link sends no probes of its own.
 constexpr Duration kAccessProbeInterval = 3s;
+// Covers the queue of a relay that is short of CPU. Its crash still interrupts audio for less than a second.
+constexpr Duration kOverloadTimeoutExtension = 250ms;
 
 }  // namespace
 
@@ -134,6 +136,7 @@ size_t RelayConnection::run_maintenance() {
   quality_.record_measurement(statistics.round_trip_time, loss_fraction);
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   if (state_.service.relay_overloaded) overload_time_ = context_.now;
+  link_->set_timeout_extension(state_.service.relay_overloaded ? kOverloadTimeoutExtension : 0ms);
   return hello_bytes + statistics.sent_bytes - std::exchange(reported_link_bytes_, statistics.sent_bytes);
 }
 

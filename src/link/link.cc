@@ -174,6 +174,10 @@ double Link::get_instant_loss_fraction() const {
   return implementation_->get_sender().get_detector().get_loss().get_instant_loss_fraction();
 }
 
+void Link::set_timeout_extension(Duration extension) {
+  implementation_->get_sender().get_liveness().set_timeout_extension(extension);
+}
+
 void Link::request_probe(Instant now) { implementation_->get_sender().get_liveness().request_probe(now); }
 
 void Link::set_background(bool is_background) {

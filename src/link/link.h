@@ -103,6 +103,9 @@ class Link {
 
   // Runs the timers and sends what is due.
   void poll(Instant now, DatagramSink& sink);
+  // Delays the probes and the suspicion that follow a missing acknowledgement, while datagrams are known to wait in the
+  // socket of either end. Probes would only lengthen that queue.
+  void set_timeout_extension(Duration extension);
   // When poll must run next. Cheap; send_message, receive_datagram and poll change it.
   Instant get_next_timeout() const;
 

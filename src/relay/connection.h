@@ -71,6 +71,7 @@ class Connection : protected MessageHandler {
   bool opened_ = false;
   bool closed_ = false;
   bool was_suspect_ = false;
+  bool had_backlog_ = false;
   // Whether ConnectionTable has it in its list to poll.
   bool marked_ = false;
   // For a closed connection, when it is destroyed.

@@ -138,6 +138,10 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
     if (!connection.closed_) connection.maintenance_time_ = next_time;
   }
   if (!connection.closed_) connection.check_overload();
+  if (const bool has_backlog = worker_.socket_backlog > 0us;
+      std::exchange(connection.had_backlog_, has_backlog) || has_backlog) {
+    connection.link_.set_timeout_extension(worker_.socket_backlog);
+  }
   if (connection.link_.get_next_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
   if (connection.closed_ && connection.maintenance_time_ <= worker_.now) return erase_connection(connection);
   connection.marked_ = false;

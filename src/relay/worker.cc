@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kClockReadingLifetime = 1s;
+// A link's own timeouts allow for less.
+constexpr Duration kMinSocketBacklog = 5ms;
 // The sender of an older hello has sent another, or has given up.
 constexpr Duration kMaxHelloDelay = 300ms;
 // A draining worker is done when it has no callers and has seen no media for this long, which covers pending repair.
@@ -26,6 +28,7 @@ void Worker::advance_time(Instant time) {
 void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBytes datagram, Duration socket_delay) {
   advance_time(time);
   increment_counter(RelayCounter::kReceivedDatagrams);
+  socket_backlog = socket_delay >= kMinSocketBacklog ? socket_delay : 0us;
   ByteReader reader(datagram);
   const std::optional<DatagramHeader> header = read_datagram_header(reader);
   if (!header && is_version_1_hello(datagram)) return increment_counter(RelayCounter::kUnsupportedVersionHellos);
@@ -63,6 +66,7 @@ Instant Worker::poll(Instant time, DatagramSink& sink) {
   forwarder.poll();
   const Instant dial_timeout = trunks.poll();
   const Instant connection_timeout = connections.poll(sink);
+  socket_backlog = {};
   counters[static_cast<size_t>(RelayCounter::kSearchedLinks)] = paths.get_searched_link_count();
   if (status_timeout_ <= now) publish_status();
   flush_outboxes();

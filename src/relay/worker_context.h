@@ -39,6 +39,8 @@ struct WorkerContext {
   SharedState& shared;
   const size_t index;
   Instant now;
+  // How long the last datagram of this pass waited in the socket, if that is long enough to matter.
+  Duration socket_backlog{};
   Random random;
   MeshKeys keys;
   // When keys last changed.

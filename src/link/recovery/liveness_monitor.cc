@@ -62,7 +62,7 @@ LivenessMonitor::LivenessMonitor(Instant now, Duration round_trip_bound, Duratio
 void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_acknowledged_immediately) {
   if (has_enough_outstanding()) return;
   // A growing queue delays acknowledgements beyond the estimate, but they keep coming.
-  const Instant due_time = std::max(send_time + round_trip_bound_, last_progress_time_);
+  const Instant due_time = std::max(send_time + round_trip_bound_, last_progress_time_) + extension_;
   const Duration margin = is_idle_trunk_ && !is_probe_requested_ ? kIdleTimeoutMargin : kTimeoutMargin;
   const Instant overdue_time = due_time + (is_acknowledged_immediately ? 0ms : kMaxAckDelay) + margin;
   if (++outstanding_count_ == 1) first_due_time_ = due_time;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "common/random.h"
 #include "link/recovery/loss_estimator.h"
@@ -32,6 +33,9 @@ class LivenessMonitor {
   }
   // For the time in which this process did not run.
   void postpone_timeouts(Duration duration);
+  void set_timeout_extension(Duration extension) {
+    postpone_timeouts(extension - std::exchange(extension_, extension));
+  }
   // The peer's address changed, so the earlier silence says nothing.
   void reset_backoff(Instant now);
   void set_background(bool is_background) { is_background_ = is_background; }
@@ -73,6 +77,7 @@ class LivenessMonitor {
   Instant suspicion_time_ = kNever;
   Instant requested_probe_time_ = kNever;
   Duration round_trip_bound_;
+  Duration extension_{};
   Duration suspicion_delay_;
   Duration queue_delay_{};
   Duration idle_probe_interval_;
