@@ -129,6 +129,12 @@ bool CallerSession::deliver_packet(Packet& packet) {
   }
   PacketHeader& header = packet.header;
   if (header.stream == Stream::kAudio && !recent_audio_.record_packet(header)) return true;
+  // By this session's rank, so that both directions of a call are shed together.
+  const Priority priority = is_video(header.stream) ? header.get_priority() : rank_.get_audio_rank();
+  if (header.stream != Stream::kReport && !worker_.cpu.admit_packet(priority, grant_.call_id)) {
+    worker_.increment_counter(RelayCounter::kShedPackets);
+    return true;
+  }
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
   header.delay_ahead = std::max(round_trip_time_ - heartbeat_.clock_savings, 0us) + kClockErrorAllowance;
   header.rank = 0;
@@ -242,7 +248,8 @@ Instant CallerSession::run_maintenance() {
     close_connection(0s);
     return kNever;
   }
-  rank_.update_rank(worker_.now);
+  // Ranks that changed one by one would move calls across the CPU limit.
+  if (!worker_.cpu.is_shedding_audio()) rank_.update_rank(worker_.now);
   round_trip_time_ = get_policy().get_base_round_trip_time();
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {

@@ -20,20 +20,22 @@ constexpr double kMinDropShare = 0.01;
 // A queue that will be gone within this time, such as that of a stall, needs no shedding.
 constexpr Duration kMaxDrainTime = 1s;
 constexpr int kVideoSampleCount = 3;
-constexpr int kAudioSampleCount = 5;
-// Shed on top of the excess, so that the queue drains.
-constexpr double kDrainShare = 0.1;
+constexpr int kAudioSampleCount = 4;
+// Shed on top of the excess and of what drains the queue.
+constexpr double kShedMargin = 0.02;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// Time for restored senders to resume and for their load to show.
+// Stopping a call costs about as many messages as carrying it for this long, so a queue says little until then.
+constexpr Duration kStopTime = 400ms;
+// The expected utilization of a restore fades by this factor in each sample.
+constexpr double kExpectationDecay = 0.99;
 constexpr Duration kRestoreInterval = 250ms;
+constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
-// An overload this soon after a restore was caused by it.
-constexpr Duration kRestoreTrialTime = 2s;
-constexpr Duration kMinRetryInterval = 2s;
-constexpr Duration kMaxRetryInterval = 16s;
-constexpr double kRetryLoadRatio = 0.75;
+// The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
+constexpr Duration kSaturationMemory = 5s;
+constexpr double kSaturationTolerance = 1.08;
 
 double get_drop_share(const LoadSample& sample) {
   return static_cast<double>(sample.dropped_count) /
@@ -45,17 +47,25 @@ double get_drop_share(const LoadSample& sample) {
 void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   load_ += kLoadSmoothing * (sample.load - load_);
   cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
+  if (cpu_use_ > kSaturationTolerance * saturated_cpu_use_ ||
+      (limit_ == kLevelCount && now - next_restore_time_ > kSaturationMemory)) {
+    saturated_cpu_use_ = 1;
+    expected_utilization_ = 0;
+  }
+  expected_utilization_ *= kExpectationDecay;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
   if (sample.queue_delay >= kAudioQueueDelay) long_queue_time_ = now;
-  if (!is_falling_behind(sample)) {
+  if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime)) {
     backlog_ = {};
   } else if (++backlog_.sample_count == 1) {
     backlog_ = {1, now, sample.queue_delay};
+  } else {
+    backlog_.cpu_time += sample.cpu_time;
   }
   queue_delay_ = sample.queue_delay;
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
   if (sample.load >= kSaturatedLoad) next_restore_time_ = now + kRestoreInterval;
-  if (limit_ < kNoPriorityLimit && now >= next_restore_time_) restore_flows(now, sample);
+  if (limit_ < kLevelCount && now >= next_restore_time_ && load_ < kTargetLoad) restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
@@ -68,42 +78,42 @@ bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
          (sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share));
 }
 
-double CpuBudget::count_packets_below(Priority limit) const {
-  return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + limit, 0.0);
+double CpuBudget::count_carried_packets() const {
+  return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + limit_, 0.0);
 }
 
 void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
-  const double carried_count = count_packets_below(limit_);
+  const double carried_count = count_carried_packets();
   const bool may_shed_audio = backlog_.sample_count >= kAudioSampleCount &&
                               (sample.queue_delay >= kAudioQueueDelay || get_drop_share(sample) >= kMinDropShare) &&
                               carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
   // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second.
   const double growth = to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
-  const double share = std::min(std::max(growth, get_drop_share(sample)) + kDrainShare, kMaxShedShare);
+  const double drain_share = to_seconds(sample.queue_delay) / to_seconds(kMaxDrainTime);
+  const double kept_share = (1 - std::max(growth, get_drop_share(sample))) / (1 + drain_share) - kShedMargin;
+  const double excess_count = carried_count * std::min(1 - kept_share, kMaxShedShare);
   double shed_count = 0;
-  for (int priority = limit_ - 1; priority >= (may_shed_audio ? 1 : kAllAudioLimit); --priority) {
-    if (packet_counts_[priority] == 0) continue;
-    limit_ = priority;
-    shed_count += packet_counts_[priority];
-    if (shed_count >= share * carried_count) break;
+  const int lowest_level = (may_shed_audio ? 1 : kAllAudioLimit) * kLevelsPerPriority;
+  for (int level = limit_ - 1; level >= lowest_level && shed_count < excess_count; --level) {
+    if (packet_counts_[level] > 0) limit_ = level;
+    shed_count += packet_counts_[level];
   }
   if (shed_count == 0) return;
+  saturated_cpu_use_ = to_seconds(std::max(backlog_.cpu_time, 1us)) / to_seconds(now - backlog_.start_time);
+  shed_time_ = now;
+  expected_utilization_ = 0;
   backlog_ = {};
-  if (now - std::exchange(last_restore_time_, kDistantPast) > kRestoreTrialTime) return;
-  retry_interval_ =
-      now - retry_time_ > kMaxRetryInterval ? kMinRetryInterval : std::min(2 * retry_interval_, kMaxRetryInterval);
-  retry_time_ = now + retry_interval_;
 }
 
-void CpuBudget::restore_flows(Instant now, const LoadSample& sample) {
-  const double load = (load_ + sample.load) / 2;
-  if (load >= (now < retry_time_ ? kRetryLoadRatio * restore_load_ : kTargetLoad)) return;
-  double spare_count = count_packets_below(limit_) * std::min(kTargetLoad / load - 1, kMaxRestoreShare);
-  while (limit_ < kNoPriorityLimit && (spare_count >= 0 || packet_counts_[limit_] == 0)) {
+// Even at its quota the worker restores a little, because nothing else shows that the quota has risen.
+void CpuBudget::restore_flows(Instant now) {
+  const double utilization = std::max(get_utilization(), expected_utilization_);
+  const double share = std::clamp(kTargetLoad / utilization - 1, kProbeShare * (1 - load_), kMaxRestoreShare);
+  expected_utilization_ = utilization * (1 + share);
+  double spare_count = count_carried_packets() * share;
+  while (limit_ < kLevelCount && (spare_count >= 0 || packet_counts_[limit_] == 0)) {
     spare_count -= packet_counts_[limit_++];
   }
-  restore_load_ = load;
-  last_restore_time_ = now;
   next_restore_time_ = now + kRestoreInterval;
 }
 

@@ -2,6 +2,7 @@
 // newest first. See docs/cpu.md.
 #pragma once
 
+#include "common/random.h"
 #include "common/recovery_budget.h"
 #include "relay/load_meter.h"
 #include "wire/priority.h"
@@ -13,36 +14,47 @@ class CpuBudget {
   void record_load(Instant now, const LoadSample& sample);
 
   // Counts a media packet, and returns false if it is shed.
-  bool admit_packet(Priority priority) {
-    if (priority >= limit_) return false;
-    ++packet_counts_[priority];
+  bool admit_packet(Priority priority, CallId call_id) {
+    const int level = priority * kLevelsPerPriority + get_sublevel(call_id);
+    if (level >= limit_) return false;
+    ++packet_counts_[level];
     return true;
   }
   bool allows_copies(Instant now) {
-    return limit_ == kNoPriorityLimit && queue_delay_ < kVideoQueueDelay && recovery.has_budget(now, CpuWork::kCopy);
+    return limit_ == kLevelCount && queue_delay_ < kVideoQueueDelay && recovery.has_budget(now, CpuWork::kCopy);
   }
 
-  Priority get_limit() const { return limit_; }
+  // The limit for one call, and the highest for any.
+  Priority get_limit(CallId call_id) const {
+    return (limit_ + kLevelsPerPriority - 1 - get_sublevel(call_id)) / kLevelsPerPriority;
+  }
+  Priority get_limit() const { return (limit_ + kLevelsPerPriority - 1) / kLevelsPerPriority; }
+  bool is_shedding_audio() const { return limit_ < kAllAudioLimit * kLevelsPerPriority; }
   // Smoothed over about half a second, and 1 while the worker sheds.
-  double get_load() const { return limit_ < kNoPriorityLimit ? 1 : load_; }
+  double get_load() const { return limit_ < kLevelCount ? 1 : std::min(get_utilization(), 1.0); }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
-  bool is_overloaded(Instant now) const { return limit_ < kAllAudioLimit || now - long_queue_time_ < kLongQueueMemory; }
+  bool is_overloaded(Instant now) const { return is_shedding_audio() || now - long_queue_time_ < kLongQueueMemory; }
 
   RecoveryBudget recovery;
 
  private:
+  // Calls of one age have only a dozen ranks, so each priority is divided by a hash of the call.
+  static constexpr int kLevelsPerPriority = 4;
+  static constexpr int kLevelCount = kNoPriorityLimit * kLevelsPerPriority;
   // The delays in the socket above which a queue that does not drain makes the worker shed.
   static constexpr Duration kVideoQueueDelay = 20ms;
   static constexpr Duration kAudioQueueDelay = 50ms;
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
 
+  static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
+  double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
   bool is_falling_behind(const LoadSample& sample) const;
-  double count_packets_below(Priority limit) const;
+  double count_carried_packets() const;
   void shed_excess(Instant now, const LoadSample& sample);
-  void restore_flows(Instant now, const LoadSample& sample);
+  void restore_flows(Instant now);
 
-  Priority limit_ = kNoPriorityLimit;
+  int limit_ = kLevelCount;
   // Smoothed, except the delay. cpu_use_ is in cores.
   double load_ = 0;
   double cpu_use_ = 0;
@@ -54,17 +66,18 @@ class CpuBudget {
     int sample_count = 0;
     Instant start_time;
     Duration start_delay{};
+    Duration cpu_time{};
   } backlog_;
 
   Instant next_restore_time_;
-  Instant last_restore_time_ = kDistantPast;
-  // After a restore that overloaded the worker, the next waits for retry_time_, or for a load well below restore_load_.
-  double restore_load_ = 1;
-  Duration retry_interval_{};
-  Instant retry_time_ = kDistantPast;
+  // What the utilization will be once the restored senders have resumed and the averages have followed.
+  double expected_utilization_ = 0;
+  // The cores that the worker got when it last had to shed. A quota does not show in the load until it is reached.
+  double saturated_cpu_use_ = 1;
+  Instant shed_time_ = kDistantPast;
 
-  // Recent packets by priority. The count of a shed priority stays as it was, to tell what restoring it will cost.
-  std::array<float, kNoPriorityLimit> packet_counts_{};
+  // Recent packets by level. The count of a shed level stays as it was, to tell what restoring it will cost.
+  std::array<float, kLevelCount> packet_counts_{};
 };
 
 }  // namespace wovenline

@@ -62,7 +62,8 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
         }
       }
     }
-    const IngressResult result{path.route, path.delay, std::min(path.priority_limit, worker_.cpu.get_limit()),
+    const IngressResult result{path.route, path.delay,
+                               std::min(path.priority_limit, worker_.cpu.get_limit(header.call_id)),
                                path.is_egress_suspect, path.has_long_queue};
 
     const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
@@ -92,7 +93,7 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
 
 // The reports of a shed call still pass, because they tell the peer to stop sending.
 bool Forwarder::admit_packet(const PacketHeader& header) {
-  return header.stream == Stream::kReport || worker_.cpu.admit_packet(header.get_priority());
+  return header.stream == Stream::kReport || worker_.cpu.admit_packet(header.get_priority(), header.call_id);
 }
 
 ForwardingView Forwarder::make_view() const {
@@ -128,8 +129,10 @@ void Forwarder::route_from_trunk(Packet& packet) {
   if (header.stream != Stream::kRelay) {
     last_media_time_ = worker_.now;
     if (drop_if_expired(header)) return;
-    if (!admit_packet(header)) return worker_.increment_counter(RelayCounter::kShedPackets);
-    if (header.hop_index + 1U < header.route.size()) worker_.increment_counter(RelayCounter::kTransitPackets);
+    if (header.hop_index + 1U < header.route.size()) {
+      if (!admit_packet(header)) return worker_.increment_counter(RelayCounter::kShedPackets);
+      worker_.increment_counter(RelayCounter::kTransitPackets);
+    }
   }
   forward_packet(packet);
 }

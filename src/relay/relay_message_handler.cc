@@ -72,7 +72,9 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Probe
   const RelayId origin = header.route.front();
   if (origin >= probe_times_.size()) probe_times_.resize(origin + 1, kDistantPast);
   probe_times_[origin] = worker_.now;
-  send_reply(header, ProbeReply{request.probe_id, true, std::min(request.priority_limit, worker_.cpu.get_limit())});
+  // The egress stops the senders of shed calls through their receivers, and no other route would help them.
+  const Priority cpu_limit = std::max(worker_.cpu.get_limit(), kAllAudioLimit);
+  send_reply(header, ProbeReply{request.probe_id, true, std::min(request.priority_limit, cpu_limit)});
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const ProbeReply& reply) {

@@ -16,7 +16,7 @@ class CpuBudgetTest : public testing::Test {
     for (const Instant end_time = now + duration; now < end_time; now += kInterval) {
       int carried_count = 0;
       for (int rank = 1; rank <= kRankCount; ++rank) {
-        for (const Layer layer : layers) carried_count += budget.admit_packet(make_priority(layer, rank)) ? 1 : 0;
+        for (const Layer layer : layers) carried_count += budget.admit_packet(make_priority(layer, rank), rank) ? 1 : 0;
       }
       const double demand = offered_load * carried_count / (kRankCount * layers.size());
       queue_delay = std::max(queue_delay + from_seconds(to_seconds(kInterval) * (1 - 1 / demand)), 0us);
@@ -68,7 +68,7 @@ TEST_F(CpuBudgetTest, ShedsNothingForTheQueueOfAStall) {
 
 TEST_F(CpuBudgetTest, ShedsWhenASmallSocketBufferOverflows) {
   for (int index = 0; index < 5; ++index, now += kInterval) {
-    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank);
+    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);
     budget.record_load(now, {kInterval, kInterval, 1, 2ms, kRankCount, kRankCount});
   }
   EXPECT_LE(budget.get_limit(), kRankCount / 2);
@@ -76,7 +76,7 @@ TEST_F(CpuBudgetTest, ShedsWhenASmallSocketBufferOverflows) {
 
 TEST_F(CpuBudgetTest, ShedsNoCallForAFloodOfOtherDatagrams) {
   for (int index = 0; index < 100; ++index, now += kInterval) {
-    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank);
+    for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);
     budget.record_load(now, {kInterval, kInterval, 1, 60ms, 10'000, 2000});
   }
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
