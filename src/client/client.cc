@@ -14,6 +14,10 @@ namespace {
 // packets it runs after twice the interval.
 constexpr Duration kMaintenanceInterval = 25ms;
 constexpr Duration kReportInterval = 250ms;
+// The reports of a shed call are most of what it costs its relays. The peer takes a longer interval for silence.
+constexpr Duration kShedReportInterval = 400ms;
+// An overloaded relay loses reports too, which must not make the peer of a shed call send again.
+constexpr Duration kPeerShedLifetime = 2s;
 // Relays police reports to 35 a second.
 constexpr Duration kMinReportInterval = 30ms;
 // A report this long after the last audio packet tells the peer that the silence is intended.
@@ -47,8 +51,7 @@ class Client::Implementation final : private RelayListener {
     const bool is_admitted = policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
     if (is_admitted && fits_uplink(frame_size)) allocator_.record_offered_bytes(layer, frame_size);
     // Audio that a trunk sheds is still sent, so that it resumes at once.
-    if (layer == Layer::kAudio ? is_call_shed() || (peer.is_report_fresh() && peer.get_report().call_shed)
-                               : !is_admitted || !is_active(layer) || !fits_uplink(frame_size)) {
+    if (layer == Layer::kAudio ? is_audio_stopped() : !is_admitted || !is_active(layer) || !fits_uplink(frame_size)) {
       sender.skip_packets(layer, payloads.size());
       return SendResult::kDropped;
     }
@@ -192,6 +195,9 @@ class Client::Implementation final : private RelayListener {
   bool has_moved() const { return attachments.get_failover_count() != context.heartbeat.quality.failover_count; }
   // Whether the primary has no CPU for this call, so that receiving its audio would take CPU from others.
   bool is_call_shed() const { return get_service().relay_overloaded && get_service().route_layer_count == 0; }
+  bool is_audio_stopped() const {
+    return is_call_shed() || (peer.get_report().call_shed && peer.get_silence_duration() < kPeerShedLifetime);
+  }
 
   bool fits_uplink(size_t frame_size) const {
     const RelayConnection* primary = attachments.get_primary();
@@ -269,7 +275,8 @@ class Client::Implementation final : private RelayListener {
     const bool has_muted =
         context.now - last_audio_time_ >= kMuteTime && last_report_time_ < last_audio_time_ + kMuteTime;
     if (elapsed < kMinReportInterval) return false;
-    const Duration interval = router.get_probe_interval().value_or(kReportInterval);
+    const Duration interval =
+        router.get_probe_interval().value_or(is_audio_stopped() ? kShedReportInterval : kReportInterval);
     if (elapsed >= interval - kMaintenanceInterval || has_muted) return true;
     const auto tie_urgent_fields = [](const PeerReport& report) {
       return std::tie(report.relays, report.reception, report.peer_silent, report.call_shed, report.access_congested,

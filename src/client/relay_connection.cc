@@ -29,8 +29,8 @@ constexpr Duration kBackgroundInterval = 2s;
 constexpr Duration kMaxBackgroundDialDelay = 700ms;
 // Longer than the heartbeat intervals, so the link sends no probes of its own.
 constexpr Duration kAccessProbeInterval = 3s;
-// Covers the queue of a relay that is short of CPU. Its crash still interrupts audio for less than a second.
-constexpr Duration kOverloadTimeoutExtension = 250ms;
+// An overloaded relay gets this many times fewer heartbeats.
+constexpr int kOverloadHeartbeatFactor = 3;
 
 }  // namespace
 
@@ -136,7 +136,7 @@ size_t RelayConnection::run_maintenance() {
   quality_.record_measurement(statistics.round_trip_time, loss_fraction);
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   if (state_.service.relay_overloaded) overload_time_ = context_.now;
-  link_->set_timeout_extension(state_.service.relay_overloaded ? kOverloadTimeoutExtension : 0ms);
+  link_->set_overload({}, state_.service.relay_overloaded);
   return hello_bytes + statistics.sent_bytes - std::exchange(reported_link_bytes_, statistics.sent_bytes);
 }
 
@@ -166,7 +166,8 @@ void RelayConnection::send_heartbeat() {
       heartbeat.sequence < kFastHeartbeatCount ? kFastHeartbeatInterval : kPrimaryHeartbeatInterval;
   next_heartbeat_time_ = context_.now + (primary_      ? primary_interval
                                          : background_ ? draw_background_interval()
-                                                       : kStandbyHeartbeatInterval);
+                                                       : kStandbyHeartbeatInterval) *
+                                            (state_.service.relay_overloaded ? kOverloadHeartbeatFactor : 1);
 }
 
 // Without jitter, the connections of a burst of calls would stay in phase.

@@ -10,14 +10,17 @@ namespace wovenline {
 
 class RecoveryBudget {
  public:
-  // Both are in cores. capacity is what the worker gets while it is busy, and load is the share of that in use.
+  // capacity is the cores that the worker gets while it is busy, and load is the share of that in use. Until the first
+  // call there is no limit, which suits a driver whose work takes no time.
   void set_capacity(double capacity, double load) {
+    is_limited_ = true;
     rate_ = capacity * (kGuaranteedShare + kSpareShare * (1 - load));
-    depth_ = capacity * kBurstTime;
+    depth_ = rate_ * kBurstTime;
   }
 
   // As the bucket empties, copies stop first and detours last.
   bool has_budget(Instant now, CpuWork work) {
+    if (!is_limited_) return true;
     tokens_ = std::min(tokens_ + rate_ * (now - update_time_), depth_);
     update_time_ = now;
     return tokens_ > depth_ * (work == CpuWork::kCopy ? 0.5 : work == CpuWork::kDetour ? 0 : 0.25);
@@ -33,10 +36,11 @@ class RecoveryBudget {
   // Even a saturated worker must be able to fail over.
   static constexpr double kGuaranteedShare = 0.05;
   static constexpr double kSpareShare = 0.5;
-  static constexpr CpuTime kBurstTime = 200ms;
+  static constexpr CpuTime kBurstTime = 400ms;
 
-  double rate_ = kGuaranteedShare + kSpareShare;
-  CpuTime depth_ = kBurstTime;
+  bool is_limited_ = false;
+  double rate_ = 0;
+  CpuTime depth_{};
   CpuTime tokens_{};
   Instant update_time_ = kDistantPast;
 };

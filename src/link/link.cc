@@ -174,8 +174,8 @@ double Link::get_instant_loss_fraction() const {
   return implementation_->get_sender().get_detector().get_loss().get_instant_loss_fraction();
 }
 
-void Link::set_timeout_extension(Duration extension) {
-  implementation_->get_sender().get_liveness().set_timeout_extension(extension);
+void Link::set_overload(Duration socket_backlog, bool is_relay_overloaded) {
+  implementation_->get_sender().set_overload(socket_backlog, is_relay_overloaded);
 }
 
 void Link::request_probe(Instant now) { implementation_->get_sender().get_liveness().request_probe(now); }

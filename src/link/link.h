@@ -103,9 +103,10 @@ class Link {
 
   // Runs the timers and sends what is due.
   void poll(Instant now, DatagramSink& sink);
-  // Delays the probes and the suspicion that follow a missing acknowledgement, while datagrams are known to wait in the
-  // socket of either end. Probes would only lengthen that queue.
-  void set_timeout_extension(Duration extension);
+  // Keeps the link from adding to a relay's CPU overload. Acknowledgements may be waiting in this end's socket for
+  // socket_backlog, so probes and suspicion wait that much longer. While is_relay_overloaded, which both ends set, they
+  // also allow for the peer's queue, and the acknowledgements of sparse traffic wait for another datagram.
+  void set_overload(Duration socket_backlog, bool is_relay_overloaded);
   // When poll must run next. Cheap; send_message, receive_datagram and poll change it.
   Instant get_next_timeout() const;
 

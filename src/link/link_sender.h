@@ -19,6 +19,7 @@ class LinkSender {
   bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
   void process_ack(Instant now, Instant arrival_time, const AckFrame& frame);
   void poll(Instant now, DatagramSink& sink);
+  void set_overload(Duration socket_backlog, bool is_relay_overloaded);
   Instant get_next_timeout() const;
   void visit_unacknowledged(Instant now, bool hands_over, const MessageVisitor& visitor);
   void set_path(Instant now, const NetworkPath& path);

@@ -296,6 +296,7 @@ void CallerSession::update_service(const ServiceState& service) {
 }
 
 void CallerSession::send_state(uint32_t heartbeat_sequence) {
+  has_announced_overload_ = service_.relay_overloaded;
   const double loss_fraction = link_.get_statistics().recent_loss_fraction;
   RelayNotice state{
       .sequence = ++state_sequence_,

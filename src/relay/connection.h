@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "common/prefetch.h"
 #include "link/link.h"
 #include "wire/handshake.h"
@@ -56,8 +58,16 @@ class Connection : protected MessageHandler {
   WorkerContext& worker_;
   ConnectionTable& connections_;
   Link link_;
+  // This relay has told the peer that it is short of CPU.
+  bool has_announced_overload_ = false;
 
  private:
+  void update_overload(Duration socket_backlog) {
+    const bool has_overload = socket_backlog > 0us || has_announced_overload_;
+    if (std::exchange(had_overload_, has_overload) || has_overload)
+      link_.set_overload(socket_backlog, has_announced_overload_);
+  }
+
   friend class ConnectionTable;
 
   // Covers the fields of a CallerSession.
@@ -71,7 +81,7 @@ class Connection : protected MessageHandler {
   bool opened_ = false;
   bool closed_ = false;
   bool was_suspect_ = false;
-  bool had_backlog_ = false;
+  bool had_overload_ = false;
   // Whether ConnectionTable has it in its list to poll.
   bool marked_ = false;
   // For a closed connection, when it is destroyed.

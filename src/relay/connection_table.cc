@@ -8,6 +8,8 @@ namespace {
 // Enough for every caller of a full relay and its standbys to dial within one round trip.
 constexpr size_t kMaxPendingCount = 32'768;
 constexpr Duration kPendingLifetime = 3s;
+// What the relay sends in the first second of a session: the reply, acknowledgements and clock samples.
+constexpr size_t kSetupMessageCount = 10;
 // A delivery deadline of 5 Gbit/s, which is twice what a core forwards.
 constexpr size_t kStoreCapacity = 256 << 20;
 
@@ -27,6 +29,7 @@ void ConnectionTable::accept_connection(const Hello& hello, const NetworkPath& s
                                         Factory factory) {
   worker_.increment_counter(RelayCounter::kHandshakes);
   worker_.cpu.recovery.charge_work(CpuWork::kHandshake);
+  worker_.cpu.recovery.charge_work(CpuWork::kSentMessage, kSetupMessageCount);
   AcceptedHello accepted =
       accept_hello(hello, shared_key, allocate_id(), worker_.shared.lanes.get_max_lane_count(), worker_.shared.entropy);
   pending_.insert_entry(worker_.now, accepted.keys.local_id, {accepted.keys, worker_.now, std::move(factory)});
@@ -138,10 +141,7 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
     if (!connection.closed_) connection.maintenance_time_ = next_time;
   }
   if (!connection.closed_) connection.check_overload();
-  if (const bool has_backlog = worker_.socket_backlog > 0us;
-      std::exchange(connection.had_backlog_, has_backlog) || has_backlog) {
-    connection.link_.set_timeout_extension(worker_.socket_backlog);
-  }
+  connection.update_overload(worker_.socket_backlog);
   if (connection.link_.get_next_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
   if (connection.closed_ && connection.maintenance_time_ <= worker_.now) return erase_connection(connection);
   connection.marked_ = false;

@@ -101,6 +101,7 @@ TEST(RecoveryBudget, FollowsTheSpareShareOfTheCpuThatTheWorkerGets) {
 
 TEST(RecoveryBudget, CopiesLeaveRoomForHandshakesAndBothForDetours) {
   RecoveryBudget budget;
+  budget.set_capacity(1, 0.5);
   while (budget.try_spend({}, CpuWork::kCopy)) continue;
   EXPECT_TRUE(budget.has_budget({}, CpuWork::kHandshake));
   while (budget.try_spend({}, CpuWork::kHandshake)) continue;

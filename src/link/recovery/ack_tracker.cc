@@ -13,6 +13,8 @@ constexpr Duration kTrunkPromptDelay = 1ms;
 // After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
 constexpr uint32_t kBulkDatagramCount = 32;
 constexpr Duration kBulkAckDelay = 5ms;
+// More datagrams than this between two acknowledgements are media, whose sender needs timely feedback.
+constexpr uint32_t kSparseDatagramCount = 3;
 // Bounds the scan of the window.
 constexpr uint64_t kMaxAckDepth = 32'767;
 // Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
@@ -69,7 +71,8 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
   if ((flags & kAckEliciting) == 0) return;
 
   if (number != expected_number || (flags & kAckImmediately) != 0) schedule_prompt_ack(now);
-  ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : kMaxAckDelay));
+  const Duration delay = unreported_count_ <= kSparseDatagramCount ? sparse_ack_delay_ : kMaxAckDelay;
+  ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : delay));
   if (number != expected_number && carries_media()) repeat_count_ = kRepeatDelays.size() + 1;
 }
 

@@ -23,6 +23,8 @@ class AckTracker {
 
   void set_receives_media(bool receives_media) { receives_media_ = receives_media; }
 
+  void set_sparse_ack_delay(Duration delay) { sparse_ack_delay_ = delay; }
+
   // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
   Instant get_ack_time(bool includes_redundant) const {
     return includes_redundant ? std::min({ack_time_, repeat_time_, silence_report_time_}) : ack_time_;
@@ -48,6 +50,8 @@ class AckTracker {
   // Created by the first recovery.
   std::optional<SequenceWindow> recovered_;
   Duration prompt_delay_;
+  // The delay for the first few unreported datagrams.
+  Duration sparse_ack_delay_ = kMaxAckDelay;
   Instant largest_arrival_time_;
   Instant ack_time_ = kNever;
   Instant repeat_time_ = kNever;
