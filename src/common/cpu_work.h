@@ -30,7 +30,7 @@ enum class CpuWork : uint8_t {
 
 // Measured on real processes by bench/cpu/calibrate.py; see docs/cpu.md.
 constexpr CpuTime get_cpu_cost(CpuWork work) {
-  constexpr std::array kMicroseconds{50.0, 2.0, 13.0, 0.0015, 0.5, 4.0, 4.0, 0.29, 3.0, 22.0};
+  constexpr std::array kMicroseconds{113.0, 1.9, 7.5, 0.0004, 1.8, 4.0, 4.0, 0.24, 3.0, 59.0};
   return CpuTime{kMicroseconds[static_cast<size_t>(work)]};
 }
 

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxPendingCount = 32'768;
 constexpr Duration kPendingLifetime = 3s;
 // What the relay sends in the first second of a session: the reply, acknowledgements and clock samples.
-constexpr size_t kSetupMessageCount = 10;
+constexpr size_t kSetupMessageCount = 12;
 // A delivery deadline of 5 Gbit/s, which is twice what a core forwards.
 constexpr size_t kStoreCapacity = 256 << 20;
 

@@ -28,8 +28,8 @@ constexpr double kMaxShedShare = 0.75;
 constexpr double kMinMediaShare = 0.1;
 // Stopping a call costs about as many messages as carrying it for this long, so a queue says little until then.
 constexpr Duration kStopTime = 400ms;
-// The expected utilization of a restore fades by this factor in each sample.
-constexpr double kExpectationDecay = 0.99;
+// In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
+constexpr double kGrowthSmoothing = 0.07;
 constexpr Duration kRestoreInterval = 250ms;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
@@ -50,9 +50,8 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   if (cpu_use_ > kSaturationTolerance * saturated_cpu_use_ ||
       (limit_ == kLevelCount && now - next_restore_time_ > kSaturationMemory)) {
     saturated_cpu_use_ = 1;
-    expected_utilization_ = 0;
   }
-  expected_utilization_ *= kExpectationDecay;
+  pending_growth_ *= 1 - kGrowthSmoothing;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
   if (sample.queue_delay >= kAudioQueueDelay) long_queue_time_ = now;
   if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime)) {
@@ -65,7 +64,8 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   queue_delay_ = sample.queue_delay;
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
   if (sample.load >= kSaturatedLoad) next_restore_time_ = now + kRestoreInterval;
-  if (limit_ < kLevelCount && now >= next_restore_time_ && load_ < kTargetLoad) restore_flows(now);
+  if (limit_ < kLevelCount && now >= next_restore_time_ && load_ * (1 + pending_growth_) < kTargetLoad)
+    restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
@@ -101,19 +101,20 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   if (shed_count == 0) return;
   saturated_cpu_use_ = to_seconds(std::max(backlog_.cpu_time, 1us)) / to_seconds(now - backlog_.start_time);
   shed_time_ = now;
-  expected_utilization_ = 0;
+  pending_growth_ = 0;
   backlog_ = {};
 }
 
 // Even at its quota the worker restores a little, because nothing else shows that the quota has risen.
 void CpuBudget::restore_flows(Instant now) {
-  const double utilization = std::max(get_utilization(), expected_utilization_);
+  const double utilization = get_utilization() * (1 + pending_growth_);
   const double share = std::clamp(kTargetLoad / utilization - 1, kProbeShare * (1 - load_), kMaxRestoreShare);
-  expected_utilization_ = utilization * (1 + share);
-  double spare_count = count_carried_packets() * share;
-  while (limit_ < kLevelCount && (spare_count >= 0 || packet_counts_[limit_] == 0)) {
-    spare_count -= packet_counts_[limit_++];
+  const double carried_count = std::max(count_carried_packets(), 1.0);
+  double restored_count = 0;
+  while (limit_ < kLevelCount && (restored_count <= share * carried_count || packet_counts_[limit_] == 0)) {
+    restored_count += packet_counts_[limit_++];
   }
+  pending_growth_ += restored_count / carried_count;
   next_restore_time_ = now + kRestoreInterval;
 }
 

@@ -15,7 +15,7 @@ class CpuBudget {
 
   // Counts a media packet, and returns false if it is shed.
   bool admit_packet(Priority priority, CallId call_id) {
-    const int level = priority * kLevelsPerPriority + get_sublevel(call_id);
+    const int level = priority * kLevelsPerPriority + (priority < kAllAudioLimit ? get_sublevel(call_id) : 0);
     if (level >= limit_) return false;
     ++packet_counts_[level];
     return true;
@@ -38,7 +38,7 @@ class CpuBudget {
   RecoveryBudget recovery;
 
  private:
-  // Calls of one age have only a dozen ranks, so each priority is divided by a hash of the call.
+  // Calls of one age have only a dozen ranks, so each audio priority is divided by a hash of the call.
   static constexpr int kLevelsPerPriority = 4;
   static constexpr int kLevelCount = kNoPriorityLimit * kLevelsPerPriority;
   // The delays in the socket above which a queue that does not drain makes the worker shed.
@@ -70,8 +70,8 @@ class CpuBudget {
   } backlog_;
 
   Instant next_restore_time_;
-  // What the utilization will be once the restored senders have resumed and the averages have followed.
-  double expected_utilization_ = 0;
+  // The share by which the smoothed load will still grow because of recent restores.
+  double pending_growth_ = 0;
   // The cores that the worker got when it last had to shed. A quota does not show in the load until it is reached.
   double saturated_cpu_use_ = 1;
   Instant shed_time_ = kDistantPast;

@@ -15,7 +15,6 @@ constexpr Duration kWakeUpLatency = 150us;
 constexpr double kLowBatchingLoad = 0.7;
 constexpr double kHighBatchingLoad = 0.9;
 constexpr double kMaxDelayFactor = 3;
-constexpr double kLoadSmoothing = 0.15;
 // Batching saves wake-ups only once more than one event arrives per batch delay.
 constexpr double kMinEventsPerBatch = 1.5;
 // An idle worker still takes a sample this often, which the liveness check relies on.
@@ -42,21 +41,21 @@ bool LoadMeter::end_pass(Instant now, uint64_t event_count) {
 
 LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t total_dropped_count) {
   const Duration interval = now - std::exchange(sample_start_time_, now);
-  const LoadSample sample{
-      .interval = interval,
-      .cpu_time = total_cpu_time - std::exchange(total_cpu_time_, total_cpu_time),
-      .load = 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval),
-      .queue_delay = std::exchange(queue_delay_sum_, {}) / std::max<int64_t>(received_count_, 1),
-      .received_count = std::exchange(received_count_, 0),
-      .dropped_count = total_dropped_count -
-                       std::min(std::exchange(total_dropped_count_, total_dropped_count), total_dropped_count)};
-  smoothed_load_ += kLoadSmoothing * (sample.load - smoothed_load_);
+  events_per_second_ = std::exchange(event_count_, 0) / to_seconds(interval);
+  return {.interval = interval,
+          .cpu_time = total_cpu_time - std::exchange(total_cpu_time_, total_cpu_time),
+          .load = 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval),
+          .queue_delay = std::exchange(queue_delay_sum_, {}) / std::max<int64_t>(received_count_, 1),
+          .received_count = std::exchange(received_count_, 0),
+          .dropped_count = total_dropped_count -
+                           std::min(std::exchange(total_dropped_count_, total_dropped_count), total_dropped_count)};
+}
+
+void LoadMeter::update_batching(double smoothed_load) {
   const double pressure =
-      std::clamp((smoothed_load_ - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
+      std::clamp((smoothed_load - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
   const double delay_seconds = to_seconds(receive_batch_delay_) * std::lerp(1.0, kMaxDelayFactor, pressure);
-  const double events_per_batch = std::exchange(event_count_, 0) * delay_seconds / to_seconds(interval);
-  pass_interval_ = events_per_batch >= kMinEventsPerBatch ? from_seconds(delay_seconds) : 0us;
-  return sample;
+  pass_interval_ = events_per_second_ * delay_seconds >= kMinEventsPerBatch ? from_seconds(delay_seconds) : 0us;
 }
 
 LoadMeter::Wait LoadMeter::begin_wait(Instant now, Instant timeout) {

@@ -42,6 +42,8 @@ class LoadMeter {
   bool end_pass(Instant now, uint64_t event_count);
   // The totals are the thread's CPU time and its sockets' drops since their start.
   LoadSample take_sample(Instant now, Duration total_cpu_time, uint64_t total_dropped_count);
+  // Follows each sample. smoothed_load is what Relay::record_load returned for it.
+  void update_batching(double smoothed_load);
 
   struct Wait {
     Instant end_time;
@@ -68,7 +70,7 @@ class LoadMeter {
   Duration total_cpu_time_{};
   uint64_t total_dropped_count_ = 0;
 
-  double smoothed_load_ = 0;
+  double events_per_second_ = 0;
   // Zero unless the worker batches.
   Duration pass_interval_{};
 };

@@ -50,9 +50,10 @@ Instant Relay::poll(size_t worker_index, Instant now, DatagramSink& sink) {
   return implementation_->workers[worker_index]->poll(now, sink);
 }
 
-void Relay::record_load(size_t worker_index, const LoadSample& sample) {
+double Relay::record_load(size_t worker_index, const LoadSample& sample) {
   Worker& worker = *implementation_->workers[worker_index];
   worker.cpu.record_load(worker.now, sample);
+  return worker.cpu.get_load();
 }
 
 const RelayCounters& Relay::get_counters(size_t worker_index) const {

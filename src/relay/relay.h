@@ -28,8 +28,8 @@ class Relay {
   void prefetch_for_datagram(size_t worker_index, Bytes datagram);
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
-  // Takes each sample of the worker's LoadMeter.
-  void record_load(size_t worker_index, const LoadSample& sample);
+  // Takes each sample of the worker's LoadMeter. Returns the smoothed load, which is 1 while the worker sheds.
+  double record_load(size_t worker_index, const LoadSample& sample);
   const RelayCounters& get_counters(size_t worker_index) const;
 
   // Called at the start and a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as

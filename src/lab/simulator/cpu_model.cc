@@ -129,7 +129,8 @@ void CpuModel::end_pass(Duration now, size_t worker_index) {
   ModelledWorker& worker = workers_[worker_index];
   const Instant local_time = clock_.to_local_time(now);
   if (worker.meter.end_pass(local_time, worker.event_count)) {
-    relay_->record_load(worker_index, worker.meter.take_sample(local_time, worker.cpu_time, worker.dropped_count));
+    const LoadSample sample = worker.meter.take_sample(local_time, worker.cpu_time, worker.dropped_count);
+    worker.meter.update_batching(relay_->record_load(worker_index, sample));
     usage_.record_cpu_time(now, cpu_time_);
   }
   worker.step = Step::kSleep;

@@ -132,7 +132,7 @@ void RelayWorker::wait_for_work(Duration timeout) {
 
 void RelayWorker::publish_statistics(Relay& relay, Instant now) {
   const LoadSample sample = load_meter_.take_sample(now, read_clock(CLOCK_THREAD_CPUTIME_ID), count_receive_drops());
-  relay.record_load(index_, sample);
+  load_meter_.update_batching(relay.record_load(index_, sample));
 
   const std::scoped_lock lock(statistics_mutex_);
   statistics_.update_time = now;
