@@ -14,7 +14,7 @@ constexpr float kCountSmoothing = 0.25;
 constexpr float kMinPacketCount = 0.1;
 // A busier worker batches more, so it keeps up until it is almost never idle.
 constexpr double kSaturatedLoad = 0.95;
-constexpr double kTargetLoad = 0.85;
+constexpr double kTargetLoad = 0.92;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
 // A queue that will be gone within this time, such as that of a stall, needs no shedding.
@@ -33,6 +33,8 @@ constexpr double kGrowthSmoothing = 0.07;
 constexpr Duration kRestoreInterval = 250ms;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
+// Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
+constexpr double kMinRestoreBase = 0.5;
 // The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
 constexpr Duration kSaturationMemory = 5s;
 constexpr double kSaturationTolerance = 1.08;
@@ -63,7 +65,7 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   }
   queue_delay_ = sample.queue_delay;
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
-  if (sample.load >= kSaturatedLoad) next_restore_time_ = now + kRestoreInterval;
+  if (sample.queue_delay >= kVideoQueueDelay || backlog_.sample_count > 0) next_restore_time_ = now + kRestoreInterval;
   if (limit_ < kLevelCount && now >= next_restore_time_ && load_ * (1 + pending_growth_) < kTargetLoad)
     restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
@@ -78,12 +80,12 @@ bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
          (sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share));
 }
 
-double CpuBudget::count_carried_packets() const {
-  return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + limit_, 0.0);
+double CpuBudget::count_packets_below(int level) const {
+  return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + level, 0.0);
 }
 
 void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
-  const double carried_count = count_carried_packets();
+  const double carried_count = count_packets_below(limit_);
   const bool may_shed_audio = backlog_.sample_count >= kAudioSampleCount &&
                               (sample.queue_delay >= kAudioQueueDelay || get_drop_share(sample) >= kMinDropShare) &&
                               carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
@@ -99,7 +101,8 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
     shed_count += packet_counts_[level];
   }
   if (shed_count == 0) return;
-  saturated_cpu_use_ = to_seconds(std::max(backlog_.cpu_time, 1us)) / to_seconds(now - backlog_.start_time);
+  cpu_use_ = saturated_cpu_use_ = to_seconds(std::max(backlog_.cpu_time, 1us)) / to_seconds(now - backlog_.start_time);
+  load_ = 1;
   shed_time_ = now;
   pending_growth_ = 0;
   backlog_ = {};
@@ -109,12 +112,14 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
 void CpuBudget::restore_flows(Instant now) {
   const double utilization = get_utilization() * (1 + pending_growth_);
   const double share = std::clamp(kTargetLoad / utilization - 1, kProbeShare * (1 - load_), kMaxRestoreShare);
-  const double carried_count = std::max(count_carried_packets(), 1.0);
+  const int layer_end = (get_limit() / kRanksPerLayer + 1) * kRanksPerLayer * kLevelsPerPriority;
+  const double offered_count = count_packets_below(std::min(layer_end, kLevelCount));
+  const double base_count = std::max({count_packets_below(limit_), kMinRestoreBase * offered_count, 1.0});
   double restored_count = 0;
-  while (limit_ < kLevelCount && (restored_count <= share * carried_count || packet_counts_[limit_] == 0)) {
+  while (limit_ < kLevelCount && (restored_count <= share * base_count || packet_counts_[limit_] == 0)) {
     restored_count += packet_counts_[limit_++];
   }
-  pending_growth_ += restored_count / carried_count;
+  pending_growth_ += restored_count / base_count;
   next_restore_time_ = now + kRestoreInterval;
 }
 

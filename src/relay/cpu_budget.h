@@ -50,7 +50,7 @@ class CpuBudget {
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
   bool is_falling_behind(const LoadSample& sample) const;
-  double count_carried_packets() const;
+  double count_packets_below(int level) const;
   void shed_excess(Instant now, const LoadSample& sample);
   void restore_flows(Instant now);
 

@@ -14,7 +14,7 @@ class CpuBudgetTest : public testing::Test {
   // offered_load is the load with every flow carried.
   void run_for(Duration duration, double offered_load) {
     for (const Instant end_time = now + duration; now < end_time; now += kInterval) {
-      int carried_count = 0;
+      carried_count = 0;
       for (int rank = 1; rank <= kRankCount; ++rank) {
         for (const Layer layer : layers) carried_count += budget.admit_packet(make_priority(layer, rank), rank) ? 1 : 0;
       }
@@ -34,14 +34,15 @@ class CpuBudgetTest : public testing::Test {
   Instant now;
   Duration queue_delay{};
   Duration max_queue_delay{};
+  int carried_count = 0;
   int cut_count = 0;
 };
 
 TEST_F(CpuBudgetTest, ShedsTheExcessOfAudioAndRestoresItWithTheCpu) {
   run_for(1s, 0.5);
   run_for(10s, 2);
-  EXPECT_GE(budget.get_limit(), 1 + 0.4 * kRankCount);
-  EXPECT_LE(budget.get_limit(), 1 + 0.5 * kRankCount);
+  EXPECT_GE(carried_count, 0.4 * kRankCount);
+  EXPECT_LE(carried_count, 0.5 * kRankCount);
   EXPECT_LT(max_queue_delay, 150ms);
   EXPECT_TRUE(budget.is_overloaded(now));
   EXPECT_EQ(budget.get_load(), 1);

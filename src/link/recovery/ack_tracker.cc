@@ -13,8 +13,8 @@ constexpr Duration kTrunkPromptDelay = 1ms;
 // After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
 constexpr uint32_t kBulkDatagramCount = 32;
 constexpr Duration kBulkAckDelay = 5ms;
-// More datagrams than this between two acknowledgements are media, whose sender needs timely feedback.
-constexpr uint32_t kSparseDatagramCount = 3;
+// After more datagrams than this, 200 ms of audio, even the peer of an overloaded relay needs feedback.
+constexpr uint32_t kSparseDatagramCount = 10;
 // Bounds the scan of the window.
 constexpr uint64_t kMaxAckDepth = 32'767;
 // Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
