@@ -10,11 +10,10 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 // Timer slack and the wake-up of an idle core, which are no sign of load.
 constexpr Duration kWakeUpLatency = 150us;
-// Between these loads the batch delay grows to kMaxDelayFactor times the configured one: near saturation, capacity is
-// worth more than a millisecond.
+// From this load on, the batch delay grows geometrically to kMaxDelayFactor times the configured one: near saturation,
+// capacity is worth more than a few milliseconds.
 constexpr double kLowBatchingLoad = 0.7;
-constexpr double kHighBatchingLoad = 0.9;
-constexpr double kMaxDelayFactor = 3;
+constexpr double kMaxDelayFactor = 6;
 // Batching saves wake-ups only once more than one event arrives per batch delay.
 constexpr double kMinEventsPerBatch = 1.5;
 // An idle worker still takes a sample this often, which the liveness check relies on.
@@ -52,9 +51,8 @@ LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t
 }
 
 void LoadMeter::update_batching(double smoothed_load) {
-  const double pressure =
-      std::clamp((smoothed_load - kLowBatchingLoad) / (kHighBatchingLoad - kLowBatchingLoad), 0.0, 1.0);
-  const double delay_seconds = to_seconds(receive_batch_delay_) * std::lerp(1.0, kMaxDelayFactor, pressure);
+  const double pressure = std::max((smoothed_load - kLowBatchingLoad) / (1 - kLowBatchingLoad), 0.0);
+  const double delay_seconds = to_seconds(receive_batch_delay_) * std::pow(kMaxDelayFactor, pressure);
   pass_interval_ = events_per_second_ * delay_seconds >= kMinEventsPerBatch ? from_seconds(delay_seconds) : 0us;
 }
 
