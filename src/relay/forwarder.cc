@@ -62,9 +62,8 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
         }
       }
     }
-    const IngressResult result{path.route, path.delay,
-                               std::min(path.priority_limit, worker_.cpu.get_limit(header.call_id)),
-                               path.is_egress_suspect, path.has_long_queue};
+    const IngressResult result{path.route, path.delay, path.priority_limit, path.is_egress_suspect,
+                               path.has_long_queue};
 
     const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
