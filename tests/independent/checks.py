@@ -5,7 +5,6 @@ import itertools
 from record import AUDIO, DEADLINE_US, LAYER_COUNT, SECOND_US, UNDECIDED
 
 MIN_AUDIO_PERCENT = 98
-WINDOW_US = 5 * SECOND_US
 
 # breaches is a list of descriptions, and is empty if the check passes.
 Result = collections.namedtuple("Result", "measurement breaches")
@@ -40,9 +39,9 @@ def compute_on_time_percent(flows, layer=AUDIO):
     return 100 * delivered_count / max(offered_count, 1)
 
 
-def split_into_windows(flows):
-    return [flow._replace(start_us=start_us, end_us=start_us + WINDOW_US)
-            for flow in flows for start_us in range(flow.start_us, flow.end_us - WINDOW_US + 1, WINDOW_US)]
+def split_into_windows(flows, window_us=5 * SECOND_US):
+    return [flow._replace(start_us=start_us, end_us=start_us + window_us)
+            for flow in flows for start_us in range(flow.start_us, flow.end_us - window_us + 1, window_us)]
 
 
 def list_current_samples(samples, start_us, end_us):
