@@ -1,0 +1,43 @@
+# Mesh time as UTC within the kernel's bound
+
+**Problem.** A relay claimed 5 ms of error whatever its kernel reported, and held over on `CLOCK_MONOTONIC`, which NTP slews.
+At bedd0f7, `faults/clock_20ms_slow.toml` delivers 465 packets late and `faults/all_clocks_wrong.toml` 174 (simulated).
+
+**The observation.** The earlier clock ([mesh time](mesh-clock.md), [time scales](time-scales.md)) needed only *some* common time, so it
+had to name, age and replace time scales. If only a synchronized kernel may be a source, every interval contains UTC, and there is
+one scale. Scale IDs, scale ages and generations went: `src/clock/` fell from 1,793 lines to 1,362, with the two additions below.
+
+## Options
+
+The rejected ones were worked through on paper, unless they have figures.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Combining sources | The narrowest whole interval | Their intersection: a slightly false report leaves a narrow range without the true time. |
+| The kernel's bound grows by 500 ppm between NTP updates | Keep the best report, and widen it by 100 ppm | The current report alone costs 32 ms at a poll interval of 64 s. |
+| No kernel is synchronized | Relays follow the latest estimate, for scheduling only. Callers use each other's clocks. | A header bit for "no time" loses the planning of repair. An elected reference needs a tree. |
+| The local clock | `CLOCK_MONOTONIC_RAW` plus the suspended time, on callers too | `CLOCK_BOOTTIME` is slewed like `CLOCK_MONOTONIC`. |
+| A false report across a reboot | Baselines of the links, as a check at the boot only | See below. |
+
+## What failed
+
+| Wrong guess | How it showed | Change |
+|---|---|---|
+| Truthful kernels make the baselines unnecessary (commit 4558dec; 1,152 lines with the additions) | With kernels that claim to be synchronized, two reboot scenarios that had no late packet had 1,502 and 2,241. | `BootCheck` |
+| Neighbours can remind a rebooted relay of a step that it had reported | It passed both scenarios, but cannot see a step during the outage. Not kept. | Baselines |
+| Baselines need not outlive a process | 3 of 2,400 seeds had late packets. In each, all neighbours restarted around the reboot. | They are in the state file: 0 of 4,002. |
+| Steps can be detected on the interval that the relay claims | Its floor of 5 ms hid a step of 8 ms. | Detection uses the kernel's own bound. |
+| The newest epoch to arrive is the peer's current one | Starting on an estimate often changes the epoch, and reordering then left a receiver ignoring its peer's reports: silent starvation in 2 of 10,200 seeds. | A silent epoch yields to a live one. |
+
+## Results
+
+| Search, simulated | Seeds | With a violation | With an audio gap or a low share |
+|---|---|---|---|
+| `--clock-faults --first-seed 9700000` | 10,200 | 0 | 96 |
+| `--unreported-clock-faults --first-seed 50001`, the generator of bedd0f7 | 4,002 | 0 | 40 (28 of 4,000 in [time scales](time-scales.md)) |
+
+Relay selection and rate control were replaced at the same time. In an earlier run, 54 of 91 failing seeds still failed with their clock
+events disabled. The three longest outages that were read were calls with a round trip over 400 ms and no precise clock, for which no proof exists.
+
+On real processes, one run each: no late packet in the two fault scenarios, the two with a slew, `mesh_without_ntp.toml` and
+`reboot_with_wrong_clock.toml`.
