@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """Find the most calls that a mesh carries at full quality, in one run that adds calls in steps. See docs/lab.md."""
 import argparse
-import itertools
 import json
 import sys
 from pathlib import Path
 from typing import Any
 
-REGIONS = ["a", "b", "c", "d"]
+REGIONS = ["a", "b"]
 # A step admits its calls, lets them connect, and is then measured for one 5 s window of each flow.
 STEP_DURATION_S, RAMP_DURATION_S, WINDOW_START_S = 8, 1.5, 2.9
 SENDER_STOP_MARGIN_S = 1.6
@@ -19,15 +18,13 @@ def format_scenario(relay_count: int, first_callers: int, step_callers: int, ste
     """Return a scenario in which each relay gets first_callers, and then step_callers more in each further step."""
     lines = [f"duration_s = {step_count * STEP_DURATION_S + SENDER_STOP_MARGIN_S}"]
     lines += [f"[[regions]]\nname = '{name}'\nrelays = {relay_count // len(REGIONS)}" for name in REGIONS]
-    lines += [f"[[links]]\nbetween = {list(pair)}\ndelay_ms = 30\nloss_percent = 1"
-              for pair in itertools.combinations(REGIONS, 2)]
+    lines.append(f"[[links]]\nbetween = {REGIONS}\ndelay_ms = 30\nloss_percent = 1")
     for step in range(step_count):
         start_s = step * STEP_DURATION_S
         call_count = relay_count * (step_callers if step else first_callers) // 2
-        for source, destination in zip(REGIONS, REGIONS[1:] + REGIONS[:1]):
-            lines.append(f"[[calls]]\nname = 'step{step}_{source}'\ncount = {call_count // len(REGIONS)}\n"
-                         f"from = '{source}'\nto = '{destination}'\nstart_s = {start_s}\nramp_s = {RAMP_DURATION_S}\n"
-                         "video_kbit_s = [300]\naccess = { delay_ms = 20, loss_percent = 1 }")
+        lines.append(f"[[calls]]\nname = 'step{step}'\ncount = {call_count}\nfrom = 'a'\nto = 'b'\n"
+                     f"start_s = {start_s}\nramp_s = {RAMP_DURATION_S}\n"
+                     "video_kbit_s = [300]\naccess = { delay_ms = 20, loss_percent = 1 }")
         lines.append(f"[[windows]]\nname = 'step{step}'\nfrom_s = {start_s + WINDOW_START_S}\n"
                      f"until_s = {start_s + STEP_DURATION_S}")
     return "\n".join(lines)
@@ -38,9 +35,8 @@ def print_capacity(report: dict[str, Any]) -> None:
     requested_count = admitted_count = capacity = 0
     for step in range(len(report["windows"])):
         window = report["windows"][f"step{step}"]
-        groups = [report["groups"][f"step{step}_{source}"]["calls"] for source in REGIONS]
-        requested_count += sum(calls["requested"] for calls in groups)
-        admitted_count += sum(calls["admitted"] for calls in groups)
+        requested_count += report["groups"][f"step{step}"]["calls"]["requested"]
+        admitted_count += report["groups"][f"step{step}"]["calls"]["admitted"]
         bad_percent, frame_percent = window["audio"]["bad_window_percent"], window["video0"]["complete_frame_percent"]
         print(f"| {requested_count} | {admitted_count} | {bad_percent:.2f} | {frame_percent:.2f} |")
         if bad_percent <= MAX_BAD_WINDOW_PERCENT and frame_percent >= MIN_COMPLETE_FRAME_PERCENT:
@@ -53,9 +49,9 @@ def main() -> int:
     commands = parser.add_subparsers(dest="command", required=True)
     generate = commands.add_parser("generate", help="print the scenario")
     generate.add_argument("--relays", type=int, required=True, help=f"a multiple of {len(REGIONS)}")
-    generate.add_argument("--first-callers", type=int, default=200, help="per relay")
+    generate.add_argument("--first-callers", type=int, default=160, help="per relay")
     generate.add_argument("--step-callers", type=int, default=40, help="per relay")
-    generate.add_argument("--steps", type=int, default=12)
+    generate.add_argument("--steps", type=int, default=9)
     commands.add_parser("summarize", help="print each step's quality").add_argument("report", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "summarize":
