@@ -49,7 +49,7 @@ def main() -> int:
     commands = parser.add_subparsers(dest="command", required=True)
     generate = commands.add_parser("generate", help="print the scenario")
     generate.add_argument("--relays", type=int, required=True, help=f"a multiple of {len(REGIONS)}")
-    generate.add_argument("--first-callers", type=int, default=160, help="per relay")
+    generate.add_argument("--first-callers", type=int, default=400, help="per relay")
     generate.add_argument("--step-callers", type=int, default=40, help="per relay")
     generate.add_argument("--steps", type=int, default=9)
     commands.add_parser("summarize", help="print each step's quality").add_argument("report", type=Path)
