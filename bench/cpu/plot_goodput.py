@@ -14,7 +14,7 @@ LOAD_PERCENTS = RISING_PERCENTS + RISING_PERCENTS[-2::-1]
 BASELINE_S = 5
 STEP_S = 8
 # The start of each step is not measured.
-SETTLE_S = 3
+SETTLE_S = 2.5
 
 
 def build_scenario(call_count: int) -> str:

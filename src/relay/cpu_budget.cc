@@ -21,8 +21,10 @@ constexpr double kMinDropShare = 0.01;
 constexpr Duration kMaxDrainTime = 1s;
 constexpr int kVideoSampleCount = 3;
 constexpr int kAudioSampleCount = 4;
-// Shed on top of the excess and of what drains the queue.
-constexpr double kShedMargin = 0.02;
+// Calls are shed if the queue will reach this delay within the horizon. Audio survives less on each of three relays.
+constexpr Duration kAudioQueueDelay = 90ms;
+constexpr Duration kGrowthHorizon = 100ms;
+constexpr double kMinShedShare = 0.04;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
@@ -31,6 +33,8 @@ constexpr Duration kStopTime = 400ms;
 // In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
 constexpr double kGrowthSmoothing = 0.07;
 constexpr Duration kRestoreInterval = 250ms;
+// On a shared core a worker is never idle, yet may have room. While its queue is short, it tries more calls this often.
+constexpr Duration kSaturatedRestoreInterval = 1s;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
@@ -50,12 +54,12 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   load_ += kLoadSmoothing * (sample.load - load_);
   cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
   if (cpu_use_ > kSaturationTolerance * saturated_cpu_use_ ||
-      (limit_ == kLevelCount && now - next_restore_time_ > kSaturationMemory)) {
+      (limit_ == kLevelCount && now - restore_time_ > kSaturationMemory)) {
     saturated_cpu_use_ = 1;
   }
   pending_growth_ *= 1 - kGrowthSmoothing;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
-  if (sample.queue_delay >= kAudioQueueDelay) long_queue_time_ = now;
+  if (sample.queue_delay >= kLongQueueDelay) long_queue_time_ = now;
   if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime)) {
     backlog_ = {};
   } else if (++backlog_.sample_count == 1) {
@@ -64,10 +68,10 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
     backlog_.cpu_time += sample.cpu_time;
   }
   queue_delay_ = sample.queue_delay;
+  mean_queue_delay_ +=
+      from_seconds(kCountSmoothing * to_seconds(std::min(queue_delay_, kAudioQueueDelay) - mean_queue_delay_));
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
-  if (sample.queue_delay >= kVideoQueueDelay || backlog_.sample_count > 0) next_restore_time_ = now + kRestoreInterval;
-  if (limit_ < kLevelCount && now >= next_restore_time_ && load_ * (1 + pending_growth_) < kTargetLoad)
-    restore_flows(now);
+  if (is_restore_due(now)) restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
@@ -86,14 +90,22 @@ double CpuBudget::count_packets_below(int level) const {
 
 void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   const double carried_count = count_packets_below(limit_);
-  const bool may_shed_audio = backlog_.sample_count >= kAudioSampleCount &&
-                              (sample.queue_delay >= kAudioQueueDelay || get_drop_share(sample) >= kMinDropShare) &&
-                              carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
+  const double drop_share = get_drop_share(sample);
   // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second.
   const double growth = to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
+  const bool threatens_audio =
+      sample.queue_delay + growth * kGrowthHorizon >= kAudioQueueDelay || drop_share >= kMinDropShare;
+  const bool may_shed_audio = threatens_audio && backlog_.sample_count >= kAudioSampleCount &&
+                              carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
   const double drain_share = to_seconds(sample.queue_delay) / to_seconds(kMaxDrainTime);
-  const double kept_share = (1 - std::max(growth, get_drop_share(sample))) / (1 + drain_share) - kShedMargin;
-  const double excess_count = carried_count * std::min(1 - kept_share, kMaxShedShare);
+  double shed_share = 1 - (1 - std::max(growth, drop_share)) / (1 + drain_share);
+  if (is_shedding_audio()) {
+    // The worker is near its capacity on purpose, so fast growth is more often a slow moment of the host than an
+    // excess.
+    shed_share = std::min(
+        shed_share, drop_share + to_seconds(sample.queue_delay - kLongQueueDelay) / to_seconds(kDeliveryDeadline));
+  }
+  const double excess_count = carried_count * std::clamp(shed_share, kMinShedShare, kMaxShedShare);
   double shed_count = 0;
   const int lowest_level = (may_shed_audio ? 1 : kAllAudioLimit) * kLevelsPerPriority;
   for (int level = limit_ - 1; level >= lowest_level && shed_count < excess_count; --level) {
@@ -108,6 +120,14 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   backlog_ = {};
 }
 
+bool CpuBudget::is_restore_due(Instant now) const {
+  if (limit_ == kLevelCount || backlog_.sample_count > 1) return false;
+  const Duration unchanged_time = now - std::max(shed_time_, restore_time_);
+  if (load_ * (1 + pending_growth_) < kTargetLoad) return unchanged_time >= kRestoreInterval;
+  return is_shedding_audio() && mean_queue_delay_ < kLongQueueDelay * 2 / 3 &&
+         unchanged_time >= kSaturatedRestoreInterval;
+}
+
 // Even at its quota the worker restores a little, because nothing else shows that the quota has risen.
 void CpuBudget::restore_flows(Instant now) {
   const double utilization = get_utilization() * (1 + pending_growth_);
@@ -120,7 +140,7 @@ void CpuBudget::restore_flows(Instant now) {
     restored_count += packet_counts_[limit_++];
   }
   pending_growth_ += restored_count / base_count;
-  next_restore_time_ = now + kRestoreInterval;
+  restore_time_ = now;
 }
 
 }  // namespace wovenline

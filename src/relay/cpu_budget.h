@@ -41,9 +41,10 @@ class CpuBudget {
   // Calls of one age have only a dozen ranks, so each audio priority is divided by a hash of the call.
   static constexpr int kLevelsPerPriority = 4;
   static constexpr int kLevelCount = kNoPriorityLimit * kLevelsPerPriority;
-  // The delays in the socket above which a queue that does not drain makes the worker shed.
+  // Above this delay in the socket, copies stop, and video is shed unless the queue drains.
   static constexpr Duration kVideoQueueDelay = 20ms;
-  static constexpr Duration kAudioQueueDelay = 50ms;
+  // Above this one, callers would soon suspect the relay.
+  static constexpr Duration kLongQueueDelay = 50ms;
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
 
@@ -52,12 +53,15 @@ class CpuBudget {
   bool is_falling_behind(const LoadSample& sample) const;
   double count_packets_below(int level) const;
   void shed_excess(Instant now, const LoadSample& sample);
+  bool is_restore_due(Instant now) const;
   void restore_flows(Instant now);
 
   int limit_ = kLevelCount;
-  // Smoothed, except the delay. cpu_use_ is in cores.
+  // Smoothed. cpu_use_ is in cores.
   double load_ = 0;
   double cpu_use_ = 0;
+  Duration mean_queue_delay_{};
+  // Of the last sample.
   Duration queue_delay_{};
   Instant long_queue_time_ = kDistantPast;
 
@@ -69,7 +73,7 @@ class CpuBudget {
     Duration cpu_time{};
   } backlog_;
 
-  Instant next_restore_time_;
+  Instant restore_time_ = kDistantPast;
   // The share by which the smoothed load will still grow because of recent restores.
   double pending_growth_ = 0;
   // The cores that the worker got when it last had to shed. A quota does not show in the load until it is reached.
