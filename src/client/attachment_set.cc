@@ -22,6 +22,9 @@ constexpr DataRate kMinRecoveryRate = DataRate::from_kbit_s(12);
 // A burst of recovery takes this long at that rate, or holds the audio of one failover.
 constexpr Duration kRecoveryBurstTime = 200ms;
 constexpr double kMinRecoveryBurstBytes = 4500;
+// When UDP stops working, only the primary is dialled over TLS at first. If the cause is a stall of the relays, a TLS
+// handshake from each caller at each relay would take their CPU for seconds.
+constexpr Duration kStandbyTlsDelay = 2s;
 
 }  // namespace
 
@@ -173,12 +176,14 @@ void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {
-  const bool allow_tls = std::none_of(connections_.begin(), connections_.end(), [](const auto& connection) {
-    return connection->is_healthy() && !connection->uses_tls();
-  });
+  if (std::ranges::any_of(connections_,
+                          [](const auto& connection) { return connection->is_healthy() && !connection->uses_tls(); })) {
+    udp_time_ = context_.now;
+  }
   Instant timeout = kNever;
   for (const auto& connection : connections_) {
     connection->set_background(is_background(*connection));
+    const bool allow_tls = context_.now - udp_time_ > (connection == connections_.front() ? 0ms : kStandbyTlsDelay);
     timeout = std::min(timeout, connection->poll(sink, allow_tls));
   }
   return timeout;

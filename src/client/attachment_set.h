@@ -70,6 +70,8 @@ class AttachmentSet {
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant search_end_time_ = kDistantPast;
+  // When a link over UDP was last healthy.
+  Instant udp_time_ = kDistantPast;
   // A token bucket.
   double recovery_credit_bytes_ = 0;
   Instant recovery_charge_time_ = kDistantPast;
