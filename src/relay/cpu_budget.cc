@@ -14,7 +14,7 @@ constexpr float kCountSmoothing = 0.25;
 constexpr float kMinPacketCount = 0.1;
 // A busier worker batches more, so it keeps up until it is almost never idle.
 constexpr double kSaturatedLoad = 0.95;
-constexpr double kTargetLoad = 0.92;
+constexpr double kTargetLoad = 0.9;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
 // A queue that will be gone within this time, such as that of a stall, needs no shedding.
@@ -24,12 +24,14 @@ constexpr int kAudioSampleCount = 4;
 // Calls are shed if the queue will reach this delay within the horizon. Audio survives less on each of three relays.
 constexpr Duration kAudioQueueDelay = 90ms;
 constexpr Duration kGrowthHorizon = 100ms;
+// Further calls are shed at this delay.
+constexpr Duration kShedQueueDelay = 65ms;
 constexpr double kMinShedShare = 0.04;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
 // Stopping a call costs about as many messages as carrying it for this long, so a queue says little until then.
-constexpr Duration kStopTime = 400ms;
+constexpr Duration kStopTime = 200ms;
 // In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
 constexpr double kGrowthSmoothing = 0.07;
 constexpr Duration kRestoreInterval = 250ms;
@@ -79,9 +81,11 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
 
 bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
   if (sample.load < kSaturatedLoad) return false;
+  if (get_drop_share(sample) >= kMinDropShare) return true;
+  // A worker that sheds calls is near its capacity on purpose, so a long queue that persists is an excess.
+  if (is_shedding_audio()) return sample.queue_delay >= std::max(kLongQueueDelay, backlog_.start_delay * 3 / 4);
   const double drained_share = to_seconds(sample.interval) / to_seconds(kMaxDrainTime);
-  return get_drop_share(sample) >= kMinDropShare ||
-         (sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share));
+  return sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share);
 }
 
 double CpuBudget::count_packets_below(int level) const {
@@ -91,20 +95,18 @@ double CpuBudget::count_packets_below(int level) const {
 void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   const double carried_count = count_packets_below(limit_);
   const double drop_share = get_drop_share(sample);
-  // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second.
-  const double growth = to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
+  // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second. Once it sheds calls,
+  // fast growth is more often a slow moment of the host, and the length of the queue decides alone.
+  const double growth = is_shedding_audio() ? 0
+                                            : to_seconds(sample.queue_delay - backlog_.start_delay) /
+                                                  to_seconds(now - backlog_.start_time);
+  const Duration audio_delay_limit = is_shedding_audio() ? kShedQueueDelay : kAudioQueueDelay;
   const bool threatens_audio =
-      sample.queue_delay + growth * kGrowthHorizon >= kAudioQueueDelay || drop_share >= kMinDropShare;
+      sample.queue_delay + growth * kGrowthHorizon >= audio_delay_limit || drop_share >= kMinDropShare;
   const bool may_shed_audio = threatens_audio && backlog_.sample_count >= kAudioSampleCount &&
                               carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
   const double drain_share = to_seconds(sample.queue_delay) / to_seconds(kMaxDrainTime);
-  double shed_share = 1 - (1 - std::max(growth, drop_share)) / (1 + drain_share);
-  if (is_shedding_audio()) {
-    // The worker is near its capacity on purpose, so fast growth is more often a slow moment of the host than an
-    // excess.
-    shed_share = std::min(
-        shed_share, drop_share + to_seconds(sample.queue_delay - kLongQueueDelay) / to_seconds(kDeliveryDeadline));
-  }
+  const double shed_share = 1 - (1 - std::max(growth, drop_share)) * (1 - std::min(drain_share, 1.0));
   const double excess_count = carried_count * std::clamp(shed_share, kMinShedShare, kMaxShedShare);
   double shed_count = 0;
   const int lowest_level = (may_shed_audio ? 1 : kAllAudioLimit) * kLevelsPerPriority;
@@ -124,8 +126,7 @@ bool CpuBudget::is_restore_due(Instant now) const {
   if (limit_ == kLevelCount || backlog_.sample_count > 1) return false;
   const Duration unchanged_time = now - std::max(shed_time_, restore_time_);
   if (load_ * (1 + pending_growth_) < kTargetLoad) return unchanged_time >= kRestoreInterval;
-  return is_shedding_audio() && mean_queue_delay_ < kLongQueueDelay * 2 / 3 &&
-         unchanged_time >= kSaturatedRestoreInterval;
+  return is_shedding_audio() && mean_queue_delay_ < kLongQueueDelay / 2 && unchanged_time >= kSaturatedRestoreInterval;
 }
 
 // Even at its quota the worker restores a little, because nothing else shows that the quota has risen.
