@@ -3,6 +3,7 @@
 One flow's audio takes about 76 kbit/s of a trunk, headers included.
 """
 import os
+import random
 import signal
 import subprocess
 
@@ -117,6 +118,27 @@ def play_link_faults(testbed):
     testbed.add_check(check_gaps, Span(32, 52, "ab"))
     testbed.add_check(check_gaps, Span(testbed.get_time_s(), 52))
     expect_recovery(testbed, 39)
+
+
+def play_overlapping_faults(testbed):
+    """On lossy links, one link is cut while two relays fail, within 300 ms. Each region keeps one relay."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    seed = random.randrange(1_000_000)
+    print(f"overlapping_faults: seed {seed}")
+    generator = random.Random(seed)
+    for pair in TRIANGLE:
+        testbed.set_link(pair, loss_percent=generator.choice([2, 8, 15]), jitter_ms=5)
+    for start_s in range(1, 36, 7):
+        relays = [[testbed.nodes[f"{region}-{generator.randrange(2)}"]] for region in generator.sample("abc", 2)]
+        for fault, targets in zip((crash_nodes, pause_processes, cut_links),
+                                  (*relays, [generator.choice(list(TRIANGLE))])):
+            at_s = start_s + generator.uniform(0, 0.3)
+            testbed.run_in_background(fault, testbed, targets, at_s, at_s + generator.uniform(0.2, 3))
+    testbed.wait_until(33)
+    for pair in TRIANGLE:
+        testbed.set_link(pair)
+    testbed.add_check(check_gaps, Span(0, 46))
+    expect_recovery(testbed, 33)
 
 
 def play_silent_faults(testbed):
@@ -380,6 +402,15 @@ def play_cpu_shortage(testbed, cpu_share=0.5):
 
 def play_severe_cpu_shortage(testbed):
     play_cpu_shortage(testbed, cpu_share=0.2)
+
+
+def play_relay_stalls(testbed):
+    """All relays stall for 1 s, three times."""
+    testbed.start_mesh({"ab": 30}, PAIR_CALLS)
+    for start_s in 0, 10, 20:
+        pause_processes(testbed, testbed.select_nodes("a-", "b-"), start_s, start_s + 1)
+        testbed.add_check(check_gaps, Span(testbed.get_time_s(), start_s + 10))
+    expect_recovery(testbed, 21)
 
 
 def play_hop_limit(testbed):
