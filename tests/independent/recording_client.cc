@@ -2,7 +2,8 @@
 // Runs callers on the public C API, and records what they send and receive. It judges nothing; record.py reads its
 // files. Commands on standard input:
 //   open CALLER_ID BIND_IP VIDEO0_KBIT_S VIDEO1_KBIT_S VIDEO2_KBIT_S TICKET
-//   stop   (all callers stop sending)
+//   restart   (all callers close their calls, and open them again with the same ticket)
+//   stop      (all callers stop sending)
 // At the end of standard input it closes the calls and exits.
 #include <poll.h>
 #include <unistd.h>
@@ -85,34 +86,19 @@ uint16_t get_excess_relay_id(const auto& packet) {
 class Caller {
  public:
   Caller(std::istream& arguments, const RecordFiles& files) : files_(files) {
-    std::string bind_ip;
-    std::string ticket;
-    arguments >> id_ >> bind_ip >> kbit_s_[1] >> kbit_s_[2] >> kbit_s_[3] >> ticket;
+    arguments >> id_ >> bind_ip_ >> kbit_s_[1] >> kbit_s_[2] >> kbit_s_[3] >> ticket_;
     random_.seed(id_);
-    Guarded<wovenline_options> options;
-    options.value.ticket = ticket.c_str();
-    options.value.bind_ip = bind_ip.c_str();
-    options.value.use_application_loop = uses_application_loop();
-    options.value.user_data = this;
-    options.value.on_packet = [](void* self, const wovenline_packet* packet) {
-      static_cast<Caller*>(self)->record_reception(*packet);
-    };
-    options.value.on_event = [](void* self, const wovenline_event* event) {
-      if (event->type == WOVENLINE_EVENT_STATUS) static_cast<Caller*>(self)->record_status(event->state);
-    };
-    if (id_ % 3 == 0) {
-      options.value.read_clock_us = [](void* self) { return static_cast<Caller*>(self)->read_drifting_clock_us(); };
-    }
-    require_success(wovenline_open_call(&options.value, &call_) == WOVENLINE_OK, "wovenline_open_call");
+    open_call();
     audio_time_us_ = read_time_us() + random_() % kAudioIntervalUs;
     video_time_us_ = read_time_us() + random_() % kVideoIntervalUs;
     frame_index_ = random_() % kKeyFramePeriod;
   }
 
-  ~Caller() {
-    Guarded<wovenline_statistics> statistics;
-    wovenline_close_call(call_, &statistics.value);
-    record_statistics(statistics);
+  ~Caller() { close_call(); }
+
+  void restart_call() {
+    close_call();
+    open_call();
   }
 
   int get_fd() const { return uses_application_loop() ? wovenline_get_fd(call_) : -1; }
@@ -140,6 +126,31 @@ class Caller {
   }
 
  private:
+  void open_call() {
+    Guarded<wovenline_options> options;
+    options.value.ticket = ticket_.c_str();
+    options.value.bind_ip = bind_ip_.c_str();
+    options.value.use_application_loop = uses_application_loop();
+    options.value.user_data = this;
+    options.value.on_packet = [](void* self, const wovenline_packet* packet) {
+      static_cast<Caller*>(self)->record_reception(*packet);
+    };
+    options.value.on_event = [](void* self, const wovenline_event* event) {
+      if (event->type == WOVENLINE_EVENT_STATUS) static_cast<Caller*>(self)->record_status(event->state);
+    };
+    if (id_ % 3 == 0) {
+      options.value.read_clock_us = [](void* self) { return static_cast<Caller*>(self)->read_drifting_clock_us(); };
+    }
+    require_success(wovenline_open_call(&options.value, &call_) == WOVENLINE_OK, "wovenline_open_call");
+  }
+
+  void close_call() {
+    Guarded<wovenline_statistics> statistics;
+    wovenline_close_call(call_, &statistics.value);
+    record_statistics(statistics);
+    earlier_audio_count_ += statistics.value.delivered_packets[WOVENLINE_LAYER_AUDIO];
+  }
+
   bool uses_application_loop() const { return id_ % 25 != 0; }
 
   // Has an offset of id_ minutes, and a rate error of 90 ppm in either direction.
@@ -198,12 +209,16 @@ class Caller {
     require_success(statistics.guard[0] == statistics.kPattern, "The check of the guard after wovenline_statistics");
     const wovenline_statistics& value = statistics.value;
     std::fprintf(files_.events, "[\"statistics\", %d, %" PRId64 ", %" PRIu64 ", %u, %d, %d, %" PRId64 "]\n", id_,
-                 read_time_us(), value.delivered_packets[WOVENLINE_LAYER_AUDIO], value.failover_count, value.uses_tls,
-                 delayed_send_count_, value.clock_uncertainty_us);
+                 read_time_us(), earlier_audio_count_ + value.delivered_packets[WOVENLINE_LAYER_AUDIO],
+                 value.failover_count, value.uses_tls, delayed_send_count_, value.clock_uncertainty_us);
   }
 
   RecordFiles files_;
   uint16_t id_ = 0;
+  std::string bind_ip_;
+  std::string ticket_;
+  // Delivered before the last restart.
+  uint64_t earlier_audio_count_ = 0;
   int kbit_s_[WOVENLINE_LAYER_COUNT] = {};
   uint32_t next_sequences_[WOVENLINE_LAYER_COUNT] = {};
   std::mt19937_64 random_;
@@ -247,6 +262,7 @@ int main(int argc, char** argv) {
       std::string command;
       arguments >> command;
       if (command == "open") inputs.push_back({callers.emplace_back(arguments, files).get_fd(), POLLIN});
+      if (command == "restart") std::ranges::for_each(callers, &Caller::restart_call);
       if (command == "stop") is_sending = false;
     }
     size_t index = 0;

@@ -157,6 +157,19 @@ def play_silent_faults(testbed):
     expect_recovery(testbed, 30)
 
 
+def play_caller_restarts(testbed):
+    """Callers restart with their first tickets: in a healthy mesh, then after a failover and with no control node."""
+    testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS)
+    testbed.set_link("ab", loss_percent=5, damage_percent=5)
+    testbed.restart_callers("ab_video", 0)
+    testbed.run_in_background(crash_nodes, testbed, testbed.select_nodes("a-", "b-0", "control-"), 4, 14)
+    for time_s, group_name, side in (7, "ab_video", 1), (10, "ac_video", 0):
+        testbed.wait_until(time_s)
+        testbed.restart_callers(group_name, side)
+    testbed.add_check(check_gaps, Span(-1, 27))
+    expect_recovery(testbed, 14)
+
+
 def play_control_faults(testbed, control_count=3):
     """Each fault hits a minority that includes the leader, except for the last, which is a crash of all nodes."""
     testbed.start_mesh(TRIANGLE, TRIANGLE_CALLS + [Group("late", "ab", 10, starts_late=True)],

@@ -42,6 +42,7 @@ class Testbed:
         self.executor = concurrent.futures.ThreadPoolExecutor(max_workers=48)
         self.background_tasks = []
         self.stop_event = threading.Event()
+        self.restarted_caller_ids = set()
         self.groups, self.call_indices, self.access_links, self.clients = {}, {}, {}, {}
 
     def start_mesh(self, link_delays_ms, groups, relays_per_region=2, control_count=3, retained_share=0,
@@ -175,6 +176,18 @@ class Testbed:
                       f"ip daddr {new_ip} ip daddr set {old_ip}"]
         region.access_router.set_rules(group_name, rules)
 
+    def restart_callers(self, group_name, side):
+        """As after a crash, nobody learns that the calls were closed: the callers are offline for 100 ms."""
+        region = self.network.regions[self.groups[group_name].regions[side]]
+        caller_ids = [2 * index + side for index in self.call_indices[group_name]]
+        self.restarted_caller_ids.update(caller_ids)
+        region.access_router.set_drop_rules("restart", [f"ip saddr {region.get_caller_ip(caller_id)}"
+                                                        for caller_id in caller_ids])
+        for client in self.clients[group_name, side]:
+            client.stdin.write(b"restart\n")
+        time.sleep(0.1)
+        region.access_router.set_drop_rules("restart", [])
+
     def run_tcp_transfers(self, endpoint_pairs, until_s):
         start_s = self.get_time_s()
         transfers = list(self.executor.map(lambda pair: TcpTransfer(*pair), endpoint_pairs))
@@ -197,7 +210,8 @@ class Testbed:
     def fetch_quality_record(self, call_index):
         status, reply = self.backend.send_request(self.controls[0].ip, "GET", f"/v1/calls/media-{call_index}/quality")
         for side, participant in enumerate(reply["participants"] if status == 200 else []):
-            if quality := participant["quality"]:
+            # A restarted caller reports only on the time since then.
+            if (quality := participant["quality"]) and 2 * call_index + side not in self.restarted_caller_ids:
                 self.record.reported_audio_counts[2 * call_index + side] = quality["layers"]["audio"]["on_time_packets"]
 
     def stop_clients(self):
