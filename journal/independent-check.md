@@ -1,9 +1,59 @@
 # Independent checks of the promises
 
-The lab's load generator and checker were written together with the product, so they can share its blind spots. Three
+The lab's load generator and checker were written together with the product, so they can share its blind spots. Four
 model-written checks were therefore made from the design, the manual and the public header, without reading the protocol
-code or the lab's checker. The first is `tests/independent/`. The others have their own clients, checkers and scenarios, and are
-not in the repository. The scenario files named here are in `tests/independent/reproductions/`, for `wovenline simulate`.
+code or the lab's checker. The fourth is [`tests/independent/`](../tests/independent/README.md), whose README maps each promise to its checks.
+The sections from the [verdict on `33bbad7`](#verdict-on-33bbad7) onward concern the earlier three. The scenario files named here are in
+`tests/independent/reproductions/` or `known_breaches/`, for `wovenline simulate`.
+
+## The fourth check
+
+The first three had at most a few dozen recorded calls, and all used the lab's emulator, which applies no loss or cap to TCP and models
+competing TCP itself. So nothing had tested the rate controllers against a kernel's queue, real TCP or TLS under a cap.
+
+| Decision | Rejected | Why |
+|---|---|---|
+| Namespaces for every scenario | `wovenline up` for some | One backend is less code, and it also exercises `wovenline init` with TLS between control nodes. |
+| A TUN delay line | No delay, as the kernel has no netem | With a round trip of zero, any loss is repaired in time and TCP has no sawtooth. |
+| The client records digests, and the checker judges | A client that verifies payloads | Each check can then be shown to fail on an edited record. |
+| CPU shortage by busy processes on the relays' core | The lab's SIGSTOP throttle | It has the real scheduler's slices, 50 to 150 ms apart, and found C4, which `simulate` does not show. |
+| The header of 0.1.0 for half of all callers | One ABI scenario | It is then tested under every fault at no cost. |
+
+The limits were written before the first run, and none was changed. The promises give 400 ms, 1 s and 98%. The stability invariants give no
+numbers, so the check sets its own: at most 10% of packets dropped by a queue, at most 5% of callers failing over under congestion, a third (link)
+or a quarter (CPU) of calls whole under overload, and audio whole 3 s after a fault.
+
+The calls fill `capacity_callers`, but the busiest relay uses only 0.2 to 0.35 of a core, and 0.36 in `full_video`. Sizing assumes 0.5.
+The callers, which need the other cores of an 8-core VM, set that limit. In `cpu_shortage` the relays get less CPU than they used.
+
+### Findings
+
+Real processes on 8-core VMs, one run per commit unless stated. `df747bf` has the earlier trunk controller and packet path, `6025aa5` the
+new ones, and `facf0d5` adds shedding over TLS.
+
+| | Promise | Scenario | When found |
+|---|---|---|---|
+| C1 | 1 | `relay_stalls` | A packet was delivered after 423 ms. `wovenline_send_frame` had waited 32 ms for the call's thread, and read the clock after that wait. |
+| C2 | 4 | `trunk_beside_tcp` | Beside four TCP flows, audio was shed although it needed a quarter of the link. `df747bf`: 76% on time, gaps of 10.9 s. `6025aa5` and `facf0d5`, only with the 200 ms queue: 93 and 94%, gaps of 4.5 and 6.1 s. |
+| C3 | 4 | `thin_links_over_tls` | At 200 kbit/s, audio collapsed: 15, 17 and 39% on time on the three commits. At 500 and 600 kbit/s the worst flow had 61, 74 and 97%. UDP passed. |
+| C4 | Stability 6 | `severe_cpu_shortage` | With a fifth of their CPU, the relays delivered 0.3% of audio in one of three runs. The others kept 78 and 53% of calls whole. |
+| C5 | Stability 1 | `cpu_shortage`, `relay_stalls` | A 1 s stall of all relays made every caller start TLS handshakes, which saturated the machine. In three of seven runs one flow still lost audio 3 s after a fault; in another, gaps reached 2.2 s. |
+| C6 | 4 | `access_beside_tcp*` | Behind a 200 ms queue, the worst flow had 97.8 and 90% over UDP, and passed from `facf0d5` on. Over TLS it had 39, 77 and 92%, in invalid runs. |
+| C7 | 5 | `caller_restarts` | Audio that is lost across a caller's restart, up to 750 ms, makes neither side `degraded`. |
+| C8 | 4 | `narrow_detour` | The worst flow had 91% on `df747bf`. It passed afterwards. |
+
+The run of C1 had a second late packet, at 410 ms, from a send that did not wait. The machine was saturated, and the next packet followed it
+by 7 µs. A preemption between the SDK's check and the client's clock reading would explain it, but that is not proven.
+
+Simulations of C4 and C5 (`limit_cpu` at 500%, `stall` at 90%, and a pause of all relays on 12 seeds) showed neither. The simulator has no
+TLS or restarting callers, so C3, C6 and C7 have no scenario file either.
+
+Errors in the check itself: with half of their CPU the relays still carried all audio, because they batch more under load, so
+`severe_cpu_shortage` was added beside `cpu_shortage`. One pass reported every scenario as failed because writing the timeline raised an exception; its
+checks had already run, and are the figures for `facf0d5`.
+
+Not covered: IPv6, gateways, `PATCH`, fragmented payloads, ticket expiry, key rotation, the release of idle calls, several workers per relay, more
+than 10 relays, and a power cut that loses unsynced writes.
 
 ## Verdict on `33bbad7`
 
@@ -135,9 +185,7 @@ Simulated unless marked: 4 to 6 seeds when found, and seeds 1 to 8 on `2035e8e`.
 
 ## The first check
 
-```sh
-make build && tests/independent/run.py --jobs 3   # about 7 minutes; or name scenarios. Not part of ctest.
-```
+Its code is `tests/independent/` at `bedd0f7`.
 
 Each of 19 scenarios runs on real processes from `wovenline up`, with faults from `wovenline inject` and the lab's calls
 as unrecorded background load. Each recorded caller is a process of `recording_caller.c` on the C API, with its own
