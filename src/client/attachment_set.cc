@@ -196,12 +196,21 @@ bool AttachmentSet::is_trunk_congested() const {
 
 bool AttachmentSet::is_own_link_congested() const {
   const RelayConnection* congested = nullptr;
+  bool spans_regions = false;
+
   for (const auto& connection : connections_) {
-    if (!connection->is_answering() || !connection->get_quality().is_congested()) continue;
-    if (congested != nullptr && congested->get_contact().region != connection->get_contact().region) return true;
+    if (!connection->is_answering()) continue;
+    if (!connection->get_quality().is_congested()) {
+      // The links to all other regions share the home region's uplink as well.
+      if (connection->is_healthy() && !connection->is_remote() && get_first().is_remote()) return false;
+      continue;
+    }
+
+    spans_regions =
+        spans_regions || (congested != nullptr && congested->get_contact().region != connection->get_contact().region);
     congested = connection.get();
   }
-  return false;
+  return spans_regions;
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {

@@ -67,6 +67,8 @@ bool PacketRouter::send_copy(const RelayConnection& connection, Packet packet, c
   PacketHeader& header = packet.header;
   const bool is_audio = header.stream == Stream::kAudio;
   if (is_audio) history_.record_copy(header.sequence, connection.get_contact().id);
+  // The copy of a packet that the primary carries too gets no further copies.
+  header.is_duplicate = !selector_.is_primary_down();
   // With two standbys on each side, four attempts try every pair.
   const size_t attempt = interruption_.get_duration() / kAttemptTime;
   header.alternates = list_copy_targets(connection, is_audio ? attempt + attempt / 2 : header.sequence);

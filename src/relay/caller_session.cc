@@ -137,6 +137,8 @@ bool CallerSession::deliver_packet(Packet& packet) {
   }
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
   header.delay_ahead = std::max(round_trip_time_ - heartbeat_.clock_savings, 0us) + kClockErrorAllowance;
+  // Whichever of a packet and its duplicate arrives first is the only one on this link, and needs its repair.
+  header.is_duplicate = false;
   header.rank = 0;
   header.alternates = {};
   if (std::optional<MessageOptions> options = parts_.forwarder.get_message_options(header)) {

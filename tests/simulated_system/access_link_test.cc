@@ -8,13 +8,14 @@ namespace wovenline {
 namespace {
 
 // call holds the keys of a group of calls from region a. The far region b and the near region c are linked to it.
-Scenario make_scenario(const std::string& call, const std::string& events = "", int duration_s = 12) {
+Scenario make_scenario(const std::string& call, const std::string& events = "", int duration_s = 12,
+                       const std::string& windows = "") {
   return parse_scenario("duration_s = " + std::to_string(duration_s) + R"(
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
 links = [{ between = ["a", "b"], delay_ms = 20 }, { between = ["a", "c"], delay_ms = 7 },
          { between = ["b", "c"], delay_ms = 22 }]
 calls = [{ name = "main", from = "a", )" +
-                            call + " }]\nevents = [" + events + "]\n",
+                            call + " }]\nevents = [" + events + "]\n" + windows,
                         "test.toml");
 }
 
@@ -37,8 +38,37 @@ TEST_F(AccessLinkTest, ThinLossyLinkDeliversMoreThanPlainUdp) {
 TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));
-  // After 27 kbit/s of headers and control messages, the link holds 65% of the audio.
-  EXPECT_GE(get_field("/audio/on_time_percent"), 50);
+  // The link has 80% of the rate that the call needs.
+  EXPECT_GE(get_field("/audio/on_time_percent"), 65);
+}
+
+TEST_F(AccessLinkTest, AudioRecoversAfterACapacityBelowItsRate) {
+  const Scenario scenario = make_scenario(
+      R"(to = "b", count = 6, video_kbit_s = [300], access = { delay_ms = 16, jitter_ms = 5 })",
+      R"({ at_s = 1, until_s = 5, action = "set_access", group = "main", capacity_mbit_s = 0.04, queue_ms = 200 })", 16,
+      R"(windows = [{ name = "after", from_s = 10, until_s = 16 }])");
+  simulate_scenario(scenario);
+  EXPECT_GE(get_field("/windows/after/audio/on_time_percent"), 99.5);
+}
+
+// The hop is long enough for the mesh to send each audio packet twice.
+TEST_F(AccessLinkTest, DownlinkRepairsADuplicateThatArrivesFirst) {
+  simulate_scenario(parse_scenario(R"(duration_s = 12
+regions = [{ name = "a", relays = 3 }, { name = "b", relays = 3 }]
+links = [{ between = ["a", "b"], delay_ms = 59, jitter_ms = 2 }]
+calls = [{ name = "main", from = "a", to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 50, loss_percent = 9 } }]
+)",
+                                   "test.toml"));
+  EXPECT_GE(get_field("/audio/on_time_percent"), 99.5);
+}
+
+TEST_F(AccessLinkTest, LocalCallersLeaveRemoteRelaysWhoseLinksAllBecomeSlow) {
+  simulate_scenario(make_scenario(R"(to = "a", count = 3, video_kbit_s = [], access = { delay_ms = 30 })", R"(
+{ at_s = 1, until_s = 2.7, action = "kill", target = "a" },
+{ at_s = 2, action = "set_link", between = ["a", "b"], delay_ms = 3, reverse_delay_ms = 405, jitter_ms = 90 },
+{ at_s = 2, action = "set_link", between = ["a", "c"], delay_ms = 3, reverse_delay_ms = 405, jitter_ms = 90 })",
+                                  14, R"(windows = [{ name = "after", from_s = 8, until_s = 14 }])"));
+  EXPECT_GE(get_field("/windows/after/audio/on_time_percent"), 99.5);
 }
 
 TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {

@@ -19,7 +19,7 @@ constexpr Duration kBaseRoundTripWindow = 10s;
 // Short, so that video does not wait for long after the path has become longer.
 constexpr Duration kRecentRoundTripWindow = 150ms;
 // The headers and acknowledgements of 50 datagrams a second, and control messages.
-constexpr DataRate kOverheadRate = DataRate::from_kbit_s(30);
+constexpr DataRate kOverheadRate = DataRate::from_kbit_s(24);
 // Offered bytes per payload byte of video: the seal, and the headers of packet, chunk and datagram.
 constexpr double kVideoHeaderFactor = 1.08;
 // Offered sizes assume full datagrams, and few are.
@@ -40,6 +40,8 @@ constexpr double kCopyUtilization = 0.97;
 // Copies that fill a narrow link yield to a queue between these two, so that an error of the capacity leaves none.
 constexpr Duration kMaxFullCopyQueueDelay = 20ms;
 constexpr Duration kMaxCopyQueueDelay = 55ms;
+// Below this loss they yield on any link: the queue itself is then the reason for which they are planned.
+constexpr double kMinQueuedCopyLoss = 0.005;
 // The credit for copies holds this long of their rate, and at least eight audio packets.
 constexpr Duration kCopyCreditTime = 60ms;
 constexpr double kMinCopyCreditBytes = 1200;
@@ -63,6 +65,9 @@ constexpr Duration kMaxOutageTime = 100ms;
 // Repair covers this much loss beyond what the controller has accepted as random.
 constexpr double kMaxUnverifiedLoss = 0.17;
 
+// The caller's other links may take this share of the pacing rate from audio, and their bytes are owed for this long.
+constexpr double kMinExternalShare = 0.2;
+constexpr Duration kMaxExternalDebt = 200ms;
 // Absorbs a wake-up that is 2 ms late.
 constexpr Duration kBurstTime = 3ms;
 // Audio may run ahead of the pacer by one datagram of video and three packets.
@@ -80,9 +85,6 @@ constexpr Duration kMaxOverloadedAudioBacklog = 24ms;
 // The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
 // further millisecond adds two to the queue.
 constexpr Duration kMaxRoundTripGrowth = 15ms;
-// Once acknowledgements are this late, audio leaves in batches.
-constexpr Duration kMinBatchingOverdueTime = 250ms;
-constexpr Duration kAudioBatchDelay = 40ms;
 // Beyond the round trip, its jitter and the peer's acknowledgement delay: one lost acknowledgement.
 constexpr Duration kOverdueMargin = 25ms;
 
@@ -222,7 +224,15 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
         static_cast<double>(video_size) + std::min(decision.capacity->get_bytes_in(kMaxAudioLead), kMaxAudioLeadBytes);
   }
   decision.max_debt_bytes = 2 * kMaxDatagramSize;
-  decision.external_bytes += std::exchange(external_bytes_, 0);
+  // Recovery must not starve the primary, whose silence would then sustain it.
+  const DataRate max_external_rate =
+      std::max(rate.pacing_rate - demand_.essential_rate, rate.pacing_rate * kMinExternalShare);
+  const auto max_size = static_cast<size_t>(max_external_rate.get_bytes_in(summary.now - update_time_));
+  const size_t charged_size = rate.is_probing ? 0 : std::min(external_bytes_, max_size);
+  decision.external_bytes += charged_size;
+  external_bytes_ =
+      std::min(external_bytes_ - charged_size, static_cast<size_t>(max_external_rate.get_bytes_in(kMaxExternalDebt)));
+
   decision.padding_rate = rate.is_probing && !is_standby() && !summary.is_suspect ? rate.pacing_rate : DataRate();
   decision.priority_limit = shedder_.get_layer_count() * kRanksPerLayer;
   decision.max_unacknowledged_time =
@@ -238,10 +248,7 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   if (is_standby() && video_demand_ == DataRate()) decision.max_datagram_size = kMinPolicedDatagramBytes;
   const bool is_audio_overloaded = decision.capacity && rate.pacing_rate < demand_.essential_rate * kAudioOverloadShare;
   decision.max_audio_backlog_bytes =
-      is_audio_overloaded ? decision.capacity->get_bytes_in(kMaxOverloadedAudioBacklog) : kUnlimitedBytes;
-  // Two audio packets in each datagram save a sixth of the bytes.
-  const Duration overdue_time = summary.now - summary.oldest_unacknowledged_time - decision.max_unacknowledged_time;
-  decision.batch_delay = overdue_time > kMinBatchingOverdueTime && !is_standby() ? kAudioBatchDelay : 0ms;
+      is_audio_overloaded ? rate.pacing_rate.get_bytes_in(kMaxOverloadedAudioBacklog) : kUnlimitedBytes;
   decision.control_waits_for_audio =
       is_audio_overloaded || is_minimal() || is_feedback_overdue_ || (is_policed && !has_ample_rate());
 }
@@ -254,7 +261,9 @@ void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
   copy_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, offered_audio_.rate * kReservedCopyCount));
   const Duration elapsed = now - std::exchange(update_time_, now);
   if (is_feedback_overdue_) copy_rate_ = {};
-  if (is_narrow()) {
+  const bool is_lossless =
+      repair_.get_conditions().audio_loss_fraction < kMinQueuedCopyLoss && !controller_.has_cross_traffic();
+  if (is_narrow() || is_lossless) {
     const Duration margin = kMaxCopyQueueDelay - controller_.get_standing_queue_delay();
     copy_rate_ =
         copy_rate_ * std::clamp(to_seconds(margin) / to_seconds(kMaxCopyQueueDelay - kMaxFullCopyQueueDelay), 0.0, 1.0);
@@ -330,6 +339,7 @@ RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
     if (copy_credit_bytes_ <= get_max_copy_credit() * reserve_share) break;
     copy_credit_bytes_ -= cost;
   }
+
   return plan;
 }
 

@@ -10,6 +10,9 @@ namespace {
 // The rate and length of a pulse, by the number of successes before it. At worst they leave 28 to 48 ms of queue.
 constexpr std::array<double, 3> kPulseGains{1.25, 1.45, 1.6};
 constexpr std::array<Duration, 3> kPulseDurations{110ms, 90ms, 80ms};
+// A smaller pulse has too few datagrams, and too few of padding, to give a result.
+constexpr double kMinPulseBytes = 1400;
+constexpr DataRate kMinPulseRateStep = DataRate::from_kbit_s(28);
 // A pulse has succeeded if its queue and its loss together amount to less than this. TCP adds about as much meanwhile.
 constexpr Duration kMaxPulseExcess = 13ms;
 // The relative error of what one pulse measures.
@@ -40,7 +43,8 @@ bool AccessProber::is_pulse_due(Instant now, bool is_urgent, bool has_cross_traf
 void AccessProber::start_pulse(Instant now, DataRate capacity, bool is_limited) {
   if (now - hold_start_time_ > kMinHoldTime) success_count_ = 0;
   const size_t index = std::min<size_t>(is_limited ? success_count_ : SIZE_MAX, kPulseGains.size() - 1);
-  pulse_ = {now, now + kPulseDurations[index], capacity, capacity * kPulseGains[index], index};
+  const DataRate rate = std::max(capacity * kPulseGains[index], capacity + kMinPulseRateStep);
+  pulse_ = {now, now + std::max(kPulseDurations[index], rate.get_time_for(kMinPulseBytes)), capacity, rate, index};
 }
 
 void AccessProber::postpone_pulses(Instant now, bool has_capacity_changed) {
@@ -98,7 +102,7 @@ AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessS
   const double fair_growth_s =
       path.shared_send_rate ? std::max(1 - *path.shared_send_rate / rate, 0.0) * duration_s / 2 : 0;
   const Duration growth = from_seconds(pulse.growth_moment / pulse.share_moment) -
-                          (path.has_cross_traffic ? std::max(kMaxPulseExcess, from_seconds(fair_growth_s)) : 0ms);
+                          (path.shared_send_rate ? std::max(kMaxPulseExcess, from_seconds(fair_growth_s)) : 0ms);
   const double excess_s = std::max(to_seconds(growth), 0.0) + (has_loss ? excess_loss * duration_s : 0);
   const DataRate throughput = rate * (duration_s / (duration_s + excess_s));
 

@@ -15,6 +15,8 @@ constexpr DataRate kMinCapacity = DataRate::from_kbit_s(40);
 constexpr DataRate kMaxCapacity = DataRate::from_mbit_s(1000);
 // The share of the capacity that is paced between probes; the rest covers the error of the estimate.
 constexpr double kHoldGain = 0.93;
+// Audio above the capacity never leaves the link idle, so only a lower rate ends a standing queue.
+constexpr double kOverloadedHoldGain = 0.77;
 constexpr Duration kThroughputSpan = 200ms;
 
 // A queue is the link's own if throughput falls this far below the send rate, or the send rate is this near the
@@ -45,6 +47,8 @@ constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
 // Between the two predictions. It is under a half because the run that raised the signal was selected for its loss.
 constexpr double kLossTestThreshold = 0.35;
+// More loss is accepted as random only at the lowest rate.
+constexpr double kMaxPlausibleRandomLoss = 0.36;
 // Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity. A shorter one may
 // be that of other traffic.
 constexpr Duration kMinAudioOverloadDelay = 170ms;
@@ -160,7 +164,7 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
                             .needs_queue = true,
                             .is_tentative = !is_saturated(now, {*start, sample_})});
   } else if (loss_test_) {
-    continue_loss_test();
+    continue_loss_test(now);
   } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
     handle_excess_loss(now, *run_start);
   }
@@ -190,9 +194,13 @@ bool AccessRateController::has_steep_growth(const AccessSpan& span) const {
          delay_.get_queue_delay() > kMaxBurstQueueDelay + 2 * get_jitter();
 }
 
+// Copies share the datagrams of audio, so they gain more than they cost even if the loss is congestion.
+DataRate AccessRateController::get_min_lossy_capacity() const {
+  return demand_.essential_rate * kAudioHeadroom + demand_.reserved_copy_rate;
+}
+
 void AccessRateController::handle_excess_loss(Instant now, const AccessSample& start) {
-  // Copies share the datagrams of audio, so they gain more than they cost even if the loss is congestion.
-  DataRate min_capacity = demand_.essential_rate * kAudioHeadroom + demand_.reserved_copy_rate;
+  DataRate min_capacity = get_min_lossy_capacity();
   if (!is_limited_ && lifted_capacity_ > DataRate()) {
     // Unpaced frames overflow a short queue whose capacity has not changed.
     min_capacity = lifted_capacity_;
@@ -260,7 +268,7 @@ void AccessRateController::finish_measurement() {
 
 // Random loss stays at its fraction, whereas a bottleneck keeps its delivery rate. The nearer prediction wins, and the
 // margin that it needs shrinks as samples accumulate.
-void AccessRateController::continue_loss_test() {
+void AccessRateController::continue_loss_test(Instant now) {
   const AccessSpan span(loss_test_->start, sample_);
   if (span.sample_count < kMinLossTestSampleCount) return;
   const double bottleneck_loss =
@@ -269,6 +277,15 @@ void AccessRateController::continue_loss_test() {
   const double progress = static_cast<double>(span.sample_count) / kMaxLossTestSampleCount;
   const bool is_random = span.get_loss_fraction() >= threshold && (is_policed_ || has_cross_traffic_);
   if (!is_random && progress < 1 && span.get_loss_fraction() > std::lerp(bottleneck_loss, threshold, progress)) return;
+  if (is_random && span.get_loss_fraction() > kMaxPlausibleRandomLoss &&
+      capacity_ * kMaxOverloadedThroughput > get_min_lossy_capacity()) {
+    // Bytes that passed before a fall, or through a policer's full bucket, may have left the test's rate too high.
+    loss_test_->loss_fraction = span.get_loss_fraction();
+    loss_test_->delivery_rate = span.get_throughput(0);
+    capacity_ = std::clamp(loss_test_->delivery_rate, get_min_lossy_capacity(), capacity_ * kMaxOverloadedThroughput);
+    signal_time_ = now;
+    return;
+  }
   const LossTest test = *std::exchange(loss_test_, std::nullopt);
   if (!is_random) return;
   loss_.set_random_loss_fraction((span.get_loss_fraction() + test.loss_fraction) / 2);
@@ -295,7 +312,9 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
   DataRate rate = kMaxCapacity;
   const DataRate audio_rate = demand.essential_rate + demand.copy_rate;
   if (is_limited_) {
-    rate = now < drain_end_time_ && !is_policed_ ? get_drain_rate(now, bytes_in_flight) : capacity_ * kHoldGain;
+    const bool keeps_queue = capacity_ < demand.essential_rate && get_standing_queue_delay() > kMaxBurstQueueDelay;
+    const double hold_gain = keeps_queue ? kOverloadedHoldGain : kHoldGain;
+    rate = now < drain_end_time_ && !is_policed_ ? get_drain_rate(now, bytes_in_flight) : capacity_ * hold_gain;
   } else if (const auto gain = smoother_.get_resumption_gain(now); gain && demand.carried_video_rate > DataRate()) {
     rate = audio_rate + demand.carried_video_rate * *gain;
   }

@@ -101,7 +101,8 @@ class AccessRateController {
   void start_measurement(Instant now, const Measurement& measurement);
   void continue_measurement(Instant now);
   void finish_measurement();
-  void continue_loss_test();
+  void continue_loss_test(Instant now);
+  DataRate get_min_lossy_capacity() const;
 
   void update_probing(Instant now);
   void apply_probe_result(Instant now, const AccessProbeResult& result);
