@@ -124,3 +124,43 @@ to 43 ms late.
 
 **Not tried:** both relays of a plane on one machine, a longer hold for the datagrams of standbys, rate reports only to the
 machines that use a link, and twice the cores. A valid run seems to need machines that are under half busy.
+
+## Third round: what saturates
+
+**Problem.** On 84 machines, none over 66% busy, world_320 delivered 85% of its audio with the emulators 102 ms late, and the
+relays logged 3,758 failed load reports.
+
+We sampled every thread and interface during runs. All figures are from real processes on 8-core VMs, with multiplexed callers.
+
+| Run | Valid | Busiest machine |
+|---|---|---|
+| One plane (40 relays, an eighth of the calls) on 8 machines | Yes | Relay worker 71%, the emulator worker with the tunnels 76%; 1,700 packets/s out |
+| The same with a 0.5 ms hold, to imitate many tunnels | Yes | 7,500 packets/s; the VM's network took 1.0 cores instead of 0.5 |
+| bedd0f7, first 21 s of world_320 on 84 machines | Yes, barely: load generator 8.4 ms | Its only load thread 85%, relay worker 81%, 6,600 packets/s |
+| With the changes below, all 60 s on 83 machines | Yes: 5.8 and 2.8 ms | Load threads 47%, emulator workers 33%, relay worker 72%, 4,200 packets/s |
+
+**We did not reproduce the collapse.** What we found is that three single threads of the eight machines of the largest region
+ran at 70 to 85% before any fault, on hosts with up to 23% steal. We take it that one of them saturated in that run, which
+a machine's mean does not show. Our first guess, that the VMs' network thread saturates, was wrong: it stayed under 55%.
+
+| Cause | Change |
+|---|---|
+| Thread counts followed the mean machine, and the busiest has twice its load. All tunnels shared half of the workers. | Size for twice the mean, and spread tunnels over all workers. |
+| Round robin over 81 machines put relays of four planes on each, so every tunnel was busy. | A grid of planes and regions: trunks to about 17 machines. |
+| Datagrams within a region have no delay in which to wait, and took 1,400 writes/s per tunnel. | At least 3 ms between writes: 330. |
+| Rates of divided caps went from every machine to every other, 50 times a second. | Machine 0 sums them. |
+| Standbys put a few datagrams into every tunnel. | Past 32 machines, a sparse tunnel waits for the whole delay. Not measured alone. |
+| Calls were handed to participant 0's or 1's machine by index, and interleaved groups gave half of the machines every caller. | By hash. |
+
+**The failed load reports are no symptom.** A relay logs one whenever the error changes: three while the control nodes start,
+one or two when the scenario kills the leader, and about three at shutdown. A healthy run has about eight per relay.
+
+**The product's reaction against the lab's own load.** When the lab is late, the mesh of that time sent three to four times
+as much, which kept it late. world_mobile on 3 saturated machines had 5.1 trunk bytes per payload byte and 7,137 relay pairs, against 1.7
+and 2,523 on 12. The full herd, before the rate controllers were replaced, had 5.9 on trunks and 7.7 on access links,
+against 1.6 and 1.8 at an eighth of its size afterwards; each machine then wrote 12,500 times a second.
+
+**What remains is the VMs' network.** With idle workers, a busy tunnel between some pairs of machines stalls for 30 to 400 ms every few
+seconds, from about 90 Mbit/s on, while other pairs carry 200 Mbit/s without any. BBR and Reno did equally badly, in two runs
+each. Three of six runs of an eighth of the herd were valid. Scale-out with four relays on
+four machines gave 500 calls on one set of machines and 900 on another, so the benchmark keeps each plane on one machine.

@@ -32,7 +32,8 @@ def format_scenario(relay_count: int, first_callers: int, step_callers: int, ste
 
 def print_capacity(report: dict[str, Any]) -> None:
     print("| Requested | Admitted | Bad windows, % | Complete video frames, % |\n|---|---|---|---|")
-    requested_count = admitted_count = capacity = 0
+    requested_count = admitted_count = sustained_count = best_count = 0
+    has_failed = False
     for step in range(len(report["windows"])):
         window = report["windows"][f"step{step}"]
         requested_count += report["groups"][f"step{step}"]["calls"]["requested"]
@@ -40,8 +41,12 @@ def print_capacity(report: dict[str, Any]) -> None:
         bad_percent, frame_percent = window["audio"]["bad_window_percent"], window["video0"]["complete_frame_percent"]
         print(f"| {requested_count} | {admitted_count} | {bad_percent:.2f} | {frame_percent:.2f} |")
         if bad_percent <= MAX_BAD_WINDOW_PERCENT and frame_percent >= MIN_COMPLETE_FRAME_PERCENT:
-            capacity = admitted_count
-    print(f"At most {capacity} calls at full quality; the run was {'valid' if report['valid'] else 'NOT valid'}")
+            best_count = admitted_count
+            sustained_count = sustained_count if has_failed else admitted_count
+        else:
+            has_failed = True
+    print(f"Full quality in every step up to {sustained_count} calls, and at most with {best_count}. "
+          f"The run was {'valid' if report['valid'] else 'NOT valid'}.")
 
 
 def main() -> int:
@@ -49,7 +54,7 @@ def main() -> int:
     commands = parser.add_subparsers(dest="command", required=True)
     generate = commands.add_parser("generate", help="print the scenario")
     generate.add_argument("--relays", type=int, required=True, help=f"a multiple of {len(REGIONS)}")
-    generate.add_argument("--first-callers", type=int, default=400, help="per relay")
+    generate.add_argument("--first-callers", type=int, default=320, help="per relay")
     generate.add_argument("--step-callers", type=int, default=40, help="per relay")
     generate.add_argument("--steps", type=int, default=9)
     commands.add_parser("summarize", help="print each step's quality").add_argument("report", type=Path)
