@@ -226,10 +226,9 @@ void Coordinator::publish_clock() {
 }
 
 void Coordinator::run_heartbeats() {
-  if (worker_.shared.board.get_cpu_load() >= kSaturatedCpuLoad) saturation_time_ = worker_.now;
-  const bool is_saturated = worker_.now - saturation_time_ < kSaturationHoldTime;
-  if (std::exchange(is_saturated_, is_saturated) != is_saturated)
-    access_router().set_saturated(worker_.now, is_saturated);
+  const double cpu_load = worker_.shared.board.get_cpu_load();
+  if (cpu_load >= kSaturatedCpuLoad) saturation_time_ = worker_.now;
+  access_router().set_cpu_load(worker_.now, cpu_load, worker_.now - saturation_time_ < kSaturationHoldTime);
   heartbeat_timeout_ = worker_.align_timeout(worker_.now + kHeartbeatInterval);
   for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
     const RelayId id = entry->first;

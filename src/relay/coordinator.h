@@ -81,7 +81,6 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   std::shared_ptr<const Topology> topology_;
   Instant router_timeout_ = kDistantPast;
   Instant saturation_time_ = kDistantPast;
-  bool is_saturated_ = false;
   Instant heartbeat_timeout_ = kDistantPast;
   Instant clock_timeout_ = kDistantPast;
   bool has_clock_ = false;

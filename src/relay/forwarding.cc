@@ -7,9 +7,6 @@
 namespace wovenline {
 namespace {
 
-// Assumed for the receiver's access link when a detour replaces the estimate in the header.
-constexpr Duration kAssumedAccessDelay = 20ms;
-
 RelayId get_next_hop(const PacketHeader& header) { return header.route[header.hop_index + 1]; }
 
 bool is_same_region(const ForwardingView& view, RelayId first, RelayId second) {
@@ -45,10 +42,13 @@ std::optional<Detour> find_detour(const PacketHeader& header, RelayId destinatio
   return view.paths.find_detour(view.now, crossed, destination, avoided_next_hop, header.call_id);
 }
 
-PacketSend apply_detour(const PacketHeader& header, const Detour& detour) {
+PacketSend apply_detour(const PacketHeader& header, const Detour& detour, const ForwardingView& view) {
+  Duration access_delay = header.delay_ahead;
+  for (size_t hop = header.hop_index; hop + 1 < header.route.size(); ++hop)
+    access_delay -= view.topology.get_region_delay(header.route[hop], header.route[hop + 1]);
   PacketSend send{header};
   send.header.route = detour.route;
-  send.header.delay_ahead = kAssumedAccessDelay + detour.delay;
+  send.header.delay_ahead = std::max(access_delay, 0us) + detour.delay;
   return send;
 }
 
@@ -57,7 +57,7 @@ std::optional<PacketSend> reroute_packet(const PacketHeader& header, RelayId des
                                          const ForwardingView& view) {
   const std::optional<Detour> detour = find_detour(header, destination, avoided_next_hop, view);
   if (!detour) return std::nullopt;
-  PacketSend send = apply_detour(header, *detour);
+  PacketSend send = apply_detour(header, *detour, view);
   send.header.alternates.remove_element(destination);
   return send;
 }
@@ -91,6 +91,9 @@ InlineVector<RelayId, AttachmentList::kCapacity + 1> list_destinations(const Pac
     return is_egress_suspect && (is_video(header.stream) || is_same_region(view, standby, egress));
   };
   InlineVector<RelayId, AttachmentList::kCapacity + 1> destinations;
+  // A duplicate covers the loss of the egress's whole region, so a standby that holds one delivers it.
+  const RelayId self = header.route[header.hop_index];
+  if (is_egress_suspect && header.is_duplicate && header.alternates.contains(self)) return {self};
   std::copy_if(header.alternates.begin(), header.alternates.end(), std::back_inserter(destinations), precedes_egress);
   destinations.push_back(egress);
   std::remove_copy_if(header.alternates.begin(), header.alternates.end(), std::back_inserter(destinations),
@@ -126,28 +129,26 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
       sends[0] = make_send(detour->route, detour->delay);
     }
   }
-  if (const RelayId egress = state.suspicion.egress; egress != kNoRelay) {
+  const RelayId suspect_egress = state.suspicion.egress;
+  // A full path has no capacity for a duplicate, so the packet itself goes to the standby.
+  if (suspect_egress != kNoRelay && view.topology.crosses_full_region_pair(path.route) &&
+      is_same_region(view, standby, suspect_egress)) {
     PacketHeader unrouted = make_send({path.route.front()}, {}).header;
-    // A full path has no capacity for a duplicate, so the packet itself goes to the standby.
-    if (view.topology.crosses_full_region_pair(path.route) && is_same_region(view, standby, egress)) {
-      unrouted.alternates = {egress};
-      return {reroute_packet(unrouted, standby, kNoRelay, view).value_or(sends[0])};
-    }
-    if (may_duplicate(header, view) && path.audio_copy_route.empty()) {
-      if (const auto copy = route_standby_copy(unrouted, state.suspicion, view)) {
-        add_duplicate(sends, *copy);
-        return sends;
-      }
-    }
+    unrouted.alternates = {suspect_egress};
+    return {reroute_packet(unrouted, standby, kNoRelay, view).value_or(sends[0])};
   }
   if (!may_duplicate(header, view)) return sends;
+  std::optional<PacketSend> duplicate;
   if (!path.audio_copy_route.empty()) {
-    add_duplicate(sends, make_send(path.audio_copy_route, path.audio_copy_delay));
-  } else if (header.stream == Stream::kAudio && standby != kNoRelay && !state.is_from_standby) {
-    if (const auto protection = view.paths.find_protection_route(view.now, path, standby, state.time_left)) {
-      add_duplicate(sends, make_send(protection->route, protection->delay));
+    duplicate = make_send(path.audio_copy_route, path.audio_copy_delay);
+  } else if (header.stream == Stream::kAudio && !state.is_from_standby) {
+    if (const auto protection = view.paths.find_protection_route(view.now, path, header.alternates, state.time_left)) {
+      duplicate = make_send(protection->route, protection->delay);
     }
   }
+  if (!duplicate && suspect_egress != kNoRelay)
+    duplicate = route_standby_copy(make_send({path.route.front()}, {}).header, state.suspicion, view);
+  if (duplicate) add_duplicate(sends, *duplicate);
   return sends;
 }
 
@@ -180,7 +181,7 @@ SendList decide_at_overloaded_hop(const PacketHeader& header, const ForwardingVi
   SendList sends{{.header = header, .stays_on_hop = true}};
   if (header.stream != Stream::kAudio || header.has_duplicate || !may_duplicate(header, view)) return sends;
   const std::optional<Detour> detour = find_detour(header, header.route.back(), get_next_hop(header), view);
-  if (detour && detour->bypasses_bottleneck) add_duplicate(sends, apply_detour(header, *detour));
+  if (detour && detour->bypasses_bottleneck) add_duplicate(sends, apply_detour(header, *detour, view));
   return sends;
 }
 

@@ -19,6 +19,8 @@ constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
+// Acknowledgements are rare behind a growing queue.
+constexpr Duration kGrowingQueueNoticeTime = 250ms;
 
 LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
@@ -60,6 +62,8 @@ void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
 }
 
 std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
+  if (!policy_.get_allocation().is_paced() && worker_.now - policy_.get_growing_queue_time() < kGrowingQueueNoticeTime)
+    return BottleneckLoad{.queue_delay = kLongQueueDelay};
   // Without an allocation, the lane does not know whether the bottleneck has ended or its flows have left.
   if (worker_.now - bottleneck_time_ > kBottleneckEndNoticeTime || !policy_.has_allocation(worker_.now))
     return std::nullopt;

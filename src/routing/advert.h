@@ -67,6 +67,8 @@ struct VersionedLink {
   Version changed_version = kNoVersion;
 };
 
+inline constexpr uint8_t kCpuLevelCount = 4;
+
 struct AdvertHeader {
   RelayId origin = kNoRelay;
   // Random per process start. A delta applies only to an advert of the same incarnation.
@@ -76,6 +78,8 @@ struct AdvertHeader {
   std::optional<Plane> claimed_plane;
   // A worker has almost no CPU to spare.
   bool is_saturated = false;
+  // The CPU load, rounded down to a multiple of 1 / kCpuLevelCount.
+  uint8_t cpu_level = 0;
 };
 
 // Immutable once shared. A member that is known only by its contact has kNoVersion and no links.

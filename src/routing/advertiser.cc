@@ -1,6 +1,7 @@
 #include "routing/advertiser.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace wovenline {
@@ -24,6 +25,8 @@ constexpr Version kRestartVersionGap = 64;
 // A random first version makes it unlikely that two processes of one relay publish the same version. The range is far
 // below 2^31, so wrapping comparison orders the versions of any number of processes.
 constexpr Version kFirstVersionRange = 1 << 24;
+// In levels. It keeps the noise of the load from causing updates.
+constexpr double kCpuLevelHysteresis = 0.4;
 
 }  // namespace
 
@@ -82,8 +85,11 @@ void Advertiser::begin_drain(Instant now) {
   record_change(now, Urgency::kUrgent);
 }
 
-void Advertiser::set_saturated(Instant now, bool is_saturated) {
-  header_.is_saturated = is_saturated;
+void Advertiser::set_cpu_load(Instant now, double load, bool is_saturated) {
+  const double level = std::clamp(load, 0.0, 1.0) * kCpuLevelCount;
+  const bool has_left_level = std::abs(level - (header_.cpu_level + 0.5)) > 0.5 + kCpuLevelHysteresis;
+  if (std::exchange(header_.is_saturated, is_saturated) == is_saturated && !has_left_level) return;
+  header_.cpu_level = std::min<int>(static_cast<int>(level), kCpuLevelCount - 1);
   record_change(now, Urgency::kRoutine);
 }
 
@@ -174,9 +180,9 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
   const bool includes_routine = is_full || now >= last_routine_time_ + get_routine_interval();
-  const bool is_header_changed = header_.draining != advert->header.draining ||
-                                 header_.claimed_plane != advert->header.claimed_plane ||
-                                 header_.is_saturated != advert->header.is_saturated;
+  const bool is_header_changed =
+      header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane ||
+      header_.is_saturated != advert->header.is_saturated || header_.cpu_level != advert->header.cpu_level;
   if (!copy_links(now, *advert, version, includes_routine) && !is_header_changed && !is_full) return std::nullopt;
 
   const bool is_urgent = urgency == Urgency::kUrgent;

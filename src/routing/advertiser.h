@@ -25,7 +25,7 @@ class Advertiser {
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement);
   void watch_link(Instant now, RelayId neighbour);
   void begin_drain(Instant now);
-  void set_saturated(Instant now, bool is_saturated);
+  void set_cpu_load(Instant now, double load, bool is_saturated);
   void claim_plane(Instant now, Plane plane);
   // A neighbour holds this version of this relay's advert. If it comes from an earlier process and would hide the
   // current adverts, the next one is numbered above it.

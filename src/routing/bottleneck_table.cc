@@ -5,6 +5,8 @@ namespace {
 
 // A bottleneck that all flows have left sends no notices, so this is how long they stay away.
 constexpr Duration kNoticeLifetime = 20s;
+// The time that feedback takes through the longest queue that still delivers any.
+constexpr Duration kUnmeasuredQueueLifetime = 600ms;
 constexpr size_t kMaxBottleneckCount = 4096;
 
 uint64_t make_trunk_key(RelayId from, RelayId to) { return uint64_t{1} << 32 | uint64_t{from} << 16 | to; }
@@ -21,6 +23,10 @@ bool BottleneckTable::record_notice(Instant now, const Directory& directory, Rel
                                     const BottleneckLoad& load) {
   const uint64_t shared_key = make_shared_key(directory, from, to);
   const uint64_t trunk_key = make_trunk_key(from, to);
+  if (load.capacity == DataRate() && load.queue_delay > 0us) {
+    unmeasured_queue_times_[shared_key] = now;
+    return false;
+  }
   const Bottleneck bottleneck{load.is_shared ? shared_key : trunk_key, load, now};
   bottlenecks_.erase(load.is_shared ? trunk_key : shared_key);
   const auto previous = bottlenecks_.extract(bottleneck.key);
@@ -31,6 +37,13 @@ bool BottleneckTable::record_notice(Instant now, const Directory& directory, Rel
 
 void BottleneckTable::remove_expired(Instant now) {
   absl::erase_if(bottlenecks_, [now](const auto& entry) { return now - entry.second.notice_time > kNoticeLifetime; });
+  absl::erase_if(unmeasured_queue_times_,
+                 [now](const auto& entry) { return now - entry.second > kUnmeasuredQueueLifetime; });
+}
+
+bool BottleneckTable::has_unmeasured_queue(const RegionPairList& pairs) const {
+  return std::any_of(pairs.begin(), pairs.end(),
+                     [this](RegionPair pair) { return unmeasured_queue_times_.contains(pair); });
 }
 
 std::optional<Bottleneck> BottleneckTable::find_bottleneck(const Directory& directory, const Route& route) const {

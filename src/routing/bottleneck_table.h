@@ -27,15 +27,18 @@ struct Bottleneck {
 
 class BottleneckTable {
  public:
-  // load is that of the trunk from one relay to another. Without a capacity, it removes the bottleneck.
+  // load is that of the trunk from one relay to another. Without a capacity or a queue, it removes the bottleneck.
   // Returns true if the audio has newly overloaded it.
   bool record_notice(Instant now, const Directory& directory, RelayId from, RelayId to, const BottleneckLoad& load);
   void remove_expired(Instant now);
   // The most utilized one on route.
   std::optional<Bottleneck> find_bottleneck(const Directory& directory, const Route& route) const;
+  // True if one of pairs has just reported a long queue whose capacity is not known yet.
+  bool has_unmeasured_queue(const RegionPairList& pairs) const;
 
  private:
   absl::flat_hash_map<uint64_t, Bottleneck> bottlenecks_;
+  absl::flat_hash_map<uint64_t, Instant> unmeasured_queue_times_;
 };
 
 }  // namespace wovenline

@@ -124,8 +124,10 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
 }
 
 void CandidatePaths::update_bottlenecks(const PathFinder& finder, const BottleneckTable& table) {
-  for (CandidatePath& path : paths_)
+  for (CandidatePath& path : paths_) {
     path.bottleneck = table.find_bottleneck(finder.get_topology()->get_directory(), path.choice.route);
+    path.has_unmeasured_queue = table.has_unmeasured_queue(path.metrics.region_pairs);
+  }
 }
 
 bool CandidatePaths::update_health(Instant now) {
@@ -168,7 +170,7 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   const CandidatePath* best = nullptr;
   float best_cost = kInfiniteCost;
   for (const CandidatePath& other : paths_) {
-    if (&other == &path || !other.is_healthy() || other.is_shedding_audio()) continue;
+    if (&other == &path || !other.is_healthy() || other.is_shedding_audio() || other.has_unmeasured_queue) continue;
     if (other.bottleneck && other.bottleneck->get_audio_utilization() > kMaxCopyUtilization) continue;
     const size_t shared_count = count_shared_parts(path, other);
     // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
@@ -221,10 +223,11 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     choice.delay = from_milliseconds(path.metrics.delay_ms);
     choice.failover_time = estimate_failover_time(path);
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
+    if (path.has_unmeasured_queue) choice.priority_limit = std::min(choice.priority_limit, kAllAudioLimit);
     choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
     choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
     choice.is_egress_suspect = alive_time_ < last_failure_time_;
-    choice.has_long_queue = path.get_reported_queue_delay(now) >= kLongQueueDelay;
+    choice.has_long_queue = path.has_unmeasured_queue || path.get_reported_queue_delay(now) >= kLongQueueDelay;
     choice.failure_time = last_failure_time_;
   }
 }

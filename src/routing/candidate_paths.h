@@ -14,9 +14,6 @@ namespace wovenline {
 // A failure is recent for this long. After that, the failed path is probed as a backup.
 inline constexpr Duration kFailureDuration = 1s;
 
-// A quarter of the deadline.
-inline constexpr Duration kLongQueueDelay = 100ms;
-
 // A position in CandidatePaths, stable while flows use the path.
 using PathIndex = uint8_t;
 inline constexpr PathIndex kNoPath = UINT8_MAX;
@@ -49,6 +46,7 @@ struct CandidatePath {
   // The lower of the advertised and the probed limit.
   Priority priority_limit = kNoPriorityLimit;
   std::optional<Bottleneck> bottleneck;
+  bool has_unmeasured_queue = false;
   // The last search that found this path, or the last time that flows used it.
   Instant last_needed_time = kDistantPast;
 

@@ -99,7 +99,8 @@ float compute_lateness_cost(float delay_ms) { return kLatenessFactor * std::max(
 float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit) {
   const uint64_t key = uint64_t{source} << 32 | uint64_t{destination} << 16 | transit.origin;
   const float draw = static_cast<float>(mix_bits(key) >> 40) * 0x1p-24F;
-  return kMaxTieBreakCost * (1 - draw);
+  const float spare_share = 1 - static_cast<float>(transit.cpu_level) / kCpuLevelCount;
+  return kMaxTieBreakCost * (1 - (transit.cpu_level == 0 ? draw : std::pow(draw, 1 / spare_share)));
 }
 
 PathMetrics evaluate_path(const Topology& topology, const Route& route) {

@@ -137,10 +137,10 @@ class PathSelector::Implementation {
     return std::nullopt;
   }
 
-  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, RelayId standby,
+  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, const AttachmentList& standbys,
                                               Duration time_left) {
     if (!config_.protect_long_paths) return std::nullopt;
-    return protection_routes_.find_route(now, finder_, path, standby, time_left);
+    return protection_routes_.find_route(now, finder_, path, standbys, time_left);
   }
 
   Instant get_egress_alive_time(Instant now, RelayId egress_id) {
@@ -340,9 +340,9 @@ std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& 
                                                       RelayId destination, uint64_t flow_hash) {
   return implementation_->find_video_detour(now, route, hop_index, destination, flow_hash);
 }
-std::optional<Detour> PathSelector::find_protection_route(Instant now, const PathChoice& path, RelayId standby,
-                                                          Duration time_left) {
-  return implementation_->find_protection_route(now, path, standby, time_left);
+std::optional<Detour> PathSelector::find_protection_route(Instant now, const PathChoice& path,
+                                                          const AttachmentList& standbys, Duration time_left) {
+  return implementation_->find_protection_route(now, path, standbys, time_left);
 }
 
 Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress) {

@@ -101,9 +101,10 @@ class PathSelector {
                                           uint64_t flow_hash);
 
   // A second route for audio with time_left, if a failover of path would come after the deadline. It shares no relay
-  // with path where possible, and no region pair if there is time. Its last transit relay is standby, which is near the
-  // egress, so it notices the egress's failure quickly and can deliver in its place.
-  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, RelayId standby, Duration time_left);
+  // with path where possible, and no region pair if there is time. Its last transit relay is one of standbys, which
+  // is near the egress, so it notices the egress's failure quickly and can deliver in its place.
+  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, const AttachmentList& standbys,
+                                              Duration time_left);
 
   // The send time of the newest probe that egress has answered, on any path, or the present while egress itself reports
   // a failure. Only the egresses of flows that enter here are probed; for any other it is kDistantPast.

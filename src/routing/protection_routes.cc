@@ -25,18 +25,32 @@ std::optional<Detour> search_route(PathFinder& finder, const Route& route, Relay
   if (!found || *found == route || (ends_at_standby && found->contains(egress))) return std::nullopt;
   const PathMetrics metrics = finder.evaluate_route(*found);
   if (metrics.priority_limit < kNoPriorityLimit || metrics.crosses_full_region_pair) return std::nullopt;
+  const Duration last_hop_delay = finder.get_topology()->get_region_delay(found->back(), egress);
   // On a route of the maximum length, the standby delivers the packet itself.
   if (ends_at_standby && found->size() < kMaxRouteLength) found->push_back(egress);
-  return Detour{*found, from_milliseconds(metrics.delay_ms)};
+  return Detour{*found, from_milliseconds(metrics.delay_ms) + last_hop_delay};
 }
 
 }  // namespace
 
 std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& finder, const PathChoice& path,
-                                                   RelayId standby, Duration time_left) {
+                                                   const AttachmentList& standbys, Duration time_left) {
   if (path.failover_time <= time_left - path.delay + kToleratedOutage) return std::nullopt;
-  const Route& route = path.route;
   const Duration max_delay = time_left - kDelayMargin;
+  // The last standby is in another region, and so covers the loss of the egress's whole region too.
+  for (size_t index = standbys.size(); index-- > 0;) {
+    const Entry& entry = access_entry(now, finder, path.route, standbys[index]);
+    // The standby notices a failure after its round trip to the egress.
+    const Duration detection_delay = 2 * finder.get_topology()->get_region_delay(standbys[index], path.route.back());
+    if (entry.disjoint_route && entry.disjoint_route->delay + detection_delay <= max_delay) return entry.disjoint_route;
+    if (index == 0 || (entry.fast_route && entry.fast_route->delay + detection_delay <= max_delay))
+      return entry.fast_route;
+  }
+  return std::nullopt;
+}
+
+const ProtectionRoutes::Entry& ProtectionRoutes::access_entry(Instant now, PathFinder& finder, const Route& route,
+                                                              RelayId standby) {
   Key key{};
   std::copy(route.begin(), route.end(), key.begin());
   key.back() = standby;
@@ -51,7 +65,7 @@ std::optional<Detour> ProtectionRoutes::find_route(Instant now, PathFinder& find
       entry.disjoint_route = search_route(finder, route, standby, kDisjointRegionPairCost);
     }
   }
-  return entry.disjoint_route && entry.disjoint_route->delay <= max_delay ? entry.disjoint_route : entry.fast_route;
+  return entry;
 }
 
 }  // namespace wovenline

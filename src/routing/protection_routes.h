@@ -11,8 +11,8 @@ namespace wovenline {
 class ProtectionRoutes {
  public:
   // See PathSelector::find_protection_route.
-  std::optional<Detour> find_route(Instant now, PathFinder& finder, const PathChoice& path, RelayId standby,
-                                   Duration time_left);
+  std::optional<Detour> find_route(Instant now, PathFinder& finder, const PathChoice& path,
+                                   const AttachmentList& standbys, Duration time_left);
 
  private:
   // The protected route, padded with kNoRelay, then the standby.
@@ -23,6 +23,8 @@ class ProtectionRoutes {
     std::optional<Detour> disjoint_route;
     Instant expiry_time = kDistantPast;
   };
+
+  const Entry& access_entry(Instant now, PathFinder& finder, const Route& route, RelayId standby);
 
   absl::flat_hash_map<Key, Entry> entries_;
 };

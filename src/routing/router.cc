@@ -81,7 +81,7 @@ class Router::Implementation {
     }
   }
 
-  void set_saturated(Instant now, bool is_saturated) { advertiser_.set_saturated(now, is_saturated); }
+  void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }
 
   void begin_drain(Instant now) {
     advertiser_.begin_drain(now);
@@ -268,7 +268,9 @@ bool Router::receive_message(Instant now, RelayId neighbour, Bytes message) {
 }
 void Router::request_path(Instant now, RelayId destination) { implementation_->request_path(now, destination); }
 void Router::begin_drain(Instant now) { implementation_->begin_drain(now); }
-void Router::set_saturated(Instant now, bool is_saturated) { implementation_->set_saturated(now, is_saturated); }
+void Router::set_cpu_load(Instant now, double load, bool is_saturated) {
+  implementation_->set_cpu_load(now, load, is_saturated);
+}
 Instant Router::poll(Instant now, RouterOutput& output) { return implementation_->poll(now, output); }
 std::shared_ptr<const Topology> Router::get_topology() const { return implementation_->get_topology(); }
 

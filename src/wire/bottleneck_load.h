@@ -6,6 +6,9 @@
 
 namespace wovenline {
 
+// A quarter of the deadline.
+inline constexpr Duration kLongQueueDelay = 100ms;
+
 // The load and capacity of a bottleneck, as routing needs them.
 struct BottleneckLoad {
   // After random loss. Zero while no bottleneck is known.
@@ -13,6 +16,7 @@ struct BottleneckLoad {
   // Offered, without repair: original audio, and all media.
   DataRate audio_rate;
   DataRate media_rate;
+  // It can be known before the capacity.
   Duration queue_delay{};
   // False if other trunks of the region pair have been measured not to cross the bottleneck.
   bool is_shared = true;

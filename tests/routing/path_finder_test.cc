@@ -29,6 +29,21 @@ float find_min_cost(const Topology& topology, const Route& route, RelayId destin
   return min_cost;
 }
 
+TEST(PathFinderTest, EqualTransitRelaysAreChosenInProportionToTheirSpareCpu) {
+  std::array<int, kCpuLevelCount> choice_counts{};
+  for (RelayId source = 100; source < 200; ++source) {
+    for (RelayId destination = 200; destination < 300; ++destination) {
+      std::array<float, kCpuLevelCount> costs{};
+      for (uint8_t level = 0; level < kCpuLevelCount; ++level) {
+        costs[level] =
+            get_tie_break_cost(source, destination, {.origin = static_cast<RelayId>(level + 1), .cpu_level = level});
+      }
+      ++choice_counts[std::min_element(costs.begin(), costs.end()) - costs.begin()];
+    }
+  }
+  for (int level = 0; level < kCpuLevelCount; ++level) EXPECT_NEAR(choice_counts[level], 4000 - 1000 * level, 200);
+}
+
 TEST(PathFinderTest, MatchesExhaustiveSearchOnRandomGraphs) {
   constexpr RelayId kRelayCount = 14;
   size_t reachable_count = 0;

@@ -24,6 +24,9 @@ constexpr Duration kEvidenceLifetime = 60s;
 
 // Redundancy would arrive late behind such queues, and keep them from draining.
 constexpr Duration kLongQueueRoundTripRise = 150ms;
+// A round trip that has risen so far in this many steps is a queue. A longer path adds one step for each direction.
+constexpr Duration kMinRisingStep = 20ms;
+constexpr int kMinRisingStepCount = 3;
 // Queues beyond this postpone suspicion, by a multiple that allows for their growth, and at most by kMaxQueueDelay.
 constexpr Duration kMinQueueDelay = 50ms;
 constexpr int kQueueGrowthFactor = 2;
@@ -91,7 +94,14 @@ void TrunkPolicy::record_offered_bytes(Priority priority, size_t size, bool is_d
 }
 
 void TrunkPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
-  round_trip_rise_ = feedback.round_trip_time - summary.round_trip.get_minimum();
+  const Duration rise = feedback.round_trip_time - summary.round_trip.get_minimum();
+  const Duration step = rise - std::exchange(round_trip_rise_, rise);
+  rising_step_count_ = rise < kMinRisingStep ? 0
+                                             : rising_step_count_ + (step >= kMinRisingStep    ? 1
+                                                                     : step <= -kMinRisingStep ? -1
+                                                                                               : 0);
+  if (step >= kMinRisingStep && rising_step_count_ >= kMinRisingStepCount && rise > kLongQueueRoundTripRise)
+    growing_queue_time_ = receive_time;
   reporter_.record_feedback(receive_time, feedback, summary.send_rate);
   if (feedback.send_time <= acknowledged_send_time_) return;
   const Instant previous_send_time = std::exchange(acknowledged_send_time_, feedback.send_time);

@@ -25,6 +25,8 @@ class TrunkPolicy : public LinkPolicy {
   void set_allocation(Instant now, const TrunkAllocation& allocation);
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }
   const TrunkAllocation& get_allocation() const { return allocation_; }
+  // When a long queue was last seen to grow. In the reverse direction, it delays the controller's evidence too.
+  Instant get_growing_queue_time() const { return growing_queue_time_; }
 
  private:
   DataRate get_rate_share(const LinkSummary& summary) const;
@@ -49,6 +51,8 @@ class TrunkPolicy : public LinkPolicy {
   OutageRecovery recovery_;
   // Of the newest acknowledgement, above the minimum.
   Duration round_trip_rise_{};
+  int rising_step_count_ = 0;
+  Instant growing_queue_time_ = kDistantPast;
   bool was_suspect_ = false;
   // Offered since the last update, without duplicates.
   size_t offered_bytes_ = 0;
