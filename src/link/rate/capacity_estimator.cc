@@ -61,6 +61,9 @@ constexpr double kMinOverflowLoss = 0.58;
 constexpr double kMinRefutingRatio = 1.3;
 constexpr double kMinRefutingShare = 0.8;
 constexpr double kMinRefutingDatagramCount = 20;
+// A backoff that found no bottleneck is revoked by a signal within this time, at this multiple of the throughput.
+constexpr Duration kVerdictTrialTime = 1500ms;
+constexpr double kMinRevokingRatio = 2.5;
 // A bottleneck whose delay stays below this is a policer.
 constexpr Duration kMaxPolicerDelay = 5ms;
 
@@ -113,7 +116,7 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
     range->reported_after = std::max(range->reported_after + (now - range->reported_after) / 3, now - kLongRateWindow);
     const Delivery signal = pool.sum_delivery(*range);
     const bool is_fall = add_path_loss(signal.delivered_rate) < probe_start_capacity_ * kCapacityFallShare;
-    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, signal);
+    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, pool, signal);
   }
   if (phase_ == Phase::kHold) continue_hold(now);
   if (phase_ == Phase::kProbe) continue_probe(now, pool);
@@ -177,7 +180,14 @@ void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
   tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
 }
 
-void CapacityEstimator::start_backoff(Instant now, const Delivery& signal) {
+void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const Delivery& signal) {
+  // A lossy path delivers more when it is sent more. This one did not, so the last test met a full queue after all.
+  if (now - lossy_path_time_ < kVerdictTrialTime && has_overflow_loss(signal) &&
+      signal.send_rate > add_path_loss(signal.delivered_rate) * kMinRevokingRatio) {
+    path_delay_ = 0us;
+    path_loss_ = tested_loss_ = 0;
+    track_path_delay(now, pool);
+  }
   backoff_ = {.signal = signal,
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
@@ -266,6 +276,7 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
       failed_probe_count_ = 0;
     }
   } else {
+    lossy_path_time_ = now;
     path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
     path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
     capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;

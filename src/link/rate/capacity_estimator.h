@@ -62,7 +62,7 @@ class CapacityEstimator {
   DataRate add_path_loss(DataRate delivered_rate) const;
   void track_path_delay(Instant now, const LanePool& pool);
   void track_path_loss(Instant now, const LanePool& pool);
-  void start_backoff(Instant now, const Delivery& signal);
+  void start_backoff(Instant now, const LanePool& pool, const Delivery& signal);
   bool is_signal_refuted(Instant now, const LanePool& pool) const;
   void continue_backoff(Instant now, const LanePool& pool);
   bool is_bottleneck_confirmed(const Delivery& test) const;
@@ -84,6 +84,8 @@ class CapacityEstimator {
   Duration path_delay_{};
   // The last backoff allows path_loss_ to rise to this.
   double tested_loss_ = 0;
+  // The last backoff that found no bottleneck.
+  Instant lossy_path_time_ = kDistantPast;
   Duration queue_delay_{};
   Backoff backoff_;
   DataRate probe_rate_;

@@ -18,6 +18,7 @@ constexpr double kMinConclusiveLoss = 0.2;
 constexpr double kMinExpectedLossCount = 8;
 constexpr Duration kMinConclusiveQueueDelay = 30ms;
 constexpr double kMinDatagramCount = 8;
+constexpr double kSizeW = 1;
 // A lane with this much loss or queue delay is congested.
 constexpr double kMinCongestedLoss = 0.1;
 constexpr Duration kMinCongestedQueueDelay = 10ms;
@@ -123,9 +124,12 @@ void LanePool::update_exemptions(const SampleRange& range) {
   for (auto& [id, lane] : lanes_) {
     const Delivery own = sum_lane(lane, range, {});
     if (own.datagram_count < kMinDatagramCount) continue;
+    // Small datagrams pass a full queue or a policer more easily, so they count by their bytes.
+    const double datagram_count =
+        std::min(own.datagram_count, shared.datagram_count * own.sent_bytes * kSizeW / (shared.sent_bytes + 1));
     const bool lacks_loss = shared.get_loss() > kMinConclusiveLoss &&
                             shared.get_loss() * shared.datagram_count >= kMinExpectedLossCount &&
-                            shared.get_loss() * own.datagram_count >= kMinExpectedLossCount &&
+                            shared.get_loss() * datagram_count >= kMinExpectedLossCount &&
                             own.get_loss() < shared.get_loss() * kMaxExemptShare;
     const bool lacks_queue = shared.queue_delay >= kMinConclusiveQueueDelay &&
                              to_seconds(own.queue_delay) < to_seconds(shared.queue_delay) * kMaxExemptShare;

@@ -20,7 +20,9 @@ constexpr size_t kFirstDuplicateBin = get_priority_bin(kOriginalAudioLimit);
 constexpr size_t kFirstVideoBin = get_priority_bin(kAllAudioLimit);
 
 Priority get_first_priority(size_t bin) {
-  return bin < kFirstDuplicateBin ? 2 * bin : kOriginalAudioLimit + 8 * (bin - kFirstDuplicateBin);
+  if (bin <= kEstablishedAudioLimit) return bin;
+  if (bin <= kFirstDuplicateBin) return kEstablishedAudioLimit + 4 * (bin - kEstablishedAudioLimit);
+  return kOriginalAudioLimit + 8 * (bin - kFirstDuplicateBin);
 }
 
 double get_weight(Duration elapsed, Duration averaging_time) {

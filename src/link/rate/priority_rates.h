@@ -7,9 +7,11 @@
 
 namespace wovenline {
 
-// A bin holds 2 ranks of original audio, or 8 ranks of other media.
+// A bin holds 1 rank of established audio, 4 ranks of new audio, or 8 ranks of other media.
 constexpr size_t get_priority_bin(Priority priority) {
-  return priority < kOriginalAudioLimit ? priority / 2 : kOriginalAudioLimit / 2 + (priority - kOriginalAudioLimit) / 8;
+  if (priority <= kEstablishedAudioLimit) return priority;
+  if (priority <= kOriginalAudioLimit) return kEstablishedAudioLimit + (priority - kEstablishedAudioLimit) / 4;
+  return get_priority_bin(kOriginalAudioLimit) + (priority - kOriginalAudioLimit) / 8;
 }
 inline constexpr size_t kPriorityBinCount = get_priority_bin(kNoPriorityLimit);
 

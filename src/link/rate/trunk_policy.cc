@@ -37,6 +37,8 @@ constexpr double kAudioHeadroom = 2.2;
 constexpr double kDrainingAudioHeadroom = 1.5;
 constexpr double kShedAudioHeadroom = 1.05;
 constexpr DataRate kMinLaneRate = DataRate::from_kbit_s(150);
+// Bounds a probe by the lane's own demand, whatever the allocation. All layers of a call are about 25 times its audio.
+constexpr double kMaxPaddingRatio = 40;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
 // Absorbs a wake-up that is late. A policer's bucket may hold little more.
@@ -186,7 +188,9 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
                                                                                  : kDrainingAudioHeadroom;
   decision.rate = std::max({share, reporter_.get_audio_rate() * audio_headroom, kMinLaneRate});
   decision.optional_traffic_rate = share;
-  if (allocation_.is_probing && !summary.is_suspect) decision.padding_rate = share;
+  if (allocation_.is_probing && !summary.is_suspect) {
+    decision.padding_rate = std::min(share, reporter_.get_demand(0) * kMaxPaddingRatio);
+  }
   if (allocation_.capacity == DataRate()) return;
 
   decision.capacity = share * (allocation_.capacity / allocation_.send_rate);
