@@ -263,7 +263,7 @@ void Forwarder::replay_unacknowledged(Link& link) {
     PacketHeader& header = packet->header;
     if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kDetour)) return;
     --header.hop_index;
-    header.delay_ahead += worker_.trunks.get_neighbour(header.route[header.hop_index + 1]).delay;
+    header.delay_ahead += trunks_.get_neighbour(header.route[header.hop_index + 1]).delay;
     first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
     const Duration delay =
         is_video(header.stream) ? 0ms : 1ms * static_cast<int16_t>(header.send_time_ms - *first_send_time_ms);

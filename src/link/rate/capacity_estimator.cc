@@ -278,8 +278,13 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
   } else {
     lossy_path_time_ = now;
     path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
-    path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
     capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
+    // The delay may be the queue of other traffic, which has then taken a part of the capacity.
+    if (queue_delay_ > kMinCertainQueueDelay) {
+      capacity_ = std::min(capacity_,
+                           add_path_loss(std::max(backoff_.delivered_rate, needs_.audio_rate)) * kSufficientHeadroom);
+    }
+    path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
   }
   tested_loss_ = path_loss_ + kUnlimitedLossMargin;
   adopt_capacity(now, capacity_);

@@ -20,6 +20,10 @@ constexpr Duration kMinDeficitDuration = 100ms;
 constexpr double kMinDeficitDatagramCount = 250;
 constexpr double kMinBurstShare = 0.8;
 constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
+// TCP on the same link causes a deficit until it yields, and would take what is shed. So while this share of the audio
+// arrives, the deficit must last this many round trips.
+constexpr double kMinTransientShare = 0.55;
+constexpr int kYieldRoundTripCount = 3;
 // Audio beyond this multiple of its average, plus kMinBurstRate, is a jump of the load.
 constexpr double kMinLoadJump = 1.5;
 constexpr Duration kUsualAudioAveragingTime = 2s;
@@ -94,8 +98,11 @@ Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad&
   const bool has_deficit =
       paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);
   deficit_start_time_ = has_deficit ? std::min(deficit_start_time_, now) : kNever;
-  const bool is_overload = now - deficit_start_time_ >= kMinDeficitDuration &&
-                           pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount;
+  const Duration yield_time = kYieldRoundTripCount * (load.round_trip_time + 2 * paced.queue_delay);
+  const bool may_be_transient = paced.delivered_rate > audio_rate * kMinTransientShare;
+  const bool is_overload =
+      now - deficit_start_time_ >= std::max(kMinDeficitDuration, may_be_transient ? yield_time : 0us) &&
+      pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount;
   if (is_overload) return 0;
   return has_call_burst(load) || allocation_.priority_limit < kOriginalAudioLimit ? kEstablishedAudioLimit
                                                                                   : kOriginalAudioLimit;
