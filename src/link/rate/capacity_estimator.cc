@@ -17,6 +17,8 @@ constexpr Duration kQueueWindow = 50ms;
 // Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
 constexpr double kMaxUntestedLoss = 0.16;
 constexpr double kMaxCompensatedLoss = 0.6;
+// Per second. A test can be wrong, so more loss than kMaxUntestedLoss is tested again after a while.
+constexpr double kTestedLossDecay = 0.02;
 // A sample counts with at most this much beyond the path's loss, since it may be the start of an overflow.
 constexpr double kMaxTrackedLossRise = 0.6;
 // The path's loss is averaged over whichever is longer.
@@ -72,11 +74,13 @@ constexpr double kHoldGain = 0.95;
 // The pause before a probe grows by this with each failed probe.
 constexpr Duration kProbeInterval = 500ms;
 constexpr int kMaxProbeIntervalCount = 4;
-// While the media takes at most this share, none is shed, and probes only keep the estimate current for admission.
+// While the media takes at most this share, none is shed, and probes serve only admission and the flows that have left.
 constexpr double kMaxFittingShare = 0.85;
-constexpr Duration kFittingProbeInterval = 8s;
-// A capacity of this multiple of the needed rate calls for no probe, and is forgotten after kCapacityLifetime.
+constexpr Duration kFittingProbeInterval = 4000ms;
+// A probe has lifted the limit at this multiple of both the needed rate and the previous capacity.
 constexpr double kSufficientHeadroom = 1.35;
+// A capacity of this multiple of the needed rate calls for no probe, and is forgotten after kCapacityLifetime.
+constexpr double kUnprobedHeadroom = 2.5;
 constexpr Duration kCapacityLifetime = 20s;
 
 // A probe's growth per feedback delay, which is a round trip plus kDetectionDelay: near the known capacity, and at
@@ -177,7 +181,7 @@ void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
   const double change = std::min(latest.get_loss() - path_loss_, kMaxTrackedLossRise);
   const double max_loss = phase_ == Phase::kProbe ? probe_start_loss_ : std::max(tested_loss_, kMaxUntestedLoss);
   path_loss_ = std::min(path_loss_ + change * weight, max_loss);
-  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
+  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin) - kTestedLossDecay * to_seconds(latest.duration);
 }
 
 void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const Delivery& signal) {
@@ -208,7 +212,7 @@ bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) con
 }
 
 void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
-  if (backoff_.previous_capacity == DataRate() && is_signal_refuted(now, pool)) {
+  if (backoff_.previous_capacity == DataRate() && !needs_.has_load_jumped && is_signal_refuted(now, pool)) {
     const double lasting_loss = pool.sum_delivery({now - kQueueWindow}).get_loss();
     tested_loss_ = path_loss_ =
         std::max(path_loss_, std::min(lasting_loss, backoff_.signal.get_loss()) - kProbeLossMargin);
@@ -255,8 +259,9 @@ bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
   const bool has_loss = test.get_loss() - test.get_loss_deviation() > path_loss_;
   const bool has_loss_followed =
       backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare && test.delivered_rate < needs_.audio_rate;
-  const bool has_grown = backoff_.max_queue_delay > backoff_.start_queue_delay + kMinCertainQueueDelay;
-  return has_grown ||
+  const bool has_varied =
+      backoff_.max_queue_delay > std::min(backoff_.start_queue_delay, queue_delay_) + kMinCertainQueueDelay;
+  return has_varied ||
          (has_loss && (has_loss_followed || needs_.has_load_jumped || backoff_.previous_capacity > DataRate())) ||
          has_overflow_loss(test) || has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
 }
@@ -308,7 +313,7 @@ void CapacityEstimator::continue_hold(Instant now) {
   const Duration interval = needs_.media_cost < capacity_ * kMaxFittingShare
                                 ? kFittingProbeInterval
                                 : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);
-  if (capacity_ >= needs_.media_cost * kSufficientHeadroom) {
+  if (capacity_ >= needs_.media_cost * kUnprobedHeadroom) {
     if (elapsed >= kCapacityLifetime) enter_phase(now, Phase::kUnlimited);
   } else if (elapsed >= interval && !has_queue()) {
     probe_start_capacity_ = capacity_;
@@ -325,9 +330,10 @@ void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
     capacity_ = std::max(capacity_, throughput);
   }
   const double rise = capacity_ / probe_start_capacity_;
-  if (capacity_ >= needs_.media_cost * kSufficientHeadroom) {
-    return enter_phase(now, rise >= kSufficientHeadroom ? Phase::kUnlimited : Phase::kHold);
+  if (capacity_ >= std::max(needs_.media_cost, probe_start_capacity_) * kSufficientHeadroom) {
+    return enter_phase(now, Phase::kUnlimited);
   }
+  if (capacity_ >= needs_.media_cost * kUnprobedHeadroom) return enter_phase(now, Phase::kHold);
   const double growth = std::min(kMinProbeGrowth + kGrowthPerRise * (rise - 1), kMaxProbeGrowth);
   const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(needs_.round_trip_time + kDetectionDelay);
   probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_ * kHoldGain, capacity_ * kMaxProbeLead);

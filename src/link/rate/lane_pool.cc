@@ -18,10 +18,12 @@ constexpr double kMinConclusiveLoss = 0.2;
 constexpr double kMinExpectedLossCount = 8;
 constexpr Duration kMinConclusiveQueueDelay = 30ms;
 constexpr double kMinDatagramCount = 8;
-constexpr double kSizeW = 1;
 // A lane with this much loss or queue delay is congested.
 constexpr double kMinCongestedLoss = 0.1;
 constexpr Duration kMinCongestedQueueDelay = 10ms;
+constexpr Duration kExemptionWindow = 250ms;
+// A lane that was congested is not exempted for this long. The others may still be reporting a queue that has drained.
+constexpr Duration kCongestionMemory = 1000ms;
 
 bool is_congested(const Delivery& lane) {
   return lane.get_loss() > kMinCongestedLoss || lane.queue_delay > kMinCongestedQueueDelay;
@@ -116,7 +118,8 @@ PoolLoad LanePool::sum_load() const {
   return load;
 }
 
-void LanePool::update_exemptions(const SampleRange& range) {
+void LanePool::update_exemptions(Instant now) {
+  const SampleRange range{now - kExemptionWindow};
   Delivery shared;
   for (const auto& [id, lane] : lanes_) {
     if (const Delivery own = sum_lane(lane, range, {}); is_congested(own)) add_delivery(shared, own);
@@ -126,7 +129,7 @@ void LanePool::update_exemptions(const SampleRange& range) {
     if (own.datagram_count < kMinDatagramCount) continue;
     // Small datagrams pass a full queue or a policer more easily, so they count by their bytes.
     const double datagram_count =
-        std::min(own.datagram_count, shared.datagram_count * own.sent_bytes * kSizeW / (shared.sent_bytes + 1));
+        std::min(own.datagram_count, shared.datagram_count * own.sent_bytes / (shared.sent_bytes + 1));
     const bool lacks_loss = shared.get_loss() > kMinConclusiveLoss &&
                             shared.get_loss() * shared.datagram_count >= kMinExpectedLossCount &&
                             shared.get_loss() * datagram_count >= kMinExpectedLossCount &&
@@ -134,7 +137,9 @@ void LanePool::update_exemptions(const SampleRange& range) {
     const bool lacks_queue = shared.queue_delay >= kMinConclusiveQueueDelay &&
                              to_seconds(own.queue_delay) < to_seconds(shared.queue_delay) * kMaxExemptShare;
     const bool covers_range = to_seconds(own.duration) >= to_seconds(shared.duration) * kMinCoveredShare;
-    lane.is_exempt = !is_congested(own) && (lane.is_exempt || (covers_range && (lacks_loss || lacks_queue)));
+    if (is_congested(own)) lane.congestion_time = now;
+    lane.is_exempt = now - lane.congestion_time > kCongestionMemory &&
+                     (lane.is_exempt || (covers_range && (lacks_loss || lacks_queue)));
   }
 }
 

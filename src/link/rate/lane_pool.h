@@ -59,9 +59,9 @@ class LanePool {
   Delivery sum_delivery(const SampleRange& range) const;
   PoolLoad sum_load() const;
 
-  // Exempts each lane that had neither the loss nor the queue of the congested ones in range, and ends the exemption of
+  // Exempts each lane that has neither the loss nor the queue of the congested ones, and ends the exemption of
   // each lane that shows congestion itself.
-  void update_exemptions(const SampleRange& range);
+  void update_exemptions(Instant now);
   void clear_evidence();
   // True once two trunks have shown congestion, while no lane is exempt.
   bool is_bottleneck_shared() const;
@@ -77,6 +77,7 @@ class LanePool {
     TrunkReport report;
     Instant report_time;
     std::deque<TimedSample> samples;
+    Instant congestion_time = kDistantPast;
     bool is_exempt = false;
   };
 

@@ -34,7 +34,6 @@ constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
 // All lanes keep reporting for this long after the last evidence of congestion.
 constexpr Duration kReportingHoldTime = 200ms;
-constexpr Duration kExemptionWindow = 250ms;
 
 }  // namespace
 
@@ -51,7 +50,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   pool_.remove_expired(now);
   pacing_start_time_ = allocation_.is_paced() ? std::min(pacing_start_time_, now) : kNever;
   if (now - evidence_time_ < kReportingHoldTime) {
-    pool_.update_exemptions({now - kExemptionWindow});
+    pool_.update_exemptions(now);
   } else {
     pool_.clear_evidence();
   }

@@ -188,13 +188,13 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
                                                                                  : kDrainingAudioHeadroom;
   decision.rate = std::max({share, reporter_.get_audio_rate() * audio_headroom, kMinLaneRate});
   decision.optional_traffic_rate = share;
+  decision.priority_limit = allocation_.priority_limit;
   if (allocation_.is_probing && !summary.is_suspect) {
     decision.padding_rate = std::min(share, reporter_.get_demand(0) * kMaxPaddingRatio);
   }
   if (allocation_.capacity == DataRate()) return;
 
   decision.capacity = share * (allocation_.capacity / allocation_.send_rate);
-  decision.priority_limit = allocation_.priority_limit;
   const Duration datagram_duration = allocation_.is_policed ? kMaxPolicedDatagramDuration : kMaxDatagramDuration;
   decision.max_datagram_size = std::max<double>(allocation_.capacity.get_bytes_in(datagram_duration), kMinDatagramSize);
   if (allocation_.load.audio_rate > allocation_.load.capacity * kMinBatchedAudioShare && !repair_.uses_audio_parity()) {
