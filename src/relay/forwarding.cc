@@ -142,12 +142,18 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   if (!path.audio_copy_route.empty()) {
     duplicate = make_send(path.audio_copy_route, path.audio_copy_delay);
   } else if (header.stream == Stream::kAudio && !state.is_from_standby) {
-    if (const auto protection = view.paths.find_protection_route(view.now, path, header.alternates, state.time_left)) {
-      duplicate = make_send(protection->route, protection->delay);
+    if (auto protection = view.paths.find_protection_route(view.now, path, header.alternates, state.time_left)) {
+      Route& route = protection->route;
+      // The standby would not notice an egress that acknowledges packets and discards them.
+      if (suspect_egress == route.back()) route.truncate(route.size() - 1);
+      if (suspect_egress == kNoRelay || header.alternates.contains(route.back())) {
+        duplicate = make_send(route, protection->delay);
+      }
     }
   }
-  if (!duplicate && suspect_egress != kNoRelay)
+  if (!duplicate && suspect_egress != kNoRelay) {
     duplicate = route_standby_copy(make_send({path.route.front()}, {}).header, state.suspicion, view);
+  }
   if (duplicate) add_duplicate(sends, *duplicate);
   return sends;
 }

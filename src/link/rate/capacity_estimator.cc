@@ -17,8 +17,6 @@ constexpr Duration kQueueWindow = 50ms;
 // Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
 constexpr double kMaxUntestedLoss = 0.16;
 constexpr double kMaxCompensatedLoss = 0.6;
-// Per second. A test can be wrong, so more loss than kMaxUntestedLoss is tested again after a while.
-constexpr double kTestedLossDecay = 0.02;
 // A sample counts with at most this much beyond the path's loss, since it may be the start of an overflow.
 constexpr double kMaxTrackedLossRise = 0.6;
 // The path's loss is averaged over whichever is longer.
@@ -181,7 +179,7 @@ void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
   const double change = std::min(latest.get_loss() - path_loss_, kMaxTrackedLossRise);
   const double max_loss = phase_ == Phase::kProbe ? probe_start_loss_ : std::max(tested_loss_, kMaxUntestedLoss);
   path_loss_ = std::min(path_loss_ + change * weight, max_loss);
-  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin) - kTestedLossDecay * to_seconds(latest.duration);
+  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
 }
 
 void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const Delivery& signal) {

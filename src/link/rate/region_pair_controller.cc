@@ -23,7 +23,7 @@ constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
 // TCP on the same link causes a deficit until it yields, and would take what is shed. So while this share of the audio
 // arrives, the deficit must last this many round trips.
 constexpr double kMinTransientShare = 0.55;
-constexpr int kYieldRoundTripCount = 3;
+constexpr int kYieldRoundTripCount = 2;
 // Audio beyond this multiple of its average, plus kMinBurstRate, is a jump of the load.
 constexpr double kMinLoadJump = 1.5;
 constexpr Duration kUsualAudioAveragingTime = 2s;
@@ -96,11 +96,13 @@ Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad&
   const Delivery paced = pool_.sum_delivery({now - kDeficitWindow, pacing_start_time_});
   const bool has_deficit =
       paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);
-  deficit_start_time_ = has_deficit ? std::min(deficit_start_time_, now) : kNever;
+  if (has_deficit) deficit_time_ = now;
+  deficit_start_time_ = now - deficit_time_ < kMinDeficitDuration ? std::min(deficit_start_time_, now) : kNever;
   const Duration yield_time = kYieldRoundTripCount * (load.round_trip_time + 2 * paced.queue_delay);
   const bool may_be_transient = paced.delivered_rate > audio_rate * kMinTransientShare;
   const bool is_overload =
-      now - deficit_start_time_ >= std::max(kMinDeficitDuration, may_be_transient ? yield_time : 0us) &&
+      has_deficit &&
+      deficit_time_ - deficit_start_time_ >= std::max(kMinDeficitDuration, may_be_transient ? yield_time : 0us) &&
       pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount;
   if (is_overload) return 0;
   return has_call_burst(load) || allocation_.priority_limit < kOriginalAudioLimit ? kEstablishedAudioLimit

@@ -30,6 +30,7 @@ class RegionPairController {
   Instant update_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
   Instant evidence_time_ = kDistantPast;
+  Instant deficit_time_ = kDistantPast;
   Instant deficit_start_time_ = kNever;
   Instant pacing_start_time_ = kNever;
 };
