@@ -15,8 +15,6 @@ constexpr Duration kExpiryTolerance = 25ms;
 constexpr Duration kMinQueueTime = 5ms;
 // Until a relay has mesh time, it gives each transit packet this long for repair.
 constexpr Duration kDefaultRepairTime = 100ms;
-// Audio also stays on a suspect hop for this long, so that a false alarm costs nothing.
-constexpr Duration kSuspectCopyTime = 400ms;
 // A neighbour whose last datagram is this recent is alive. It is less than suspicion takes after a crash.
 constexpr Duration kRecentReceiveTime = 50ms;
 // A detour's first hop can be suspect too, before the path selector knows. This bounds the sends for one packet.
@@ -204,12 +202,10 @@ SendList Forwarder::resolve_fault(const Packet& packet, const HopResult& hop) {
   } else if (hop.fault == HopFault::kOverloaded) {
     sends = decide_at_overloaded_hop(header, make_view());
   } else if (hop.lane == nullptr) {
-    sends = decide_at_failed_hop(header, {}, make_view());
+    sends = decide_at_failed_hop(header, false, make_view());
     if (sends.empty()) worker_.increment_counter(RelayCounter::kUnroutablePackets);
   } else {
-    const FailedHop failure{hop.lane->get_suspect_duration() < kSuspectCopyTime,
-                            has_recent_receive(hop.lane->get_link(), worker_.now)};
-    sends = decide_at_failed_hop(header, failure, make_view());
+    sends = decide_at_failed_hop(header, has_recent_receive(hop.lane->get_link(), worker_.now), make_view());
     if (sends.empty()) sends.push_back({.header = header, .stays_on_hop = true});
   }
   SendList detours;
@@ -267,10 +263,9 @@ void Forwarder::replay_unacknowledged(Link& link) {
     first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
     const Duration delay =
         is_video(header.stream) ? 0ms : 1ms * static_cast<int16_t>(header.send_time_ms - *first_send_time_ms);
-    const SendList detours =
-        link.is_suspect()
-            ? decide_at_failed_hop(header, {.has_recent_receive = has_recent_receive(link, worker_.now)}, make_view())
-            : decide_at_overloaded_hop(header, make_view()).get_suffix(1);
+    const SendList detours = link.is_suspect()
+                                 ? decide_at_failed_hop(header, has_recent_receive(link, worker_.now), make_view())
+                                 : decide_at_overloaded_hop(header, make_view()).get_suffix(1);
     if (!detours.empty()) worker_.increment_counter(RelayCounter::kDetouredPackets);
     execute_sends(detours, packet->body, delay);
   };

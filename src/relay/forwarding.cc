@@ -158,9 +158,9 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   return sends;
 }
 
-SendList decide_at_failed_hop(const PacketHeader& header, const FailedHop& hop, const ForwardingView& view) {
+SendList decide_at_failed_hop(const PacketHeader& header, bool is_next_relay_heard, const ForwardingView& view) {
   const RelayId next_hop = get_next_hop(header);
-  const bool is_egress_suspect = next_hop == header.route.back() && !hop.has_recent_receive;
+  const bool is_egress_suspect = next_hop == header.route.back() && !is_next_relay_heard;
   std::optional<PacketSend> moved;
   for (const RelayId destination : list_destinations(header, is_egress_suspect, view)) {
     moved = reroute_packet(header, destination, next_hop, view);
@@ -168,17 +168,10 @@ SendList decide_at_failed_hop(const PacketHeader& header, const FailedHop& hop, 
   }
   if (!moved) return {};
   SendList sends{*moved};
-  if (!may_duplicate(header, view)) return sends;
-  if (is_egress_suspect) {
-    if (const auto copy = route_standby_copy(moved->header, {next_hop, view.now}, view)) {
-      sends[0].header.alternates = {};
-      add_duplicate(sends, *copy);
-      return sends;
-    }
-  }
-  if (hop.may_recover && !header.has_duplicate &&
-      !view.topology.crosses_full_region_pair({header.route[header.hop_index], next_hop})) {
-    add_duplicate(sends, {.header = header, .stays_on_hop = true});
+  if (!is_egress_suspect || !may_duplicate(header, view)) return sends;
+  if (const auto copy = route_standby_copy(moved->header, {next_hop, view.now}, view)) {
+    sends[0].header.alternates = {};
+    add_duplicate(sends, *copy);
   }
   return sends;
 }

@@ -42,20 +42,13 @@ struct IngressState {
   EgressSuspicion suspicion;
 };
 
-struct FailedHop {
-  // The trunk has been suspect for so short a time that the failure may be a loss burst.
-  bool may_recover = false;
-  // Datagrams of the next relay still arrive, so that relay is alive.
-  bool has_recent_receive = false;
-};
-
 // For audio and reports that enter the mesh on path. header has no route, and its alternates are the receiver's relays
 // after the egress of path.
 SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, const IngressState& state,
                            const ForwardingView& view);
 
 // For a packet whose next hop is suspect or has no trunk. Empty if there is no detour.
-SendList decide_at_failed_hop(const PacketHeader& header, const FailedHop& hop, const ForwardingView& view);
+SendList decide_at_failed_hop(const PacketHeader& header, bool is_next_relay_heard, const ForwardingView& view);
 
 // For a packet whose next hop acknowledges datagrams, but may not deliver its audio in time.
 SendList decide_at_overloaded_hop(const PacketHeader& header, const ForwardingView& view);

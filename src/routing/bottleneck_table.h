@@ -15,7 +15,9 @@ struct Bottleneck {
   Instant notice_time;
 
   // With the headers of datagrams.
-  double get_audio_utilization() const { return 1.15 * (load.audio_rate / load.capacity); }
+  double get_audio_utilization(DataRate added_rate = {}) const {
+    return 1.15 * ((load.audio_rate + added_rate) / load.capacity);
+  }
   double get_media_utilization() const {
     return std::max(1.1 * (load.media_rate / load.capacity), get_audio_utilization());
   }

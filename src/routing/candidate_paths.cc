@@ -29,8 +29,9 @@ constexpr float kMinDetourDelayMs = 20;
 
 // Audio is copied when retransmission alone would leave this share late.
 constexpr float kCopyMissProbability = 0.005;
-// A fuller bottleneck cannot take its audio twice.
+// A fuller bottleneck cannot take its audio twice. The copies are those of at least one flow.
 constexpr double kMaxCopyUtilization = 0.45;
+constexpr DataRate kMinCopyRate = DataRate::from_kbit_s(70);
 // Above the 15% that repair is designed for; acknowledgements are then lost too often for the model to hold.
 constexpr float kSevereLossFraction = 0.19;
 
@@ -171,7 +172,7 @@ const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path)
   float best_cost = kInfiniteCost;
   for (const CandidatePath& other : paths_) {
     if (&other == &path || !other.is_healthy() || other.is_shedding_audio() || other.has_unmeasured_queue) continue;
-    if (other.bottleneck && other.bottleneck->get_audio_utilization() > kMaxCopyUtilization) continue;
+    if (other.bottleneck && other.bottleneck->get_audio_utilization(kMinCopyRate) > kMaxCopyUtilization) continue;
     const size_t shared_count = count_shared_parts(path, other);
     // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
     if (share_region_pair(path, other) &&

@@ -35,7 +35,7 @@ class ForwardingTest : public testing::Test {
 };
 
 TEST_F(ForwardingTest, AudioForASilentEgressMovesToItsHomeStandbyWithAConditionalRemoteDuplicate) {
-  const SendList sends = decide_at_failed_hop(header_, {.may_recover = true}, view_);
+  const SendList sends = decide_at_failed_hop(header_, false, view_);
   ASSERT_EQ(sends.size(), 2);
   EXPECT_EQ(sends[0].header.route.back(), kHomeStandby);
   EXPECT_FALSE(sends[0].header.is_duplicate);
@@ -46,12 +46,20 @@ TEST_F(ForwardingTest, AudioForASilentEgressMovesToItsHomeStandbyWithAConditiona
   EXPECT_EQ(sends[1].condition.egress, kEgress);
 }
 
-TEST_F(ForwardingTest, AudioForALiveEgressIsDetouredAndStaysOnAHopThatMayRecover) {
-  const SendList sends = decide_at_failed_hop(header_, {.may_recover = true, .has_recent_receive = true}, view_);
-  ASSERT_EQ(sends.size(), 2);
+TEST_F(ForwardingTest, AudioForALiveEgressIsDetouredWithoutADuplicate) {
+  const SendList sends = decide_at_failed_hop(header_, true, view_);
+  ASSERT_EQ(sends.size(), 1);
   EXPECT_EQ(sends[0].header.route, (Route{kSelf, kRemoteStandby, kEgress}));
-  EXPECT_TRUE(sends[1].stays_on_hop);
-  EXPECT_EQ(decide_at_failed_hop(header_, {.has_recent_receive = true}, view_).size(), 1);
+}
+
+TEST_F(ForwardingTest, ProtectionRouteCrossesTheRemoteStandbyAndEndsThereWhileTheEgressIsSuspect) {
+  const PathChoice long_path{.route = header_.route, .failover_time = 1s};
+  const auto get_duplicate_route = [&](const IngressState& state) {
+    return decide_at_ingress(header_, long_path, state, view_).back().header.route;
+  };
+  EXPECT_EQ(get_duplicate_route({.time_left = 300ms}), (Route{kSelf, kRemoteStandby, kEgress}));
+  EXPECT_EQ(get_duplicate_route({.time_left = 300ms, .suspicion = {kEgress}}), (Route{kSelf, kRemoteStandby}));
+  EXPECT_TRUE(get_duplicate_route({.time_left = 100ms}).contains(kHomeStandby));
 }
 
 TEST_F(ForwardingTest, OnlyAnOriginalIsDuplicatedAndOnlyWithSpareResources) {
@@ -63,7 +71,7 @@ TEST_F(ForwardingTest, OnlyAnOriginalIsDuplicatedAndOnlyWithSpareResources) {
            {decide_at_ingress(header_, copied_path_, {.time_left = 300ms}, view_),
             decide_at_ingress(header_, {.route = header_.route}, {.time_left = 300ms, .suspicion = {kEgress}}, view_),
             decide_at_ingress(header_, {.route = header_.route, .failover_time = 1s}, {.time_left = 300ms}, view_),
-            decide_at_failed_hop(header_, {.may_recover = true}, view_), decide_at_overloaded_hop(header_, view_)}) {
+            decide_at_failed_hop(header_, false, view_), decide_at_overloaded_hop(header_, view_)}) {
         ASSERT_EQ(sends.size(), allows_duplicates && !is_duplicate ? 2 : 1);
         EXPECT_EQ(sends[0].header.is_duplicate, is_duplicate);
       }

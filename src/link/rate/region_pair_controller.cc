@@ -9,8 +9,8 @@ namespace {
 constexpr double kVideoShedUtilization = 0.91;
 constexpr double kVideoRestoreUtilization = 0.85;
 // The same for original audio, whose cost counts no redundancy and only the headers of full datagrams.
-constexpr double kAudioShedUtilization = 0.95;
-constexpr double kAudioRestoreUtilization = 0.85;
+constexpr double kAudioShedUtilization = 0.97;
+constexpr double kAudioRestoreUtilization = 0.9;
 // A deficit: less arrives than this multiple of the audio, and than this share of what is sent.
 constexpr double kMinAudioCost = 1.1;
 constexpr double kMaxDeficitShare = 0.92;
