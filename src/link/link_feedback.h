@@ -11,8 +11,6 @@ struct LinkFeedback {
   uint32_t delivered_bytes = 0;
   uint32_t lost_datagrams = 0;
   uint32_t lost_bytes = 0;
-  // The sum of the squared sizes of both kinds.
-  uint64_t squared_bytes = 0;
   // The others: bare acknowledgements and MTU probes.
   uint32_t delivered_passive_datagrams = 0;
   uint32_t delivered_passive_bytes = 0;

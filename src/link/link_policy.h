@@ -90,9 +90,8 @@ struct RateDecision {
   // Padding fills the link up to this total rate.
   DataRate padding_rate;
 
-  // The in-flight bound: video and its parity wait while blocks_video is set, and they and padding wait while the
-  // oldest unacknowledged datagram is older than max_unacknowledged_time.
-  bool blocks_video = false;
+  // The in-flight bound: video, its parity and padding wait while the oldest unacknowledged datagram is older than
+  // max_unacknowledged_time.
   Duration max_unacknowledged_time = kUnlimitedDuration;
 
   // Media at or above this priority is refused, and dropped from the queues.

@@ -313,7 +313,7 @@ Instant LinkSender::get_backlog_ready_time() const {
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
-  if (get_pacer_ready_time(0) <= now && !decision_.rate.blocks_video && !is_window_full(now)) return kAllQueues;
+  if (get_pacer_ready_time(0) <= now && !is_window_full(now)) return kAllQueues;
   if (get_pacer_ready_time(1 << kAudioCopyQueue) <= now) return kControlAndAudioQueues;
   return get_pacer_ready_time(kEssentialQueues) <= now ? kEssentialQueues : 0;
 }

@@ -117,7 +117,7 @@ bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
     const Instant probe_time = relay_messages_.get_last_probe_time(egress);
     if (has_recent_receive(lane->get_link(), failure_time) || probe_time >= failure_time) return true;
   }
-  return worker_.topology->has_failed_region_link(egress, worker_.shared.config.self.id) ||
+  return worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
          worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
 }
 

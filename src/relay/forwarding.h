@@ -47,7 +47,8 @@ struct IngressState {
 SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, const IngressState& state,
                            const ForwardingView& view);
 
-// For a packet whose next hop is suspect or has no trunk. Empty if there is no detour.
+// For a packet whose next hop is suspect or has no trunk. Empty if there is no detour. is_next_relay_heard means that
+// datagrams of that relay still arrive, so it is alive.
 SendList decide_at_failed_hop(const PacketHeader& header, bool is_next_relay_heard, const ForwardingView& view);
 
 // For a packet whose next hop acknowledges datagrams, but may not deliver its audio in time.

@@ -51,13 +51,6 @@ bool Topology::reports_failed_link(RelayId origin, RelayId neighbour) const {
   return link != nullptr && !link->usable;
 }
 
-bool Topology::has_failed_region_link(RelayId origin, RelayId neighbour) const {
-  const RegionSlot from_region = directory_->find_region(origin);
-  const RegionSlot to_region = directory_->find_region(neighbour);
-  return reports_failed_link(origin, neighbour) ||
-         (from_region != to_region && get_region_graph().get_link(from_region, to_region).has_failed_link);
-}
-
 const RegionGraph& Topology::get_region_graph() const {
   std::call_once(region_graph_flag_, [this] {
     auto graph = std::make_unique<RegionGraph>(directory_->region_names.size());

@@ -41,8 +41,6 @@ class Topology {
   const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;
   // True if origin advertises its link to neighbour as unusable. A relay that has crashed reports no such failure.
   bool reports_failed_link(RelayId origin, RelayId neighbour) const;
-  // The same for any link with media from the region of origin to the other region of neighbour.
-  bool has_failed_region_link(RelayId origin, RelayId neighbour) const;
 
   const Directory& get_directory() const { return *directory_; }
   const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }

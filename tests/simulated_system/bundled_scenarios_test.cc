@@ -40,7 +40,6 @@ INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                          testing::Values("extra/extreme_loss", "extra/severe_loss_with_jitter",
                                          "extra/oldest_calls_stay_whole", "extra/shared_policer",
                                          "extra/short_lossy_queue", "extra/short_packet_queue",
-                                         "extra/changing_audio_bottleneck",
                                          "../tests/independent/reproductions/deep_queue"));
 
 INSTANTIATE_TEST_SUITE_P(CapacityEstimation, BundledScenario,

@@ -26,7 +26,6 @@ constexpr double kLossAveragingCount = 300;
 // Delay that is the path's own may be jitter, so half as much again, up to this, counts as no queue.
 constexpr Duration kMaxDelayNoise = 16ms;
 constexpr int kPathDelaySmoothing = 16;  // Updates.
-constexpr Duration kDeficitDuration = 400ms;
 
 // What may be added to the path's own loss and delay, and for how many periods, in each phase.
 constexpr double kUnlimitedLossMargin = 0.08;
@@ -161,13 +160,6 @@ void CapacityEstimator::track_path_delay(Instant now, const LanePool& pool) {
   if (const Delivery recent = pool.sum_delivery({now - kQueueWindow}); recent.datagram_count > 0) {
     path_delay_ -= std::max(path_delay_ - add_delay_noise(recent.queue_delay), 0us) / kPathDelaySmoothing;
     queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
-  }
-  if (path_delay_ < kHoldQueueMargin || now - phase_start_time_ < kDeficitDuration) return;
-  // The delay was a full queue after all, if the audio does not get through.
-  const Delivery recent = pool.sum_delivery({now - kDeficitDuration});
-  if (recent.delivered_rate < needs_.audio_rate * kBackoffGain && has_overflow_loss(recent)) {
-    path_delay_ = 0us;
-    path_loss_ = tested_loss_ = 0;
   }
 }
 

@@ -98,11 +98,13 @@ Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad&
       paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);
   if (has_deficit) deficit_time_ = now;
   deficit_start_time_ = now - deficit_time_ < kMinDeficitDuration ? std::min(deficit_start_time_, now) : kNever;
-  const Duration yield_time = kYieldRoundTripCount * (load.round_trip_time + 2 * paced.queue_delay);
+  // One stall of a relay shows as a deficit for as long as the window holds it.
+  const Duration transient_duration = std::max(kYieldRoundTripCount * (load.round_trip_time + 2 * paced.queue_delay),
+                                               kDeficitWindow + kMinDeficitDuration);
   const bool may_be_transient = paced.delivered_rate > audio_rate * kMinTransientShare;
   const bool is_overload =
       has_deficit &&
-      deficit_time_ - deficit_start_time_ >= std::max(kMinDeficitDuration, may_be_transient ? yield_time : 0us) &&
+      deficit_time_ - deficit_start_time_ >= (may_be_transient ? transient_duration : kMinDeficitDuration) &&
       pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount;
   if (is_overload) return 0;
   return has_call_burst(load) || allocation_.priority_limit < kOriginalAudioLimit ? kEstablishedAudioLimit

@@ -144,7 +144,6 @@ void LossDetector::record_delivery(const SentDatagram& datagram) {
   if (datagram.is_ack_eliciting()) {
     ++feedback_.delivered_datagrams;
     feedback_.delivered_bytes += datagram.ip_size;
-    feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
   } else {
     ++feedback_.delivered_passive_datagrams;
     feedback_.delivered_passive_bytes += datagram.ip_size;
@@ -158,7 +157,6 @@ void LossDetector::record_loss(const SentDatagram& datagram) {
   if (datagram.is_ack_eliciting()) {
     ++feedback_.lost_datagrams;
     feedback_.lost_bytes += datagram.ip_size;
-    feedback_.squared_bytes += uint64_t{datagram.ip_size} * datagram.ip_size;
   } else {
     ++feedback_.lost_passive_datagrams;
     feedback_.lost_passive_bytes += datagram.ip_size;
