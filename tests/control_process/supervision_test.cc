@@ -206,7 +206,15 @@ TEST_F(SupervisionTest, DiskReaderAgreesWithEtcdAfterSnapshotsAndMembershipChang
   for (size_t node = 0; node < 3; ++node) {
     const auto client = create_etcd_client(node);
     std::set<MemberId> voters;
-    client->confirm_quorum();
+    // etcd fails a read that meets an election, and the previous save_disk can cause one.
+    cluster_->wait_until("the member confirms a quorum", [&] {
+      try {
+        client->confirm_quorum();
+        return true;
+      } catch (const ClusterError&) {
+        return false;
+      }
+    });
     for (const EtcdMember& member : client->list_members()) voters.insert(member.id);
     const EtcdStatus status = client->fetch_status();
     cluster_->save_disk(node);
