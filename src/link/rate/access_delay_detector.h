@@ -21,9 +21,13 @@ class AccessDelayDetector {
   std::optional<AccessSample> find_growth_start() const;
   bool has_queue() const { return span_starts_.has_value(); }
   // Of the newest sample, above the lowest recent delay.
-  Duration get_queue_delay() const { return newest_.get_delay() - get_base_delay(); }
+  Duration get_queue_delay() const {
+    return newest_.send_time == kDistantPast ? 0us : newest_.get_delay() - get_base_delay();
+  }
   Duration get_smoothed_delay() const { return smoothed_delay_; }
-  Duration get_smoothed_queue_delay() const { return smoothed_delay_ - std::min(get_base_delay(), smoothed_delay_); }
+  Duration get_smoothed_queue_delay() const {
+    return newest_.send_time == kDistantPast ? 0us : smoothed_delay_ - std::min(get_base_delay(), smoothed_delay_);
+  }
   // About a quarter of the range of uniform jitter.
   Duration get_jitter() const { return jitter_; }
 
