@@ -40,7 +40,7 @@ class Client::Implementation final : private RelayListener {
 
   void advance_time(Instant now) { context.now = std::max(context.now, now); }
 
-  SendResult send_frame(Layer layer, std::span<const Bytes> payloads) {
+  SendResult send_frame(Instant offer_time, Layer layer, std::span<const Bytes> payloads) {
     for (const Bytes payload : payloads) {
       if (payload.empty() || payload.size() > kMaxPayloadSize) return SendResult::kInvalidSize;
     }
@@ -60,7 +60,7 @@ class Client::Implementation final : private RelayListener {
     if (layer == Layer::kAudio) last_audio_time_ = context.now;
     if (!is_admitted) router.record_excess_audio();
     for (const Bytes payload : payloads) {
-      const bool is_sent = sender.send_payload(to_stream(layer), payload);
+      const bool is_sent = sender.send_payload(offer_time, to_stream(layer), payload);
       statistics.sent_packets[to_index(layer)] += is_sent;
       is_carried = is_carried && is_sent;
     }
@@ -289,7 +289,7 @@ class Client::Implementation final : private RelayListener {
     last_report_ = build_report();
     last_report_time_ = context.now;
     MessageBuffer buffer;
-    sender.send_payload(Stream::kReport, encode_message(last_report_, buffer));
+    sender.send_payload(context.now, Stream::kReport, encode_message(last_report_, buffer));
   }
 
   const Instant start_time_;
@@ -315,7 +315,7 @@ Client::~Client() = default;
 
 SendResult Client::send_frame(Instant now, Layer layer, std::span<const Bytes> payloads) {
   implementation_->advance_time(now);
-  return implementation_->send_frame(layer, payloads);
+  return implementation_->send_frame(now, layer, payloads);
 }
 
 void Client::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram) {

@@ -21,7 +21,8 @@ class Client {
   Client(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy);
   ~Client();
 
-  // A video frame above its layer's admitted rate is dropped whole.
+  // The deadline starts at now, even if an earlier call has passed a later time. A video frame above its layer's
+  // admitted rate is dropped whole.
   SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads);
   SendResult send_packet(Instant now, Layer layer, Bytes payload) { return send_frame(now, layer, {&payload, 1}); }
   void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);

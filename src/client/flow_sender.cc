@@ -22,13 +22,12 @@ FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const P
   for (uint16_t& sequence : last_sequences_) sequence = context.random();
 }
 
-bool FlowSender::send_payload(Stream stream, Bytes payload) {
+bool FlowSender::send_payload(Instant offer_time, Stream stream, Bytes payload) {
   const uint16_t sequence = ++last_sequences_[static_cast<size_t>(stream)];
   flush_pending();
-  if (const auto result = seal_and_send(context_.now, stream, sequence, payload))
-    return result == SendResult::kAccepted;
+  if (const auto result = seal_and_send(offer_time, stream, sequence, payload)) return result == SendResult::kAccepted;
   if (pending_.size() >= kMaxPendingPackets) return false;
-  pending_.push_back({context_.now, stream, sequence, ByteVector(payload.begin(), payload.end())});
+  pending_.push_back({offer_time, stream, sequence, ByteVector(payload.begin(), payload.end())});
   return true;
 }
 
@@ -46,7 +45,7 @@ void FlowSender::run_maintenance() {
   if (primary == nullptr) return;
   if (const std::optional<ClockOffer> offer = context_.clock.create_offer(context_.now, context_.random)) {
     MessageBuffer buffer;
-    send_payload(Stream::kReport, encode_message(*offer, buffer));
+    send_payload(context_.now, Stream::kReport, encode_message(*offer, buffer));
   }
   const Duration round_trip_time = primary->get_policy().get_base_round_trip_time();
   const ClockSavings savings = context_.clock.get_savings(context_.now);

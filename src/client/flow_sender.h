@@ -11,7 +11,7 @@ class FlowSender {
   FlowSender(CallContext& context, AttachmentSet& attachments, const PeerTracker& peer, PacketRouter& router);
 
   // Returns false if the packet can be neither sent nor kept.
-  bool send_payload(Stream stream, Bytes payload);
+  bool send_payload(Instant offer_time, Stream stream, Bytes payload);
   // Uses sequence numbers for packets that are not sent, so that the receiver counts them as missed.
   void skip_packets(Layer layer, size_t count) { last_sequences_[to_index(layer)] += count; }
   // Sends the packets that waited for a relay and for mesh time.

@@ -82,7 +82,9 @@ AttachmentList PeerTracker::list_confirmed_relays() const {
 }
 
 Reception PeerTracker::get_peer_reception() const {
-  if (report_arrival_time_ - first_arrival_time_ < kSettlingTime) return Reception::kGood;
+  // A peer that has been running for longer is degraded only if this caller has restarted in mid-call.
+  const bool has_restarted = report_.uptime == UINT8_MAX && report_.reception == Reception::kDegraded;
+  if (report_arrival_time_ - first_arrival_time_ < kSettlingTime && !has_restarted) return Reception::kGood;
   if (context_.now - unheard_since_ >= kUnheardTime) return Reception::kUnreachable;
   return std::min(report_.reception, Reception::kUnreachable);
 }

@@ -49,12 +49,17 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   if (!has_estimated_ && now - first_contact_time_ >= kRateSampleTime) estimate_unheard_packets(now);
   SentPacketCounter& counter = sent_[to_index(layer)];
   const Instant previous_send_time = counter.get_update_time();
+  const int64_t previous_count = counter.get_count();
   const std::optional<int> advance = counter.record_sequence(send_time, sequence);
   if (layer != Layer::kAudio) return;
   (now - send_time > kMaxTimelyAge ? slow_arrival_time_ : timely_arrival_time_) = now;
   if (!advance) return;
   exclude_pause_from_gap(now, send_time, *advance);
   if (now - start_time_ < kSetUpTime) return;
+  // Across a restart of the peer, no sequence number names the missed packets, and the counter estimates them.
+  const int64_t estimated_count =
+      std::clamp<int64_t>(counter.get_count() - previous_count - *advance, 0, kMaxMissingCount);
+  missing_audio_.insert(missing_audio_.end(), estimated_count, {std::nullopt, previous_send_time, previous_send_time});
   for (int age = std::min(*advance, kMaxMissingCount) - 1; age >= 0; --age) {
     missing_audio_.push_back(
         {static_cast<uint16_t>(sequence - age), previous_send_time, send_time - age * kMinAudioInterval});
@@ -139,7 +144,8 @@ void ReceptionMonitor::update_counts(Instant now) {
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
     return now - packet.latest_send_time > kLossLifetime ||
-           (packet.latest_send_time >= peer_start_time_ && packet.latest_send_time < set_up_end_time_);
+           (packet.sequence && packet.latest_send_time >= peer_start_time_ &&
+            packet.latest_send_time < set_up_end_time_);
   });
   if (missing_audio_.empty()) return false;
   const double max_loss_count = get_max_loss_count(now);

@@ -42,7 +42,7 @@ class ReceptionMonitor {
 
  private:
   struct MissingPacket {
-    uint16_t sequence;
+    std::optional<uint16_t> sequence;
     Instant earliest_send_time;
     Instant latest_send_time;
   };

@@ -102,10 +102,12 @@ ClientConfig CallDriver::make_client_config() const {
 }
 
 bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets) {
+  // The wait for the lock counts against the deadline.
+  const Instant offer_time = read_clock();
   const std::scoped_lock lock(mutex_);
   frame_payloads_.clear();
   for (const wovenline_buffer& packet : packets) frame_payloads_.emplace_back(packet.data, packet.size);
-  const bool is_complete = client_.send_frame(read_clock(), layer, frame_payloads_) == SendResult::kAccepted;
+  const bool is_complete = client_.send_frame(offer_time, layer, frame_payloads_) == SendResult::kAccepted;
   poll_client();
   return is_complete;
 }

@@ -230,6 +230,33 @@ TEST(CallTest, ClosingTellsThePeerAndLeavesAQualityRecord) {
   EXPECT_EQ(report.ended_calls[0].counts.on_time_packets[0], delivered_count);
 }
 
+TEST(RestartTest, AudioThatIsMissedAcrossARestartDegradesBothCallers) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(7s);
+  first.client.reset();
+  mesh.run_for(200ms);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(700ms);
+  EXPECT_EQ(second.client->get_status_reason(), StatusReason::kReceiveLoss);
+  EXPECT_EQ(restarted.client->get_status(), CallStatus::kDegraded);
+  mesh.run_for(7s);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
+}
+
+TEST(SendDelayTest, TheWaitOfASendingThreadCountsAgainstTheDeadline) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(2s);
+  for (const Duration wait : {300ms, 395ms}) {
+    first.client->send_packet(mesh.get_time() - wait, Layer::kVideo0, ByteVector(100, wait / 10ms));
+    mesh.run_for(1s);
+    EXPECT_EQ(second.deliveries[1].size(), 1);
+  }
+}
+
 TEST(LateJoinTest, TheSenderIsAskedForOneKeyFrameOfEachRunningLayer) {
   MemoryMesh mesh({{}, {}});
   mesh.run_for(3s);

@@ -48,6 +48,7 @@ class MemoryMesh {
   void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes);
   void close_caller(Caller& caller);
 
+  Instant get_time() const { return now_; }
   Relay& get_relay(RelayId id) { return *relays_[id - 1]; }
   const SocketAddress& get_address(RelayId id) const { return configs_[id - 1].self.addresses.front(); }
   uint64_t get_counter(RelayId id, RelayCounter counter) {
