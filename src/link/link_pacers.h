@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/link_policy.h"
+#include "link/pacer.h"
 #include "link/path_mtu.h"
 #include "link/send_queue.h"
 
@@ -31,7 +32,7 @@ class LinkPacers {
 
   // When the first of queues may send. Parity of video and padding are sent like video, as is an empty set.
   Instant get_ready_time(QueueMask queues, const RateDecision& decision) const {
-    const bool has_lead = (queues & (decision.copies_have_lead ? kControlAndAudioQueues : kEssentialQueues)) != 0;
+    const bool has_lead = (queues & kControlAndAudioQueues) != 0;
     const Instant ready_time = total_.get_ready_time(has_lead ? decision.audio_lead_bytes : 0);
     return (queues & kEssentialQueues) != 0 ? ready_time : std::max(ready_time, optional_.get_ready_time());
   }

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "link/link_feedback.h"
-#include "link/pacer.h"
 #include "link/recovery/loss_estimator.h"
 #include "link/recovery/round_trip_estimator.h"
 #include "link/traffic_class.h"
@@ -80,9 +79,8 @@ struct RateDecision {
   // The bounds of that pacer's balance.
   double burst_bytes = 0;
   double max_debt_bytes = kUnlimitedBytes;
-  // Control and audio may run this far ahead of the pacer; their copies only with copies_have_lead.
+  // Control and audio may run this far ahead of the pacer, copies included.
   double audio_lead_bytes = 0;
-  bool copies_have_lead = true;
   // What other links sent through the same bottleneck. The path charges it to the pacer, and resets it to zero.
   size_t external_bytes = 0;
   // Video, copies, parity and padding also wait while all traffic exceeds this rate. Zero means no such bound.
@@ -91,7 +89,7 @@ struct RateDecision {
   DataRate padding_rate;
 
   // The in-flight bound: video, its parity and padding wait while the oldest unacknowledged datagram is older than
-  // max_unacknowledged_time.
+  // this.
   Duration max_unacknowledged_time = kUnlimitedDuration;
 
   // Media at or above this priority is refused, and dropped from the queues.
@@ -100,18 +98,14 @@ struct RateDecision {
   bool accepts_duplicates = true;
   // Audio is refused while more than this many message bytes of audio are queued, copies excluded.
   double max_audio_backlog_bytes = kUnlimitedBytes;
-  // If set, media is refused while this pacer is in debt, and each admitted message is charged to it with the headers
-  // of one datagram. Several links may share it. The policy owns it and sets its rate.
-  Pacer* admission_pacer = nullptr;
 
   // In UDP payload bytes, at least 280. The path MTU applies too.
   size_t max_datagram_size = SIZE_MAX;
   // Batches leave at most once per batch_delay.
   Duration batch_delay{};
-  // While media flows, these wait up to kDeferralLimit to share the datagram of the next audio packet: control
-  // messages and acknowledgements; retransmissions and copies of audio.
+  // While media flows, control messages, acknowledgements and probes wait up to kDeferralLimit to share the datagram of
+  // the next audio packet.
   bool control_waits_for_audio = false;
-  bool repair_waits_for_audio = false;
   // Retransmissions of audio precede its originals: those of established flows, and those of new flows.
   bool repairs_established_audio_first = false;
   bool repairs_new_audio_first = false;

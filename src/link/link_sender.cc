@@ -14,8 +14,6 @@ constexpr size_t kMaxTrunkQueuedBytes = 128 << 20;
 constexpr size_t kMinChunkCost = 128;
 // One GSO message holds 64 KiB, so waiting for more gains nothing.
 constexpr size_t kMaxBatchBytes = 60'000;
-// IP, UDP, the link header and tag, an acknowledgement and a chunk header.
-constexpr size_t kUsualHeaderSize = 58;
 // The pacer wakes the link at most this often.
 constexpr Duration kPacingQuantum = 1ms;
 // A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
@@ -76,14 +74,9 @@ bool LinkSender::admit_media(Instant now, size_t size, Priority priority, bool i
   if (priority >= kNoPriorityLimit) return false;
   offered_.add_message(priority, size, is_duplicate || is_duplicate_audio(priority), *policy_);
   if (!rate.carries_media(priority, is_duplicate)) return false;
-  if (priority<kAllAudioLimit&& static_cast<double>(queue_.get_queued_bytes(kEssentialQueues & ~kControlQueues))> rate
-          .max_audio_backlog_bytes) {
-    return false;
-  }
-  if (rate.admission_pacer == nullptr) return true;
-  if (rate.admission_pacer->get_ready_time() > now) return false;
-  rate.admission_pacer->record_sent_bytes(size + kUsualHeaderSize);
-  return true;
+  if (priority >= kAllAudioLimit) return true;
+  return static_cast<double>(queue_.get_queued_bytes(kEssentialQueues & ~kControlQueues)) <=
+         rate.max_audio_backlog_bytes;
 }
 
 bool LinkSender::enqueue_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
@@ -306,10 +299,7 @@ QueueMask LinkSender::get_audio_parity_queues() const {
 }
 
 Instant LinkSender::get_backlog_ready_time() const {
-  const QueueMask queues = queue_.get_occupied_queues() | get_audio_parity_queues();
-  const bool waits = decision_.rate.repair_waits_for_audio && (queues & ~kAudioRepairQueues) == 0 &&
-                     !builder_.get_parity().has_parity();
-  return std::max(get_pacer_ready_time(queues), waits ? last_media_time_ + kDeferralLimit : kDistantPast);
+  return get_pacer_ready_time(queue_.get_occupied_queues() | get_audio_parity_queues());
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {

@@ -24,7 +24,6 @@ inline constexpr QueueMask kControlQueues = (1 << kTransmissionKindCount) - 1;
 inline constexpr QueueMask kControlAndAudioQueues = (2 << kAudioCopyQueue) - 1;
 // Those without the copies of audio.
 inline constexpr QueueMask kEssentialQueues = kControlAndAudioQueues >> 1;
-inline constexpr QueueMask kAudioRepairQueues = 0b110'110 << kTransmissionKindCount;
 
 constexpr size_t get_queue_index(TrafficClass traffic_class, Priority priority, TransmissionKind kind) {
   // Copies of established audio can fill the whole pacing rate, so they must not precede the originals of new audio.
