@@ -80,6 +80,12 @@ void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagra
 void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
                                    Duration socket_delay) {
   if (const auto entry = connections_.find(id); entry != connections_.end()) {
+    // The last connections of a batch have not passed all stages of prefetch_connection.
+    if (const Connection* connection = entry->second.get();
+        !connection->marked_ && (connection == prefetched_[0] || connection == prefetched_[1])) {
+      connection->link_.prefetch_state();
+      connection->link_.prefetch_receive_storage();
+    }
     pass_datagram(*entry->second, source, datagram, socket_delay);
   } else {
     receive_first_data(id, source, datagram, socket_delay);

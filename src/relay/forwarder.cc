@@ -156,6 +156,7 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
       return {};
     }
     lane = trunks_.find_lane({next_hop, lane_index});
+    if (lane != nullptr) lane->prefetch_state();
   }
   const bool is_lane_usable = lane != nullptr && !lane->get_link().is_suspect();
   MessageBuffer probe_buffer;
