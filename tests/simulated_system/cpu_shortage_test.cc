@@ -44,6 +44,30 @@ expect = { "windows.after.audio.on_time_percent" = { min = 95 } })",
   expect_success(simulation.finish_run());
 }
 
+TEST(CpuShortage, TransitLeavesASaturatedRelayThatShedsNothing) {
+  Simulation simulation(parse_scenario(R"(duration_s = 30
+regions = [{ name = "a" }, { name = "b" }, { name = "near" }, { name = "far" }]
+links = [{ between = ["a", "near"], delay_ms = 10 }, { between = ["near", "b"], delay_ms = 10 },
+         { between = ["a", "far"], delay_ms = 15 }, { between = ["far", "b"], delay_ms = 15 }]
+calls = [{ name = "all", count = 20, from = "a", to = "b" }]
+events = [{ at_s = 1, action = "limit_cpu", target = "near", load_percent = 500 }]
+expect = { "audio.on_time_percent" = { min = 100 } })",
+                                       "test.toml"),
+                        1);
+  const auto count_near_flows = [&] {
+    size_t flow_count = 0;
+    for (const RouteUsage& usage : simulation.get_relay(0).get_relay()->get_status().routes) {
+      if (usage.route.contains(to_relay_id(2))) flow_count += usage.flow_count;
+    }
+    return flow_count;
+  };
+  simulation.run_until(1s);
+  EXPECT_EQ(count_near_flows(), 20);
+  simulation.run_until(28s);
+  EXPECT_LE(count_near_flows(), 10);
+  expect_success(simulation.finish_run());
+}
+
 TEST(CpuShortage, CallersOfAFailedRelaySpreadOverItsRegionAndReturnAfterItsRestart) {
   Simulation simulation(parse_scenario(R"(duration_s = 22
 warmup_s = 2
