@@ -277,7 +277,11 @@ class Client::Implementation final : private RelayListener {
     if (elapsed < kMinReportInterval) return false;
     const Duration interval =
         router.get_probe_interval().value_or(is_audio_stopped() ? kShedReportInterval : kReportInterval);
-    if (elapsed >= interval - kMaintenanceInterval || has_muted) return true;
+    if (elapsed >= interval - kMaintenanceInterval) return true;
+    if (is_audio_stopped() || get_service().relay_overloaded) {
+      return is_call_shed() != last_report_.call_shed || attachments.list_relays() != last_report_.relays;
+    }
+    if (has_muted) return true;
     const auto tie_urgent_fields = [](const PeerReport& report) {
       return std::tie(report.relays, report.reception, report.peer_silent, report.call_shed, report.access_congested,
                       report.downlink_video_limit, report.key_frame_counters);

@@ -7,6 +7,8 @@ namespace {
 // location for over three of the longest intervals.
 constexpr Duration kMinRequestInterval = 200ms;
 constexpr Duration kMaxRequestInterval = 4s;
+// A relay that is short of CPU explains a shorter silence.
+constexpr Duration kOverloadSilenceTime = 3s;
 
 }  // namespace
 
@@ -19,6 +21,10 @@ void LocationPublisher::run_maintenance() {
     request_count_ = 0;
     return;
   }
+  RelayConnection* primary = attachments_.get_primary();
+  const bool is_overloaded = peer_.get_report().call_shed || (primary != nullptr && primary->is_healthy() &&
+                                                              primary->get_state().service.relay_overloaded);
+  if (is_overloaded && peer_.get_silence_duration() < kOverloadSilenceTime) return;
   const AttachmentList relays = attachments_.list_relays();
   const std::optional<TimeBounds> time = context_.clock.estimate_time(now);
   if (!time || !attachments_.has_healthy_relay()) return;
@@ -27,7 +33,6 @@ void LocationPublisher::run_maintenance() {
       std::exchange(standby_count_, standbys.size()) < standbys.size() && attachments_.is_searching();
   if (now < next_request_time_ && relays == published_relays_ && !has_found_relay) return;
   const CallerLocation location{time->earliest, relays};
-  RelayConnection* primary = attachments_.get_primary();
   if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
   // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.
   for (size_t index = 0; index < standbys.size(); ++index) {

@@ -26,11 +26,14 @@ enum class CpuWork : uint8_t {
   kHello,
   // Deriving keys and creating the session.
   kHandshake,
+  // Publishing a caller's location at three relays, and their replies.
+  kRendezvous,
 };
 
-// Measured on real processes by bench/cpu/calibrate.py; see docs/cpu.md.
+// bench/cpu/calibrate.py measures these on real processes (docs/cpu.md). The costs of a copy, a detour, a hello and a
+// rendezvous are estimates.
 constexpr CpuTime get_cpu_cost(CpuWork work) {
-  constexpr std::array kMicroseconds{113.0, 1.9, 7.5, 0.0004, 1.8, 4.0, 4.0, 0.24, 3.0, 59.0};
+  constexpr std::array kMicroseconds{113.0, 1.9, 7.5, 0.0004, 1.8, 4.0, 4.0, 0.24, 3.0, 59.0, 30.0};
   return CpuTime{kMicroseconds[static_cast<size_t>(work)]};
 }
 

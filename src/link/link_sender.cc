@@ -25,8 +25,7 @@ constexpr Duration kMinFrameWaitSlack = 150ms;
 constexpr Duration kMediaIdleTime = 1s;
 // Tail probes follow the last datagram at these intervals; two, because either may be lost as well.
 constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
-// The acknowledgement of a shed call's report then leaves with the next report in the other direction.
-constexpr Duration kOverloadAckDelay = 420ms;
+// Over the longest deferral of an acknowledgement.
 // The crash of an overloaded relay still interrupts audio for less than a second.
 constexpr Duration kOverloadTimeoutExtension = 500ms;
 
@@ -127,7 +126,7 @@ void LinkSender::request_flush(Instant now) {
 
 void LinkSender::set_overload(Duration socket_backlog, bool is_relay_overloaded) {
   liveness_.set_timeout_extension(socket_backlog + (is_relay_overloaded ? kOverloadTimeoutExtension : 0ms));
-  acks_.set_sparse_ack_delay(is_relay_overloaded ? kOverloadAckDelay : kMaxAckDelay);
+  acks_.set_deferring(is_relay_overloaded);
 }
 
 void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& frame) {

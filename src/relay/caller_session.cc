@@ -99,17 +99,26 @@ void CallerSession::handle_packet(Packet& packet) {
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
   rank_.record_limit(worker_.now, result.priority_limit);
-  const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
   route_ = result.route;
   route_delay_ = result.delay;
   ServiceState service = service_;
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
-  service.route_layer_count = count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank());
-  service.trunk_congested = worker_.has_congested_trunk() || limit < kNoPriorityLimit;
+  service.route_layer_count =
+      count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
+  service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
+  service.route_overloaded = result.priority_limit < kFirstCopyRank || result.has_long_queue;
+  update_service(apply_cpu_state(service));
+}
+
+ServiceState CallerSession::apply_cpu_state(ServiceState service) const {
+  const Priority limit = worker_.cpu.get_limit(grant_.call_id);
+  service.route_layer_count =
+      std::min(service.route_layer_count, count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank()));
+  service.trunk_congested = service.trunk_congested || limit < kNoPriorityLimit;
+  service.route_overloaded = service.route_overloaded || limit < kFirstCopyRank;
   service.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
-  service.route_overloaded = limit < kFirstCopyRank || result.has_long_queue;
-  update_service(service);
+  return service;
 }
 
 void CallerSession::echo_probe(const Packet& packet) {
@@ -217,6 +226,7 @@ void CallerSession::handle_request(const RelayListRequest& request) {
 }
 
 void CallerSession::handle_request(const CallerLocation& location) {
+  if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
   parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, location);
 }
 

@@ -70,6 +70,7 @@ class CallerSession final : public Connection {
   void record_quality(const ReceptionCounts& quality);
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);
+  ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);
   void send_grant();

@@ -61,7 +61,6 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   }
   pending_growth_ *= 1 - kGrowthSmoothing;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
-  if (sample.queue_delay >= kLongQueueDelay) long_queue_time_ = now;
   if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime)) {
     backlog_ = {};
   } else if (++backlog_.sample_count == 1) {

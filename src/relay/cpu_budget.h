@@ -12,6 +12,10 @@ namespace wovenline {
 class CpuBudget {
  public:
   void record_load(Instant now, const LoadSample& sample);
+  // Notices a long queue before the sample ends.
+  void record_socket_delay(Instant now, Duration delay) {
+    if (delay >= kLongQueueDelay) long_queue_time_ = now;
+  }
 
   // Counts a media packet, and returns false if it is shed.
   bool admit_packet(Priority priority, CallId call_id) {

@@ -29,6 +29,7 @@ void Worker::receive_datagram(Instant time, const NetworkPath& source, MutableBy
   advance_time(time);
   increment_counter(RelayCounter::kReceivedDatagrams);
   socket_backlog = socket_delay >= kMinSocketBacklog ? socket_delay : 0us;
+  cpu.record_socket_delay(now, socket_delay);
   ByteReader reader(datagram);
   const std::optional<DatagramHeader> header = read_datagram_header(reader);
   if (!header && is_version_1_hello(datagram)) return increment_counter(RelayCounter::kUnsupportedVersionHellos);

@@ -13,8 +13,10 @@ constexpr Duration kTrunkPromptDelay = 1ms;
 // After this many datagrams an acknowledgement costs little in proportion, and frees the sender's buffers.
 constexpr uint32_t kBulkDatagramCount = 32;
 constexpr Duration kBulkAckDelay = 5ms;
-// After more datagrams than this, 200 ms of audio, even the peer of an overloaded relay needs feedback.
-constexpr uint32_t kSparseDatagramCount = 10;
+// While deferring. The acknowledgement of a few datagrams leaves with the next report of a shed call.
+constexpr Duration kDeferredAckDelay = 150ms;
+constexpr Duration kSparseAckDelay = 420ms;
+constexpr uint32_t kSparseDatagramCount = 5;
 // Bounds the scan of the window.
 constexpr uint64_t kMaxAckDepth = 32'767;
 // Old ranges cost two bytes each, and let the sender learn the past after an outage of the reverse direction.
@@ -70,9 +72,14 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
   ++unreported_count_;
   if ((flags & kAckEliciting) == 0) return;
 
-  if (number != expected_number || (flags & kAckImmediately) != 0) schedule_prompt_ack(now);
-  const Duration delay = unreported_count_ <= kSparseDatagramCount ? sparse_ack_delay_ : kMaxAckDelay;
-  ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : delay));
+  const bool is_urgent = number != expected_number || (flags & kAckImmediately) != 0;
+  if (is_deferring_) {
+    const bool is_sparse = !is_urgent && unreported_count_ <= kSparseDatagramCount;
+    ack_time_ = std::min(ack_time_, now + (is_sparse ? kSparseAckDelay : kDeferredAckDelay));
+    return;
+  }
+  if (is_urgent) schedule_prompt_ack(now);
+  ack_time_ = std::min(ack_time_, now + (unreported_count_ >= kBulkDatagramCount ? kBulkAckDelay : kMaxAckDelay));
   if (number != expected_number && carries_media()) repeat_count_ = kRepeatDelays.size() + 1;
 }
 

@@ -23,11 +23,12 @@ class AckTracker {
 
   void set_receives_media(bool receives_media) { receives_media_ = receives_media; }
 
-  void set_sparse_ack_delay(Duration delay) { sparse_ack_delay_ = delay; }
+  // Makes acknowledgements wait much longer for a datagram that is sent anyway.
+  void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
 
   // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
   Instant get_ack_time(bool includes_redundant) const {
-    return includes_redundant ? std::min({ack_time_, repeat_time_, silence_report_time_}) : ack_time_;
+    return includes_redundant && !is_deferring_ ? std::min({ack_time_, repeat_time_, silence_report_time_}) : ack_time_;
   }
   // Whether a datagram that is sent anyway should carry an acknowledgement.
   bool has_unreported_state(Instant now) const {
@@ -50,8 +51,6 @@ class AckTracker {
   // Created by the first recovery.
   std::optional<SequenceWindow> recovered_;
   Duration prompt_delay_;
-  // The delay for the first few unreported datagrams.
-  Duration sparse_ack_delay_ = kMaxAckDelay;
   Instant largest_arrival_time_;
   Instant ack_time_ = kNever;
   Instant repeat_time_ = kNever;
@@ -71,6 +70,7 @@ class AckTracker {
   uint8_t ack_index_ = 0;
   uint8_t repeat_count_ = 0;
   bool receives_media_ = true;
+  bool is_deferring_ = false;
 };
 
 }  // namespace wovenline
