@@ -89,7 +89,7 @@ void CallerSession::handle_packet(Packet& packet) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   mark_active();
-  if (parts_.forwarder.drop_if_expired(header)) return;
+  if (parts_.forwarder.drop_if_expired(header)) return announce_cpu_limit();
   const bool is_video_packet = is_video(header.stream);
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
@@ -99,22 +99,25 @@ void CallerSession::handle_packet(Packet& packet) {
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
   rank_.record_limit(worker_.now, result.priority_limit);
+  route_limit_ = result.priority_limit;
   route_ = result.route;
   route_delay_ = result.delay;
   ServiceState service = service_;
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
-  service.route_layer_count =
-      count_carried_layers(result.priority_limit, rank_.get_audio_rank(), rank_.get_video_rank());
   service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
   service.route_overloaded = result.priority_limit < kFirstCopyRank || result.has_long_queue;
   update_service(apply_cpu_state(service));
 }
 
+uint8_t CallerSession::count_route_layers() const {
+  const Priority limit = std::min(route_limit_, worker_.cpu.get_limit(grant_.call_id));
+  return count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank());
+}
+
 ServiceState CallerSession::apply_cpu_state(ServiceState service) const {
   const Priority limit = worker_.cpu.get_limit(grant_.call_id);
-  service.route_layer_count =
-      std::min(service.route_layer_count, count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank()));
+  service.route_layer_count = count_route_layers();
   service.trunk_congested = service.trunk_congested || limit < kNoPriorityLimit;
   service.route_overloaded = service.route_overloaded || limit < kFirstCopyRank;
   service.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
@@ -261,7 +264,7 @@ Instant CallerSession::run_maintenance() {
     return kNever;
   }
   // Ranks that changed one by one would move calls across the CPU limit.
-  if (!worker_.cpu.is_shedding_audio()) rank_.update_rank(worker_.now);
+  if (!worker_.cpu.has_shed_calls()) rank_.update_rank(worker_.now);
   round_trip_time_ = get_policy().get_base_round_trip_time();
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {

@@ -36,6 +36,8 @@ class CallerSession final : public Connection {
   void apply_rate_update(const RateUpdate& update);
   // Tells the caller that the relay is draining.
   void announce_drain();
+  bool has_unannounced_limit() const { return is_primary() && count_route_layers() != service_.route_layer_count; }
+  void announce_cpu_limit() { update_service(apply_cpu_state(service_)); }
   void end_call();
 
   const Grant& get_grant() const { return grant_; }
@@ -70,6 +72,7 @@ class CallerSession final : public Connection {
   void record_quality(const ReceptionCounts& quality);
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);
+  uint8_t count_route_layers() const;
   ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);
@@ -91,6 +94,7 @@ class CallerSession final : public Connection {
   uint32_t state_sequence_ = 0;
   AttachmentList peer_relays_;
   Instant last_active_time_ = kDistantPast;
+  Priority route_limit_ = kNoPriorityLimit;
   Route route_;
   Duration route_delay_{};
   Duration round_trip_time_;

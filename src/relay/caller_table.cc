@@ -107,12 +107,25 @@ void CallerTable::revoke_call(CallId call_id) {
   for (CallerSession* session : list_call_sessions(call_id)) session->end_call();
 }
 
-void CallerTable::announce_drain() {
+std::vector<CallerSession*> CallerTable::list_sessions(bool (*predicate)(const CallerSession&)) const {
+  std::vector<CallerSession*> sessions;
+  for (const auto& [key, session] : sessions_) {
+    if (predicate(*session)) sessions.push_back(session);
+  }
   // The order of a hash table differs between processes, and a simulation must not.
-  std::vector<std::pair<std::pair<CallId, ParticipantIndex>, CallerSession*>> sorted(sessions_.begin(),
-                                                                                     sessions_.end());
-  std::sort(sorted.begin(), sorted.end());
-  for (const auto& [key, session] : sorted) session->announce_drain();
+  std::ranges::sort(sessions, {}, [](const CallerSession* session) {
+    return std::pair(session->get_grant().call_id, session->get_grant().participant);
+  });
+  return sessions;
+}
+
+void CallerTable::announce_drain() {
+  for (CallerSession* session : list_sessions([](const CallerSession&) { return true; })) session->announce_drain();
+}
+
+void CallerTable::announce_cpu_limit() {
+  const auto needs_notice = [](const CallerSession& session) { return session.has_unannounced_limit(); };
+  for (CallerSession* session : list_sessions(needs_notice)) session->announce_cpu_limit();
 }
 
 void CallerTable::add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current) {

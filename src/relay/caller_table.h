@@ -33,10 +33,13 @@ class CallerTable {
 
   void revoke_call(CallId call_id);
   void announce_drain();
+  // A shed caller sends little, so it would learn of a higher limit late, and the worker would restore too much.
+  void announce_cpu_limit();
   void add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current);
   void fill_status(WorkerStatus& worker_status) const;
 
  private:
+  std::vector<CallerSession*> list_sessions(bool (*predicate)(const CallerSession&)) const;
   std::optional<RejectReason> check_grant(const Grant& grant);
 
   WorkerContext& worker_;

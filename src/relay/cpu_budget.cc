@@ -30,13 +30,14 @@ constexpr double kMinShedShare = 0.04;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// Stopping a call costs about as many messages as carrying it for this long, so a queue says little until then.
+// The senders of a shed call stop after this time and two waits in the queue. Until then the queue says little.
 constexpr Duration kStopTime = 200ms;
 // In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
-constexpr double kGrowthSmoothing = 0.07;
+constexpr double kGrowthSmoothing = 0.08;
 constexpr Duration kRestoreInterval = 250ms;
 // On a shared core a worker is never idle, yet may have room. While its queue is short, it tries more calls this often.
 constexpr Duration kSaturatedRestoreInterval = 1s;
+constexpr Duration kSettlingTime = 2s;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
@@ -52,7 +53,8 @@ double get_drop_share(const LoadSample& sample) {
 
 }  // namespace
 
-void CpuBudget::record_load(Instant now, const LoadSample& sample) {
+bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
+  const int previous_limit = limit_;
   load_ += kLoadSmoothing * (sample.load - load_);
   cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
   if (cpu_use_ > kSaturationTolerance * saturated_cpu_use_ ||
@@ -61,7 +63,7 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   }
   pending_growth_ *= 1 - kGrowthSmoothing;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
-  if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime)) {
+  if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime + 2 * sample.queue_delay)) {
     backlog_ = {};
   } else if (++backlog_.sample_count == 1) {
     backlog_ = {1, now, sample.queue_delay};
@@ -76,6 +78,8 @@ void CpuBudget::record_load(Instant now, const LoadSample& sample) {
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
+  has_shed_calls_ = is_shedding_audio() || (has_shed_calls_ && now - restore_time_ < kSettlingTime);
+  return limit_ != previous_limit;
 }
 
 bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
@@ -124,7 +128,8 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
 bool CpuBudget::is_restore_due(Instant now) const {
   if (limit_ == kLevelCount || backlog_.sample_count > 1) return false;
   const Duration unchanged_time = now - std::max(shed_time_, restore_time_);
-  if (load_ * (1 + pending_growth_) < kTargetLoad) return unchanged_time >= kRestoreInterval;
+  if (load_ * (1 + pending_growth_) < kTargetLoad && mean_queue_delay_ < kVideoQueueDelay / 2)
+    return unchanged_time >= kRestoreInterval;
   return is_shedding_audio() && mean_queue_delay_ < kLongQueueDelay / 2 && unchanged_time >= kSaturatedRestoreInterval;
 }
 

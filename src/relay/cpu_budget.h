@@ -11,7 +11,8 @@ namespace wovenline {
 
 class CpuBudget {
  public:
-  void record_load(Instant now, const LoadSample& sample);
+  // Returns whether the limit has changed.
+  bool record_load(Instant now, const LoadSample& sample);
   // Notices a long queue before the sample ends.
   void record_socket_delay(Instant now, Duration delay) {
     if (delay >= kLongQueueDelay) long_queue_time_ = now;
@@ -33,11 +34,12 @@ class CpuBudget {
     return (limit_ + kLevelsPerPriority - 1 - get_sublevel(call_id)) / kLevelsPerPriority;
   }
   Priority get_limit() const { return (limit_ + kLevelsPerPriority - 1) / kLevelsPerPriority; }
-  bool is_shedding_audio() const { return limit_ < kAllAudioLimit * kLevelsPerPriority; }
+  // It stays true for a moment after the last call is restored, which may still be stopped at its other relay.
+  bool has_shed_calls() const { return has_shed_calls_; }
   // Smoothed over about half a second, and 1 while the worker sheds.
-  double get_load() const { return limit_ < kLevelCount ? 1 : std::min(get_utilization(), 1.0); }
+  double get_load() const { return limit_ < kLevelCount || has_shed_calls_ ? 1 : std::min(get_utilization(), 1.0); }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
-  bool is_overloaded(Instant now) const { return is_shedding_audio() || now - long_queue_time_ < kLongQueueMemory; }
+  bool is_overloaded(Instant now) const { return has_shed_calls_ || now - long_queue_time_ < kLongQueueMemory; }
 
   RecoveryBudget recovery;
 
@@ -52,6 +54,7 @@ class CpuBudget {
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
 
+  bool is_shedding_audio() const { return limit_ < kAllAudioLimit * kLevelsPerPriority; }
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
   bool is_falling_behind(const LoadSample& sample) const;
@@ -67,6 +70,7 @@ class CpuBudget {
   Duration mean_queue_delay_{};
   // Of the last sample.
   Duration queue_delay_{};
+  bool has_shed_calls_ = false;
   Instant long_queue_time_ = kDistantPast;
 
   // The consecutive samples in which the worker fell behind.

@@ -52,7 +52,8 @@ Instant Relay::poll(size_t worker_index, Instant now, DatagramSink& sink) {
 
 double Relay::record_load(size_t worker_index, const LoadSample& sample) {
   Worker& worker = *implementation_->workers[worker_index];
-  worker.cpu.record_load(worker.now, sample);
+  const bool has_new_limit = worker.cpu.record_load(worker.now, sample);
+  if (has_new_limit) worker.callers.announce_cpu_limit();
   return worker.cpu.get_load();
 }
 

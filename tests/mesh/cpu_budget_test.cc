@@ -48,6 +48,7 @@ TEST_F(CpuBudgetTest, ShedsTheExcessOfAudioAndRestoresItWithTheCpu) {
   EXPECT_EQ(budget.get_load(), 1);
   run_for(1500ms, 0.5);
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
+  run_for(2s, 0.5);
   EXPECT_FALSE(budget.is_overloaded(now));
 }
 

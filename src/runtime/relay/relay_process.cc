@@ -57,6 +57,7 @@ class RelayProcess {
       if (reading.now >= next_report_time) {
         reporter_->send_report();
         log_stalls();
+        log_shedding();
         log_unsupported_versions();
         next_report_time = reading.now + kLoadReportInterval;
       }
@@ -138,6 +139,12 @@ class RelayProcess {
     }
   }
 
+  void log_shedding() {
+    const bool is_shedding = relay_->get_status().cpu_limit < kOriginalAudioLimit;
+    if (!std::exchange(was_shedding_, is_shedding) && is_shedding)
+      log_warning("a worker is short of CPU and sheds calls");
+  }
+
   // Logs the first such hello, and then whenever their count has doubled.
   void log_unsupported_versions() {
     const uint64_t count = relay_->get_status().counters[static_cast<size_t>(RelayCounter::kUnsupportedVersionHellos)];
@@ -165,6 +172,7 @@ class RelayProcess {
   std::vector<std::unique_ptr<RelayWorker>> workers_;
   std::vector<uint64_t> logged_stall_counts_;
   uint64_t logged_version_hello_count_ = 0;
+  bool was_shedding_ = false;
   bool was_synchronized_ = true;
   std::optional<Relay> relay_;
   std::optional<LoadReporter> reporter_;
