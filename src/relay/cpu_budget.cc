@@ -14,7 +14,7 @@ constexpr float kCountSmoothing = 0.25;
 constexpr float kMinPacketCount = 0.1;
 // A busier worker batches more, so it keeps up until it is almost never idle.
 constexpr double kSaturatedLoad = 0.95;
-constexpr double kTargetLoad = 0.9;
+constexpr double kTargetLoad = 0.85;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
 // A queue that will be gone within this time, such as that of a stall, needs no shedding.
@@ -26,24 +26,24 @@ constexpr Duration kAudioQueueDelay = 90ms;
 constexpr Duration kGrowthHorizon = 100ms;
 // Further calls are shed at this delay.
 constexpr Duration kShedQueueDelay = 65ms;
-constexpr double kMinShedShare = 0.04;
+constexpr double kMinDrainShare = 0.06;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// The senders of a shed call stop after this time and two waits in the queue. Until then the queue says little.
+// The senders of a shed call stop after this time and a wait in the queue. Until then the queue says little.
 constexpr Duration kStopTime = 200ms;
 // In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
 constexpr double kGrowthSmoothing = 0.08;
 constexpr Duration kRestoreInterval = 250ms;
 // On a shared core a worker is never idle, yet may have room. While its queue is short, it tries more calls this often.
-constexpr Duration kSaturatedRestoreInterval = 1s;
+constexpr Duration kSaturatedRestoreInterval = 2s;
 constexpr Duration kSettlingTime = 2s;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
 constexpr double kMinRestoreBase = 0.5;
 // The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
-constexpr Duration kSaturationMemory = 5s;
+constexpr Duration kSaturationMemory = 8s;
 constexpr double kSaturationTolerance = 1.08;
 
 double get_drop_share(const LoadSample& sample) {
@@ -63,7 +63,7 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   }
   pending_growth_ *= 1 - kGrowthSmoothing;
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
-  if (!is_falling_behind(sample) || (is_shedding_audio() && now - shed_time_ < kStopTime + 2 * sample.queue_delay)) {
+  if (!is_falling_behind(sample) || (has_shed_calls_ && now - shed_time_ < kStopTime + sample.queue_delay)) {
     backlog_ = {};
   } else if (++backlog_.sample_count == 1) {
     backlog_ = {1, now, sample.queue_delay};
@@ -78,7 +78,9 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
-  has_shed_calls_ = is_shedding_audio() || (has_shed_calls_ && now - restore_time_ < kSettlingTime);
+  const Duration settling_time = get_utilization() < kTargetLoad ? kSettlingTime : kSaturationMemory;
+  has_shed_calls_ =
+      limit_ < kAllAudioLimit * kLevelsPerPriority || (has_shed_calls_ && now - restore_time_ < settling_time);
   return limit_ != previous_limit;
 }
 
@@ -86,7 +88,7 @@ bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
   if (sample.load < kSaturatedLoad) return false;
   if (get_drop_share(sample) >= kMinDropShare) return true;
   // A worker that sheds calls is near its capacity on purpose, so a long queue that persists is an excess.
-  if (is_shedding_audio()) return sample.queue_delay >= std::max(kLongQueueDelay, backlog_.start_delay * 3 / 4);
+  if (has_shed_calls_) return sample.queue_delay >= std::max(kLongQueueDelay, backlog_.start_delay * 3 / 4);
   const double drained_share = to_seconds(sample.interval) / to_seconds(kMaxDrainTime);
   return sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share);
 }
@@ -100,17 +102,18 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   const double drop_share = get_drop_share(sample);
   // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second. Once it sheds calls,
   // fast growth is more often a slow moment of the host, and the length of the queue decides alone.
-  const double growth = is_shedding_audio() ? 0
-                                            : to_seconds(sample.queue_delay - backlog_.start_delay) /
-                                                  to_seconds(now - backlog_.start_time);
-  const Duration audio_delay_limit = is_shedding_audio() ? kShedQueueDelay : kAudioQueueDelay;
+  const double growth =
+      has_shed_calls_ ? 0
+                      : to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
+  const Duration audio_delay_limit = has_shed_calls_ ? kShedQueueDelay : kAudioQueueDelay;
   const bool threatens_audio =
       sample.queue_delay + growth * kGrowthHorizon >= audio_delay_limit || drop_share >= kMinDropShare;
   const bool may_shed_audio = threatens_audio && backlog_.sample_count >= kAudioSampleCount &&
                               carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
-  const double drain_share = to_seconds(sample.queue_delay) / to_seconds(kMaxDrainTime);
-  const double shed_share = 1 - (1 - std::max(growth, drop_share)) * (1 - std::min(drain_share, 1.0));
-  const double excess_count = carried_count * std::clamp(shed_share, kMinShedShare, kMaxShedShare);
+  // The nearer the queue is to the deadline, the less there is to lose by a deep cut.
+  const double drain_share = to_seconds(sample.queue_delay - kLongQueueDelay) / to_seconds(kDeliveryDeadline);
+  const double shed_share = 1 - (1 - std::max(growth, drop_share)) * (1 - std::clamp(drain_share, kMinDrainShare, 1.0));
+  const double excess_count = carried_count * std::min(shed_share, kMaxShedShare);
   double shed_count = 0;
   const int lowest_level = (may_shed_audio ? 1 : kAllAudioLimit) * kLevelsPerPriority;
   for (int level = limit_ - 1; level >= lowest_level && shed_count < excess_count; --level) {
@@ -130,7 +133,7 @@ bool CpuBudget::is_restore_due(Instant now) const {
   const Duration unchanged_time = now - std::max(shed_time_, restore_time_);
   if (load_ * (1 + pending_growth_) < kTargetLoad && mean_queue_delay_ < kVideoQueueDelay / 2)
     return unchanged_time >= kRestoreInterval;
-  return is_shedding_audio() && mean_queue_delay_ < kLongQueueDelay / 2 && unchanged_time >= kSaturatedRestoreInterval;
+  return has_shed_calls_ && mean_queue_delay_ < kLongQueueDelay / 2 && unchanged_time >= kSaturatedRestoreInterval;
 }
 
 // Even at its quota the worker restores a little, because nothing else shows that the quota has risen.

@@ -54,7 +54,6 @@ class CpuBudget {
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
 
-  bool is_shedding_audio() const { return limit_ < kAllAudioLimit * kLevelsPerPriority; }
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
   bool is_falling_behind(const LoadSample& sample) const;
