@@ -37,14 +37,16 @@ constexpr double kGrowthSmoothing = 0.08;
 constexpr Duration kRestoreInterval = 250ms;
 // On a shared core a worker is never idle, yet may have room. While its queue is short, it tries more calls this often.
 constexpr Duration kSaturatedRestoreInterval = 2s;
-constexpr Duration kSettlingTime = 2s;
 constexpr double kProbeShare = 0.1;
 constexpr double kMaxRestoreShare = 0.5;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
 constexpr double kMinRestoreBase = 0.5;
 // The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
-constexpr Duration kSaturationMemory = 8s;
+constexpr Duration kSaturationMemory = 15s;
 constexpr double kSaturationTolerance = 1.08;
+// An overload is over this long after the last restore, if this share of the earlier audio has resumed.
+constexpr Duration kSettlingTime = 2s;
+constexpr double kResumedShare = 0.85;
 
 double get_drop_share(const LoadSample& sample) {
   return static_cast<double>(sample.dropped_count) /
@@ -78,10 +80,19 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   for (float& count : std::span(packet_counts_).first(limit_)) {
     count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
   }
-  const Duration settling_time = get_utilization() < kTargetLoad ? kSettlingTime : kSaturationMemory;
-  has_shed_calls_ =
-      limit_ < kAllAudioLimit * kLevelsPerPriority || (has_shed_calls_ && now - restore_time_ < settling_time);
+  update_call_shedding(now);
   return limit_ != previous_limit;
+}
+
+// Restored calls may still be stopped at their other relay. Their CPU is then not free for new calls.
+void CpuBudget::update_call_shedding(Instant now) {
+  constexpr int kAudioLevelCount = kAllAudioLimit * kLevelsPerPriority;
+  const double audio_count = count_packets_below(kAudioLevelCount);
+  const bool has_recovered = audio_count >= kResumedShare * usual_audio_count_ && get_utilization() < kTargetLoad;
+  has_shed_calls_ = limit_ < kAudioLevelCount ||
+                    (has_shed_calls_ && now - restore_time_ < (has_recovered ? kSettlingTime : kSaturationMemory));
+  if (!has_shed_calls_ && backlog_.sample_count == 0)
+    usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
 }
 
 bool CpuBudget::is_falling_behind(const LoadSample& sample) const {

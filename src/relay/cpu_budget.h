@@ -56,6 +56,7 @@ class CpuBudget {
 
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
+  void update_call_shedding(Instant now);
   bool is_falling_behind(const LoadSample& sample) const;
   double count_packets_below(int level) const;
   void shed_excess(Instant now, const LoadSample& sample);
@@ -70,6 +71,8 @@ class CpuBudget {
   // Of the last sample.
   Duration queue_delay_{};
   bool has_shed_calls_ = false;
+  // The audio in packet_counts_ before calls were shed.
+  double usual_audio_count_ = 0;
   Instant long_queue_time_ = kDistantPast;
 
   // The consecutive samples in which the worker fell behind.

@@ -15,7 +15,7 @@ class CpuBudgetTest : public testing::Test {
   void run_for(Duration duration, double offered_load) {
     for (const Instant end_time = now + duration; now < end_time; now += kInterval) {
       carried_count = 0;
-      for (int rank = 1; rank <= kRankCount; ++rank) {
+      for (int rank = 1; rank <= sending_count; ++rank) {
         for (const Layer layer : layers) carried_count += budget.admit_packet(make_priority(layer, rank), rank) ? 1 : 0;
       }
       const double demand = offered_load * carried_count / (kRankCount * layers.size());
@@ -34,6 +34,7 @@ class CpuBudgetTest : public testing::Test {
   Instant now;
   Duration queue_delay{};
   Duration max_queue_delay{};
+  int sending_count = kRankCount;
   int carried_count = 0;
   int cut_count = 0;
 };
@@ -50,6 +51,18 @@ TEST_F(CpuBudgetTest, ShedsTheExcessOfAudioAndRestoresItWithTheCpu) {
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
   run_for(2s, 0.5);
   EXPECT_FALSE(budget.is_overloaded(now));
+}
+
+TEST_F(CpuBudgetTest, StaysSaturatedWhileRestoredCallsHaveNotResumed) {
+  run_for(2s, 0.5);
+  run_for(2s, 2);
+  sending_count = kRankCount / 2;
+  run_for(8s, 0.5);
+  EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
+  EXPECT_EQ(budget.get_load(), 1);
+  sending_count = kRankCount;
+  run_for(1s, 0.5);
+  EXPECT_LE(budget.get_load(), 0.5);
 }
 
 TEST_F(CpuBudgetTest, StopsCopiesAndVideoBeforeAnyAudio) {
