@@ -43,7 +43,12 @@ ends before its result is known, so its queue is bounded whatever the round trip
 | Messages expire by the base round trip, which follows a longer path | Not measured alone |
 | Standby links' samples are ignored | Not measured alone; they are too sparse to give a rate |
 
-No gain, and removed: repeats during an outage on narrow links, a lower rate after a drain, and throttling audio before any feedback
+| The egress clears the duplicate bit, so a duplicate that arrives first is repaired | Audio on time 97.4% to 100% at 9% access loss behind a long trunk |
+| A link below the audio rate slows down while a queue stands | 60 kbit/s: 32–62% to 66% on time; 75 kbit/s: 71–83% to 91% |
+| Loss over 25% needs a second test to count as random | `policed_mobile_access` bad windows 5.9% to 2.6% |
+| A minimum size of pulses, and a bound on what standbys take from the primary | Each ended a state in which one flow stayed silent after its link had recovered |
+
+No gain, and removed: batching audio while feedback is late, telling a fall from a crash by the last acknowledgement's delay, repeats during an outage on narrow links, a lower rate after a drain, and throttling audio before any feedback
 shows the capacity.
 
 ## Copies or parity
@@ -64,3 +69,8 @@ delay is anchored at the handshake, which together gave 87.6% there: still below
 Behind a kernel token bucket that falls from 20 to 0.5 Mbit/s (real processes, `tests/sdk/kernel_queue_test.cc`), two of five runs
 lost 8 to 12% of the audio. The cause was redialling during the queue, not the controller. With that fixed, eight of eight runs
 deliver all audio and lowest-layer video from 1.5 s after the fall. The test has no propagation delay.
+
+With 40 ms of round trip and a fall to 200 kbit/s (`tests/independent/run.py thin_links_over_tls`), calls collapsed for good, at 29% of the audio:
+each timeout of TCP caused a failover, and each new link started without a limit. A stall now sets an audio-only limit, which the
+next primary inherits. That gives 79%. Waiting 1.2 s before
+any redial gave 84 to 97% from 5 s after the fall, against 72 to 81%, but was dropped: it would delay the recovery from a dead stream beyond 1 s.

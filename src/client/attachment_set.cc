@@ -19,6 +19,8 @@ constexpr Duration kSearchHoldTime = 2s;
 // been proven: two further flows of audio. A full uplink still gets the rate of the reports that probe one standby.
 constexpr DataRate kUnprovenRecoveryRate = DataRate::from_kbit_s(170);
 constexpr DataRate kMinRecoveryRate = DataRate::from_kbit_s(12);
+// Holds audio and no video.
+constexpr uint32_t kStalledDownlinkKbitS = 150;
 // A burst of recovery takes this long at that rate, or holds the audio of one failover.
 constexpr Duration kRecoveryBurstTime = 200ms;
 constexpr double kMinRecoveryBurstBytes = 4500;
@@ -138,7 +140,9 @@ void AttachmentSet::remove_failed_connections() {
       return false;
     }
     const Duration timeout = connection->is_background() ? kBackgroundConnectionTimeout : kConnectionTimeout;
-    const bool has_failed = !connection->is_healthy() && context_.now - connection->get_health_change_time() >= timeout;
+    const bool has_failed = !connection->is_healthy() &&
+                            (connection->is_answering() || !connection->is_stream_alive()) &&
+                            context_.now - connection->get_health_change_time() >= timeout;
     const bool has_left = context_.now >= connection->close_time + kDetachTime;
     if (context_.now >= connection->close_time && !has_left) {
       connection->send_message(Detach{context_.heartbeat.quality});
@@ -228,9 +232,12 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
 void AttachmentSet::promote_standby(RelayConnection& standby) {
   RelayConnection& primary = *connections_.front();
   if (primary.get_link() != nullptr && !primary.is_remote()) {
-    if (const auto capacity = primary.get_policy().get_capacity())
-      standby.get_policy().adopt_capacity(context_.now, *capacity);
-    context_.heartbeat.downlink_kbit_s = primary.get_state().downlink_kbit_s;
+    // A timeout of TCP after a fall of the capacity looks like a crash, and hides the limits of both directions.
+    const bool has_stalled = primary.uses_tls() && primary.get_link()->is_suspect();
+    const std::optional<DataRate> capacity =
+        has_stalled ? primary.get_policy().get_audio_only_capacity() : primary.get_policy().get_capacity();
+    if (capacity) standby.get_policy().adopt_capacity(context_.now, *capacity);
+    context_.heartbeat.downlink_kbit_s = has_stalled ? kStalledDownlinkKbitS : primary.get_state().downlink_kbit_s;
   }
   primary.set_primary(false);
   primary.demotion_time = context_.now;

@@ -16,6 +16,8 @@ constexpr Duration kMaxHelloInterval = 2s;
 constexpr Duration kRedialDelay = 300ms;
 // A retransmission timeout of TCP behind a full queue.
 constexpr Duration kMaxStreamSilence = 500ms;
+// TCP repeats a hello itself, so another is needed only if the connection has failed.
+constexpr Duration kTlsHelloInterval = 200ms;
 // How often a link over TLS checks whether UDP works again.
 constexpr Duration kUdpRetryInterval = 2s;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
@@ -261,12 +263,16 @@ void RelayConnection::update_dial() {
   hello_count_ = 0;
 }
 
+// TCP delivers in one direction only while the other works too, so such a stream is merely behind a queue.
+bool RelayConnection::is_stream_alive() const {
+  return uses_tls() && context_.now - link_->get_last_receive_time() < kMaxStreamSilence;
+}
+
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const ClientConfig& config = context_.config;
-  // TCP delivers in one direction only while the other works too, so such a stream is merely behind a queue.
-  const bool is_stream_alive = uses_tls() && context_.now - link_->get_last_receive_time() < kMaxStreamSilence;
-  const bool tries_tls =
-      allow_tls && config.has_tls && !is_healthy() && !is_stream_alive && (link_ || hello_count_ >= kFastHelloCount);
+  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && !is_stream_alive() &&
+                         (link_ || hello_count_ >= kFastHelloCount) && context_.now >= next_tls_hello_time_;
+  if (tries_tls) next_tls_hello_time_ = context_.now + kTlsHelloInterval;
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;

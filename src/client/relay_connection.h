@@ -80,6 +80,7 @@ class RelayConnection final : private MessageHandler {
   const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
+  bool is_stream_alive() const;
   bool uses_tls() const { return link_ && link_->get_path().transport == Transport::kTls; }
   const RelayNotice& get_state() const { return state_; }
   std::optional<RejectReason> get_rejection() const { return rejection_; }
@@ -116,6 +117,7 @@ class RelayConnection final : private MessageHandler {
   mutable HeaderCompressor compressor_;
   ConnectionId link_id_ = 0;
   std::optional<HandshakeInitiator> dial_;
+  Instant next_tls_hello_time_ = kDistantPast;
   Instant next_hello_time_;
   int hello_count_ = 0;
   bool background_ = false;

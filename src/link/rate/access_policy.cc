@@ -62,6 +62,12 @@ constexpr Duration kFirstProbeDelay = 1500ms;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
 constexpr uint32_t kMaxOutageRepeatCount = 6;
 constexpr Duration kMaxOutageTime = 100ms;
+// Longer than one retransmission timeout of TCP.
+constexpr Duration kMaxStreamStall = 350ms;
+// Holds the audio of a caller that is muted at the moment.
+constexpr DataRate kMinAudioOnlyCapacity = DataRate::from_kbit_s(130);
+// The uncounted headers and acknowledgements of TCP may take all of a lower rate.
+constexpr DataRate kMinStreamVideoRate = DataRate::from_kbit_s(170);
 // Repair covers this much loss beyond what the controller has accepted as random.
 constexpr double kMaxUnverifiedLoss = 0.17;
 
@@ -147,6 +153,11 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
                                     now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
     controller_.record_late_feedback(now);
+  // The timeouts of TCP hide the capacity from the controller, and more video would cause the next one.
+  is_stream_ = !summary.is_repairable;
+  if (is_stream_ && summary.bytes_in_flight > 2 * kMaxDatagramSize && demand_.carried_video_rate > DataRate() &&
+      now - summary.oldest_unacknowledged_time > summary.round_trip.get_minimum() + kMaxStreamStall)
+    controller_.adopt_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
   shedder_.update_backlogs(now, get_video_rate());
   update_video_payload_rate();
@@ -188,6 +199,7 @@ std::optional<DataRate> AccessPolicy::get_video_rate() const {
   const std::optional<DataRate> capacity = controller_.get_confirmed_capacity();
   if (!capacity) return std::nullopt;
   const DataRate rate = *capacity * kMediaUtilization - demand_.essential_rate - demand_.reserved_copy_rate;
+  if (is_stream_ && rate < kMinStreamVideoRate) return DataRate();
   return std::max(rate * (1 / get_video_repair_factor()), DataRate());
 }
 
@@ -199,6 +211,11 @@ void AccessPolicy::update_video_payload_rate() {
   if (!video_payload_rate_ || payload_rate > *video_payload_rate_ + tolerance ||
       payload_rate < *video_payload_rate_ - tolerance)
     video_payload_rate_ = payload_rate;
+}
+
+DataRate AccessPolicy::get_audio_only_capacity() const {
+  const DataRate capacity = std::max(demand_.essential_rate * kUnprovenRateGain, kMinAudioOnlyCapacity);
+  return std::min(capacity, get_capacity().value_or(capacity));
 }
 
 bool AccessPolicy::is_narrow() const { return get_capacity() && get_spare_rate() < kAmpleSpareRate; }

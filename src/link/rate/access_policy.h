@@ -36,6 +36,8 @@ class AccessPolicy final : public LinkPolicy {
   double get_audio_shortfall(DataRate capacity) const {
     return capacity < demand_.essential_rate ? 1 - capacity / demand_.essential_rate : 0;
   }
+  // A safe estimate for a link whose measurements have failed.
+  DataRate get_audio_only_capacity() const;
   // Whether the link is known to have little room beside original audio.
   bool is_narrow() const;
   // Whether it is known not to hold the audio twice, so that only repairs of known losses are worth their bytes.
@@ -91,6 +93,7 @@ class AccessPolicy final : public LinkPolicy {
   Duration queue_delay_{};
   AccessRole role_ = AccessRole::kUnknown;
   // Acknowledgements are later than an outage explains, so the link may have narrowed.
+  bool is_stream_ = false;
   bool is_feedback_overdue_ = false;
 };
 

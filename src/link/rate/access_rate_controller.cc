@@ -47,8 +47,9 @@ constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
 // Between the two predictions. It is under a half because the run that raised the signal was selected for its loss.
 constexpr double kLossTestThreshold = 0.35;
-// More loss is accepted as random only at the lowest rate.
-constexpr double kMaxPlausibleRandomLoss = 0.36;
+// More loss is accepted as random only after a second test, at this share of the first one's delivery rate.
+constexpr double kMaxPlausibleRandomLoss = 0.25;
+constexpr double kRepeatedLossTestGain = 0.6;
 // Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity. A shorter one may
 // be that of other traffic.
 constexpr Duration kMinAudioOverloadDelay = 170ms;
@@ -60,6 +61,8 @@ constexpr Duration kMinOverflowDelay = 13ms;
 // traffic.
 constexpr double kMaxSteadyCapacityRatio = 1.25;
 
+// Above this loss, frequent pulses on a link that barely holds audio displace its retransmissions.
+constexpr double kMaxUrgentProbingLoss = 0.055;
 // Probing ends at these multiples of the demand. Key frames need more than the mean rate of video.
 constexpr double kAudioHeadroom = 1.2;
 constexpr double kVideoHeadroom = 2.5;
@@ -277,12 +280,14 @@ void AccessRateController::continue_loss_test(Instant now) {
   const double progress = static_cast<double>(span.sample_count) / kMaxLossTestSampleCount;
   const bool is_random = span.get_loss_fraction() >= threshold && (is_policed_ || has_cross_traffic_);
   if (!is_random && progress < 1 && span.get_loss_fraction() > std::lerp(bottleneck_loss, threshold, progress)) return;
-  if (is_random && span.get_loss_fraction() > kMaxPlausibleRandomLoss &&
+  if (is_random && !loss_test_->is_repeated && span.get_loss_fraction() > kMaxPlausibleRandomLoss &&
       capacity_ * kMaxOverloadedThroughput > get_min_lossy_capacity()) {
     // Bytes that passed before a fall, or through a policer's full bucket, may have left the test's rate too high.
     loss_test_->loss_fraction = span.get_loss_fraction();
     loss_test_->delivery_rate = span.get_throughput(0);
-    capacity_ = std::clamp(loss_test_->delivery_rate, get_min_lossy_capacity(), capacity_ * kMaxOverloadedThroughput);
+    capacity_ = std::clamp(loss_test_->delivery_rate * kRepeatedLossTestGain, get_min_lossy_capacity(),
+                           capacity_ * kMaxOverloadedThroughput);
+    loss_test_->is_repeated = true;
     signal_time_ = now;
     return;
   }
@@ -335,7 +340,10 @@ void AccessRateController::update_probing(Instant now) {
   if (capacity_ < goal) {
     const DataRate media_rate =
         demand_.essential_rate + (has_video ? demand_.reserved_copy_rate + demand_.video_rate : DataRate());
-    if (prober_.is_pulse_due(now, capacity_ < media_rate * kAudioHeadroom, has_cross_traffic_))
+    const bool needs_rate_for_repair =
+        capacity_ < demand_.essential_rate * 2 && get_random_loss_fraction() > kMaxUrgentProbingLoss;
+    const bool is_urgent = capacity_ < (needs_rate_for_repair ? demand_.essential_rate : media_rate) * kAudioHeadroom;
+    if (prober_.is_pulse_due(now, is_urgent, has_cross_traffic_))
       prober_.start_pulse(now, std::max(capacity_, kMinCapacity), is_limited_);
   } else if (is_limited_ && (has_video || needs_recovery_rate) && now - signal_time_ >= kLimitLifetime) {
     is_limited_ = false;

@@ -83,6 +83,7 @@ class AccessRateController {
   struct LossTest {
     std::optional<DataRate> former_capacity;
     double loss_fraction = 0;
+    bool is_repeated = false;
     DataRate delivery_rate;
     // The last sample at the former rate.
     AccessSample start;
