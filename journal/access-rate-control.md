@@ -29,6 +29,8 @@ Breaches on the tuning seeds, 1 to 200:
 | The prototype's law: a continuous ramp after each hold | 23 | 42 | 27 | 14 | |
 | Pulses in place of the ramp, spread frames, a floor for audio | 8 | 9 | 6 | 0 | 0 |
 | With the changes below | 2 | 2 | 0 | 0 | 0 |
+| Final, of 400 new seeds from 5001 | 1 | 12 | 0 | 1 | 0 |
+
 
 The ramp was worse than what it replaced because each failed probe left 80 to 130 ms of queue, on both callers' links. A pulse
 ends before its result is known, so its queue is bounded whatever the round trip.
@@ -50,6 +52,9 @@ ends before its result is known, so its queue is bounded whatever the round trip
 
 No gain, and removed: batching audio while feedback is late, telling a fall from a crash by the last acknowledgement's delay, repeats during an outage on narrow links, a lower rate after a drain, and throttling audio before any feedback
 shows the capacity.
+
+Ten of the twelve remaining breaches of access_fall are gaps of 1.0 to 1.3 s. In the traced cases the first acknowledgement that shows the fall waits
+in the full queue of the other direction. Only pausing audio on suspicion would drain the queue sooner, and that would interrupt a direction that may be intact.
 
 ## Copies or parity
 

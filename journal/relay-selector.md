@@ -21,6 +21,8 @@ Bad audio windows in `world_mobile.toml`, together with the [new controller](acc
 | First selector and controller | 0.9 to 1.6%, with gaps of 10 s |
 | Audio-only calls measure their link at the start; a narrow link copies to one standby | 0.37 to 0.65% |
 | With the changes below | 0.26 to 0.43% |
+| With the new packet path and trunk controller, on seeds 5001 to 5008 | 0.17 to 0.33% |
+
 
 On narrow links, in smaller scenarios:
 
@@ -35,4 +37,7 @@ On narrow links, in smaller scenarios:
 
 - Charging dials three times as much while no relay answers, to protect narrow links, broke promise 3 in the fault search.
 - Early detection does harm on a link that does not hold the audio twice: false alarms cost more than they save. It is off there.
-- The first selector broke a promise in 10 of 5,120 random fault scenarios, against 3 for the old rules.
+- The first selector broke a promise in 10 of 5,120 random fault scenarios, against 3 for the old rules. The final one breaks 3, and 1 of 5,120 new seeds.
+- Callers above their admitted rate took the policer's drops for a lossy route, and on real processes moved to the peer's region, where their
+  excess crossed a capped link. The relay now tells a caller that it polices its audio.
+

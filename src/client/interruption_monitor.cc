@@ -29,6 +29,8 @@ void InterruptionMonitor::run_maintenance() {
     if (is_access_limited_ ? quality.is_congested()
                            : quality.has_queue() && (!primary->is_remote() || attachments_.is_own_link_congested()))
       access_congestion_time_ = now;
+    // Any other relay would drop the same audio.
+    if (primary->is_answering() && primary->get_state().has_policed_audio) access_congestion_time_ = now;
     // The replay of a failover fills a narrow link before any round trip can show it.
     if (primary->get_link()->is_suspect() && is_access_limited_ && primary->get_policy().is_narrow())
       access_congestion_time_ = now;

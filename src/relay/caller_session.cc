@@ -10,6 +10,9 @@
 namespace wovenline {
 namespace {
 
+// One heartbeat interval of a primary.
+constexpr Duration kPolicingMemory = 500ms;
+
 constexpr Duration kMaintenanceInterval = 1s;
 // A caller that has been silent for this long has left; it dials again if it has not.
 constexpr Duration kSessionTimeout = 10s;
@@ -86,6 +89,8 @@ void CallerSession::handle_packet(Packet& packet) {
   if (header.stream == Stream::kRelay && packet.body.empty()) return echo_probe(packet);
   if (!policer_.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
     ++policed_packets_;
+    if (header.stream == Stream::kAudio) audio_policing_time_ = worker_.now;
+
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   mark_active();
@@ -320,7 +325,8 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
       .route_length = static_cast<uint8_t>(route_.size()),
       .downlink_kbit_s = static_cast<uint32_t>(get_policy().get_capacity().value_or(DataRate()).to_kbit_s()),
       .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
-      .allows_bypass = allows_bypass_};
+      .allows_bypass = allows_bypass_,
+      .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

@@ -99,6 +99,8 @@ class CallerSession final : public Connection {
   Duration route_delay_{};
   Duration round_trip_time_;
   uint64_t policed_packets_ = 0;
+  Instant audio_policing_time_ = kDistantPast;
+
   SentByteMeter byte_meter_;
   // Null on a standby.
   std::unique_ptr<SessionRecorder> recorder_;

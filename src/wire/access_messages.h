@@ -82,10 +82,12 @@ struct RelayNotice {
   uint8_t downlink_loss_percent = 0;
   // The relay's congested trunks carry so little that its callers may try their own link to the peer's relay.
   bool allows_bypass = false;
+  // The relay has recently dropped audio above the admitted rate.
+  bool has_policed_audio = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
-                    route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass);
+                    route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio);
   }
 };
 

@@ -88,6 +88,13 @@ TEST_F(AccessLinkTest, CallersOnNarrowLinksOutlastTheLossOfTheirRegion) {
   EXPECT_LE(get_field("/audio/max_gap_ms"), 600);
 }
 
+TEST_F(AccessLinkTest, PolicedCallersSendNoCopies) {
+  simulate_scenario(make_scenario(R"(to = "b", count = 6, video_kbit_s = [], rate_multiplier = 5)"));
+  EXPECT_EQ(get_field("/routing/moves_per_flow"), 0);
+  // Searches and copies through standbys would double this.
+  EXPECT_LE(get_field("/wire/bytes_per_payload_byte"), 2.6);
+}
+
 TEST_F(AccessLinkTest, CallerReturnsToItsRestartedRelay) {
   const Scenario scenario = make_scenario(R"(to = "b", count = 1, video_kbit_s = [])",
                                           R"({ at_s = 1, until_s = 3, action = "kill", target = "a" })", 30);
