@@ -24,8 +24,10 @@ constexpr int kAudioSampleCount = 4;
 // Calls are shed if the queue will reach this delay within the horizon. Audio survives less on each of three relays.
 constexpr Duration kAudioQueueDelay = 90ms;
 constexpr Duration kGrowthHorizon = 100ms;
-// Further calls are shed at this delay.
-constexpr Duration kShedQueueDelay = 65ms;
+// Further calls are shed at a multiple of the usual delay, within these bounds. An early cut can be a small one.
+constexpr int kShedDelayFactor = 4;
+constexpr Duration kMinShedQueueDelay = 35ms;
+constexpr Duration kMaxShedQueueDelay = 75ms;
 constexpr double kMinDrainShare = 0.06;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
@@ -75,6 +77,8 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   queue_delay_ = sample.queue_delay;
   mean_queue_delay_ +=
       from_seconds(kCountSmoothing * to_seconds(std::min(queue_delay_, kAudioQueueDelay) - mean_queue_delay_));
+  // Steps of a fixed size find the median.
+  usual_queue_delay_ += queue_delay_ > usual_queue_delay_ ? 200us : -200us;
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
   if (is_restore_due(now)) restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
@@ -99,9 +103,14 @@ bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
   if (sample.load < kSaturatedLoad) return false;
   if (get_drop_share(sample) >= kMinDropShare) return true;
   // A worker that sheds calls is near its capacity on purpose, so a long queue that persists is an excess.
-  if (has_shed_calls_) return sample.queue_delay >= std::max(kLongQueueDelay, backlog_.start_delay * 3 / 4);
+  if (has_shed_calls_)
+    return sample.queue_delay >= std::max(get_shed_queue_delay() * 3 / 4, backlog_.start_delay * 3 / 4);
   const double drained_share = to_seconds(sample.interval) / to_seconds(kMaxDrainTime);
   return sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share);
+}
+
+Duration CpuBudget::get_shed_queue_delay() const {
+  return std::clamp(kShedDelayFactor * usual_queue_delay_, kMinShedQueueDelay, kMaxShedQueueDelay);
 }
 
 double CpuBudget::count_packets_below(int level) const {
@@ -116,10 +125,10 @@ void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
   const double growth =
       has_shed_calls_ ? 0
                       : to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
-  const Duration audio_delay_limit = has_shed_calls_ ? kShedQueueDelay : kAudioQueueDelay;
+  const Duration audio_delay_limit = has_shed_calls_ ? get_shed_queue_delay() : kAudioQueueDelay;
   const bool threatens_audio =
       sample.queue_delay + growth * kGrowthHorizon >= audio_delay_limit || drop_share >= kMinDropShare;
-  const bool may_shed_audio = threatens_audio && backlog_.sample_count >= kAudioSampleCount &&
+  const bool may_shed_audio = threatens_audio && (has_shed_calls_ || backlog_.sample_count >= kAudioSampleCount) &&
                               carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
   // The nearer the queue is to the deadline, the less there is to lose by a deep cut.
   const double drain_share = to_seconds(sample.queue_delay - kLongQueueDelay) / to_seconds(kDeliveryDeadline);

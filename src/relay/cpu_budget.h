@@ -58,6 +58,7 @@ class CpuBudget {
   double get_utilization() const { return std::max(load_, cpu_use_ / saturated_cpu_use_); }
   void update_call_shedding(Instant now);
   bool is_falling_behind(const LoadSample& sample) const;
+  Duration get_shed_queue_delay() const;
   double count_packets_below(int level) const;
   void shed_excess(Instant now, const LoadSample& sample);
   bool is_restore_due(Instant now) const;
@@ -68,6 +69,7 @@ class CpuBudget {
   double load_ = 0;
   double cpu_use_ = 0;
   Duration mean_queue_delay_{};
+  Duration usual_queue_delay_{};
   // Of the last sample.
   Duration queue_delay_{};
   bool has_shed_calls_ = false;
