@@ -155,6 +155,7 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   }
   const bool has_changed = page.head.revision != head_.revision || page.leader.revision != claim_.revision;
   stalled_poll_count_ = has_changed ? 0 : stalled_poll_count_ + 1;
+  const uint64_t known_sequence = (head_.revision != 0 ? head_ : page.head).last_sequence;
   head_ = page.head;
   claim_ = page.leader;
 
@@ -172,7 +173,9 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   is_caught_up_ = applied_sequence >= head_.last_sequence ||
                   (applied_sequence != 0 && head_.last_sequence - applied_sequence < page_batch_count_);
   if (is_caught_up_) supervisor_.set_ledger_state(etcd_start_count_, LedgerState::kLoaded);
-  if (is_caught_up_ && !page.batches.empty()) ledger_update_time_ = read_monotonic_clock();
+  // The few batches that a loading node still lacks may be old, and may hold every call.
+  if (is_caught_up_ && applied_sequence >= known_sequence && !page.batches.empty())
+    ledger_update_time_ = read_monotonic_clock();
   if (is_caught_up_ && should_claim(member)) {
     store_.claim_leadership(claim_, {config_.get_config()->name, member.raft_term, incarnation_});
     return Duration::zero();
