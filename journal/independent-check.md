@@ -23,7 +23,7 @@ The limits were written before the first run, and none was changed. The promises
 numbers, so the check sets its own: at most 10% of packets dropped by a queue, at most 5% of callers failing over under congestion, a third (link)
 or a quarter (CPU) of calls whole under overload, and audio whole 3 s after a fault.
 
-The calls fill `capacity_callers`, but the busiest relay uses only 0.2 to 0.35 of a core, and 0.36 in `full_video`. Sizing assumes 0.5.
+The calls fill `capacity_callers`, but the busiest relay uses only 0.2 to 0.35 of a core, and 0.39 at most in `full_video`. Sizing assumes 0.5.
 The callers, which need the other cores of an 8-core VM, set that limit. In `cpu_shortage` the relays get less CPU than they used.
 
 ### Findings
@@ -37,7 +37,7 @@ new ones, and `facf0d5` adds shedding over TLS.
 | C2 | 4 | `trunk_beside_tcp` | Beside four TCP flows, audio was shed although it needed a quarter of the link. `df747bf`: 76% on time, gaps of 10.9 s. `6025aa5` and `facf0d5`, only with the 200 ms queue: 93 and 94%, gaps of 4.5 and 6.1 s. |
 | C3 | 4 | `thin_links_over_tls` | At 200 kbit/s, audio collapsed: 15, 17 and 39% on time on the three commits. At 500 and 600 kbit/s the worst flow had 61, 74 and 97%. UDP passed. |
 | C4 | Stability 6 | `severe_cpu_shortage` | With a fifth of their CPU, the relays delivered 0.3% of audio in one of three runs. The others kept 78 and 53% of calls whole. |
-| C5 | Stability 1 | `cpu_shortage`, `relay_stalls` | A 1 s stall of all relays made every caller start TLS handshakes, which saturated the machine. In three of seven runs one flow still lost audio 3 s after a fault; in another, gaps reached 2.2 s. |
+| C5 | Stability 1 | `cpu_shortage`, `relay_stalls` | A 1 s stall of all relays made every caller start TLS handshakes, which saturated the machine. In three of nine runs one flow still lost audio 3 s after a fault; in another, gaps reached 2.2 s. |
 | C6 | 4 | `access_beside_tcp*` | Behind a 200 ms queue, the worst flow had 97.8 and 90% over UDP, and passed from `facf0d5` on. Over TLS it had 39, 77 and 92%, in invalid runs. |
 | C7 | 5 | `caller_restarts` | Audio that is lost across a caller's restart, up to 750 ms, makes neither side `degraded`. |
 | C8 | 4 | `narrow_detour` | The worst flow had 91% on `df747bf`. It passed afterwards. |
