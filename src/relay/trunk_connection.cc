@@ -21,6 +21,9 @@ constexpr Duration kLaneTimeout = 8s;
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
 // Acknowledgements are rare behind a growing queue.
 constexpr Duration kGrowingQueueNoticeTime = 250ms;
+// Round trips show a queue for this long after it has grown. As the hop's delay, it would expire audio after it has
+// drained.
+constexpr Duration kQueueFeedbackTime = 2s;
 
 LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
@@ -154,11 +157,15 @@ void TrunkConnection::report_measurement() {
   overload_.record_statistics(statistics);
   if (link_.get_priority_limit() < kNoPriorityLimit) {
     worker_.trunk_congestion_time = worker_.now;
-    parts_.callers.record_bottleneck(policy_.get_allocation().capacity);
+    parts_.callers.record_bottleneck(
+        std::max(policy_.get_allocation().capacity, policy_.get_allocation().load.capacity));
   }
+  const bool had_long_queue = worker_.now - policy_.get_growing_queue_time() < kQueueFeedbackTime;
+  round_trip_time_ =
+      had_long_queue ? std::min(round_trip_time_, statistics.min_round_trip_time) : statistics.min_round_trip_time;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
-                                    .round_trip_time = statistics.min_round_trip_time,
+                                    .round_trip_time = round_trip_time_,
                                     .loss_fraction = estimate_loss(statistics),
                                     .send_rate = statistics.send_rate,
                                     .audio_rate = statistics.audio_rate,

@@ -82,6 +82,7 @@ class TrunkConnection final : public Connection {
   Instant suspect_since_ = kNever;
   OverloadDetector overload_;
   // When the lane last had a bottleneck.
+  Duration round_trip_time_ = Duration::max();
   Instant bottleneck_time_ = kDistantPast;
   bool sheds_audio_ = false;
   // Since the last maintenance.

@@ -73,7 +73,7 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr int kMaxProbeIntervalCount = 4;
 // While the media takes at most this share, none is shed, and probes serve only admission and the flows that have left.
 constexpr double kMaxFittingShare = 0.85;
-constexpr Duration kFittingProbeInterval = 4000ms;
+constexpr Duration kFittingProbeInterval = 4s;
 // A probe has lifted the limit at this multiple of both the needed rate and the previous capacity.
 constexpr double kSufficientHeadroom = 1.35;
 // A capacity of this multiple of the needed rate calls for no probe, and is forgotten after kCapacityLifetime.

@@ -23,7 +23,7 @@ constexpr double kMinCongestedLoss = 0.1;
 constexpr Duration kMinCongestedQueueDelay = 10ms;
 constexpr Duration kExemptionWindow = 250ms;
 // A lane that was congested is not exempted for this long. The others may still be reporting a queue that has drained.
-constexpr Duration kCongestionMemory = 1000ms;
+constexpr Duration kCongestionMemory = 1s;
 
 bool is_congested(const Delivery& lane) {
   return lane.get_loss() > kMinCongestedLoss || lane.queue_delay > kMinCongestedQueueDelay;

@@ -1,5 +1,6 @@
 #include "link/rate/region_pair_controller.h"
 
+#include <cmath>
 #include <utility>
 
 namespace wovenline {
@@ -69,7 +70,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   allocation_ = {.send_rate = estimator_.get_send_rate(),
                  .capacity = estimator_.get_capacity(),
                  .priority_limit = choose_priority_limit(now, load),
-                 .path_loss_percent = static_cast<uint8_t>(100 * estimator_.get_path_loss() + 0.5),
+                 .path_loss_percent = static_cast<uint8_t>(std::lround(100 * estimator_.get_path_loss())),
                  .is_probing = estimator_.is_probing(),
                  .is_policed = estimator_.is_policed(),
                  .requests_reports = now - evidence_time_ < kReportingHoldTime};
