@@ -1,5 +1,7 @@
 # Shedding audio
 
+The mechanism described here was later replaced; see [region-pair-controller.md](region-pair-controller.md).
+
 All figures are simulated. The *overload set* is `bench/stress/audio_overload.py`, seeds 1 to 90: old calls that always fit, and
 younger ones that do not. Two runs of it differ by about 1 point of bad windows and 0.3 of missed audio. Other layers changed
 between the rows below, so small differences mean little.

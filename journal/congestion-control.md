@@ -1,5 +1,7 @@
 # Congestion control
 
+The mechanism described here was later replaced; see [region-pair-controller.md](region-pair-controller.md).
+
 **Problem.** Tell random loss, outages, jitter and longer paths from queues and policers; share one bottleneck among up
 to 64 trunks that do not communicate; keep audio whole meanwhile. All figures are simulated. "Link" figures are one real
 `Link` pair with an event of 15 s, as in `tests/congestion/`.

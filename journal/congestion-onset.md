@@ -1,5 +1,7 @@
 # The first half second of a bottleneck
 
+The mechanism described here was later replaced; see [region-pair-controller.md](region-pair-controller.md).
+
 All figures are simulated. They are bad audio windows unless stated. Other layers changed meanwhile, so only figures in one row
 compare.
 

@@ -1,5 +1,7 @@
 # Sharing knowledge between the trunks of a region pair
 
+The mechanism described here was later replaced; see [region-pair-controller.md](region-pair-controller.md).
+
 All figures are simulated. The *stress set* (`bench/stress/stress.py`) is generated scenarios of 2 to 4 regions and 3 to 110 calls, in
 which a link falls to 1.4 to 5 times its audio and a second fault follows. The audio always fits, so no window needs to be bad.
 

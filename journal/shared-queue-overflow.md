@@ -1,5 +1,7 @@
 # Recognising a shared queue
 
+The mechanism described here was later replaced; see [region-pair-controller.md](region-pair-controller.md).
+
 **Problem.** Audio was shed although all of it fitted the link. All figures are simulated. "Short queue" is
 `tests/independent/reproductions/crash_behind_bottleneck.toml` without its kill, and "crash" is the same with it.
 

@@ -1,5 +1,7 @@
 # Traffic split
 
+Its rules were later replaced; see [herd.md](herd.md).
+
 **Problem.** In `herding_small` the direct link collapses from 240 to 20 Mbit/s. The best detour holds 40% of the flows,
 and no relay knows any capacity. A window is bad after 100 ms of lost audio. All figures are simulated.
 
