@@ -148,6 +148,8 @@ reach 3,500 µs, or 2.9 times; that is an estimate.
 
 ## What remains
 
+[packet-path.md](packet-path.md) supersedes this section: the bare loop is no roofline.
+
 Both goals are missed. In µs of relay CPU per call-second, from the medians above:
 
 | | Two relays | One relay |
