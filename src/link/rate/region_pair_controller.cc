@@ -21,6 +21,9 @@ constexpr Duration kMinDeficitDuration = 100ms;
 constexpr double kMinDeficitDatagramCount = 250;
 constexpr double kMinBurstShare = 0.8;
 constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
+// After a burst to this multiple of the capacity, all new calls wait while established audio is repaired.
+constexpr double kMinHeldOverload = 2;
+constexpr Duration kBurstHoldTime = 500ms;
 // TCP on the same link causes a deficit until it yields, and would take what is shed. So while this share of the audio
 // arrives, the deficit must last this many round trips.
 constexpr double kMinTransientShare = 0.55;
@@ -118,6 +121,10 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
   // Audio is not paced, so a backoff cannot test a burst of new calls without shedding it.
   if (capacity == DataRate() && has_call_burst(load)) capacity = estimator_.get_deliverable_rate();
   if (capacity == DataRate()) return kNoPriorityLimit;
+  if (has_call_burst(load) && load.offered.get_rate_below(kOriginalAudioLimit) > capacity * kMinHeldOverload &&
+      now - std::min(pacing_start_time_, now) < kBurstHoldTime) {
+    return std::min(allocation_.priority_limit, kEstablishedAudioLimit);
+  }
   const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
   // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
   const auto find_limit = [&](double video_utilization, double audio_utilization) {
