@@ -20,7 +20,7 @@ void InterruptionMonitor::run_maintenance() {
   const Instant now = context_.now;
   if (const RelayConnection* primary = attachments_.get_primary()) {
     const ServiceState& service = primary->get_state().service;
-    if (service.route_overloaded || service.relay_overloaded) overload_time_ = now;
+    if (service.route_overloaded) overload_time_ = now;
     if (!primary->is_remote() && primary->is_answering() &&
         now - attachments_.get_primary_change_time() > kCongestionHoldTime)
       is_access_limited_ = primary->get_policy().get_capacity() || service.downlink_video_limit != kNoRateLimit;
@@ -68,7 +68,10 @@ bool InterruptionMonitor::is_lasting() const {
 bool InterruptionMonitor::is_overloaded() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr || !primary->is_healthy()) return false;
-  return get_time_since_overload() < kCongestionHoldTime ||
+  // A relay also announces overload after one stall, which explains a silence only briefly.
+  return primary->get_state().service.relay_overloaded ||
+         context_.now - primary->get_overload_time() < kRecoveryHoldTime ||
+         get_time_since_overload() < kCongestionHoldTime ||
          (!primary->is_remote() && primary->get_quality().is_overloaded());
 }
 

@@ -44,6 +44,20 @@ expect = { "windows.after.audio.on_time_percent" = { min = 95 } })",
   expect_success(simulation.finish_run());
 }
 
+TEST(CpuShortage, EarlierStallDoesNotDelayTheSearchAfterARegionIsLost) {
+  Simulation simulation(parse_scenario(R"(duration_s = 12
+regions = [{ name = "a", relays = 3 }, { name = "b", relays = 3 }, { name = "c", relays = 3 },
+           { name = "d", relays = 3 }]
+links = [{ between = ["a", "b"], delay_ms = 49 }, { between = ["b", "c"], delay_ms = 10 },
+         { between = ["b", "d"], delay_ms = 10 }]
+calls = [{ name = "all", count = 3, from = "a", to = "b" }]
+events = [{ at_s = 1, until_s = 1.3, action = "pause", target = "*" }, { at_s = 5, action = "kill", target = "b" }]
+expect = { "audio.max_gap_ms" = { max = 1000 } })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
 TEST(CpuShortage, TransitLeavesASaturatedRelayThatShedsNothing) {
   Simulation simulation(parse_scenario(R"(duration_s = 30
 regions = [{ name = "a" }, { name = "b" }, { name = "near" }, { name = "far" }]
