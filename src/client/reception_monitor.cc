@@ -106,6 +106,9 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
   latest_peer_start_time_ = std::min(latest_peer_start_time_, start_time);
   if (uptime == UINT8_MAX) return;
   peer_start_time_ = start_time;
+  if (start_time - latest_peer_start_time_ > kSetUpTime && counts_.on_time_packets[kAudioIndex] > 0) {
+    peer_restart_time_ = start_time;
+  }
   const bool has_own_set_up = start_time - start_time_ > kMaxStartSkew;
   set_up_end_time_ = (has_own_set_up ? start_time : std::min(start_time, start_time_)) + kSetUpTime;
 }
@@ -147,6 +150,8 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
            (packet.sequence && packet.latest_send_time >= peer_start_time_ &&
             packet.latest_send_time < set_up_end_time_);
   });
+  // A restarted peer cannot count the audio that it has missed, and learns the status from this caller.
+  if (now - peer_restart_time_ < kLossLifetime) return true;
   if (missing_audio_.empty()) return false;
   const double max_loss_count = get_max_loss_count(now);
   auto first = missing_audio_.begin();

@@ -32,7 +32,7 @@ class ReceptionMonitor {
   // Counts bad windows and video freezes. Called at least every 50 ms.
   void update_counts(Instant now);
 
-  // Whether over 2% of the audio of some recent 5 s was not delivered.
+  // Whether over 2% of the audio of some recent 5 s was not delivered, or the peer has just restarted.
   bool is_audio_degraded(Instant now);
   // Whether the peer's audio and reports arrive, but none of them clearly within the deadline.
   bool is_path_too_slow(Instant now) const;
@@ -60,6 +60,7 @@ class ReceptionMonitor {
   Instant set_up_end_time_ = kDistantPast;
   // The peer's first process had started by this time.
   Instant latest_peer_start_time_ = kNever;
+  Instant peer_restart_time_ = kDistantPast;
   Instant first_contact_time_ = kNever;
   Duration blocked_time_{};
   bool has_estimated_ = false;

@@ -236,7 +236,7 @@ TEST(RestartTest, AudioThatIsMissedAcrossARestartDegradesBothCallers) {
   auto [first, second] = mesh.add_call(5);
   mesh.run_for(7s);
   first.client.reset();
-  mesh.run_for(200ms);
+  mesh.run_for(60ms);
   const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
   mesh.run_for(700ms);
   EXPECT_EQ(second.client->get_status_reason(), StatusReason::kReceiveLoss);
