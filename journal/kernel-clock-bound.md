@@ -41,3 +41,15 @@ events disabled. The three longest outages that were read were calls with a roun
 
 On real processes, one run each: no late packet in the two fault scenarios, the two with a slew, `mesh_without_ntp.toml` and
 `reboot_with_wrong_clock.toml`.
+
+## Two reboots in one region with the same false report
+
+The independent check got about 650 late packets in simulation, and 179,387 on real processes. The first relay's estimate jumped to its
+wrong wall clock when its sibling died, and its baseline, which is relative to that estimate, then confirmed the sibling's equal error.
+
+| Change | Late packets, simulated | `TwoWrongRebootsKeepTrueTime` |
+|---|---|---|
+| Only a checked relay sends baselines | 0 | Loses true time |
+| Only a relay with an interval sends them | 566 to 684 | Passes |
+| An unchecked relay holds its estimate, or shifts its baselines with every change | 0 | 307 ms wide against 270: the local clock's drift enters the baselines |
+| It shifts them only for a change that drift cannot explain (chosen) | 0 | Passes |

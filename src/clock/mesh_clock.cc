@@ -165,15 +165,24 @@ void MeshClock::update_interval(Instant now) {
   if (interval && interval->get_width() <= kMaxProvenWidth) {
     interval_ = {*interval, now};
     // The wall clock is more accurate than the midpoint of an interval that has crossed an asymmetric link.
-    estimate_ = interval->contains(wall_offset_) && !host_.get_step() ? wall_offset_ : interval->get_midpoint();
+    set_estimate(interval->contains(wall_offset_) && !host_.get_step() ? wall_offset_ : interval->get_midpoint());
     return;
   }
   interval_.reset();
   // Relays without a proof converge on the latest of their estimates, which needs no leader.
   for (const auto& [id, neighbour] : neighbours_) {
     const std::optional<OffsetInterval> estimate = neighbour.get_estimate_interval(now);
-    if (estimate && estimate->min > estimate_) estimate_ = estimate->get_midpoint();
+    if (estimate && estimate->min > estimate_) set_estimate(estimate->get_midpoint());
   }
+}
+
+// Baselines are relative to estimate_. Before the boot check has passed it can jump to a wrong wall clock, and they
+// would then confirm the same error in a rebooted neighbour.
+void MeshClock::set_estimate(Duration estimate) {
+  const Duration change = estimate - std::exchange(estimate_, estimate);
+  // A smaller change corrects the drift of the local clock.
+  if (boot_check_.has_passed() || std::chrono::abs(change) <= get_max_drift(kReadingLifetime)) return;
+  for (auto& [id, baseline] : baselines_) baseline.offset = baseline.offset.shift_by(-change);
 }
 
 std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {

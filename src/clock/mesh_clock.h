@@ -70,6 +70,7 @@ class MeshClock {
   void update_interval(Instant now);
   // Returns what the neighbours' baselines prove while the check has not passed.
   std::optional<OffsetInterval> run_boot_check(Instant now);
+  void set_estimate(Duration estimate);
   void review_step(Instant now);
   std::optional<OffsetInterval> get_host_interval(Instant now) const;
   std::optional<OffsetInterval> select_interval(Instant now) const;
