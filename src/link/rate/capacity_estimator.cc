@@ -209,7 +209,15 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
     return enter_phase(now, Phase::kUnlimited);
   }
   backoff_.max_queue_delay = std::max(backoff_.max_queue_delay, queue_delay_);
-  const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, phase_start_time_ - kQueueWindow)});
+  // A known capacity signals so early that the signal includes deliveries from before its fall.
+  const bool had_capacity = backoff_.previous_capacity > DataRate();
+  const Instant window_start = phase_start_time_ - (had_capacity ? 0us : kQueueWindow);
+  const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, window_start)});
+  if (had_capacity && recent.datagram_count >= kMinRateDatagramCount && has_overflow_loss(recent) &&
+      recent.get_loss() > backoff_.signal.get_loss()) {
+    backoff_.signal = recent;
+    backoff_.delivered_rate = recent.delivered_rate;
+  }
   const bool has_grown =
       queue_delay_ > std::max(kMinCertainQueueDelay, backoff_.start_queue_delay + 2 * kMinQueueChange);
   // Only a bottleneck that is sent more than it delivers can lower the measurement.
