@@ -151,7 +151,7 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
             packet.latest_send_time < set_up_end_time_);
   });
   // A restarted peer cannot count the audio that it has missed, and learns the status from this caller.
-  if (now - peer_restart_time_ < kLossLifetime) return true;
+  if (now - peer_restart_time_ < 2 * kSetUpTime) return true;
   if (missing_audio_.empty()) return false;
   const double max_loss_count = get_max_loss_count(now);
   auto first = missing_audio_.begin();
