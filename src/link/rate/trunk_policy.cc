@@ -24,9 +24,9 @@ constexpr Duration kEvidenceLifetime = 60s;
 
 // Redundancy would arrive late behind such queues, and keep them from draining.
 constexpr Duration kLongQueueRoundTripRise = 150ms;
-// A round trip that has risen so far in this many steps is a queue. A longer path adds its delay in one.
+// A round trip that has risen so far in this many steps is a queue. A longer path adds one step for each direction.
 constexpr Duration kMinRisingStep = 20ms;
-constexpr int kMinRisingStepCount = 2;
+constexpr int kMinRisingStepCount = 3;
 // Queues beyond this postpone suspicion, by a multiple that allows for their growth, and at most by kMaxQueueDelay.
 constexpr Duration kMinQueueDelay = 50ms;
 constexpr int kQueueGrowthFactor = 2;
