@@ -58,3 +58,15 @@ Each remaining rule was then removed in turn, on 120 `trunk_fall` seeds, 20 of `
 | A duplicate over the suspect hop | None beyond the spread of seeds | Deleted |
 | The region's adverts as evidence of a live egress | None | Deleted |
 
+## Targets that remain missed
+
+On new seeds, `herd` has no breach in 100 and 0.05% bad windows. The scaled cut with 60,000 flows had 6.5% bad windows in a first
+run, and 0.17% after several changes, of which the access delay in detours and the rules for standby copies are the likely cause.
+
+| Target | Measured | Limit |
+|---|---|---|
+| `herding_cut`: queue drop 30% | 42 to 43% | The replay doubles the load to 640 Mbit/s before any capacity is known. An even third overflows the 140 Mbit/s policer by 34%, before repair. Without replay, a fifth of the windows are bad. The prototype had 21 to 26%, with 0.5 to 0.7% bad windows. |
+| `herding_cut`: 70 Mbit/s on one relay | 63 to 74; 99 on one further seed | An even split gives each of the smallest region's four relays 53, and the replay adds to it. |
+| `herding_cut`: 0.2% bad windows | 0.23% on one seed of three | Not isolated. |
+| `world_brownouts`: 0.1% bad windows | 0.10 to 0.17% | Not isolated. With duplicates of duplicates it was 0.06%, at nearly four times the peak. |
+| `probe_storm`: 1,000 kbit/s | 979 to 1,075 | Not isolated. Protection routes have no part in it. |

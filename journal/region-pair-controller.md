@@ -33,6 +33,11 @@ queue dropping large datagrams first. Behind a queue that counts packets, `short
 | Resuming unpaced after overdue acknowledgements | A burst of 813 Mbit/s into an 8 Mbit/s link. Pacing it on lossy paths too cost `four_hop_bursts` 6 to 10 points of video2. |
 | Probing a capacity that the remaining flows fit | Video after the fault in `herd`: 93 to 98%. |
 | Shedding single ranks of audio, not pairs, and filling to 90% | `changing_audio_bottleneck`: 38 to 45% of the audio; the old limiter had 39%. |
+| Holding all new calls for 0.5 s after a burst | `overload_burst`: the established calls' bad windows 3.7 to 0%. It first made them worse, because an unconfirmed capacity read as zero and offered callers a bypass. |
+| Measuring a fallen capacity only after its signal | `capacity_fall`: from 2 failures in 9 seeds to none in 14. |
+| Keeping a recent queue out of a hop's delay | 109 deep queues: settled bad windows 3.9 to 2.7%. |
+| Taking two rising round trips for a queue, not three | Rejected: 27 to 23 breaches in those 109, but callers stayed on a longer path for 2.8 s. |
+| No redundancy during a backoff with any queue | Rejected: it cured the five breaches of narrow packet queues, but `severe_loss_with_jitter` rose from 1.3 to 5.1% bad windows. In repeated backoffs only, it cured fewer and still failed a test with jitter. |
 | Taking any test that delivers under 70% of the audio for a bottleneck | Rejected: `extreme_loss` fell from 98 to 91%. |
 | Testing severe path loss again periodically | Rejected: no gain, and 3 points less video in `extreme_loss`. |
 
@@ -52,6 +57,12 @@ About 55 `trunk_fall` seeds, and one seed of 37 scenarios. Small effects are not
 
 ## Where it is worse, or no better
 
+- `trunk_fall` misses the required level: 1 to 2% of new scenarios breach, where 1% may. Nearly all are a gap of 1 to 3 s at the onset of a
+  queue of 350 ms or more, on a link that holds under three times its audio. Feedback takes 0.7 s there. Audio, and the probes and
+  acknowledgements of up to 36 trunks, then leave little to drain the queue. Slower probes and less audio headroom each removed at most 4 of
+  27 such breaches. Later searches removed none of 12, and no replay 2.
+- `trunk_beside_tcp` misses its 98% for the worst flow on about half of the seeds, by up to 0.5 points. The fix for shed audio was
+  checked only in simulation, which had not reproduced that shedding.
 - `oldest_calls_stay_whole`: the old calls have about 25% bad windows, at the two onsets. Unpaced audio overloads a policer
   during the test too, so the first verdict can be wrong and cost 0.5 s.
 - `long_queue`: audio 98.0 to 97.7%. Reports reach the controller only after the queue of both directions.
