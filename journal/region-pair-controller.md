@@ -57,12 +57,12 @@ About 55 `trunk_fall` seeds, and one seed of 37 scenarios. Small effects are not
 
 ## Where it is worse, or no better
 
-- `trunk_fall` misses the required level: 1 to 2% of new scenarios breach, where 1% may. Nearly all are a gap of 1 to 3 s at the onset of a
+- `trunk_fall` misses the required level: 7 of 300 new scenarios breach, where 1% may. Nearly all are a gap of 1 to 3 s at the onset of a
   queue of 350 ms or more, on a link that holds under three times its audio. Feedback takes 0.7 s there. Audio, and the probes and
   acknowledgements of up to 36 trunks, then leave little to drain the queue. Slower probes and less audio headroom each removed at most 4 of
   27 such breaches. Later searches removed none of 12, and no replay 2.
-- `trunk_beside_tcp` misses its 98% for the worst flow on about half of the seeds, by up to 0.5 points. The fix for shed audio was
-  checked only in simulation, which had not reproduced that shedding.
+- `trunk_beside_tcp` misses its 98% for the worst flow on about half of the seeds, by up to 0.5 points. On real processes its audio is no
+  longer shed, but video0 has only 42 to 53%.
 - `oldest_calls_stay_whole`: the old calls have about 25% bad windows, at the two onsets. Unpaced audio overloads a policer
   during the test too, so the first verdict can be wrong and cost 0.5 s.
 - `long_queue`: audio 98.0 to 97.7%. Reports reach the controller only after the queue of both directions.
