@@ -233,7 +233,7 @@ class Client::Implementation final : private RelayListener {
         .has_healthy_relay = attachments.has_healthy_relay(),
         .service = get_service(),
         .send_delay = sender.get_uplink_cost() + (primary != nullptr ? primary->get_state().route_delay : 0s),
-        .has_heard_peer = peer.has_heard_peer(),
+        .has_received_from_peer = peer.has_received_from_peer(),
         .silence_duration = peer.get_silence_duration(),
         .newest_packet_age = peer.get_newest_packet_age(),
         .peer_reception = peer.get_peer_reception(),
@@ -254,7 +254,7 @@ class Client::Implementation final : private RelayListener {
     if (const std::optional<AudioWindow> window = peer.find_audio_loss())
       audio_loss = {*window, selector.get_black_hole(), attachments.is_trunk_congested()};
     return {.relays = attachments.list_relays(),
-            .heard_ingress_relays = peer.list_heard_ingress_relays(),
+            .delivering_ingress_relays = peer.list_delivering_ingress_relays(),
             .reception = status.get_reception(),
             .peer_silent = peer.is_peer_silent(),
             .closed = has_ended_,

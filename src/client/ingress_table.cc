@@ -37,19 +37,19 @@ void IngressTable::record_arrival(Instant now, RelayId ingress, Instant send_tim
   }
 }
 
-AttachmentList IngressTable::list_heard_relays(Instant now, RelayId peer_primary) const {
-  InlineVector<const Entry*, kMaxEntryCount> heard;
+AttachmentList IngressTable::list_delivering_relays(Instant now, RelayId peer_primary) const {
+  InlineVector<const Entry*, kMaxEntryCount> recent_entries;
   for (const Entry& entry : entries_) {
     const bool is_lagging_primary = entry.relay == peer_primary && now - entry.lag_start_time > kMaxPrimaryLag;
-    if (now - entry.arrival_time <= kEvidenceWindow && !is_lagging_primary) heard.push_back(&entry);
+    if (now - entry.arrival_time <= kEvidenceWindow && !is_lagging_primary) recent_entries.push_back(&entry);
   }
   const auto get_rank = [&](const Entry* entry) {
     return std::tuple(entry->relay != peer_primary, entry->latency, entry->relay);
   };
-  std::sort(heard.begin(), heard.end(),
+  std::sort(recent_entries.begin(), recent_entries.end(),
             [&](const Entry* first, const Entry* second) { return get_rank(first) < get_rank(second); });
   AttachmentList relays;
-  for (const Entry* entry : heard) relays.push_back(entry->relay);
+  for (const Entry* entry : recent_entries) relays.push_back(entry->relay);
   return relays;
 }
 

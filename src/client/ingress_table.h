@@ -13,7 +13,7 @@ class IngressTable {
   void record_arrival(Instant now, RelayId ingress, Instant send_time, bool is_report);
   // The relays that are heard: peer_primary first, then the others by latency. The peer sends every packet through its
   // primary, so that relay is left out when it lacks a report that another one has delivered.
-  AttachmentList list_heard_relays(Instant now, RelayId peer_primary) const;
+  AttachmentList list_delivering_relays(Instant now, RelayId peer_primary) const;
 
  private:
   struct Entry {

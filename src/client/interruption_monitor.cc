@@ -93,7 +93,7 @@ bool InterruptionMonitor::is_primary_bypassed() const {
     return !delivering_relays.empty() && !delivering_relays.contains(relay);
   };
   return lacks_relay(peer_.list_confirmed_relays(), primary->get_contact().id) ||
-         lacks_relay(peer_.list_heard_ingress_relays(), peer_.get_primary_relay());
+         lacks_relay(peer_.list_delivering_ingress_relays(), peer_.get_primary_relay());
 }
 
 }  // namespace wovenline

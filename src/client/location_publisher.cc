@@ -36,9 +36,9 @@ void LocationPublisher::run_maintenance() {
   if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
   // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.
   for (size_t index = 0; index < standbys.size(); ++index) {
-    const bool has_turn =
+    const bool is_selected =
         index == request_count_ % standbys.size() && (standbys[index]->is_home() || !attachments_.is_trunk_congested());
-    if (has_turn || attachments_.is_searching()) standbys[index]->send_message(location);
+    if (is_selected || attachments_.is_searching()) standbys[index]->send_message(location);
   }
   ++request_count_;
   if (std::exchange(published_relays_, relays) != relays) change_time_ = now;

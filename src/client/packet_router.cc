@@ -122,7 +122,8 @@ void PacketRouter::replay_missing_audio(const RelayConnection& connection, Insta
 
 void PacketRouter::run_maintenance() {
   const bool is_recovering = interruption_.needs_recovery();
-  has_recovery_started_ = !std::exchange(was_recovering_, is_recovering) && is_recovering && peer_.has_heard_peer();
+  has_recovery_started_ =
+      !std::exchange(was_recovering_, is_recovering) && is_recovering && peer_.has_received_from_peer();
   if (has_recovery_started_) attachments_.restore_standbys();
   const RelayId previous_relay = audio_relay_;
   const ConnectionList standbys = is_recovering ? list_audio_standbys() : ConnectionList{};
@@ -229,7 +230,7 @@ ConnectionList PacketRouter::list_report_standbys(uint16_t sequence) const {
 AttachmentList PacketRouter::list_targets() const {
   AttachmentList targets = peer_.get_relays();
   if (interruption_.needs_recovery()) {
-    const AttachmentList delivering_relays = peer_.list_heard_ingress_relays();
+    const AttachmentList delivering_relays = peer_.list_delivering_ingress_relays();
     if (!delivering_relays.empty()) move_to_front(targets, delivering_relays.front());
   }
   // Callers of one region often share their relays, and then learn of a crash before they hear of each other's move.

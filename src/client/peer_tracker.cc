@@ -16,7 +16,7 @@ constexpr Duration kMuteReportDelay = 45ms;
 constexpr Duration kSettlingTime = 1200ms;
 // A one-way cut soon stops the peer's reports too, because their trunk gets no acknowledgements. So its first report of
 // silence decides, unless another one revokes it within this time.
-constexpr Duration kUnheardTime = 500ms;
+constexpr Duration kPeerSilenceTimeout = 500ms;
 // As many packets as kAudioSilenceTime. At 15% loss on each of four hops, fewer are under repair at one time.
 constexpr int kLossyMissingCount = 10;
 // The loss is over when the newest five packets have arrived.
@@ -41,7 +41,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
     last_video_time_ = now;
     return false;
   }
-  if (!has_heard_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
+  if (!has_received_from_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
   last_arrival_time_ = now;
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
   newest_send_time_ = std::max(newest_send_time_, arrival.local_send_time);
@@ -55,7 +55,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
   report_ = *arrival.report;
   record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
-  unheard_since_ = report_.peer_silent ? std::min(unheard_since_, now) : kNever;
+  peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
   report_epoch_ = header.epoch;
   report_send_time_ = arrival.send_time;
   report_local_send_time_ = arrival.local_send_time;
@@ -78,14 +78,14 @@ void PeerTracker::record_location(const CallerLocation& location) {
 bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival_time_ <= kReportSilenceTime; }
 
 AttachmentList PeerTracker::list_confirmed_relays() const {
-  return is_report_fresh() ? report_.heard_ingress_relays : AttachmentList{};
+  return is_report_fresh() ? report_.delivering_ingress_relays : AttachmentList{};
 }
 
 Reception PeerTracker::get_peer_reception() const {
   // A peer that has been running for longer is degraded only if this caller has restarted in mid-call.
   const bool has_restarted = report_.uptime == UINT8_MAX && report_.reception == Reception::kDegraded;
   if (report_arrival_time_ - first_arrival_time_ < kSettlingTime && !has_restarted) return Reception::kGood;
-  if (context_.now - unheard_since_ >= kUnheardTime) return Reception::kUnreachable;
+  if (context_.now - peer_silence_start_time_ >= kPeerSilenceTimeout) return Reception::kUnreachable;
   return std::min(report_.reception, Reception::kUnreachable);
 }
 
@@ -130,8 +130,8 @@ std::optional<AudioWindow> PeerTracker::find_audio_loss() const {
   return has_stalled || is_audio_lossy() ? std::optional(audio_window_) : std::nullopt;
 }
 
-AttachmentList PeerTracker::list_heard_ingress_relays() const {
-  return ingresses_.list_heard_relays(context_.now, get_primary_relay());
+AttachmentList PeerTracker::list_delivering_ingress_relays() const {
+  return ingresses_.list_delivering_relays(context_.now, get_primary_relay());
 }
 
 }  // namespace wovenline

@@ -31,13 +31,15 @@ class PeerTracker {
   // What the peer lacks of this caller's audio; null unless a fresh report says so.
   const AudioLoss* get_reported_loss() const;
 
-  bool has_heard_peer() const { return first_arrival_time_ != kNever; }
+  bool has_received_from_peer() const { return first_arrival_time_ != kNever; }
   // Whether the peer has been heard for long enough that both callers have seen each other's reports.
   bool is_call_settled() const;
   // Since the last audio packet or report, or since the client started.
   Duration get_silence_duration() const { return context_.now - last_arrival_time_; }
   // How long ago the peer may have sent the newest audio packet or report that has arrived; zero before it is heard.
-  Duration get_newest_packet_age() const { return has_heard_peer() ? context_.now - newest_send_time_ : Duration{}; }
+  Duration get_newest_packet_age() const {
+    return has_received_from_peer() ? context_.now - newest_send_time_ : Duration{};
+  }
   // Whether the peer was sending audio when it was last heard.
   bool was_peer_sending_audio() const;
   bool is_peer_silent() const;
@@ -49,7 +51,7 @@ class PeerTracker {
   bool is_either_flow_lossy() const;
   // The peer's audio that has arrived, if its packets have stopped or many are missing.
   std::optional<AudioWindow> find_audio_loss() const;
-  AttachmentList list_heard_ingress_relays() const;
+  AttachmentList list_delivering_ingress_relays() const;
 
  private:
   void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
@@ -62,7 +64,7 @@ class PeerTracker {
   Instant report_local_send_time_ = kDistantPast;
   Instant report_arrival_time_ = kDistantPast;
   // Since when the peer has reported that it does not hear this caller.
-  Instant unheard_since_ = kNever;
+  Instant peer_silence_start_time_ = kNever;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
   Instant last_video_time_ = kDistantPast;

@@ -46,7 +46,7 @@ void ReceptionMonitor::start_epoch(Instant now) {
 
 void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
   if (layer == Layer::kAudio && first_contact_time_ == kNever) record_first_contact(now, send_time, sequence);
-  if (!has_estimated_ && now - first_contact_time_ >= kRateSampleTime) estimate_unheard_packets(now);
+  if (!has_estimated_ && now - first_contact_time_ >= kRateSampleTime) estimate_initial_loss(now);
   SentPacketCounter& counter = sent_[to_index(layer)];
   const Instant previous_send_time = counter.get_update_time();
   const int64_t previous_count = counter.get_count();
@@ -88,12 +88,12 @@ void ReceptionMonitor::record_first_contact(Instant now, Instant send_time, uint
     missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time});
 }
 
-void ReceptionMonitor::estimate_unheard_packets(Instant now) {
+void ReceptionMonitor::estimate_initial_loss(Instant now) {
   has_estimated_ = true;
   if (latest_peer_start_time_ == kNever) return;
-  const Duration unheard_time =
+  const Duration time_before_contact =
       first_contact_time_ - std::max(start_time_, latest_peer_start_time_) - kSetUpTime - blocked_time_;
-  const double ratio = std::max(0.0, to_seconds(unheard_time) / to_seconds(now - first_contact_time_));
+  const double ratio = std::max(0.0, to_seconds(time_before_contact) / to_seconds(now - first_contact_time_));
   for (SentPacketCounter& counter : sent_) counter.add_estimated_packets(std::lround(counter.get_count() * ratio));
 }
 

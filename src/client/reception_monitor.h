@@ -48,7 +48,7 @@ class ReceptionMonitor {
   };
 
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
-  void estimate_unheard_packets(Instant now);
+  void estimate_initial_loss(Instant now);
   void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
   // The most audio packets that the window which is judged at now may miss.
   double get_max_loss_count(Instant now) const;

@@ -150,7 +150,7 @@ RelayScore RelayConnection::get_known_faults() const {
   if (state_.service.draining) faults |= kFaultDraining;
   if (state_.service.relay_overloaded) faults |= kFaultOverloaded;
   if (is_impaired()) faults |= kFaultSlowLink;
-  if (!is_home_) faults |= kFaultAway;
+  if (!is_home_) faults |= kFaultOutsideHomeRegion;
   if (contact_.id != context_.get_assigned_relay()) faults |= kFaultUnassigned;
   return faults;
 }

@@ -76,7 +76,7 @@ class RelayConnection final : private MessageHandler {
   bool is_remote() const { return is_remote_; }
   // Whether the link to a remote relay is too slow or lossy for the deadline. The relays of the caller's region differ
   // only in the caller's own access link, which no other relay avoids.
-  bool is_impaired() const { return is_remote() && quality_.is_too_costly(); }
+  bool is_impaired() const { return is_remote() && quality_.exceeds_max_cost(); }
   const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }

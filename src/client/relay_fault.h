@@ -10,7 +10,7 @@ enum RelayFault : uint16_t {
   // It is not the relay on which the control nodes reserved the call.
   kFaultUnassigned = 1 << 0,
   // It is outside that relay's region.
-  kFaultAway = 1 << 1,
+  kFaultOutsideHomeRegion = 1 << 1,
   // Its link and its route together leave too little of the deadline.
   kFaultDistant = 1 << 2,
   // Its route sheds or loses the audio, and the peer's own relay would need no route.
@@ -32,6 +32,6 @@ enum RelayFault : uint16_t {
 using RelayScore = uint16_t;
 
 // The faults that do no harm to the call.
-inline constexpr RelayScore kPlacementFaults = kFaultUnassigned | kFaultAway;
+inline constexpr RelayScore kPlacementFaults = kFaultUnassigned | kFaultOutsideHomeRegion;
 
 }  // namespace wovenline

@@ -168,7 +168,7 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
       return is_confirmed && standby.get_state().route_length > 0 &&
              get_path_cost(standby) + kMinPathCostGain < get_path_cost(primary) &&
              now - attachments_.get_primary_change_time() >= kMoveSettlingTime;
-    case kFaultAway:
+    case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
       return is_confirmed && is_return_due(standby);
     case kFaultDraining:
@@ -274,7 +274,7 @@ bool RelaySelector::has_slow_link(const RelayConnection& primary) const {
 // An idle standby shows a loss on the caller's own link late, so loss counts only while it interrupts the call.
 Duration RelaySelector::get_link_cost(const RelayConnection& connection) const {
   const bool counts_loss =
-      peer_.has_heard_peer() && interruption_.is_interrupted() && !attachments_.is_own_link_congested();
+      peer_.has_received_from_peer() && interruption_.is_interrupted() && !attachments_.is_own_link_congested();
   return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
 }
 
@@ -347,7 +347,7 @@ bool RelaySelector::is_search_due(bool is_degraded) const {
     // A caller that has left its home region has met one fault already, and its standbys often share the next one.
     if (!primary->is_home() && !primary->is_answering() && !interruption_.has_own_access_congestion()) return true;
     if (is_degraded && !interruption_.is_overloaded() && is_too_distant(*primary)) return true;
-    if (primary->is_impaired() && !interruption_.has_own_access_congestion() && peer_.has_heard_peer() &&
+    if (primary->is_impaired() && !interruption_.has_own_access_congestion() && peer_.has_received_from_peer() &&
         interruption_.is_interrupted() && !interruption_.is_lasting())
       return true;
   }
@@ -358,7 +358,7 @@ bool RelaySelector::is_search_due(bool is_degraded) const {
 
 Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
-  if (!attachments_.has_healthy_relay() && peer_.has_heard_peer()) return 0ms;
+  if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
   if (interruption_.has_own_access_congestion()) return kSlowSearchDelay;
   if (primary == nullptr || !primary->is_healthy()) return kFaultSearchDelay;
   if (interruption_.get_time_since_overload() < kOverloadSearchHoldTime) return Duration::max();
@@ -367,7 +367,7 @@ Duration RelaySelector::choose_search_delay() const {
   const Duration primary_age =
       context_.now - std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
   // A peer that has not joined yet is silent too, so only a fault of the route counts.
-  if (!peer_.has_heard_peer()) {
+  if (!peer_.has_received_from_peer()) {
     const bool has_fault = (service.route_suspect && !primary->is_home()) ||
                            (primary->get_state().route_length == 0 && primary_age > kFirstSearchDelay);
     return has_fault ? kFaultSearchDelay : Duration::max();

@@ -28,7 +28,7 @@ bool StatusMonitor::update_status(Instant now, const CallObservation& observatio
 }
 
 void StatusMonitor::update_reception(Instant now, const CallObservation& observation) {
-  if (observation.silence_duration >= (observation.has_heard_peer ? kUnreachableTimeout : kConnectTimeout) ||
+  if (observation.silence_duration >= (observation.has_received_from_peer ? kUnreachableTimeout : kConnectTimeout) ||
       observation.newest_packet_age >= kMaxNewestPacketAge) {
     reception_ = Reception::kUnreachable;
   } else {
@@ -45,7 +45,7 @@ StatusMonitor::StatusWithReason StatusMonitor::compute_status(const CallObservat
   if (observation.is_ticket_rejected) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
   const Reception worst = std::max(reception_, observation.peer_reception);
   if (worst == Reception::kGood) {
-    return {observation.has_heard_peer ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
+    return {observation.has_received_from_peer ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
   }
   const CallStatus status = worst == Reception::kDegraded ? CallStatus::kDegraded : CallStatus::kUnreachable;
   if (!observation.has_healthy_relay) return {status, StatusReason::kNoRelay};

@@ -17,7 +17,7 @@ struct CallObservation {
   ServiceState service;
   // The part of the deadline that a packet uses up to the peer's relay, without queueing.
   Duration send_delay{};
-  bool has_heard_peer = false;
+  bool has_received_from_peer = false;
   // Since the peer's last audio packet or report arrived, or since the client started.
   Duration silence_duration{};
   // Since the peer may have sent the newest of them.

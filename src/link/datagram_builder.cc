@@ -7,7 +7,7 @@ namespace {
 
 // Room that a datagram keeps free so that parity for it fits the same MTU, and room for a usual acknowledgement.
 constexpr size_t kParityReserve = kParityHeaderSize + kSymbolPrefixSize;
-constexpr size_t kUsualAckSize = 32;
+constexpr size_t kTypicalAckSize = 32;
 // A full datagram is padded by up to this much to the size of its neighbours, which keeps one GSO message together.
 constexpr size_t kMaxAlignmentPadding = 40;
 // Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
@@ -54,7 +54,7 @@ void DatagramBuilder::set_path(const NetworkPath& path) {
       .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
       .splits_messages = !is_audio_symbol && decision.repair.splits_messages,
       .allows_parity = is_audio_symbol || decision.repair.video_parity.is_enabled,
-      .max_unsplit_size = max_size - cipher_.get_overhead() - kUsualAckSize - kParityReserve - kMaxChunkHeaderSize};
+      .max_unsplit_size = max_size - cipher_.get_overhead() - kTypicalAckSize - kParityReserve - kMaxChunkHeaderSize};
   size_t space_size = datagram.writer.get_remaining_size();
   if (rules.allows_parity) space_size -= std::min(space_size, kParityReserve);
   if (is_audio_symbol)

@@ -18,7 +18,7 @@ constexpr size_t kMaxBatchBytes = 60'000;
 constexpr Duration kPacingQuantum = 1ms;
 // A link whose last media is more recent than this will send its next audio packet within kDeferralLimit.
 constexpr Duration kMaxAudioGap = 40ms;
-constexpr Duration kUsualAudioInterval = 20ms;
+constexpr Duration kDefaultAudioInterval = 20ms;
 // With less time left, a few milliseconds decide whether a retransmission fits.
 constexpr Duration kMinFrameWaitSlack = 150ms;
 // A link without media for this long probes at the pace of an idle one.
@@ -61,7 +61,7 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std
     return false;
   }
   if (get_traffic_class(options.priority) == TrafficClass::kAudio && !options.deferrable && now > last_audio_time_) {
-    next_audio_time_ = now + std::max(now - std::exchange(last_audio_time_, now), kUsualAudioInterval);
+    next_audio_time_ = now + std::max(now - std::exchange(last_audio_time_, now), kDefaultAudioInterval);
   }
   if (flush_time_ > now) schedule_flush(now, options);
   return true;

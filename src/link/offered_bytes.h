@@ -14,7 +14,7 @@ class OfferedBytes {
       report_sum(sum, policy);
       sum = {0, priority, is_duplicate};
     }
-    sum.byte_count += size + kUsualChunkHeaderSize;
+    sum.byte_count += size + kTypicalChunkHeaderSize;
   }
 
   void report_sums(LinkPolicy& policy) {
@@ -22,7 +22,7 @@ class OfferedBytes {
   }
 
  private:
-  static constexpr size_t kUsualChunkHeaderSize = 4;
+  static constexpr size_t kTypicalChunkHeaderSize = 4;
 
   struct Sum {
     uint32_t byte_count = 0;

@@ -78,7 +78,7 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   mean_queue_delay_ +=
       from_seconds(kCountSmoothing * to_seconds(std::min(queue_delay_, kAudioQueueDelay) - mean_queue_delay_));
   // Steps of a fixed size find the median.
-  usual_queue_delay_ += queue_delay_ > usual_queue_delay_ ? 200us : -200us;
+  smoothed_queue_delay_ += queue_delay_ > smoothed_queue_delay_ ? 200us : -200us;
   if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
   if (is_restore_due(now)) restore_flows(now);
   for (float& count : std::span(packet_counts_).first(limit_)) {
@@ -92,11 +92,11 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
 void CpuBudget::update_call_shedding(Instant now) {
   constexpr int kAudioLevelCount = kAllAudioLimit * kLevelsPerPriority;
   const double audio_count = count_packets_below(kAudioLevelCount);
-  const bool has_recovered = audio_count >= kResumedShare * usual_audio_count_ && get_utilization() < kTargetLoad;
+  const bool has_recovered = audio_count >= kResumedShare * smoothed_audio_count_ && get_utilization() < kTargetLoad;
   has_shed_calls_ = limit_ < kAudioLevelCount ||
                     (has_shed_calls_ && now - restore_time_ < (has_recovered ? kSettlingTime : kSaturationMemory));
   if (!has_shed_calls_ && backlog_.sample_count == 0)
-    usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
+    smoothed_audio_count_ += kLoadSmoothing * (audio_count - smoothed_audio_count_);
 }
 
 bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
@@ -110,7 +110,7 @@ bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
 }
 
 Duration CpuBudget::get_shed_queue_delay() const {
-  return std::clamp(kShedDelayFactor * usual_queue_delay_, kMinShedQueueDelay, kMaxShedQueueDelay);
+  return std::clamp(kShedDelayFactor * smoothed_queue_delay_, kMinShedQueueDelay, kMaxShedQueueDelay);
 }
 
 double CpuBudget::count_packets_below(int level) const {

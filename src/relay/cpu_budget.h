@@ -69,12 +69,12 @@ class CpuBudget {
   double load_ = 0;
   double cpu_use_ = 0;
   Duration mean_queue_delay_{};
-  Duration usual_queue_delay_{};
+  Duration smoothed_queue_delay_{};
   // Of the last sample.
   Duration queue_delay_{};
   bool has_shed_calls_ = false;
   // The audio in packet_counts_ before calls were shed.
-  double usual_audio_count_ = 0;
+  double smoothed_audio_count_ = 0;
   Instant long_queue_time_ = kDistantPast;
 
   // The consecutive samples in which the worker fell behind.

@@ -14,7 +14,7 @@ namespace wovenline {
 class FlowRank {
  public:
   FlowRank(CallId call_id, Instant now) : hash_(mix_bits(call_id)), served_since_(now) {
-    audio_rank_ = previous_rank_ = kFirstNewcomerRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewcomerRank);
+    audio_rank_ = previous_rank_ = kFirstNewFlowRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewFlowRank);
   }
 
   uint8_t get_audio_rank() const { return audio_rank_; }
@@ -22,9 +22,9 @@ class FlowRank {
 
   // Called about once a second. A flow that gained rank while it is shed would pass under the limit.
   void update_rank(Instant now) {
-    const double age_ratio = to_seconds(now - served_since_) / to_seconds(kNewcomerTime);
+    const double age_ratio = to_seconds(now - served_since_) / to_seconds(kMinEstablishedAge);
     if (age_ratio < 1 || now - shed_time_ < kMinServedTime) return;
-    const double age_rank = (kFirstNewcomerRank - kRanksPerAge) / std::sqrt(std::sqrt(age_ratio));
+    const double age_rank = (kFirstNewFlowRank - kRanksPerAge) / std::sqrt(std::sqrt(age_ratio));
     previous_rank_ = std::exchange(audio_rank_, static_cast<int>(age_rank) + (hash_ >> 16) % kRanksPerAge);
     update_time_ = now;
   }
@@ -39,13 +39,13 @@ class FlowRank {
 
   void record_shedding(Instant now) {
     shed_time_ = now;
-    if (audio_rank_ >= kFirstNewcomerRank) served_since_ = now;
+    if (audio_rank_ >= kFirstNewFlowRank) served_since_ = now;
   }
 
  private:
   // Long enough for a link to settle after a burst of new calls. The rank then falls with the fourth root of the age:
   // by 15 from 10 to 20 s, and by 3 from one to two hours.
-  static constexpr Duration kNewcomerTime = 3s;
+  static constexpr Duration kMinEstablishedAge = 3s;
   // Calls of one age are spread over this many ranks, so that a link can shed a part of them.
   static constexpr int kRanksPerAge = 12;
   // A route appears unlimited for a moment after a move, or when its probes are lost.

@@ -63,10 +63,10 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
     const IngressResult result{path.route, path.delay, path.priority_limit, path.is_egress_suspect,
                                path.has_long_queue};
 
-    const bool is_needless_copy = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
+    const bool is_copy_on_full_path = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
     if (header.get_priority() >= std::max(path.priority_limit, kOriginalAudioLimit) || !admit_packet(header) ||
-        is_needless_copy) {
+        is_copy_on_full_path) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
     }

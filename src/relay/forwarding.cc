@@ -158,9 +158,10 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   return sends;
 }
 
-SendList decide_at_failed_hop(const PacketHeader& header, bool is_next_relay_heard, const ForwardingView& view) {
+SendList decide_at_failed_hop(const PacketHeader& header, bool has_recent_receive_from_next,
+                              const ForwardingView& view) {
   const RelayId next_hop = get_next_hop(header);
-  const bool is_egress_suspect = next_hop == header.route.back() && !is_next_relay_heard;
+  const bool is_egress_suspect = next_hop == header.route.back() && !has_recent_receive_from_next;
   std::optional<PacketSend> moved;
   for (const RelayId destination : list_destinations(header, is_egress_suspect, view)) {
     moved = reroute_packet(header, destination, next_hop, view);

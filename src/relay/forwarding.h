@@ -47,9 +47,10 @@ struct IngressState {
 SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, const IngressState& state,
                            const ForwardingView& view);
 
-// For a packet whose next hop is suspect or has no trunk. Empty if there is no detour. is_next_relay_heard means that
-// datagrams of that relay still arrive, so it is alive.
-SendList decide_at_failed_hop(const PacketHeader& header, bool is_next_relay_heard, const ForwardingView& view);
+// For a packet whose next hop is suspect or has no trunk. Empty if there is no detour. has_recent_receive_from_next
+// means that datagrams of that relay still arrive, so it is alive.
+SendList decide_at_failed_hop(const PacketHeader& header, bool has_recent_receive_from_next,
+                              const ForwardingView& view);
 
 // For a packet whose next hop acknowledges datagrams, but may not deliver its audio in time.
 SendList decide_at_overloaded_hop(const PacketHeader& header, const ForwardingView& view);

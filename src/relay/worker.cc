@@ -10,7 +10,7 @@ constexpr Duration kMinSocketBacklog = 5ms;
 // The sender of an older hello has sent another, or has given up.
 constexpr Duration kMaxHelloDelay = 300ms;
 // A draining worker is done when it has no callers and has seen no media for this long, which covers pending repair.
-constexpr Duration kDrainQuietTime = 500ms;
+constexpr Duration kDrainIdleTime = 500ms;
 
 }  // namespace
 
@@ -124,8 +124,8 @@ void Worker::publish_status() {
   WorkerStatus worker_status{.status = {.ready = clock.has_value(), .draining = is_draining(), .counters = counters},
                              .cpu_load = cpu.get_load()};
   if (clock) worker_status.status.clock_uncertainty = clock->is_proven ? clock->interval.get_width() : kMaxProvenWidth;
-  const bool is_quiet = now - std::max(forwarder.get_last_media_time(), drain_start_time) >= kDrainQuietTime;
-  worker_status.drained = (is_quiet && callers.is_empty()) || now - drain_start_time >= shared.config.drain_timeout;
+  const bool is_idle = now - std::max(forwarder.get_last_media_time(), drain_start_time) >= kDrainIdleTime;
+  worker_status.drained = (is_idle && callers.is_empty()) || now - drain_start_time >= shared.config.drain_timeout;
   worker_status.status.access_bytes = access_bytes;
   worker_status.status.trunk_bytes = trunk_bytes;
   worker_status.status.cpu_limit = cpu.get_limit();

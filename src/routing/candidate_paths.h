@@ -56,7 +56,7 @@ struct CandidatePath {
   bool carries_audio = false;
   // Since when the path has been overloaded, and since when another one has been better.
   Instant overload_start = kNever;
-  Instant inferior_start = kNever;
+  Instant suboptimal_start = kNever;
   // When flows last left it for an overload.
   Instant offload_time = kDistantPast;
   // No flow moves here from a working path until this time, because the path has failed a trial.

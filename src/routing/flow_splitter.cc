@@ -178,7 +178,7 @@ void FlowSplitter::move_flows(Instant now, bool seeks_gain) {
   if (std::exchange(has_revertible_moves_, false)) revert_moves(now);
   for (CandidatePath& path : paths_) {
     if (path.slot_count == 0) {
-      path.overload_start = path.inferior_start = kNever;
+      path.overload_start = path.suboptimal_start = kNever;
       continue;
     }
     std::optional<Move> move = plan_evacuation(now, path);
@@ -281,11 +281,11 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
   float gain = 0;
   for (const CandidatePath& target : paths_) gain = std::max(gain, get_gain(target));
   if (gain <= min_gain) {
-    path.inferior_start = kNever;
+    path.suboptimal_start = kNever;
     return std::nullopt;
   }
-  const Instant inferior_start = std::exchange(path.inferior_start, std::min(path.inferior_start, now));
-  if (now - inferior_start < (gain >= kLargeGain ? 0ms : kGainDuration)) return std::nullopt;
+  const Instant suboptimal_start = std::exchange(path.suboptimal_start, std::min(path.suboptimal_start, now));
+  if (now - suboptimal_start < (gain >= kLargeGain ? 0ms : kGainDuration)) return std::nullopt;
 
   // A large gain means that this path has degraded. Every ingress sees that at once, so the move is spread.
   const auto weights =

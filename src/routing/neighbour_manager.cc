@@ -58,18 +58,18 @@ void NeighbourManager::notify_members_changed(Instant now) {
 // Dead relays stay in the plan, so they are dialled until they return or expire.
 void NeighbourManager::update_plan(Instant now, const Topology& topology) {
   const Directory& directory = topology.get_directory();
-  std::map<RelayId, Instant> death_times;
-  std::vector<RelayId> absentees;
+  std::map<RelayId, Instant> failure_times;
+  std::vector<RelayId> absent_relays;
   for (const DirectoryEntry& entry : directory.nodes) {
     if (topology.is_live(entry.id)) continue;
-    const Instant death_time = death_times_.try_emplace(entry.id, now).first->second;
-    death_times.emplace(entry.id, death_time);
-    if (now - death_time >= kSubstitutionDelay) absentees.push_back(entry.id);
+    const Instant failure_time = failure_times_.try_emplace(entry.id, now).first->second;
+    failure_times.emplace(entry.id, failure_time);
+    if (now - failure_time >= kSubstitutionDelay) absent_relays.push_back(entry.id);
   }
-  death_times_ = std::move(death_times);
-  if (2 * death_times_.size() < directory.nodes.size()) majority_time_ = now;
-  std::sort(absentees.begin(), absentees.end());
-  if (directory.nodes == planned_members_ && absentees == planned_absentees_) return;
+  failure_times_ = std::move(failure_times);
+  if (2 * failure_times_.size() < directory.nodes.size()) majority_time_ = now;
+  std::sort(absent_relays.begin(), absent_relays.end());
+  if (directory.nodes == planned_members_ && absent_relays == planned_absent_relays_) return;
 
   std::vector<PlanMember> members;
   for (const DirectoryEntry& entry : directory.nodes) {
@@ -79,9 +79,10 @@ void NeighbourManager::update_plan(Instant now, const Topology& topology) {
   }
   const RelayId self = directory.nodes[0].id;
   std::vector<RelayId> planned = plan_neighbours(members, self);
-  if (!absentees.empty()) {
-    std::erase_if(members,
-                  [&](const auto& item) { return std::binary_search(absentees.begin(), absentees.end(), item.id); });
+  if (!absent_relays.empty()) {
+    std::erase_if(members, [&](const auto& item) {
+      return std::binary_search(absent_relays.begin(), absent_relays.end(), item.id);
+    });
     for (RelayId substitute : plan_neighbours(members, self)) planned.push_back(substitute);
     std::sort(planned.begin(), planned.end());
   }
@@ -90,7 +91,7 @@ void NeighbourManager::update_plan(Instant now, const Topology& topology) {
   for (RelayId neighbour : planned) trials_.erase(neighbour);
   planned_ = std::move(planned);
   planned_members_ = directory.nodes;
-  planned_absentees_ = std::move(absentees);
+  planned_absent_relays_ = std::move(absent_relays);
 }
 
 bool NeighbourManager::can_start_trial(const Topology& topology, RelayId relay) const {
@@ -108,7 +109,7 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
   if (node == kNoNode) return;
   const DirectoryEntry& target = directory.nodes[node];
   // A relay that the majority cannot reach is dead or cut off, and more trunks within the majority cannot change that.
-  const bool is_target_isolated = !topology.is_live(destination) && 2 * death_times_.size() < directory.nodes.size();
+  const bool is_target_isolated = !topology.is_live(destination) && 2 * failure_times_.size() < directory.nodes.size();
   std::vector<std::tuple<int, uint64_t, RelayId>> ranking;
   for (const DirectoryEntry& entry : directory.nodes) {
     const int tier = entry.id == destination         ? 0
@@ -135,9 +136,9 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
 }
 
 void NeighbourManager::escape_minority(Instant now, const Topology& topology) {
-  if (now - majority_time_ < kMinorityTimeout || death_times_.empty()) return;
+  if (now - majority_time_ < kMinorityTimeout || failure_times_.empty()) return;
   for (size_t trial = 0; trial < kMinorityTrialsPerReview; ++trial) {
-    const RelayId relay = std::next(death_times_.begin(), random_.draw_below(death_times_.size()))->first;
+    const RelayId relay = std::next(failure_times_.begin(), random_.draw_below(failure_times_.size()))->first;
     if (can_start_trial(topology, relay)) trials_.emplace(relay, now + kTrialDuration);
   }
 }

@@ -45,9 +45,9 @@ class NeighbourManager {
   Random random_;
   // The inputs of the current plan: each member with its plane, and the members that have been dead for long.
   std::vector<DirectoryEntry> planned_members_;
-  std::vector<RelayId> planned_absentees_;
+  std::vector<RelayId> planned_absent_relays_;
   std::vector<RelayId> planned_;
-  std::map<RelayId, Instant> death_times_;
+  std::map<RelayId, Instant> failure_times_;
   // Trunks outside the plan, each with the time at which it is released unless it is needed.
   std::map<RelayId, Instant> trials_;
   TokenBucket trial_budget_;

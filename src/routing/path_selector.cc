@@ -67,7 +67,7 @@ bool has_degraded_path(const Egress& egress) {
   return egress.candidates.is_failing() || egress.candidates.has_path([](const CandidatePath& path) {
     return path.slot_count > 0 &&
            (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
-            (path.bottleneck && path.bottleneck->is_nearly_full()) || path.inferior_start != kNever);
+            (path.bottleneck && path.bottleneck->is_nearly_full()) || path.suboptimal_start != kNever);
   });
 }
 

@@ -11,7 +11,7 @@ constexpr Duration kActiveProbeInterval = 90ms;
 constexpr Duration kFullLinkProbeInterval = 190ms;
 constexpr Duration kBackupProbeInterval = 1s;
 // Above the jitter of a wired path.
-constexpr Duration kMaxUsualOverdueTime = 20ms;
+constexpr Duration kMaxNormalOverdueTime = 20ms;
 
 // Bounds the probes of the backups beyond their routine ones. A failover needs a burst of them, but on a narrow link a
 // lasting alert would fill the link with probes and so sustain itself.
@@ -30,7 +30,7 @@ bool is_probe_due(Instant now, const CandidatePath& path, const CandidatePaths& 
   const Instant last_send_time = path.probes.get_last_send_time();
   if (path.is_healthy() && last_send_time < candidates.get_last_failure_time()) return true;
   const bool needs_confirmation = path.is_healthy()
-                                      ? candidates.is_failing() || path.get_overdue_time(now) > kMaxUsualOverdueTime
+                                      ? candidates.is_failing() || path.get_overdue_time(now) > kMaxNormalOverdueTime
                                       : now - path.failure_start < kFailureDuration;
   const Duration audio_interval = path.metrics.crosses_full_region_pair ? kFullLinkProbeInterval : kActiveProbeInterval;
   const Duration interval = needs_confirmation   ? kActiveProbeInterval

@@ -163,7 +163,7 @@ class Router::Implementation {
 
   // The fault that an urgent update reports may have broken the branches into these regions too. In a small mesh, any
   // branch can afford a second parent.
-  RegionSet list_endangered_regions(const AdvertUpdate& update) const {
+  RegionSet list_affected_regions(const AdvertUpdate& update) const {
     RegionSet regions;
     if (database_.get_member_count() <= kMaxSmallMeshSize) return regions.set();
     for (const LinkAdvert& link : update.links) {
@@ -175,7 +175,7 @@ class Router::Implementation {
   void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
     const RelayId origin = update.header.origin;
     const bool is_urgent = update.kind == UpdateKind::kUrgent;
-    if (!database_.list_children(origin, is_urgent ? list_endangered_regions(update) : RegionSet(), children_) &&
+    if (!database_.list_children(origin, is_urgent ? list_affected_regions(update) : RegionSet(), children_) &&
         is_urgent) {
       children_ = flooding_queue_.list_usable_neighbours();
     }

@@ -57,7 +57,7 @@ struct AudioLoss {
 struct PeerReport {
   AttachmentList relays;
   // The peer's ingress relays whose packets arrived recently.
-  AttachmentList heard_ingress_relays;
+  AttachmentList delivering_ingress_relays;
   Reception reception = Reception::kGood;
   // The peer's packets have stopped, so it should try its standby too.
   bool peer_silent = false;
@@ -83,7 +83,7 @@ struct PeerReport {
   std::optional<AudioLoss> audio_loss;
 
   auto tie_fields() {
-    return std::tie(relays, heard_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
+    return std::tie(relays, delivering_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
                     access_congested, downlink_video_limit, rates_kbit_s, access_round_trip_time, last_sequences,
                     key_frame_counters, uptime, audio_loss);
   }

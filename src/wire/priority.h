@@ -15,7 +15,7 @@ using Priority = uint16_t;
 inline constexpr Priority kRanksPerLayer = 256;
 inline constexpr Priority kNoPriorityLimit = kLayerCount * kRanksPerLayer;
 
-inline constexpr uint8_t kFirstNewcomerRank = 128;
+inline constexpr uint8_t kFirstNewFlowRank = 128;
 inline constexpr uint8_t kFirstCopyRank = 224;
 
 // Keeps the order of ranks.
@@ -26,7 +26,7 @@ constexpr uint8_t get_copy_rank(uint8_t audio_rank) {
 constexpr Priority make_priority(Layer layer, uint8_t rank) { return to_index(layer) * kRanksPerLayer + rank; }
 
 // The limits that carry established audio, all audio but copies, and all audio.
-inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewcomerRank);
+inline constexpr Priority kEstablishedAudioLimit = make_priority(Layer::kAudio, kFirstNewFlowRank);
 inline constexpr Priority kOriginalAudioLimit = make_priority(Layer::kAudio, kFirstCopyRank);
 inline constexpr Priority kAllAudioLimit = make_priority(Layer::kVideo0, 0);
 

@@ -103,14 +103,14 @@ TEST(ViolationTest, StarvationStartsAtSixMissedPacketsInAWindow) {
 
 TEST(ViolationTest, StarvationIsSilentUnlessTheReceiverIsToldInTime) {
   struct Case {
-    CallerIndex told_caller;
+    CallerIndex notified_caller;
     Duration start_time;
     std::string expected_violation;
   };
   for (const Case& test_case : {Case{1, 6s, ""}, Case{1, 10900ms, ""}, Case{1, 11100ms, "silent_starvation"},
                                 Case{1, 3900ms, "silent_starvation"}, Case{0, 6s, "silent_starvation"}}) {
     ScriptedRun run;
-    run.set_degraded(test_case.told_caller, test_case.start_time, test_case.start_time + 1s);
+    run.set_degraded(test_case.notified_caller, test_case.start_time, test_case.start_time + 1s);
     expect_only_violation(run.play_media(make_audio_outage(6s, 7s)), test_case.expected_violation);
   }
 }

@@ -42,11 +42,11 @@ TEST(IngressTableTest, PrimaryThatLacksAReportIsNotHeardUntilItCatchesUp) {
   IngressTable table;
   table.record_arrival(Instant{50ms}, kPrimary, Instant{0ms}, false);
   table.record_arrival(Instant{150ms}, kStandby, Instant{100ms}, true);
-  EXPECT_THAT(table.list_heard_relays(Instant{290ms}, kPrimary), ElementsAre(kPrimary, kStandby));
-  EXPECT_THAT(table.list_heard_relays(Instant{310ms}, kPrimary), ElementsAre(kStandby));
+  EXPECT_THAT(table.list_delivering_relays(Instant{290ms}, kPrimary), ElementsAre(kPrimary, kStandby));
+  EXPECT_THAT(table.list_delivering_relays(Instant{310ms}, kPrimary), ElementsAre(kStandby));
   table.record_arrival(Instant{320ms}, kPrimary, Instant{260ms}, false);
-  EXPECT_THAT(table.list_heard_relays(Instant{320ms}, kPrimary), ElementsAre(kPrimary, kStandby));
-  EXPECT_THAT(table.list_heard_relays(Instant{730ms}, kPrimary), IsEmpty());
+  EXPECT_THAT(table.list_delivering_relays(Instant{320ms}, kPrimary), ElementsAre(kPrimary, kStandby));
+  EXPECT_THAT(table.list_delivering_relays(Instant{730ms}, kPrimary), IsEmpty());
 }
 
 TEST(IngressTableTest, AudioThatArrivesOnlyThroughAFasterStandbyIsNoEvidenceAgainstThePrimary) {
@@ -54,24 +54,24 @@ TEST(IngressTableTest, AudioThatArrivesOnlyThroughAFasterStandbyIsNoEvidenceAgai
   table.record_arrival(Instant{80ms}, kPrimary, Instant{0ms}, true);
   for (Instant time{40ms}; time < Instant{300ms}; time += 20ms)
     table.record_arrival(time + 50ms, kStandby, time, false);
-  EXPECT_THAT(table.list_heard_relays(Instant{340ms}, kPrimary), ElementsAre(kPrimary, kStandby));
+  EXPECT_THAT(table.list_delivering_relays(Instant{340ms}, kPrimary), ElementsAre(kPrimary, kStandby));
 }
 
 TEST(IngressTableTest, ListsThePrimaryAndTheTwoFastestOfManyRelays) {
   IngressTable table;
   for (RelayId relay = 9; relay >= kPrimary; --relay)
     table.record_arrival(Instant{200ms - relay * 10ms}, relay, Instant{0ms}, true);
-  EXPECT_THAT(table.list_heard_relays(Instant{200ms}, kPrimary), ElementsAre(kPrimary, 9, 8));
+  EXPECT_THAT(table.list_delivering_relays(Instant{200ms}, kPrimary), ElementsAre(kPrimary, 9, 8));
 }
 
 TEST(LinkQualityTest, LongPathIsNotCongestedButAQueueOrLossIs) {
   LinkQuality quality;
   quality.record_measurement(250ms, 0.02);
   EXPECT_FALSE(quality.is_congested());
-  EXPECT_FALSE(quality.is_too_costly());
+  EXPECT_FALSE(quality.exceeds_max_cost());
   quality.record_measurement(250ms, 0.2);
   EXPECT_TRUE(quality.is_congested());
-  EXPECT_TRUE(quality.is_too_costly());
+  EXPECT_TRUE(quality.exceeds_max_cost());
   quality.record_measurement(350ms, 0);
   EXPECT_TRUE(quality.is_congested());
   EXPECT_FALSE(quality.is_overloaded());

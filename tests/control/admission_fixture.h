@@ -24,7 +24,7 @@ class AdmissionFixture : public testing::Test {
       now_ += kLoadReportInterval;
       for (size_t relay = 1; relay <= mesh_.get_relay_count(); ++relay) {
         const std::optional<LoadReport> report =
-            muted_relays_.contains(relay) ? std::nullopt : mesh_.build_report(relay);
+            silent_relays_.contains(relay) ? std::nullopt : mesh_.build_report(relay);
         const std::optional<ControlUpdate> update =
             report ? service_->receive_load_report(now_, *report) : std::nullopt;
         if (!update) continue;
@@ -88,7 +88,7 @@ class AdmissionFixture : public testing::Test {
 
   SyntheticMesh mesh_;
   // These run, but their reports do not arrive.
-  std::set<RelayId> muted_relays_;
+  std::set<RelayId> silent_relays_;
   AdmissionConfig config_{.keys = {{{.id = 1, .secret = {1}}}}};
   SeededEntropy entropy_{1};
   Instant now_{1000s};

@@ -174,7 +174,7 @@ TEST_F(AbandonedCallTest, StaysWhileAnyRelayReportsItAndWhenThatRelayFallsSilent
 }
 
 TEST_F(AbandonedCallTest, StaysWhileARelayThatTheMeshReachesDoesNotReport) {
-  muted_relays_ = {5};
+  silent_relays_ = {5};
   run_for(2 * kReleaseTime);
   EXPECT_TRUE(has_call("one"));
   mesh_.set_running(5, false);

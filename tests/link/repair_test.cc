@@ -226,13 +226,13 @@ TEST(LinkRepair, TrunkSendsTheBacklogOfAnOutageOnceAtABoundedRate) {
   };
   chain.add_flows(30, {}, kForward);
   chain.run_for(2s);
-  const uint64_t usual_bytes = measure_sent_bytes();
+  const uint64_t baseline_bytes = measure_sent_bytes();
   const Duration cut_time = chain.get_time();
   chain.set_conditions("loss_percent = 100");
   chain.run_for(250ms);
   ASSERT_TRUE(chain.get_link().is_suspect());
   chain.set_conditions("loss_percent = 0");
-  for (int index = 0; index < 8; ++index) EXPECT_LT(measure_sent_bytes(), 2 * usual_bytes) << "interval " << index;
+  for (int index = 0; index < 8; ++index) EXPECT_LT(measure_sent_bytes(), 2 * baseline_bytes) << "interval " << index;
   run_and_drain(chain, 500ms);
   EXPECT_EQ(get_on_time_percent(chain, Layer::kAudio, cut_time), 100);
 }

@@ -47,9 +47,9 @@ TEST(FlowRankTest, NewFlowIsNotEstablishedByTheTimeThatItWasShed) {
   FlowRank rank(1, kStartTime);
   rank.record_limit(kStartTime + 10s, kEstablishedAudioLimit);
   rank.update_rank(kStartTime + 12500ms);
-  EXPECT_GE(rank.get_audio_rank(), kFirstNewcomerRank);
+  EXPECT_GE(rank.get_audio_rank(), kFirstNewFlowRank);
   rank.update_rank(kStartTime + 13500ms);
-  EXPECT_LT(rank.get_audio_rank(), kFirstNewcomerRank);
+  EXPECT_LT(rank.get_audio_rank(), kFirstNewFlowRank);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ const std::string kCalls = R"(calls = [{ name = "main", count = 4, from = "a", t
 double get_field(const Json& report, const std::string& pointer) { return report.at(Json::json_pointer(pointer)); }
 
 // An application that stops, mutes or pauses starves its own call, so those tests leave silent_starvation out.
-void expect_sound_deliveries(const Json& report) {
+void expect_valid_deliveries(const Json& report) {
   for (const char* kind : {"duplicate", "corrupted", "cross_call", "late", "over_six_relays", "loop"}) {
     EXPECT_EQ(report["violations"][kind], 0) << kind;
   }
@@ -58,7 +58,7 @@ windows = [{ name = "resumed", from_s = 10805, until_s = 10820 }])",
     simulation.schedule_caller_action(caller, 10805s, [](SimulatedCaller& node) { node.set_muted(false); });
   }
   const Json report = simulation.finish_run();
-  expect_sound_deliveries(report);
+  expect_valid_deliveries(report);
   EXPECT_EQ(report["violations"]["lost_admission"], 0);
   EXPECT_EQ(get_field(report, "/windows/resumed/audio/on_time_percent"), 100);
 }
@@ -81,7 +81,7 @@ events = [{ at_s = 1, action = "step_clock", target = "b-0", offset_ms = -300 },
 windows = [{ name = "outvoted", from_s = 11, until_s = 14 }])"),
                                  1)
                           .finish_run();
-  expect_sound_deliveries(report);
+  expect_valid_deliveries(report);
   EXPECT_EQ(get_field(report, "/windows/outvoted/audio/on_time_percent"), 100);
 }
 
@@ -157,7 +157,7 @@ TEST(FieldFaults, PausedReceiverGetsNothingLateAndResumes) {
     simulation.schedule_caller_action(2 * call, 30s, &SimulatedCaller::resume_process);
   }
   const Json report = simulation.finish_run();
-  expect_sound_deliveries(report);
+  expect_valid_deliveries(report);
   EXPECT_LT(get_field(report, "/audio/on_time_percent"), 95);
   EXPECT_EQ(get_field(report, "/windows/resumed/audio/on_time_percent"), 100);
 }
@@ -172,7 +172,7 @@ windows = [{ name = "restarted", from_s = 11, until_s = 20 }])"),
   set_stopped_during(simulation, 4, 10s, 10s);
   set_stopped_during(simulation, 5, 10s, 10s);
   const Json report = simulation.finish_run();
-  expect_sound_deliveries(report);
+  expect_valid_deliveries(report);
   EXPECT_GE(get_field(report, "/windows/restarted/audio/min_flow_on_time_percent"), 99.5);
 }
 
@@ -195,7 +195,7 @@ windows = [{ name = "joined", from_s = 26, until_s = 40 }])",
                                      [&](SimulatedRelay& node) { node.apply_event(kill, false); });
   }
   const Json report = simulation.finish_run();
-  expect_sound_deliveries(report);
+  expect_valid_deliveries(report);
   EXPECT_EQ(get_field(report, "/windows/joined/audio/on_time_percent"), 100);
 }
 

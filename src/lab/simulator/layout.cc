@@ -44,7 +44,7 @@ Duration find_least_downlink_delay(const Scenario& scenario) {
 }
 
 // Counts the first call of each slot, since the later ones replace it.
-bool has_crowded_region(const Scenario& scenario, const CallPlan& plan) {
+bool has_oversized_region(const Scenario& scenario, const CallPlan& plan) {
   std::vector<size_t> caller_counts(scenario.regions.size());
   for (const PlannedCall& call : plan.calls) {
     if (call.end_time < plan.duration) continue;
@@ -56,7 +56,7 @@ bool has_crowded_region(const Scenario& scenario, const CallPlan& plan) {
 }  // namespace
 
 EngineLayout plan_layout(const Scenario& scenario, const CallPlan& plan) {
-  const bool splits_regions = has_crowded_region(scenario, plan);
+  const bool splits_regions = has_oversized_region(scenario, plan);
   EngineLayout layout;
   layout.lookahead = splits_regions ? kIntraRegionDelay : std::max(find_least_delay(scenario), kIntraRegionDelay);
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {

@@ -52,11 +52,11 @@ constexpr double kMaxCopyReserveShare = 0.6;
 constexpr Duration kPiggybackTime = 25ms;
 constexpr double kDatagramHeaderBytes = 55;
 // From this spare rate on, extra acknowledgements, probes and repeats cannot congest the link.
-constexpr DataRate kAmpleSpareRate = DataRate::from_kbit_s(300);
+constexpr DataRate kMinSpareRepairRate = DataRate::from_kbit_s(300);
 // A second flow of audio needs no control messages of its own.
 constexpr double kMinSecondFlowShare = 0.85;
-// A link is probed for kAmpleSpareRate once it has carried audio for this long, which is after the burst of a call's
-// start.
+// A link is probed for kMinSpareRepairRate once it has carried audio for this long, which is after the burst of a
+// call's start.
 constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
 constexpr Duration kFirstProbeDelay = 1500ms;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
@@ -187,7 +187,7 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
              .carried_video_rate = carried_video_.rate * get_video_repair_factor()};
   if (role_ != AccessRole::kPrimary || offered_audio_.rate < kMinProbingAudioRate) audio_start_time_ = summary.now;
   if (summary.now - audio_start_time_ >= kFirstProbeDelay && summary.is_repairable)
-    demand_.recovery_rate = kAmpleSpareRate;
+    demand_.recovery_rate = kMinSpareRepairRate;
 }
 
 double AccessPolicy::get_video_repair_factor() const {
@@ -218,14 +218,14 @@ DataRate AccessPolicy::get_audio_only_capacity() const {
   return std::min(capacity, get_capacity().value_or(capacity));
 }
 
-bool AccessPolicy::is_narrow() const { return get_capacity() && get_spare_rate() < kAmpleSpareRate; }
+bool AccessPolicy::is_narrow() const { return get_capacity() && get_spare_rate() < kMinSpareRepairRate; }
 
 bool AccessPolicy::is_minimal() const {
   return get_capacity() && get_spare_rate() < demand_.essential_rate * kMinSecondFlowShare;
 }
 
-bool AccessPolicy::has_ample_rate() const {
-  return !is_standby() && !is_feedback_overdue_ && get_spare_rate() >= kAmpleSpareRate;
+bool AccessPolicy::has_spare_repair_rate() const {
+  return !is_standby() && !is_feedback_overdue_ && get_spare_rate() >= kMinSpareRepairRate;
 }
 
 void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rate, RateDecision& decision) {
@@ -267,7 +267,7 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   decision.max_audio_backlog_bytes =
       is_audio_overloaded ? rate.pacing_rate.get_bytes_in(kMaxOverloadedAudioBacklog) : kUnlimitedBytes;
   decision.control_waits_for_audio =
-      is_audio_overloaded || is_minimal() || is_feedback_overdue_ || (is_policed && !has_ample_rate());
+      is_audio_overloaded || is_minimal() || is_feedback_overdue_ || (is_policed && !has_spare_repair_rate());
 }
 
 void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
@@ -293,16 +293,17 @@ double AccessPolicy::get_max_copy_credit() const {
 }
 
 void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decision) {
-  const bool is_ample = has_ample_rate();
-  const bool may_repeat = is_ample && !controller_.is_policed() && summary.timeout_count <= kMaxOutageRepeatCount;
+  const bool has_spare_rate = has_spare_repair_rate();
+  const bool may_repeat = has_spare_rate && !controller_.is_policed() && summary.timeout_count <= kMaxOutageRepeatCount;
   AckDecision& acks = decision.acks;
-  acks.sends_redundant_acks = is_ample;
+  acks.sends_redundant_acks = has_spare_rate;
   acks.paces_acks = controller_.is_policed();
-  acks.sends_tail_probes = is_ample && summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
+  acks.sends_tail_probes =
+      has_spare_rate && summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
   acks.requests_immediate_audio_ack =
       (may_repeat && repair_.expects_outages()) || decision.rate.padding_rate > DataRate();
   acks.detects_outage_losses = repair_.expects_outages() && !controller_.is_measuring();
-  acks.sends_mtu_probes = is_ample || !get_capacity();
+  acks.sends_mtu_probes = has_spare_rate || !get_capacity();
 
   // A loss is reported once its outage has ended, unless the peer's report of the silence reveals it sooner.
   const Duration burst_duration = summary.loss.get_burst_duration();
@@ -316,11 +317,11 @@ void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decis
     conditions.audio_loss_fraction = summary.loss.get_recent_loss_fraction();
     conditions.loss_fraction = std::min(conditions.audio_loss_fraction, controller_.get_random_loss_fraction() +
                                                                             (get_capacity() ? 0 : kMaxUnverifiedLoss));
-    conditions.is_audio_cheap = is_ample;
+    conditions.has_spare_rate_for_audio = has_spare_rate;
   }
   repair_.set_conditions(conditions);
   repair_.fill_decision(decision.repair);
-  decision.repair.max_copy_backlog_bytes = is_ample ? kUnlimitedBytes : kMinCopyCreditBytes / 2;
+  decision.repair.max_copy_backlog_bytes = has_spare_rate ? kUnlimitedBytes : kMinCopyCreditBytes / 2;
   decision.repair.splits_messages =
       conditions.loss_fraction < tuning_.max_splitting_loss_fraction || repair_.is_parity_dominant(summary.send_rate);
   decision.repair.timeout_repeat = !tuning_.uses_retransmission || is_minimal() ? TimeoutRepeat::kNone
@@ -335,9 +336,9 @@ RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
   request.slack = std::max(request.slack - 2 * queue_delay_, std::min(request.slack, 2 * kPiggybackTime));
   RepairPlan plan = repair_.plan_transmission(request);
   const bool is_audio = request.traffic_class == TrafficClass::kAudio;
-  if (request.is_duplicate || (!is_audio && !has_ample_rate())) plan.copy_count = 0;
+  if (request.is_duplicate || (!is_audio && !has_spare_repair_rate())) plan.copy_count = 0;
   if (plan.copy_count == 0) return plan;
-  if (is_audio && !has_ample_rate()) {
+  if (is_audio && !has_spare_repair_rate()) {
     const Duration max_interval = request.slack / (plan.copy_count + (request.hops_ahead > 0 ? 1 : 0));
     if (max_interval >= kPiggybackTime * 3 / 5)
       plan.copy_grace = kPiggybackTime - std::min<Duration>(plan.copy_spacing, 5ms);

@@ -61,7 +61,7 @@ class AccessPolicy final : public LinkPolicy {
   std::optional<DataRate> get_video_rate() const;
   void update_video_payload_rate();
   bool is_standby() const { return role_ == AccessRole::kStandby; }
-  bool has_ample_rate() const;
+  bool has_spare_repair_rate() const;
   void decide_rate(const LinkSummary& summary, const AccessRate& rate, RateDecision& decision);
   void refill_copy_credit(Instant now, const AccessRate& rate);
   double get_max_copy_credit() const;

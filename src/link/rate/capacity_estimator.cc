@@ -52,7 +52,7 @@ constexpr double kMaxEarlyLossShare = 0.5;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
-constexpr Duration kMinCertainQueueDelay = 60ms;
+constexpr Duration kMinConclusiveQueueDelay = 60ms;
 constexpr Duration kMinQueueChange = 8ms;
 // So is a delay that comes with this much loss.
 constexpr double kMinOverflowLoss = 0.58;
@@ -101,8 +101,8 @@ Duration add_delay_noise(Duration delay) { return delay + std::min(delay / 2, kM
 
 Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent_after = kDistantPast) {
   const Delivery delivery = pool.sum_delivery({now - kRateWindow, sent_after});
-  const bool is_noisy = delivery.lost_bytes > 0 && delivery.datagram_count < kMinRateDatagramCount;
-  return is_noisy ? pool.sum_delivery({now - kLongRateWindow, sent_after}) : delivery;
+  const bool has_few_samples = delivery.lost_bytes > 0 && delivery.datagram_count < kMinRateDatagramCount;
+  return has_few_samples ? pool.sum_delivery({now - kLongRateWindow, sent_after}) : delivery;
 }
 
 }  // namespace
@@ -219,7 +219,7 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
     backoff_.delivered_rate = recent.delivered_rate;
   }
   const bool has_grown =
-      queue_delay_ > std::max(kMinCertainQueueDelay, backoff_.start_queue_delay + 2 * kMinQueueChange);
+      queue_delay_ > std::max(kMinConclusiveQueueDelay, backoff_.start_queue_delay + 2 * kMinQueueChange);
   // Only a bottleneck that is sent more than it delivers can lower the measurement.
   const bool is_saturated =
       has_grown && recent.send_rate * kBackoffGain > std::max(recent.delivered_rate, backoff_.delivered_rate);
@@ -258,7 +258,7 @@ bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
   const bool has_loss_followed =
       backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare && test.delivered_rate < needs_.audio_rate;
   const bool has_varied =
-      backoff_.max_queue_delay > std::min(backoff_.start_queue_delay, queue_delay_) + kMinCertainQueueDelay;
+      backoff_.max_queue_delay > std::min(backoff_.start_queue_delay, queue_delay_) + kMinConclusiveQueueDelay;
   return has_varied ||
          (has_loss && (has_loss_followed || needs_.has_load_jumped || backoff_.previous_capacity > DataRate())) ||
          has_overflow_loss(test) || has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
@@ -283,7 +283,7 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
     path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
     capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
     // The delay may be the queue of other traffic, which has then taken a part of the capacity.
-    if (queue_delay_ > kMinCertainQueueDelay) {
+    if (queue_delay_ > kMinConclusiveQueueDelay) {
       capacity_ = std::min(capacity_,
                            add_path_loss(std::max(backoff_.delivered_rate, needs_.audio_rate)) * kSufficientHeadroom);
     }

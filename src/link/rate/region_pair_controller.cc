@@ -30,7 +30,7 @@ constexpr double kMinTransientShare = 0.55;
 constexpr int kYieldRoundTripCount = 2;
 // Audio beyond this multiple of its average, plus kMinBurstRate, is a jump of the load.
 constexpr double kMinLoadJump = 1.5;
-constexpr Duration kUsualAudioAveragingTime = 2s;
+constexpr Duration kAudioSmoothingTime = 2s;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kMinShedDuration = 400ms;
 // A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
@@ -65,9 +65,9 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
   estimator_.update_estimate(now, pool_,
                              {get_admitted_audio_rate(load), media_cost, load.round_trip_time,
-                              audio_rate > usual_audio_rate_ * kMinLoadJump + kMinBurstRate});
-  const double weight = to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kUsualAudioAveragingTime);
-  usual_audio_rate_ += (audio_rate - usual_audio_rate_) * std::min(weight, 1.0);
+                              audio_rate > smoothed_audio_rate_ * kMinLoadJump + kMinBurstRate});
+  const double weight = to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kAudioSmoothingTime);
+  smoothed_audio_rate_ += (audio_rate - smoothed_audio_rate_) * std::min(weight, 1.0);
   if (estimator_.needs_reports()) evidence_time_ = now;
 
   allocation_ = {.send_rate = estimator_.get_send_rate(),

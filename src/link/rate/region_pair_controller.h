@@ -26,7 +26,7 @@ class RegionPairController {
   LanePool pool_;
   CapacityEstimator estimator_;
   TrunkAllocation allocation_;
-  DataRate usual_audio_rate_;
+  DataRate smoothed_audio_rate_;
   Instant update_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
   Instant evidence_time_ = kDistantPast;

@@ -16,7 +16,7 @@ constexpr Duration kAckLagMemory = 3s;
 // The video that has waited is paced for this long. While feedback shows congestion, it resumes at a share of that
 // rate, until the controller has had kAllocationDelay to react.
 constexpr Duration kResumptionTime = 400ms;
-constexpr double kCautiousResumeShare = 0.1;
+constexpr double kUnallocatedResumeShare = 0.1;
 constexpr Duration kAllocationDelay = 120ms;
 
 // Much longer than the interval between the probes of a bottleneck, each of which shows it to the lanes that cross it.
@@ -55,7 +55,7 @@ constexpr Duration kLimitedBatchDelay = 10ms;
 constexpr Duration kPolicedBatchDelay = 3ms;
 
 // Copies included. With one video layer, audio sent twice is 28% of a call.
-constexpr double kMaxCheapAudioShare = 0.35;
+constexpr double kMaxLowAudioShare = 0.35;
 // Repair covers this much loss beyond the path's own, without and behind a bottleneck. More is likely overload.
 constexpr double kMaxUnverifiedLoss = 0.22;
 constexpr double kMaxPacedUnverifiedLoss = 0.08;
@@ -77,7 +77,7 @@ constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
 // A lane may be taking over the audio of a failed one, with an unknown capacity, so the running interval counts too.
 bool is_audio_share_low(const LinkSummary& summary) {
   return summary.audio_rate > DataRate() &&
-         std::max(summary.audio_rate, summary.partial_audio_rate) < summary.send_rate * kMaxCheapAudioShare;
+         std::max(summary.audio_rate, summary.partial_audio_rate) < summary.send_rate * kMaxLowAudioShare;
 }
 
 }  // namespace
@@ -169,7 +169,7 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
              allocation_.get_path_loss() < kMinLastingLoss) {
     const bool awaits_allocation = reporter_.has_new_evidence() && summary.now - lag_time_ < kAllocationDelay;
     decision.optional_traffic_rate =
-        reporter_.get_demand(summary.backlog_bytes) * (awaits_allocation ? kCautiousResumeShare : 1);
+        reporter_.get_demand(summary.backlog_bytes) * (awaits_allocation ? kUnallocatedResumeShare : 1);
   }
   decision.rate = recovery_.limit_rate(summary.now, decision.rate);
   decision.burst_bytes = decision.rate.get_bytes_in(allocation_.is_policed ? kMaxPolicedBurst : kMaxBurst);
@@ -218,12 +218,12 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   const double observed_loss = std::max(loss.get_recent_loss_fraction(), is_paced ? path_loss : 0);
   // Behind a bottleneck, part of the loss may be overflow. Copies of audio with a low share only displace video.
   conditions.loss_fraction = std::min(observed_loss, path_loss + (is_paced ? 0 : kMaxUnverifiedLoss));
-  conditions.is_audio_cheap = is_audio_share_low(summary);
+  conditions.has_spare_rate_for_audio = is_audio_share_low(summary);
   conditions.is_audio_constrained =
       is_paced && allocation_.load.audio_rate > allocation_.load.capacity * kMinConstrainedAudioShare;
   const double unverified_loss = is_paced ? kMaxPacedUnverifiedLoss : kMaxUnverifiedLoss;
   conditions.audio_loss_fraction =
-      conditions.is_audio_cheap ? observed_loss : std::min(observed_loss, path_loss + unverified_loss);
+      conditions.has_spare_rate_for_audio ? observed_loss : std::min(observed_loss, path_loss + unverified_loss);
   // Parity needs small datagrams, whose headers would displace a fifth of the calls on a link that sheds audio.
   if (is_paced && tuning_.parity_mode == ParityMode::kBlock && rate.priority_limit >= kOriginalAudioLimit &&
       allows_redundancy()) {

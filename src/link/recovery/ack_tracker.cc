@@ -32,7 +32,7 @@ constexpr std::array<Duration, 2> kRepeatDelays{10ms, 3ms};
 constexpr Duration kGapMemory = 2s;
 constexpr Duration kMaxReportedSilence = 250ms;
 // A link with longer silences carries no media, whose audio comes every 20 ms.
-constexpr Duration kMaxUsualSilence = 60ms;
+constexpr Duration kMaxMeanSilence = 60ms;
 // A trunk's batches are 1 ms apart, and somewhat more after a late wake-up.
 constexpr Duration kMinSilenceReportInterval = 4ms;
 
@@ -93,16 +93,16 @@ void AckTracker::record_recovered_datagram(Instant now, uint64_t number) {
 
 void AckTracker::schedule_prompt_ack(Instant now) { ack_time_ = std::min(ack_time_, now + prompt_delay_); }
 
-bool AckTracker::carries_media() const { return receives_media_ && usual_silence_ < kMaxUsualSilence; }
+bool AckTracker::carries_media() const { return receives_media_ && mean_silence_ < kMaxMeanSilence; }
 
 void AckTracker::record_silence(Instant now) {
   const Duration silence = std::min(now - largest_arrival_time_, kMaxReportedSilence);
-  usual_silence_ += (silence - usual_silence_) * silence.count() / (2 * kMaxReportedSilence).count();
+  mean_silence_ += (silence - mean_silence_) * silence.count() / (2 * kMaxReportedSilence).count();
   if (carries_media()) silence_report_end_time_ = now + kMaxReportedSilence;
 }
 
 void AckTracker::schedule_silence_report(Instant now) {
-  const Instant time = now + std::max(2 * usual_silence_, kMinSilenceReportInterval);
+  const Instant time = now + std::max(2 * mean_silence_, kMinSilenceReportInterval);
   silence_report_time_ = time < silence_report_end_time_ ? time : kNever;
 }
 

@@ -56,7 +56,7 @@ class AckTracker {
   Instant repeat_time_ = kNever;
   Instant last_gap_time_ = kDistantPast;
   // The mean time between arrivals, weighted by its length.
-  Duration usual_silence_{};
+  Duration mean_silence_{};
   // Until this time, an acknowledgement with nothing new is useful too: its hold time reports an outage in progress.
   Instant silence_report_end_time_ = kDistantPast;
   // When such a report is due if no other traffic carries one.

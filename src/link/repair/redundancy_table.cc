@@ -88,7 +88,7 @@ class TableSolver {
         burst_(kBurstLevels[profile.burst_level]),
         miss_cost_((burst_ > 0 ? kBurstMissCosts : kMissCosts)[static_cast<size_t>(traffic_class)]),
         retry_delays_(burst_ > 0 ? make_burst_retry_delays(loss_) : kRetryDelays),
-        has_cheap_parity_(profile.has_cheap_parity),
+        has_efficient_parity_(profile.has_efficient_parity),
         round_cost_(traffic_class == TrafficClass::kAudio ? kAudioRoundCost : 0) {}
 
   std::unique_ptr<Grid<RedundancyChoice>> solve_table() {
@@ -122,7 +122,7 @@ class TableSolver {
         best.copy_spacing = burst_ > 0 ? spacing : 0;
       }
     }
-    if (has_cheap_parity_ && best.copy_count > 0 && slack >= kMinParitySlack) {
+    if (has_efficient_parity_ && best.copy_count > 0 && slack >= kMinParitySlack) {
       const double parity_cost = solve_parity(kAssumedBlockSize, loss_, penalty).cost / kAssumedBlockSize;
       best_cost = std::min(best_cost, 1 + get_cost(hops - 1, slack) + parity_cost);
     }
@@ -152,7 +152,7 @@ class TableSolver {
   double burst_;
   double miss_cost_;
   RetryDelays retry_delays_;
-  bool has_cheap_parity_;
+  bool has_efficient_parity_;
   double round_cost_;
   Grid<double> costs_{};
 };
@@ -176,7 +176,7 @@ const RedundancyTable& get_table(LossProfile profile, TrafficClass traffic_class
                     kLossLevels.size()>
       tables;
   // Cheap parity needs independent loss, so it takes the place of one more burst level.
-  const size_t variant = profile.has_cheap_parity ? kBurstLevels.size() : profile.burst_level;
+  const size_t variant = profile.has_efficient_parity ? kBurstLevels.size() : profile.burst_level;
   RedundancyTable& table = tables[profile.loss_level][variant][static_cast<size_t>(traffic_class)];
   std::call_once(table.solved, [&] {
     table.choices = TableSolver(profile, traffic_class).solve_table().release();

@@ -22,7 +22,7 @@ struct LossProfile {
   uint8_t loss_level = 0;
   uint8_t burst_level = 0;
   // The link is busy enough for parity to replace the copies of video, which makes running out of rounds cheaper.
-  bool has_cheap_parity = false;
+  bool has_efficient_parity = false;
 
   static LossProfile from_measurements(double loss_fraction, double burst_rounds);
   bool operator==(const LossProfile&) const = default;

@@ -13,7 +13,7 @@ namespace {
 constexpr double kMinRetransmissionLoss = 0.05;
 // A round this short adds no audible delay, and with this many of them left retransmission is enough.
 constexpr Duration kNegligibleRoundDuration = 15ms;
-constexpr double kAmpleRoundCount = 5;
+constexpr double kMaxCopyFreeRoundCount = 5;
 
 // A message's latest departure allows for the delay of the links only. A plan also allows for each hop's batch, the
 // rounding of its header and the receiver's handoff, so that it relies on no retransmission that would be just too
@@ -33,7 +33,7 @@ constexpr Duration kMaxParityDelay = 70ms;
 // half of its time.
 constexpr double kMinBlockBytes = 1800;
 // Per round: a block of a dozen datagrams then takes half a round.
-constexpr double kMinCheapParityBytes = 30'000;
+constexpr double kMinEfficientParityBytes = 30'000;
 // A block that spans fewer bursts fails so often that copies of the lower layers are worth more.
 constexpr int kMinBurstsPerBlock = 8;
 
@@ -71,8 +71,8 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
   const std::pair previous_profiles{profile_, audio_profile_};
   const double burst_rounds = to_seconds(conditions.burst_duration) / to_seconds(conditions.round_duration);
   profile_ = LossProfile::from_measurements(conditions.loss_fraction, burst_rounds);
-  profile_.has_cheap_parity =
-      profile_.burst_level == 0 && candidate_rate_.get_bytes_in(conditions.round_duration) >= kMinCheapParityBytes;
+  profile_.has_efficient_parity =
+      profile_.burst_level == 0 && candidate_rate_.get_bytes_in(conditions.round_duration) >= kMinEfficientParityBytes;
   audio_profile_ = LossProfile::from_measurements(conditions.audio_loss_fraction, burst_rounds);
   if (std::pair{profile_, audio_profile_} == previous_profiles) return;
   video_copy_free_rounds_ = get_copy_free_rounds(profile_, TrafficClass::kVideo0);
@@ -80,7 +80,7 @@ void RepairPolicy::set_conditions(const RepairConditions& conditions) {
 }
 
 Duration RepairPolicy::get_planning_slack(double loss_fraction, double copy_free_rounds) const {
-  if (loss_fraction >= max_unplanned_loss_ || !uses_retransmission_ || copy_free_rounds > kAmpleRoundCount)
+  if (loss_fraction >= max_unplanned_loss_ || !uses_retransmission_ || copy_free_rounds > kMaxCopyFreeRoundCount)
     return kUnlimitedDuration;
   return from_seconds(to_seconds(conditions_.round_duration) * std::max(copy_free_rounds, kMaxAudioParityRounds)) +
          kSlackMargin + static_cast<int>(kMaxRouteLength) * kSlackMarginPerHop;
@@ -112,7 +112,7 @@ void RepairPolicy::fill_decision(RepairDecision& decision) const {
   decision.planning_slack.fill(has_loss() ? get_planning_slack(conditions_.loss_fraction, video_copy_free_rounds_)
                                           : 0us);
   Duration& audio_slack = decision.planning_slack[static_cast<size_t>(TrafficClass::kAudio)];
-  if (conditions_.is_audio_cheap || has_loss()) audio_slack = std::max(audio_slack, get_round_behind_queue());
+  if (conditions_.has_spare_rate_for_audio || has_loss()) audio_slack = std::max(audio_slack, get_round_behind_queue());
   if (audio_profile_.loss_level > 0) {
     audio_slack = std::max(audio_slack, get_planning_slack(conditions_.audio_loss_fraction, audio_copy_free_rounds_));
   }
@@ -142,7 +142,7 @@ RepairPlan RepairPolicy::plan_transmission(const RepairRequest& request) {
   // No retransmission waits for interleaved parity, so only the chunks that it is meant for limit its delay.
   const bool is_interleaved = conditions_.needs_interleaving() && interleaves_parity_;
   if (is_interleaved) plan.parity_delay = kMaxInterleavedParityDelay;
-  if (slack_rounds >= kAmpleRoundCount && round <= kNegligibleRoundDuration) return plan;
+  if (slack_rounds >= kMaxCopyFreeRoundCount && round <= kNegligibleRoundDuration) return plan;
   plan.needs_tail_probe = slack >= round && traffic_class != TrafficClass::kControl;
 
   LossProfile profile = traffic_class == TrafficClass::kAudio ? audio_profile_ : profile_;
@@ -166,8 +166,11 @@ RepairPlan RepairPolicy::plan_transmission(const RepairRequest& request) {
       return plan;
     }
   }
-  const bool is_blind = is_video(traffic_class) && !is_retransmission && conditions_.loss_fraction < kMinVideoCopyLoss;
-  if (!uses_copies_ || !conditions_.allows_copies || choice.copy_count == 0 || is_blind || is_duplicate) return plan;
+  const bool is_below_copy_loss_threshold =
+      is_video(traffic_class) && !is_retransmission && conditions_.loss_fraction < kMinVideoCopyLoss;
+  if (!uses_copies_ || !conditions_.allows_copies || choice.copy_count == 0 || is_below_copy_loss_threshold ||
+      is_duplicate)
+    return plan;
 
   // The copies reveal a loss as well.
   plan.needs_tail_probe = false;

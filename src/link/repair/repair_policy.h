@@ -20,7 +20,7 @@ struct RepairConditions {
   // The usual time between two batches.
   Duration send_gap{};
   // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
-  bool is_audio_cheap = false;
+  bool has_spare_rate_for_audio = false;
   // Audio fills much of a bottleneck, which has room for only the most valuable copies.
   bool is_audio_constrained = false;
   // If positive, the link is a trunk behind a bottleneck, where parity for this loss may replace audio's copies.

@@ -46,11 +46,11 @@ NodeStatusPages::Summary NodeStatusPages::summarize_service(const AdmissionServi
   }
   const NodeConnectivity connectivity = peers_.get_connectivity();
   summary.validity = {replicator_.has_current_ledger(), connectivity.reaches_majority && connectivity.receives_reports};
-  const bool hears_all_relays = summary.silent_relay_count == 0;
+  const bool has_reports_of_all_relays = summary.silent_relay_count == 0;
   summary.is_silent_count_known =
-      summary.validity.has_current_ledger && (hears_all_relays || connectivity.reaches_majority);
+      summary.validity.has_current_ledger && (has_reports_of_all_relays || connectivity.reaches_majority);
   summary.is_complete =
-      summary.validity.has_current_ledger && (hears_all_relays || summary.validity.can_detect_failures);
+      summary.validity.has_current_ledger && (has_reports_of_all_relays || summary.validity.can_detect_failures);
   return summary;
 }
 
