@@ -56,6 +56,58 @@ shows the capacity.
 Ten of the twelve remaining breaches of access_fall are gaps of 1.0 to 1.3 s. In the traced cases the first acknowledgement that shows the fall waits
 in the full queue of the other direction. Only pausing audio on suspicion would drain the queue sooner, and that would interrupt a direction that may be intact.
 
+## The onset of a deep fall
+
+Traces of the bottleneck show one cause for the gaps of access_fall and the bad windows of packet_queue's access cases. Two or three
+frames leave before an acknowledgement is late, which at 170 kbit/s is 450 ms of queue. The first signal comes after 600 ms, and
+until then audio and probes use about two thirds of the link. One full datagram takes longer than the silence that marks a relay as down, so
+some callers add 4 kB of replay through a standby.
+
+Tuning: the cases up to 0.7 Mbit/s of seeds 5001 to 5401, which are 239 and 131. Counts that differ by two or three are noise.
+
+| Option, alone | access_fall: gaps over 1 s | Bad windows, % | packet_queue: bad windows, % |
+|---|---|---|---|
+| None | 10 | 4.67 | 6.51 |
+| Video waits 20 ms after the round trip, not 30 | 8 | 4.09 | 6.13 |
+| The same without the allowance for jitter | 7 | 3.89 | 5.45 |
+| 10 ms | 7 | 3.69 | 5.28 |
+| A: 10 ms, but pacing starts only at the former bound | 7 | 3.84 | 5.62 |
+| The same with 0 ms | 7 | 3.70 | 5.39 |
+| Every frame paced at 1.3 times the mean rate | 7 | 4.21 | 5.91 |
+| B: a wide link's relay is down after 90 ms of silence, not 62 | 7 | 4.65 | 6.54 |
+| B with a third of the standby probes | 7 | 4.64 | 6.59 |
+| C: audio resumes at 180 ms of predicted queue, not 80 | 8 | 4.67 | 6.53 |
+| Audio yields at 250 ms of predicted queue | 10 | 4.83 | 6.62 |
+| The drain keeps 30% of the capacity, not 10% | 10 | 4.65 | 6.48 |
+| Messages expire earlier by the predicted queue | 7 | 4.84 | 6.57 |
+| A peer that is heard is suspected later | 10 | 4.64 | 6.46 |
+| Any peer is suspected 100 ms later | 8 | 4.56 | 6.42 |
+| Copies and repeats stop as soon as video waits | 10 | 4.56 | 6.32 |
+
+D, audio in batches of 60 ms behind 200 ms of queue, was measured only in combinations, where it took the gaps from 7 to 4 and from 5 to 0.
+In combinations, A has no allowance for jitter either.
+
+Failures:
+- The best combination (0 gaps, 3.51%, 4.79%) paces after every wait. It paces 20 to 59% of the video of clean links, and cellular's
+  video falls from 95.7% to 85.7%.
+- With B's 90 ms counted back from the start of the outage, mobile_failover's bad windows doubled to 0.49%. Counted from the present, they did not.
+- Lifting A while the link is paced, or once 70 ms of video waits, took a fall to 0.7 Mbit/s from 7% to about 30% of bad windows,
+  probably by releasing the backlog into the new queue.
+
+New seeds: 1,200 from 12001 for the first two families (packet_queue's access cases only), and 400 from 9001 for the others.
+
+| Version | access_fall: breaches | Bad windows, % | packet_queue: breaches | Bad windows, % | cellular: video, % | competing_flows: video, % |
+|---|---|---|---|---|---|---|
+| **Unchanged** | 23 | 2.71 | 10 | 4.02 | 95.3 | 94.0 |
+| B, C and D | 21 | 2.86 | 9 | 4.10 | 95.3 | 94.0 |
+| A to D | 11 | 2.23 | 2 | 3.53 | 94.4 | 91.9 |
+| The same, with A only while unpaced | 17 | 2.65 | 4 | 3.91 | 94.8 | 93.2 |
+| The same, with A only after 20 s without a limit | 13 | 2.29 | 3 | 3.56 | 94.6 | 92.1 |
+
+None was adopted. Without A there is no gain beyond noise. A to D, kept in `experiments/access_fall_onset.patch`, just meets access_fall's 1%,
+but costs video elsewhere and fails `VideoSharesALongQueueWithTcp`, with 95.2% of the audio against 98%; that failure was not traced. No option
+brings packet_queue's access cases to 3%.
+
 ## Copies or parity
 
 Audio on time with 5% loss on both callers' links and no time for a retransmission:
