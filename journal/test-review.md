@@ -1,0 +1,84 @@
+# Review of changed tests
+
+A test may be replaced only by one as strict, and someone other than the author of the change checks that. This is that check,
+made by a model that wrote none of the changes, of everything that changed since bedd0f7 in `tests/`, `scenarios/`,
+`bench/scorecard/`, the checker and the fault search. Figures are simulated unless they say otherwise.
+
+## Tests that had been loosened before bedd0f7
+
+| Test | Was loosened to | Now |
+|---|---|---|
+| `EndToEndTest.RunPasses`, `MachinesTest` | An invalid run, up to 100 ms late, passed | It is reported as skipped, and only if every other check holds. Failing it would make CI depend on the hypervisor. So a lab that becomes late shows as skips, not as failures. |
+| `churn_without_bottleneck` | `calls.refused = 0` was a target | An expectation again, and in CI. Of seeds 1 to 8, seed 6 refuses 8 calls; bedd0f7 refuses none. |
+| `RouterTest`'s storms | 8 s to converge at any size | 4 s up to 320 relays again. They take 1.95 s. |
+| `oldest_calls_stay_whole` | No bound on the old calls behind the policer | Expects 98%. Seeds 1 to 8 have at least 99.7%; bedd0f7 has 97.8%. |
+
+## Weak scenarios
+
+Seeds 1 to 8. All of these now run in `BundledScenario`.
+
+| Scenario | New expectation | Bad windows at bedd0f7, % | Now, % | Still missed |
+|---|---|---|---|---|
+| `far_lossy_bottleneck` | Worst flow 98%, and some video | 0 | 0 | |
+| `severe_loss_with_jitter` | 99% on time, 5% bad windows | 16.8 | 1.1 | Seed 8 has 7.5% |
+| `tiny_cell` | Worst flow 98%, gap 1 s | 9.8 | 3.3 | |
+| `policed_mobile_access` | 98% on time, gap 1 s | 1.6 | 2.1 | The target of 0.1% bad windows |
+| `long_queue` | Gap 1 s | 20 | 20 | The worst flow has 97.7%; bedd0f7 has 97.9% |
+| `churn_behind_bottleneck` | 95% on time, gap 1 s | 45.5 | 42.2 | Seed 4 refuses 2 calls; bedd0f7 refuses none. Bad windows have no bound, since the only link is cut four times. |
+
+No test bounded the load offered to a link that cannot hold its audio. `access_below_audio` does: 91% of its audio is on time, and 2% at bedd0f7.
+
+The two `CongestionRegression` tests that accept 10% and 12% of bad windows are unchanged. Their only judged window holds the onset.
+
+## Changes since bedd0f7
+
+| Change | Verdict |
+|---|---|
+| Three reboot scenarios, `search-faults --clock-faults` and the `MeshClockTest` reboots were given truthful kernels | **Weakened, then restored.** The old scenarios had 1,497 and 4,017 late packets on the new clock. The defence and the tests came back, the search as `--unreported-clock-faults`. |
+| `OneProbeThatMatchesTheBaselineByChanceConfirmsNothing` has a truthful kernel | **Weaker.** With the old, false kernel the relay's interval misses true time by 30 ms. `docs/clocks.md` states the limit. |
+| `OpposingLocalMajoritiesConverge` deleted | **Weaker.** It fails: two regions whose kernels vouch for an error of an hour hold intervals disjoint from those of two others. |
+| `TieWidensThenResolves` became `TieProvesNothingUntilAWallClockIsCorrected` | Stricter on safety, **weaker** on liveness: a tie no longer ends by itself. |
+| `TwoWrongReboots...` | Stricter on safety (true time, was common time), **weaker** on width (270 ms each, was 195 ms together). |
+| Tests of time-scale IDs and of peers of the first release | Deleted mechanism. |
+| `BusyPeriod`, `CollapseDetector`, `LoadShedder`, `QueueLengthEstimator`, `SignalMonitor`, `SizeBias` and the two exchanges | Deleted mechanism. `RegionPairExchangeTest` tests the successor, and the single-link tests of behaviour are unchanged. |
+| `AudioLimiterTest` | Deleted mechanism, but three cases tested behaviour. **Weaker:** their successor, `changing_audio_bottleneck`, misses its bounds on some seeds, as bedd0f7 does, so it is a known breach and not in CI. |
+| Two `PathSelectorTest` cases signal a collapse by a bottleneck notice | As strict: the input follows the mechanism, and the bounds are the same. |
+| 31 pinned seeds became files | As strict. Each file parses to what the generator of bedd0f7 writes for its seed. |
+| `parse_packet` no longer refuses a loop | Stricter. `is_valid_route` does, and a faulty relay shows that `loop` and `over_six_relays` can be nonzero. |
+| `AudioAndVideoArePolicedToTheGrant` overstates its ticket | As strict. The SDK now polices too, and would hide the relay's policer. |
+| The released ledger's tickets get the prefix `wvl2` | As strict. All other bytes must still match. |
+| The clock state file's `suspended_ms` case | Deleted mechanism. |
+| Page tests moved to WebDriver | Stricter, except that no test now reads the verdict of a passing report. |
+| `tests/independent/` rewritten | Stricter. It was in no CI stage, and every reproduction now has an `[expect]`. |
+| The oracle counts a relay as down during a CPU event and for 2 s after | Applies only to the new events. Such a relay is held to promises 1, 2 and 5, not to 3 and 4. |
+| `CpuShortage`, a new test, went from 260% to 400% of load | As strict. The cheaper packet path sheds no audio at 260%. |
+| `CpuBudgetTest`, a new test, waits 2 s longer for `is_overloaded` to clear | Follows the mechanism, which holds that state until shed calls resume. The bound on restoring calls is the same. |
+| `ForwardingTest`, a new test, expects no duplicate on a suspect hop | Deleted mechanism. |
+
+The checker only gained fields. The contract's scenarios are byte-identical, apart from comments in two of `scenarios/faults/`. The
+scorecard has the contract's levels, and generates the same text for seeds 1 to 300 of each family.
+
+## Defects that the review found
+
+| Defect | Found by |
+|---|---|
+| A protection route of six relays gained a seventh, and the next relay dropped every copy. `Route` had grown by one element, so the append was no longer ignored. | The first run of the assertion on routes |
+| A header definition that arrived seconds late replaced an acknowledged context, whose packets were then undecodable for good. | Reading |
+| Each header definition caused a reply, without limit, in the message store that all links of a worker share. | Reading |
+| The fuzz target `link_frames` never sent parity, because its rate was too low. No target reached a backoff of the trunks' controller. | `-print_coverage=1` |
+| A restarted control node reported 0 calls between the first two pages of its log. | One failure of `ConnectivityTest`; a delay of 60 ms before each page made it certain |
+
+## Flaky tests
+
+The process tests that need no browser, ffmpeg or packaging ran repeatedly on three machines of 8 cores (real processes). Hypervisor steal was 2 to 16% of
+the busy time. In six of the rounds, a real-time process also took each core for 2 to 30 ms, 12% of the time.
+
+Eleven rounds of 180 tests and two of 98 had three failures:
+
+| Test | Cause |
+|---|---|
+| `ConnectivityTest.RestartedNodeNeverReportsZeroCalls...` | The product, as above. |
+| `SupervisionTest.DiskReaderAgreesWithEtcd...` | The test. etcd failed its read during an election, so it now waits for a quorum. Its assertions are the same. |
+| `MiddleboxTest.ConnectsOverTls...` | The fixture: a relay's port was taken. Two concurrent SDK tests whose process IDs are equal modulo 240 choose the same ports. |
+
+The added load made 4 to 6 of the 7 scenario runs late in each round in which they were counted. Those were skipped, and none failed.
