@@ -17,21 +17,32 @@ std::string format_addresses(const std::vector<std::string>& ips, uint16_t port)
   return "[" + text + "]";
 }
 
+// Returns nullopt if the port is in use for UDP or TCP.
+std::optional<FileDescriptor> reserve_port(uint16_t port) try {
+  const SocketAddress address = make_address("0.0.0.0", port);
+  const UdpSocket udp_probe({.address = address});
+  return open_tcp_listener(address);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::address_in_use) throw;
+  return std::nullopt;
+}
+
+// Tests that run at once get different blocks of 50 ports, because each holds its block's first port until it exits.
+uint16_t reserve_port_block() {
+  static std::optional<FileDescriptor> reservation;
+  for (int block_index = getpid();; ++block_index) {
+    const uint16_t port = 20'000 + block_index % 240 * 50;
+    reservation = reserve_port(port);
+    if (reservation) return port;
+  }
+}
+
 }  // namespace
 
 uint16_t find_free_port() {
-  // Tests that run at once start 50 ports apart or more.
-  static uint16_t next_port = 20'000 + getpid() % 240 * 50;
-  for (;;) {
-    try {
-      const SocketAddress address = make_address("0.0.0.0", next_port++);
-      const UdpSocket udp_probe({.address = address});
-      open_tcp_listener(address);
-      return address.port;
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::address_in_use) throw;
-    }
-  }
+  static uint16_t last_port = reserve_port_block();
+  while (!reserve_port(++last_port)) continue;
+  return last_port;
 }
 
 SocketAddress make_address(std::string_view ip, uint16_t port) { return {IpAddress::parse_text(ip).value(), port}; }
