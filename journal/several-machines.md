@@ -164,3 +164,24 @@ against 1.6 and 1.8 at an eighth of its size afterwards; each machine then wrote
 seconds, from about 90 Mbit/s on, while other pairs carry 200 Mbit/s without any. BBR and Reno did equally badly, in two runs
 each. Three of six runs of an eighth of the herd were valid. Scale-out with four relays on
 four machines gave 500 calls on one set of machines and 900 on another, so the benchmark keeps each plane on one machine.
+
+### Runs before the final ones
+
+[docs/lab.md](../docs/lab.md#measured-on-real-machines) has the final runs. These came earlier, on 8-core VMs.
+
+| Scenario | Code | Machines; highest steal | Valid | Result |
+|---|---|---|---|---|
+| world, world_mobile, twice each | Old controllers | 3; 4% for world_mobile | No | Machines over 89% busy, and audio collapsed |
+| world_mobile | Old controllers | 8; 9% | No, 10.6 ms | 6.5% bad windows |
+| world_320 | Old controllers and packet path | 83; 23% | Yes | 0.30% bad windows, gap 1,057 ms, video0 88% |
+| Full herd | The same | 84; 16% | No, 1,478 ms | Audio 27% |
+| world_mobile, world | New access controller | 12; 24% | Yes | 0.37% and 0.011% bad windows |
+| An eighth of the herd, with caps applied by one machine | The same | 12; 14% | No, 93 ms | 54% bad windows |
+| An eighth of the herd with divided caps, six runs | Both new controllers | 12; 13% | Three | 2.5, 4.1 and 6.9% bad windows in the valid ones |
+| Scale-out on 4 and on 16 relays, a plane per machine | The same | 3 and 9; 12% | Yes | 260 calls per relay in both |
+| Power loss at 30% of the cores, a relay per machine | The same | 12; 3% | Yes | Gap 257 ms |
+| The same at 50% | The same | 12; 18% | No, 96 ms | Gap 242 ms; tunnels of over 300 Mbit/s stalled |
+
+The full herd no longer multiplies its traffic when the lab is late: 1.8 trunk bytes per payload byte against 5.9, and 93% of audio
+against 27%. It is still invalid. Its latest machines were 33 to 58% busy, which points to the tunnels again. Every valid herd misses
+its expectation of 2% bad windows, and we did not find out why.
