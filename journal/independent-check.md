@@ -6,6 +6,35 @@ code or the lab's checker. The fourth is [`tests/independent/`](../tests/indepen
 The sections from the [verdict on `33bbad7`](#verdict-on-33bbad7) onward concern the earlier three. The scenario files named here are in
 `tests/independent/reproductions/` or `known_breaches/`, for `wovenline simulate`.
 
+## Verdict on `19daab5`
+
+Real processes on six 8-core VMs with up to 13% steal time, in 5 minutes. Of 26 scenarios, 20 passed, 3 broke promise 4, and 3 were invalid
+without a breach. Those six were run exactly once more, and both runs are given. The totals are of the first pass, without `negative_control`.
+
+| Promise | Verdict | Measured |
+|---|---|---|
+| 1 | Held | None in 36.8 million packets. |
+| 2 | Held | At most 6 relays and no loop, by the SDK's report. Nothing crossed a path that needs 8. |
+| 3 | Held | The longest gap after a crash or cut was 453 ms, and 734 ms where callers restarted too. |
+| 4, trunks | **Broken** beside TCP | Behind a 200 ms queue, 36 of 400 flows had gaps of up to 3.6 s (worst flow 74.5%, video0 24%). The second run passed. In other capacity falls the worst flow had 99.3%. |
+| 4, callers over UDP | Held | The worst flow had 100% on thin links, and 99.2% beside TCP. |
+| 4, callers over TLS | **Broken** | At 200 kbit/s, 73 and 40% on time, with gaps of 4.1 and 5.6 s. Beside TCP with a 200 ms queue, worst flows of 92.5 and 94.2%. |
+| 4, layer order | Held | No inversion in any flow. |
+| 5 | Held | 109,492 requests for 24,981 call IDs were linearizable. Both callers were told of each of 7,454 bad windows, and none of 9,210 alarms was false. |
+| Stability 1 and 2 | Held | Queues without competing TCP dropped at most 0.4% of packets, or 2.8% over TLS. |
+| Stability 3 | Not observable | |
+| Stability 4 | **Broken** over TLS | No failover under congestion over UDP. Of 24 callers in calls over TLS, 4 and 7 failed over on thin links, and 2 in one run beside TCP. |
+| Stability 5 | Held | Calls on a narrow detour kept all audio. |
+| Stability 6 | Held, except once over TLS | 53% of calls were whole on a link for 66%; 100% (invalid run) and 78.5% on a fifth of the CPU. In the second run at 200 kbit/s over TLS, one flow had 75% after the cap ended. |
+| ABI, statistics | Held | Half of 10,092 callers used the header of 0.1.0. Every SDK count and each of 9,435 quality records equalled the deliveries. |
+
+`control_faults` and `severe_cpu_shortage` offered 1.1% of their audio late in the first pass, and were valid and passed in the second. `relay_stalls` has never
+been valid on these machines (1.8 and 2.0%), probably because 400 callers still start TLS handshakes at once.
+
+Simulated: all 16 files in `reproductions/` pass. On three new seeds at `a662edb`, 47 of 48 runs did; `thin_link_audio_only` had a flow at 94% on seed 9101.
+In `known_breaches/`, `short_queue_lossy_bottleneck` has a worst flow of 96.3%, and `changing_audio_bottleneck` misses one bound (41.5% against 44%).
+`trunk_beside_tcp` stays there although its own seed now gives 98.07%: that seed gave 97.9% shortly before, and real processes still fail.
+
 ## The fourth check
 
 The first three had at most a few dozen recorded calls, and all used the lab's emulator, which applies no loss or cap to TCP and models
@@ -41,6 +70,11 @@ new ones, and `facf0d5` adds shedding over TLS.
 | C6 | 4 | `access_beside_tcp*` | Behind a 200 ms queue, the worst flow had 97.8 and 90% over UDP, and passed from `facf0d5` on. Over TLS it had 39, 77 and 92%, in invalid runs. |
 | C7 | 5 | `caller_restarts` | Audio that is lost across a caller's restart, up to 750 ms, makes neither side `degraded`. |
 | C8 | 4 | `narrow_detour` | The worst flow had 91% on `df747bf`. It passed afterwards. |
+| C9 | 1 | `false_clock_bound` | On `9df1f1c`, 179,387 packets were late after both relays of a region had rebooted with the same false bound; `facf0d5` had none. The first relay's baseline confirmed the second's error. Simulated (`region_reboots_with_false_bounds.toml`): about 640, and none on `bedd0f7`. |
+
+C1 was fixed by `f6d817b`, and C9 by `240e1e6`. Sending no baseline from an unchecked relay also cured C9, but failed a unit test of two wrong reboots.
+C4, the lost audio of C5, and C7 no longer occur; C7 took two fixes, because the first left losses of 7 or 8 packets unreported. C2, C3 and C6 over TLS are open.
+C2 kept all audio in three of four runs after `dbb6873`, and C3 gave 90% once after `4a6066b`, so single runs would have called both fixed.
 
 The run of C1 had a second late packet, at 410 ms, from a send that did not wait. The machine was saturated, and the next packet followed it
 by 7 µs. A preemption between the SDK's check and the client's clock reading would explain it, but that is not proven.
