@@ -131,3 +131,13 @@ With 40 ms of round trip and a fall to 200 kbit/s (`tests/independent/run.py thi
 each timeout of TCP caused a failover, and each new link started without a limit. A stall now sets an audio-only limit, which the
 next primary inherits. That gives 79%. Waiting 1.2 s before
 any redial gave 84 to 97% from 5 s after the fall, against 72 to 81%, but was dropped: it would delay the recovery from a dead stream beyond 1 s.
+
+## A draining queue was taken for a timeout of TCP
+
+`KernelQueueTest` over TLS failed 10 of 48 runs, with whole audio and 55% of video0. The rule for TCP's timeouts looked only at the age of the
+oldest unacknowledged datagram. A long queue passed that age while acknowledgements kept arriving, so a measured 400 kbit/s was replaced by 130.
+
+| Change | Failed runs, real processes |
+|---|---|
+| Probe sooner after the rule fires (a wrong guess) | 21 of 96 |
+| Count the stall from the last feedback (chosen) | 0 of 96 |

@@ -123,6 +123,7 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
 }
 
 void AccessPolicy::record_feedback(const LinkSummary& /*summary*/, Instant receive_time, const LinkFeedback& feedback) {
+  feedback_time_ = receive_time;
   recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
   if (!is_standby()) controller_.record_feedback(receive_time, feedback, get_base_round_trip_time());
@@ -153,10 +154,12 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
                                     now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
     controller_.record_late_feedback(now);
-  // The timeouts of TCP hide the capacity from the controller, and more video would cause the next one.
+  // The timeouts of TCP hide the capacity from the controller, and more video would cause the next one. While feedback
+  // arrives, the delay is a queue, which the controller measures.
   is_stream_ = !summary.is_repairable;
   if (is_stream_ && summary.bytes_in_flight > 2 * kMaxDatagramSize && demand_.carried_video_rate > DataRate() &&
-      now - summary.oldest_unacknowledged_time > summary.round_trip.get_minimum() + kMaxStreamStall)
+      now - std::max(summary.oldest_unacknowledged_time, feedback_time_) >
+          summary.round_trip.get_minimum() + kMaxStreamStall)
     controller_.adopt_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
   shedder_.update_backlogs(now, get_video_rate());

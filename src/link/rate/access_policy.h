@@ -93,6 +93,7 @@ class AccessPolicy final : public LinkPolicy {
   Duration queue_delay_{};
   AccessRole role_ = AccessRole::kUnknown;
   // Acknowledgements are later than an outage explains, so the link may have narrowed.
+  Instant feedback_time_ = kDistantPast;
   bool is_stream_ = false;
   bool is_feedback_overdue_ = false;
 };
