@@ -34,7 +34,9 @@ def enter_veth_network() -> int:
     # With one MAC address on both ends, no neighbour lookup is needed.
     run_command(f"ip link add {lab_device} address 02:00:00:00:00:01 type veth "
                 f"peer name {relay_device} address 02:00:00:00:00:01")
-    commands = ["link set lo up", "rule add priority 100 lookup local", "rule delete priority 0"]
+    # The emulator binds its sockets to the device named "lo", if there is one, and they would bypass the pair.
+    run_command("ip link set lo name loopback")
+    commands = ["link set loopback up", "rule add priority 100 lookup local", "rule delete priority 0"]
     for table, (device, direction) in enumerate([(lab_device, "to"), (relay_device, "from")], start=10):
         run_command(f"ip link set {device} arp off up")
         run_command(f"ethtool -K {device} gro on tso off")
@@ -44,7 +46,7 @@ def enter_veth_network() -> int:
                             ("threaded", 1)]:
             Path(f"/sys/class/net/{device}/{name}").write_text(str(value))
         commands.append(f"route add default dev {device} table {table}")
-        commands.append(f"rule add priority {table} iif lo ipproto udp {direction} {RELAY_PREFIX} lookup {table}")
+        commands.append(f"rule add priority {table} iif loopback ipproto udp {direction} {RELAY_PREFIX} table {table}")
     # A relay receives single frames, as from a wire.
     run_command(f"ethtool -K {lab_device} tx-udp-segmentation off")
     run_command("ip -batch -", "\n".join(commands) + "\n")
