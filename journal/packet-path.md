@@ -31,6 +31,53 @@ With the old controller on both paths, six scorecard families of 50 new seeds (s
 before the rewrite, and 23 and 2.58% after it. `trunk_fall` was slightly worse, 0.40% against 0.54%, and `thin_access`
 had 8 breaches against 6, with fewer bad windows.
 
+## Against coturn
+
+Real processes with `bench/forwarding/run.sh --seconds 6`, seeds 701 to 703, on idle 32-core AMD EPYC VMs. The contenders ran
+alternately, and every run in the table was valid. Cells are calls per core, with the load of a relay's core. The loopback rows are of
+a8cf976, without AVX-512. The veth rows are of 19daab5, on another VM.
+
+| Path | Contender | Calls | Seed 701 | Seed 702 | Seed 703 | Median over coturn's |
+|---|---|---|---|---|---|---|
+| Two relays | Rewritten | 440 | 269.1 (0.82) | 289.0 (0.76) | 287.7 (0.76) | 2.98 |
+| | bedd0f7 | 347 | 208.2 (0.71) at 294 calls | 214.3 (0.81) | 229.2 (0.76) | 2.22 |
+| | coturn | 145 | 93.9 (0.77) | 99.2 (0.73) | 96.4 (0.75) | |
+| One relay | Rewritten | 305 | 411.7 (0.74) | 485.8 (0.63) | 462.9 (0.66) | 2.33 |
+| | bedd0f7 | 241 | 368.8 (0.65) | 320.1 (0.64) at 204 calls | 330.6 (0.73) | 1.66 |
+| | coturn | 150 | 192.5 (0.78) | 206.1 (0.73) | 198.7 (0.75) | |
+| `zipf_trunks` | Rewritten | 360 | 231.2 (0.78) | 232.5 (0.77) | 213.9 (0.84) | 2.58 |
+| | coturn | 164 | 98.1 (0.84) | 89.7 (0.91) | 86.0 (0.95) | |
+| Two relays, veth, 20 Mbit/s access | Rewritten | 330 | 221.3 (0.75) | 206.6 (0.80) | 217.5 (0.76) | 2.51 |
+| | coturn | 145 | 87.2 (0.83) | 86.5 (0.84) | 83.4 (0.87) | |
+
+- Two runs of bedd0f7 lost quality and were repeated with 15% fewer calls: the worst layer had 66.9% on time at 347 calls
+  (249.6 per core), and 80.1% at 241 (342.6).
+- Only `zipf_trunks` used the search. The rewrite gave 151, 200 and 238 calls per core at 60, 271 and 360 calls, and lost quality at 428
+  (worst layer 31%). coturn gave 78, 91 and 99 at 60, 140 and 164. Both gain with load, so the other rows may understate both.
+- coturn adds less latency: 1.7 ms at the median over two relays against 3.8 to 5.1 ms, and 3.3 against 5.4 ms on veth.
+- **The first attempt on veth delivered nothing,** in 11 runs of the relay and 15 of coturn. The emulator had begun to bind its
+  callers' sockets to the device `lo`, and no test runs `--veth`. The benchmark now renames that device in its own namespace.
+
+## Repair after the rewrite and the new policies
+
+At 19daab5, against the figures that `docs/link.md` had before.
+
+| Figure | Before | After |
+|---|---|---|
+| `missed_audio_ratio`; real, one run per contender and scenario, all 27 valid at the first attempt | 0.014 | 0.015 |
+| Missed video2 in `four_hop_bursts`, real | 1.34% | 1.01% |
+| Wire bytes per payload byte in `four_hop_loss`, simulated, 6 seeds | 1.41 | 1.43 |
+| **video2 on time for `mobile_access`'s group `shaky`,** simulated, 3 seeds; cause not investigated | 99.09% to 99.91% | 98.02%, 98.09%, 97.99% |
+| Missed audio on four hops with 40 ms outages, simulated, 12 calls, seeds 11 to 13; bedd0f7 run again | 1.35%, 1.56%, 1.61% | 1.37%, 1.65%, 2.06% |
+| `bench/link`, ns per message on a trunk with 100 calls, one run | 380 | 771 |
+
+The last row compares two machines. Side by side on a shared one, 22f8300, which documented 380, took 589, 407 and 390 ns, and 19daab5 took 413, 547 and
+496 (514, 732 and 755 in three concurrent runs). On an access link they took 672, 428 and 551 against 727, 704 and 660. The ranges
+overlap, so a regression is neither established nor excluded.
+
+In the plot of mechanisms, video2 at 30% loss varies widely between single runs of similar settings: on four hops the default missed 22.9%,
+one path 2.6% and two paths 0.08%.
+
 ## Each change's own gain
 
 "Shared" marks 8-core VMs on busy hosts, where one configuration varies by 20%. Those figures are indications only.
