@@ -67,7 +67,7 @@ At 19daab5, against the figures that `docs/link.md` had before.
 | `missed_audio_ratio`; real, one run per contender and scenario, all 27 valid at the first attempt | 0.014 | 0.015 |
 | Missed video2 in `four_hop_bursts`, real | 1.34% | 1.01% |
 | Wire bytes per payload byte in `four_hop_loss`, simulated, 6 seeds | 1.41 | 1.43 |
-| **video2 on time for `mobile_access`'s group `shaky`,** simulated, 3 seeds; cause not investigated | 99.09% to 99.91% | 98.02%, 98.09%, 97.99% |
+| video2 on time for `mobile_access`'s group `shaky`, simulated, seeds 11 to 13 | 99.09% to 99.91%, which was out of date: bedd0f7 gives 93.39%, 98.55%, 97.97% | 98.02%, 98.09%, 97.99% |
 | Missed audio on four hops with 40 ms outages, simulated, 12 calls, seeds 11 to 13; bedd0f7 run again | 1.35%, 1.56%, 1.61% | 1.37%, 1.65%, 2.06% |
 | `bench/link`, ns per message on a trunk with 100 calls, one run | 380 | 771 |
 
