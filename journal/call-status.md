@@ -70,3 +70,11 @@ settings keep the table of histories.
 
 "Never linked" is remembered by relays, as the regions that they have sent bytes to. A control node's own memory would
 hide a cut after its restart. If every relay of both regions restarts during a cut, it shows as never linked.
+
+## Restarts and slow set-ups
+
+Audio missed across a caller's restart had no sequence numbers, so both sides stayed `connected`. Counting the estimate of those packets left
+20 of 64 such windows silent, because the restarted side misses more than its peer. Now every restart gives `degraded` for 2 s.
+
+One of 10,000 seeds with clock faults (9304227) connected after 1.1 s and missed 7 packets silently: the exemption for the first second
+excused them. It no longer applies when no audio arrived in that second.

@@ -56,6 +56,7 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   if (!advance) return;
   exclude_pause_from_gap(now, send_time, *advance);
   if (now - start_time_ < kSetUpTime) return;
+  has_slow_set_up_ = has_slow_set_up_ || counts_.on_time_packets[kAudioIndex] == 0;
   // Across a restart of the peer, no sequence number names the missed packets, and the counter estimates them.
   const int64_t estimated_count =
       std::clamp<int64_t>(counter.get_count() - previous_count - *advance, 0, kMaxMissingCount);
@@ -145,9 +146,11 @@ void ReceptionMonitor::update_counts(Instant now) {
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
+  // Send times are lower bounds, so after a set-up that overran they could excuse losses that followed it.
+  const bool excuses_set_up = !has_slow_set_up_ || set_up_end_time_ > start_time_ + kSetUpTime;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
     return now - packet.latest_send_time > kLossLifetime ||
-           (packet.sequence && packet.latest_send_time >= peer_start_time_ &&
+           (excuses_set_up && packet.sequence && packet.latest_send_time >= peer_start_time_ &&
             packet.latest_send_time < set_up_end_time_);
   });
   // A restarted peer cannot count the audio that it has missed, and learns the status from this caller.

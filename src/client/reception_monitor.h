@@ -63,6 +63,8 @@ class ReceptionMonitor {
   Instant peer_restart_time_ = kDistantPast;
   Instant first_contact_time_ = kNever;
   Duration blocked_time_{};
+  // No audio was delivered within this caller's own set-up time.
+  bool has_slow_set_up_ = false;
   bool has_estimated_ = false;
   std::array<SentPacketCounter, kLayerCount> sent_;
   // Oldest first.
