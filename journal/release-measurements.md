@@ -123,6 +123,7 @@ All of 19daab5. The seeds and machine counts were fixed beforehand, and no run w
 | `cpu_overload` | 9201 | Real, 6 | 3.1 / 7.1 | 67.987 | 51.189 | 16,979 | **`windows.overloaded.groups.established.audio.whole_call_percent` 0** (min 35), `windows.overloaded.groups.established.audio.whole_call_percent` 0 (min 50) |
 | `cpu_overload` | 9202 | Real, 6 | 2.6 / 6.9 | 73.482 | 44.438 | 17,379 | **`windows.overloaded.groups.established.audio.whole_call_percent` 17.1** (min 35), `windows.overloaded.groups.established.audio.whole_call_percent` 17.1 (min 50) |
 | `cpu_overload` | 9203 | Real, 6 | 2.7 / 5.7 | 75.997 | 38.953 | 16,505 | `windows.overloaded.groups.established.audio.whole_call_percent` 35.9 (min 50) |
+| `cpu_overload` | 9201 | Simulated |  | 87.068 | 21.195 | 16,486 |  |
 | `cpu_overload` | 9202 | Simulated |  | 86.625 | 21.787 | 16,654 |  |
 | `cpu_overload` | 9203 | Simulated |  | 87.404 | 20.556 | 16,864 |  |
 | `deadline` | 9201 | Real, 1 | 0.7 / 0.9 | 85.651 | 18.75 | 12,536 |  |
@@ -188,6 +189,17 @@ All of 19daab5. The seeds and machine counts were fixed beforehand, and no run w
 | `world_mobile` | 9201 | Real, 8 | 5.3 / 1.8 | 99.992 | 0.05 | 304 | `routing.moves_per_flow` 1.26 (max 1) |
 | `world_mobile` | 9202 | Real, 8 | 6.8 / 3.3 | 99.99 | 0.02 | 308 | `routing.moves_per_flow` 1.29 (max 1) |
 | `world_mobile` | 9203 | Real, 8 | 5.7 / 1.9 | 99.99 | 0.03 | 365 | `routing.moves_per_flow` 1.14 (max 1) |
+
+### bedd0f7 on the same seeds
+
+These ran on the same machines and roles about 20 minutes later, not alternately.
+
+| Scenario | Seed | Mode, machines | Lateness, ms | Audio, % | Bad windows, % | Gap, ms | Violations, failed expectations (**bold**) and missed targets |
+|---|---|---|---|---|---|---|---|
+| `world` | 9201 | Real, 8 | 5.5 / 4.4 | 99.937 | 0.62 | 864 | `audio.bad_window_percent` 0.62 (max 0.1), `audio.on_time_percent` 99.937 (min 99.95), `calls.false_degraded` 1 (max 0) |
+| `world_mobile` | 9201 | Real, 8 | 4.4 / 3.4 | 90.247 | 12.381 | 16,300 | **`audio.bad_window_percent` 12.4** (max 0.5), **`audio.max_gap_ms` 16,300** (max 1,000), **`audio.p1_flow_on_time_percent` 9.94** (min 98), `audio.bad_window_percent` 12.4 (max 0.1), `audio.max_gap_ms` 16,300 (max 400), `audio.min_flow_on_time_percent` 4.7 (min 98), `routing.moves_per_flow` 1.45 (max 1) |
+| `world_mobile` | 9202 | Real, 8 | 4.4 / 4.7 | 90.459 | 12.17 | 31,435 | **`audio.bad_window_percent` 12.2** (max 0.5), **`audio.max_gap_ms` 31,435** (max 1,000), **`audio.p1_flow_on_time_percent` 9.03** (min 98), `audio.bad_window_percent` 12.2 (max 0.1), `audio.max_gap_ms` 31,435 (max 400), `audio.min_flow_on_time_percent` 3.11 (min 98), `routing.moves_per_flow` 1.21 (max 1) |
+| `world_mobile` | 9203 | Real, 8 | 4.7 / 3.2 | 89.766 | 12.957 | 38,628 | **`audio.bad_window_percent` 13** (max 0.5), **`audio.max_gap_ms` 38,628** (max 1,000), **`audio.p1_flow_on_time_percent` 8.41** (min 98), `audio.bad_window_percent` 13 (max 0.1), `audio.max_gap_ms` 38,628 (max 400), `audio.min_flow_on_time_percent` 1.68 (min 98), `routing.moves_per_flow` 1.35 (max 1) |
 
 ### Scorecard
 
