@@ -317,3 +317,10 @@ Each correction was applied to the stored recordings, without a new run.
   1,000 ms in the figures gave it away. The exemption now ends at the first packet.
 
 One scenario was run twice in round 1: `last_path` first had a region without relays (F4), and now kills that region's relay.
+
+## After the change to the detection of TCP's timeouts
+
+The two TLS scenarios that break promise 4 were repeated on 67e4d5b, and still break it. Beside TCP the worst flow had 95.2%. In valid runs of
+`thin_links_over_tls`, callers at 200 kbit/s had 30, 47 and 62% of their audio, against 57 and 71% for 19daab5 on the same machine; so the change may cost
+audio there. Behind the deep queue the worst flows had 94.9, 98.9 and 99.2%, against 99.7 and 100%. Two invalid runs each gave 47 and 86% against 26 and 94%,
+and 100% twice against 95.7 and 98.8%.
