@@ -78,3 +78,4 @@ Audio missed across a caller's restart had no sequence numbers, so both sides st
 
 One of 10,000 seeds with clock faults (9304227) connected after 1.1 s and missed 7 packets silently: the exemption for the first second
 excused them. It no longer applies when no audio arrived in that second.
+A further 10,080 seeds, from 9900001, then had no violation.
