@@ -62,12 +62,8 @@ constexpr Duration kFirstProbeDelay = 1500ms;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
 constexpr uint32_t kMaxOutageRepeatCount = 6;
 constexpr Duration kMaxOutageTime = 100ms;
-// Longer than one retransmission timeout of TCP.
-constexpr Duration kMaxStreamStall = 350ms;
 // Holds the audio of a caller that is muted at the moment.
 constexpr DataRate kMinAudioOnlyCapacity = DataRate::from_kbit_s(130);
-// The uncounted headers and acknowledgements of TCP may take all of a lower rate.
-constexpr DataRate kMinStreamVideoRate = DataRate::from_kbit_s(170);
 // Repair covers this much loss beyond what the controller has accepted as random.
 constexpr double kMaxUnverifiedLoss = 0.17;
 
@@ -123,7 +119,7 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
 }
 
 void AccessPolicy::record_feedback(const LinkSummary& /*summary*/, Instant receive_time, const LinkFeedback& feedback) {
-  feedback_time_ = receive_time;
+  stream_.record_feedback(receive_time);
   recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
   if (!is_standby()) controller_.record_feedback(receive_time, feedback, get_base_round_trip_time());
@@ -154,12 +150,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
                                     now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
     controller_.record_late_feedback(now);
-  // The timeouts of TCP hide the capacity from the controller, and more video would cause the next one. While feedback
-  // arrives, the delay is a queue, which the controller measures.
-  is_stream_ = !summary.is_repairable;
-  if (is_stream_ && summary.bytes_in_flight > 2 * kMaxDatagramSize && demand_.carried_video_rate > DataRate() &&
-      now - std::max(summary.oldest_unacknowledged_time, feedback_time_) >
-          summary.round_trip.get_minimum() + kMaxStreamStall)
+  if (stream_.detect_stall(summary) && demand_.carried_video_rate > DataRate())
     controller_.adopt_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
   shedder_.update_backlogs(now, get_video_rate());
@@ -202,8 +193,7 @@ std::optional<DataRate> AccessPolicy::get_video_rate() const {
   const std::optional<DataRate> capacity = controller_.get_confirmed_capacity();
   if (!capacity) return std::nullopt;
   const DataRate rate = *capacity * kMediaUtilization - demand_.essential_rate - demand_.reserved_copy_rate;
-  if (is_stream_ && rate < kMinStreamVideoRate) return DataRate();
-  return std::max(rate * (1 / get_video_repair_factor()), DataRate());
+  return std::max(stream_.limit_video_rate(rate) * (1 / get_video_repair_factor()), DataRate());
 }
 
 void AccessPolicy::update_video_payload_rate() {

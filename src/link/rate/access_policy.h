@@ -2,6 +2,7 @@
 
 #include "link/rate/access_rate_controller.h"
 #include "link/rate/layer_shedder.h"
+#include "link/rate/stream_policy.h"
 #include "link/repair/repair_policy.h"
 
 namespace wovenline {
@@ -71,6 +72,7 @@ class AccessPolicy final : public LinkPolicy {
   AccessRateController controller_;
   LayerShedder shedder_;
   RepairPolicy repair_;
+  StreamPolicy stream_;
   LinkTuning tuning_;
   AccessDemand demand_;
   DataRate video_demand_;
@@ -93,8 +95,6 @@ class AccessPolicy final : public LinkPolicy {
   Duration queue_delay_{};
   AccessRole role_ = AccessRole::kUnknown;
   // Acknowledgements are later than an outage explains, so the link may have narrowed.
-  Instant feedback_time_ = kDistantPast;
-  bool is_stream_ = false;
   bool is_feedback_overdue_ = false;
 };
 
