@@ -65,7 +65,6 @@ struct RelayStatus {
   uint32_t primary_caller_count = 0;
   uint32_t standby_caller_count = 0;
   uint32_t degraded_caller_count = 0;
-  // The width of the mesh time interval.
   // The width of the mesh time interval; kMaxProvenWidth without a proof.
   Duration clock_uncertainty{};
   RelayCounters counters{};

@@ -1,5 +1,5 @@
 set(binary ${PROJECT_BINARY_DIR}/wovenline)
-foreach(scenario IN ITEMS first_call hop_limit extra/demo)
+foreach(scenario IN ITEMS first_call hop_limit extra/demo extra/home_uplinks)
   add_test(NAME EndToEndTest.RunPasses/${scenario}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh ${binary} ${PROJECT_SOURCE_DIR}/scenarios/${scenario}.toml
                    ${CMAKE_CURRENT_BINARY_DIR}/${scenario})

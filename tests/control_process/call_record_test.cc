@@ -1,0 +1,52 @@
+// The files in which a real control node records ended calls.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "control_support/control_cluster.h"
+#include "runtime/support/files.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+size_t count_records(ControlCluster& cluster, const std::string& call_name) {
+  return json::parse(cluster.send_until_decided("GET", "/v1/call-records?call_id=" + call_name).body)["records"].size();
+}
+
+TEST(CallRecordTest, RotationDropsOnlyTheOldestRecordsAndStaysWithinTheLimit) {
+  constexpr int kCallCount = 3000;
+  constexpr int kThreadCount = 30;
+  ControlCluster cluster({.node_count = 1, .settings = "max_call_records_mib = 1\n"});
+  cluster.bootstrap_nodes();
+  const auto make_call_name = [](int index) { return std::string(100, 'c') + std::to_string(index); };
+  const auto admit_and_delete_call = [&](int index) {
+    const std::string target = "/v1/calls/" + make_call_name(index);
+    ASSERT_EQ(cluster.send_until_decided("PUT", target, make_call_body()).status, 201);
+    ASSERT_EQ(cluster.send_until_decided("DELETE", target).status, 204);
+  };
+  {
+    std::vector<std::jthread> threads(kThreadCount);
+    for (int first_index = 0; first_index < kThreadCount; ++first_index) {
+      threads[first_index] = std::jthread([&, first_index] {
+        for (int index = first_index; index < kCallCount; index += kThreadCount) admit_and_delete_call(index);
+      });
+    }
+  }
+  admit_and_delete_call(kCallCount);
+  cluster.wait_until("the last record", [&] { return count_records(cluster, make_call_name(kCallCount)) == 1; });
+
+  const fs::path directory = cluster.get_data_directory(0) / "call-records";
+  uintmax_t total_size = 0;
+  for (const fs::directory_entry& file : fs::directory_iterator(directory)) total_size += file.file_size();
+  EXPECT_LE(total_size, 1 << 20);
+  EXPECT_GT(total_size, 800 << 10);
+  EXPECT_EQ(count_records(cluster, make_call_name(0)), 0);
+  const std::string oldest_file = read_file(directory / "calls.7.jsonl", 1 << 20);
+  EXPECT_EQ(count_records(cluster, json::parse(oldest_file.substr(0, oldest_file.find('\n')))["call_id"]), 1);
+}
+
+}  // namespace
+}  // namespace wovenline
