@@ -31,6 +31,7 @@ void BootCheck::record_join(bool is_neighbour_ready) {
 
 std::optional<OffsetInterval> BootCheck::compare_report(const OffsetInterval& report,
                                                         const BaselineComparison& comparison) {
+  if (!comparison.is_repeated) return std::nullopt;
   const auto is_within_bound = [&](Duration error) {
     return std::chrono::abs(error) <= report.get_width() / 2 + kErrorTolerance;
   };

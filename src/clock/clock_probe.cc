@@ -5,7 +5,14 @@
 namespace wovenline {
 namespace {
 
-enum Flag : uint8_t { kHasEcho = 1, kHasInterval = 2, kRequestsReply = 4, kIsDerived = 8, kIsReady = 16 };
+enum Flag : uint8_t {
+  kHasEcho = 1,
+  kHasInterval = 2,
+  kRequestsReply = 4,
+  kIsDerived = 8,
+  kIsReady = 16,
+  kIsOutvoted = 32
+};
 
 }  // namespace
 
@@ -18,7 +25,7 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
 
   writer.write<uint8_t>((has_echo ? kHasEcho : 0) | (has_interval ? kHasInterval : 0) |
                         (probe.requests_reply ? kRequestsReply : 0) | (claim.is_derived ? kIsDerived : 0) |
-                        (claim.is_ready ? kIsReady : 0));
+                        (claim.is_ready ? kIsReady : 0) | (claim.is_outvoted ? kIsOutvoted : 0));
   write_duration(writer, probe.send_time.time_since_epoch());
   write_duration(writer, echo.send_time.time_since_epoch());
   writer.write<uint32_t>(echo.hold_time.count());
@@ -26,6 +33,7 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   write_duration(writer, interval.min);
   writer.write<uint32_t>(interval.get_width().count());
   writer.write<int32_t>(std::clamp(claim.step_distance, -kMaxClaimedStep, kMaxClaimedStep) / 1ms);
+  writer.write<uint8_t>(probe.dispute_duration / 1s);
   if (probe.baseline) {
     write_duration(writer, probe.baseline->min);
     write_duration(writer, probe.baseline->max);
@@ -37,11 +45,14 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   const auto flags = reader.read<uint8_t>();
   ClockProbe probe{.send_time = Instant{read_duration(reader)}, .requests_reply = (flags & kRequestsReply) != 0};
   const ClockProbe::Echo echo{Instant{read_duration(reader)}, Duration{reader.read<uint32_t>()}};
-  probe.claim = {
-      .estimate = read_duration(reader), .is_derived = (flags & kIsDerived) != 0, .is_ready = (flags & kIsReady) != 0};
+  probe.claim = {.estimate = read_duration(reader),
+                 .is_derived = (flags & kIsDerived) != 0,
+                 .is_ready = (flags & kIsReady) != 0,
+                 .is_outvoted = (flags & kIsOutvoted) != 0};
   const Duration min_offset = read_duration(reader);
   const Duration width{reader.read<uint32_t>()};
   probe.claim.step_distance = reader.read<int32_t>() * 1ms;
+  probe.dispute_duration = reader.read<uint8_t>() * 1s;
   if (reader.get_remaining_size() > 0) probe.baseline = {read_duration(reader), read_duration(reader)};
   if (!reader.is_valid()) return std::nullopt;
   if (flags & kHasEcho) probe.echo = echo;

@@ -8,8 +8,8 @@
 
 namespace wovenline {
 
-// With a baseline; 45 bytes without.
-inline constexpr size_t kMaxClockProbeSize = 61;
+// With a baseline; 46 bytes without.
+inline constexpr size_t kMaxClockProbeSize = 62;
 
 // What a relay states about mesh time, as offsets from one relay's local clock.
 struct ClockClaim {
@@ -20,6 +20,8 @@ struct ClockClaim {
   bool is_derived = false;
   // The relay has finished its start-up wait. Before that, interval is its kernel's unchecked report.
   bool is_ready = false;
+  // The relay uses another time than interval, or none.
+  bool is_outvoted = false;
   // The step of the relay's wall clock that it has not accepted, to a millisecond. It saturates at kMaxClaimedStep.
   Duration step_distance{};
 
@@ -41,6 +43,8 @@ struct ClockProbe {
   std::optional<Echo> echo;
   ClockClaim claim;
   bool requests_reply = false;
+  // For how much longer no relay may claim a proof, because two majorities disagree. Whole seconds, up to 255.
+  Duration dispute_duration{};
   // From minus the delay to the sender to plus the delay to the receiver, by the two relays' estimates when the
   // receiver last used its own kernel. Sent only while it does not.
   std::optional<OffsetInterval> baseline;

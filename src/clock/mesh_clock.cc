@@ -17,6 +17,10 @@ constexpr Duration kStepTransitionDuration = 2 * OffsetFilter::kWindow + 10s;
 constexpr Duration kBaselineLifetime = 1h;
 // Outlasts several lost probes.
 constexpr Duration kRemoteStepTimeout = 6s;
+// A vote reaches the neighbours within this time, even if several probes are lost.
+constexpr Duration kMinContradictionDuration = 7s;
+// A dispute loses up to 2 s of its duration on each hop, so this covers any route.
+constexpr Duration kDisputeDuration = 30s;
 // The largest distance of MeshClockReading::offset from the earliest possible time.
 constexpr Duration kMaxSchedulingLead = 10ms;
 // An interval from the same region is at most this much wider than at its source.
@@ -39,15 +43,17 @@ std::vector<OffsetInterval> select_winners(const std::vector<OffsetInterval>& ca
 }
 
 // Each interval votes for those that it overlaps, so one from a distant neighbour, which cannot tell two times apart,
-// decides nothing. Returns a narrow and central winner, or nullopt if two winners contradict each other.
+// decides nothing. Returns a narrow and central winner, or the hull of the winners if they contradict each other.
 //
 // Intervals are never intersected: a slightly wrong one would leave a narrow range that excludes the true time.
-std::optional<OffsetInterval> vote_on_intervals(const std::vector<OffsetInterval>& intervals) {
+OffsetInterval vote_on_intervals(const std::vector<OffsetInterval>& intervals) {
   std::vector<OffsetInterval> winners = select_winners(intervals, intervals, std::mem_fn(&OffsetInterval::overlaps));
   const OffsetInterval narrowest = *std::min_element(winners.begin(), winners.end(), is_narrower);
-  if (std::any_of(winners.begin(), winners.end(), [&](const auto& other) { return !other.overlaps(narrowest); })) {
-    return std::nullopt;
+  OffsetInterval hull = narrowest;
+  for (const OffsetInterval& winner : winners) {
+    if (!winner.overlaps(narrowest)) hull = hull.extend_to(winner);
   }
+  if (is_narrower(narrowest, hull)) return hull;
   std::erase_if(winners,
                 [&](const auto& other) { return other.get_width() > narrowest.get_width() + kWidthTolerance; });
   winners = select_winners(winners, intervals,
@@ -79,7 +85,7 @@ void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optiona
 }
 
 void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
-  ClockClaim claim{.estimate = estimate_, .is_ready = is_ready_};
+  ClockClaim claim{.estimate = estimate_, .is_ready = is_ready_, .is_outvoted = is_outvoted_};
   if (boot_check_.has_passed() || !is_ready_) claim.interval = get_host_interval(now);
   if (const auto& step = host_.get_step()) claim.step_distance = step->distance;
   if (!claim.interval && interval_) {
@@ -88,6 +94,7 @@ void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) 
   }
   NeighbourClock& clock = neighbours_[neighbour];
   ClockProbe probe = clock.create_probe(now, claim);
+  probe.dispute_duration = std::max(dispute_end_time_ - now - 1s, 0us);
   const auto baseline = baselines_.find(neighbour);
   if (baseline != baselines_.end() && !clock.get_claim(now).value_or(ClockClaim{}).is_from_own_kernel()) {
     probe.baseline = baseline->second.offset;
@@ -100,6 +107,7 @@ bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes bytes, bool 
   if (!probe) return false;
   NeighbourClock& clock = neighbours_[neighbour];
   if (!clock.receive_probe(now, *probe)) return false;
+  dispute_end_time_ = std::max(dispute_end_time_, now + probe->dispute_duration);
   if (probe->baseline) boot_check_.record_baseline();
   const std::optional<OffsetInterval> estimate = clock.get_estimate_interval(now);
   const ClockClaim& claim = probe->claim;
@@ -162,7 +170,8 @@ void MeshClock::update_interval(Instant now) {
     interval = std::min(*interval, *baseline_interval, is_narrower);
   }
   is_ready_ = is_ready_ || interval || boot_check_.has_passed() || boot_check_.has_startup_timed_out();
-  if (interval && interval->get_width() <= kMaxProvenWidth) {
+  detect_dispute(now, interval);
+  if (interval && interval->get_width() <= kMaxProvenWidth && now >= dispute_end_time_) {
     interval_ = {*interval, now};
     // The wall clock is more accurate than the midpoint of an interval that has crossed an asymmetric link.
     set_estimate(interval->contains(wall_offset_) && !host_.get_step() ? wall_offset_ : interval->get_midpoint());
@@ -174,6 +183,19 @@ void MeshClock::update_interval(Instant now) {
     const std::optional<OffsetInterval> estimate = neighbour.get_estimate_interval(now);
     if (estimate && estimate->min > estimate_) set_estimate(estimate->get_midpoint());
   }
+}
+
+// Two parts of the mesh can each have a majority for another time. A call between them would compare the two, and its
+// relays need not be neighbours, so the whole mesh gives up its proof.
+void MeshClock::detect_dispute(Instant now, const std::optional<OffsetInterval>& interval) {
+  const std::optional<OffsetInterval> host_interval = get_host_interval(now);
+  is_outvoted_ = !interval || !host_interval || !interval->overlaps(*host_interval);
+  const bool is_contradicted = interval && std::ranges::any_of(claims_, [&](const ClockClaim& claim) {
+                                 return claim.interval && claim.is_from_own_kernel() && !claim.is_outvoted &&
+                                        !claim.interval->overlaps(*interval);
+                               });
+  contradiction_start_time_ = is_contradicted ? std::min(contradiction_start_time_, now) : kNever;
+  if (now - contradiction_start_time_ >= kMinContradictionDuration) dispute_end_time_ = now + kDisputeDuration;
 }
 
 // Baselines are relative to estimate_. Before the boot check has passed it can jump to a wrong wall clock, and they
@@ -256,7 +278,7 @@ std::optional<OffsetInterval> MeshClock::select_interval(Instant now) const {
     add_claims(true);
     if (interval_) candidates.push_back(interval_->get_offset_at(now));
   }
-  return candidates.empty() ? std::nullopt : vote_on_intervals(candidates);
+  return candidates.empty() ? std::nullopt : std::optional(vote_on_intervals(candidates));
 }
 
 }  // namespace wovenline

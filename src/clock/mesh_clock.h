@@ -72,6 +72,7 @@ class MeshClock {
   std::optional<OffsetInterval> run_boot_check(Instant now);
   void set_estimate(Duration estimate);
   void review_step(Instant now);
+  void detect_dispute(Instant now, const std::optional<OffsetInterval>& interval);
   std::optional<OffsetInterval> get_host_interval(Instant now) const;
   std::optional<OffsetInterval> select_interval(Instant now) const;
 
@@ -85,6 +86,11 @@ class MeshClock {
   bool is_ready_ = false;
   // When a relay of another region last reported a step; kNever if no other region is expected.
   Instant remote_step_time_;
+  // Since when a neighbour that has won its own vote contradicts the result of this relay's.
+  Instant contradiction_start_time_ = kNever;
+  // See ClockProbe::dispute_duration.
+  Instant dispute_end_time_ = kDistantPast;
+  bool is_outvoted_ = false;
 
   std::map<RelayId, NeighbourClock> neighbours_;
   // See ClockProbe::baseline. They outlive the trunks.

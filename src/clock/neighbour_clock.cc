@@ -70,6 +70,7 @@ std::optional<BaselineComparison> NeighbourClock::compare_with_baseline(Instant 
   if (!estimate || !baseline_) return std::nullopt;
   return BaselineComparison{.incoming_error = wall_offset - estimate->min - baseline_->max,
                             .outgoing_error = wall_offset - estimate->max - baseline_->min,
+                            .is_repeated = receive_time_ > stable_start_time_,
                             .is_stable = receive_time_ - stable_start_time_ >= kMinStableDuration};
 }
 

@@ -219,7 +219,7 @@ TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
 TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
   start_mesh({{0ms}, {0ms}});
   run_for(10s);
-  set_wall_error(1, -35ms);
+  nodes_[1].wall_error = -35ms;
   westward_delay_ = 5ms;
   eastward_delay_ = 330ms;
   reboot_node(1);

@@ -69,11 +69,32 @@ TEST_F(MeshClockTest, RestartedRelayWithWrongWallClockIsReadyAfterOneRoundTrip) 
   }
 }
 
-TEST_F(MeshClockTest, TieProvesNothingUntilAWallClockIsCorrected) {
-  start_mesh({{0ms, 80ms}});
-  run_for(60s, [&] { ASSERT_FALSE(get_error(nodes_[0]) || get_error(nodes_[1])); });
-  nodes_[1].wall_error = 0ms;
-  run_for(2s);
+TEST_F(MeshClockTest, TieWidensUntilAWallClockIsCorrected) {
+  // Both errors give the same timestamps, so the relays cannot tell which of them is right.
+  for (const Duration error : {80ms, -80ms}) {
+    nodes_.clear();
+    start_mesh({{0ms, error}});
+    run_for(1010ms);
+    run_for(60s, [&] { expect_bounds(95ms); });
+    nodes_[1].wall_error = 0ms;
+    run_for(1990ms, [&] { expect_true_time(); });
+    expect_bounds(11ms);
+  }
+}
+
+TEST_F(MeshClockTest, OpposingLocalMajoritiesConverge) {
+  start_mesh({{0h, 0h}, {0h, 0h}, {1h, 1h}, {1h, 1h}});
+  run_for(15s);
+  run_for(100s, [&] { expect_common_time(); });
+  for (const Node& node : nodes_) {
+    const Instant now = get_local_time(node);
+    // Two hops of at most 125 ms, and the drift.
+    EXPECT_LT(std::chrono::abs(node.clock->get_reading(now).value().get_estimate(now) - get_wall_time(nodes_.back())),
+              310ms);
+  }
+  for (size_t index = 4; index < nodes_.size(); ++index) nodes_[index].wall_error = 0s;
+  // The correction is a step of most wall clocks that region 2 sees, which is followed after two minutes.
+  run_for(160s, [&] { expect_common_time(); });
   expect_bounds(11ms);
 }
 
