@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "common/input_error.h"
+#include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
 #include "runtime/support/files.h"
 
@@ -20,6 +21,7 @@ struct SearchArguments {
   bool adds_clock_faults = false;
   bool has_false_reports = false;
   std::string output_directory;
+  std::string scenario_path;
   uint32_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
 };
 
@@ -34,6 +36,11 @@ int run_search(SearchArguments& arguments) {
   }
   if (arguments.adds_clock_faults) options.clock_faults = ClockFaultKind::kReported;
   if (arguments.has_false_reports) options.clock_faults = ClockFaultKind::kUnreported;
+  if (!arguments.scenario_path.empty()) {
+    if (options.clock_faults != ClockFaultKind::kNone || options.adds_cpu_faults)
+      throw InputError("--scenario excludes --clock-faults, --unreported-clock-faults and --cpu-faults");
+    options.scenario = load_scenario(arguments.scenario_path);
+  }
   options.thread_count = arguments.thread_count;
   options.output_directory = arguments.output_directory;
   create_output_directory(options.output_directory);
@@ -49,6 +56,8 @@ void register_search_faults_command(Command root) {
   command.add_option("--seeds", arguments->options.seed_count, "How many seeds to play");
   command.add_option("--first-seed", arguments->options.first_seed, "The first seed");
   command.add_option("--threads", arguments->thread_count, "Seeds played at once (default: one per core)");
+  command.add_option("--scenario", arguments->scenario_path,
+                     "Play this file on each seed, in place of random scenarios");
   command.add_flag("--clock-faults", arguments->adds_clock_faults,
                    "Add slews and restarts with wrong wall clocks, which the kernels report, to each scenario");
   command.add_flag(

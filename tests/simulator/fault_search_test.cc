@@ -6,6 +6,7 @@
 
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/path_oracle.h"
+#include "lab/simulator/search/proof_oracle.h"
 #include "lab/simulator/search/scenario_generator.h"
 #include "lab/simulator/simulation.h"
 
@@ -37,6 +38,29 @@ std::vector<std::pair<Duration, Duration>> list_spans(const std::string& events)
 }
 
 const std::string kCutDirectLink = R"({ at_s = 2, action = "cut_link", between = ["b", "a"], one_way = true }, )";
+
+// Region b reboots from 1 to 2 s, behind a link of 300 ms from a and 150 ms back.
+Duration compute_age_after_reboot(int call_start_s, const std::string& events, bool trusts_rebooted_kernels = true) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 20
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 300, reverse_delay_ms = 150 }]
+calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = )" +
+                                               std::to_string(call_start_s) + R"( }]
+events = [{ at_s = 1, until_s = 2, action = "kill", target = "b", disk = "empty" }, )" +
+                                               events + "]",
+                                           "test.toml");
+  return compute_min_provable_age(scenario, make_call_plan(scenario, 1), 0, 10s, trusts_rebooted_kernels);
+}
+
+TEST(ProofOracle, UsesKernelsThenHoldoverThenTheRoundTrip) {
+  const std::string loss_of_ntp =
+      R"({ at_s = 1.5, action = "step_clock", target = "b", offset_ms = 5, kernel_status = "unsynchronized" })";
+  // The delay of 320 ms, two access links and two error bounds.
+  EXPECT_EQ(compute_age_after_reboot(5, ""), 344ms);
+  EXPECT_EQ(compute_age_after_reboot(0, loss_of_ntp), 344ms);
+  EXPECT_EQ(compute_age_after_reboot(5, loss_of_ntp), 490ms);
+  EXPECT_EQ(compute_age_after_reboot(5, "", /*trusts_rebooted_kernels=*/false), 490ms);
+}
 
 TEST(PathOracle, FindsADetourAndARelayOfAnotherRegion) {
   EXPECT_THAT(list_spans(kCutDirectLink), ElementsAre(Pair(0s, 2s), Pair(2s, 20s)));

@@ -14,6 +14,8 @@ struct FaultSearchOptions {
   std::filesystem::path output_directory;
   ClockFaultKind clock_faults = ClockFaultKind::kNone;
   bool adds_cpu_faults = false;
+  // If set, each seed plays it in place of a generated scenario, and no file is written.
+  std::optional<Scenario> scenario;
 };
 
 // Plays one scenario on one thread.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/simulator/search/path_oracle.h"
+#include "lab/simulator/search/proof_oracle.h"
 
 namespace wovenline {
 namespace {
@@ -19,8 +20,9 @@ constexpr double kInversionPercent = 25;
 
 class FlowChecker {
  public:
-  FlowChecker(const CallPlan& plan, const FlowTrace& flow, std::vector<BrokenPromise>& breaches)
-      : plan_(plan), flow_(flow), breaches_(breaches) {}
+  FlowChecker(const Scenario& scenario, const CallPlan& plan, const FlowTrace& flow,
+              std::vector<BrokenPromise>& breaches)
+      : scenario_(scenario), plan_(plan), flow_(flow), breaches_(breaches) {}
 
   void check_gap(const TimeSpan& span) {
     const TimeSpan gap = flow_.find_longest_gap(span);
@@ -48,10 +50,17 @@ class FlowChecker {
   }
 
  private:
-  void add_breach(const std::string& kind, const TimeSpan& span, const std::string& observation) {
+  void add_breach(const std::string& kind, const TimeSpan& span, std::string observation) {
     if (std::any_of(breaches_.begin(), breaches_.end(), [&](const auto& breach) { return breach.kind == kind; }))
       return;
     const CallerIndex sender = flow_.sender_index;
+    // No event lies within span, so a proof is easiest at its end.
+    const auto has_proof = [&](bool trusts_rebooted_kernels) {
+      return compute_min_provable_age(scenario_, plan_, sender, span.end - 1us, trusts_rebooted_kernels) <=
+             kDeliveryDeadline;
+    };
+    if (!has_proof(true)) return;
+    if (!has_proof(false)) observation += " (every proof needs the report of a rebooted kernel)";
     breaches_.push_back({kind, fmt::format("{} sender {} from {} to {}: {} from {:.2f} to {:.2f} s",
                                            format_call_id(get_call_index(sender)), sender % 2, get_region_name(sender),
                                            get_region_name(get_peer_index(sender)), observation, to_seconds(span.start),
@@ -62,6 +71,7 @@ class FlowChecker {
     return plan_.region_names[plan_.get_caller(caller).region_index];
   }
 
+  const Scenario& scenario_;
   const CallPlan& plan_;
   const FlowTrace& flow_;
   std::vector<BrokenPromise>& breaches_;
@@ -81,7 +91,7 @@ std::vector<BrokenPromise> find_broken_promises(const Scenario& scenario, const 
   for (CallerIndex sender = 0; sender < plan.get_caller_count(); ++sender) {
     if (record.calls[get_call_index(sender)].outcome != AdmissionOutcome::kAdmitted) continue;
     const FlowTrace flow(plan, record, sender, network);
-    FlowChecker checker(plan, flow, breaches);
+    FlowChecker checker(scenario, plan, flow, breaches);
     for (const TimeSpan& span : oracle.list_spans_with_path(sender, kPathForResumption)) {
       if (span.overlaps_with(flow.counted_span)) checker.check_gap(span.intersect_with(flow.counted_span));
     }
