@@ -122,7 +122,7 @@ class Client::Implementation final : private RelayListener {
   LocationPublisher location_publisher{context, attachments, peer};
   FlowSender sender{context, attachments, peer, router};
   FlowReceiver receiver{context};
-  StatusMonitor status{receiver.get_monitor()};
+  StatusMonitor status{attachments, peer, sender, receiver.get_monitor()};
   SendTarget target;
   ClientStatistics statistics;
   std::array<bool, kLayerCount> paused{};
@@ -226,19 +226,7 @@ class Client::Implementation final : private RelayListener {
   }
 
   void update_status() {
-    const RelayConnection* primary = attachments.get_primary();
-    const CallObservation observation{
-        .has_ended = has_ended_ || peer.get_report().closed,
-        .is_ticket_rejected = attachments.get_ticket_rejection().has_value(),
-        .has_healthy_relay = attachments.has_healthy_relay(),
-        .service = get_service(),
-        .send_delay = sender.get_uplink_cost() + (primary != nullptr ? primary->get_state().route_delay : 0s),
-        .has_received_from_peer = peer.has_received_from_peer(),
-        .silence_duration = peer.get_silence_duration(),
-        .newest_packet_age = peer.get_newest_packet_age(),
-        .peer_reception = peer.get_peer_reception(),
-        .is_send_path_too_slow = peer.get_report().path_too_slow};
-    has_status_event_ |= status.update_status(context.now, observation);
+    has_status_event_ |= status.update_status(context.now, has_ended_ || peer.get_report().closed);
   }
 
   void update_heartbeat() {

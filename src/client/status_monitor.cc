@@ -17,19 +17,20 @@ bool is_mesh_fault(StatusReason reason) {
 
 }  // namespace
 
-bool StatusMonitor::update_status(Instant now, const CallObservation& observation) {
-  monitor_.set_call_ended(now, observation.has_ended);
+bool StatusMonitor::update_status(Instant now, bool has_ended) {
+  monitor_.set_call_ended(now, has_ended);
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
-  update_reception(now, observation);
+  update_reception(now);
   monitor_.update_counts(now);
-  const StatusWithReason status = compute_status(observation);
+  const StatusWithReason status =
+      has_ended ? StatusWithReason{CallStatus::kUnreachable, StatusReason::kCallEnded} : compute_status();
   return std::exchange(status_, status) != status;
 }
 
-void StatusMonitor::update_reception(Instant now, const CallObservation& observation) {
-  if (observation.silence_duration >= (observation.has_received_from_peer ? kUnreachableTimeout : kConnectTimeout) ||
-      observation.newest_packet_age >= kMaxNewestPacketAge) {
+void StatusMonitor::update_reception(Instant now) {
+  if (peer_.get_silence_duration() >= (peer_.has_received_from_peer() ? kUnreachableTimeout : kConnectTimeout) ||
+      peer_.get_newest_packet_age() >= kMaxNewestPacketAge) {
     reception_ = Reception::kUnreachable;
   } else {
     reception_ = monitor_.is_audio_degraded(now) ? Reception::kDegraded : Reception::kGood;
@@ -40,21 +41,24 @@ void StatusMonitor::update_reception(Instant now, const CallObservation& observa
                               reception_ != Reception::kGood;
 }
 
-StatusMonitor::StatusWithReason StatusMonitor::compute_status(const CallObservation& observation) const {
-  if (observation.has_ended) return {CallStatus::kUnreachable, StatusReason::kCallEnded};
-  if (observation.is_ticket_rejected) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
-  const Reception worst = std::max(reception_, observation.peer_reception);
+bool StatusMonitor::is_send_path_too_slow() const {
+  return sender_.get_uplink_cost() + attachments_.get_primary()->get_state().route_delay > kDeliveryDeadline ||
+         (peer_.get_report().path_too_slow && peer_.get_silence_duration() < kUnreachableTimeout);
+}
+
+StatusMonitor::StatusWithReason StatusMonitor::compute_status() const {
+  if (attachments_.get_ticket_rejection()) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
+  const Reception worst = std::max(reception_, peer_.get_peer_reception());
   if (worst == Reception::kGood) {
-    return {observation.has_received_from_peer ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
+    return {peer_.has_received_from_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
   }
   const CallStatus status = worst == Reception::kDegraded ? CallStatus::kDegraded : CallStatus::kUnreachable;
-  if (!observation.has_healthy_relay) return {status, StatusReason::kNoRelay};
-  if (observation.service.route_layer_count == 0) return {status, StatusReason::kCongestion};
-  if (is_receive_path_too_slow_ || observation.send_delay > kDeliveryDeadline ||
-      (observation.is_send_path_too_slow && observation.silence_duration < kUnreachableTimeout)) {
-    return {status, StatusReason::kPathTooSlow};
-  }
-  if (!observation.service.has_route) return {status, StatusReason::kNoRoute};
+  if (attachments_.get_primary() == nullptr || !attachments_.has_healthy_relay())
+    return {status, StatusReason::kNoRelay};
+  const ServiceState& service = attachments_.get_primary()->get_state().service;
+  if (service.route_layer_count == 0) return {status, StatusReason::kCongestion};
+  if (is_receive_path_too_slow_ || is_send_path_too_slow()) return {status, StatusReason::kPathTooSlow};
+  if (!service.has_route) return {status, StatusReason::kNoRoute};
   if (reception_ != worst) return {status, StatusReason::kSendLoss};
   return {status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};
 }

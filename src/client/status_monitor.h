@@ -1,38 +1,18 @@
 // Decides the status and the reason that the application is told.
 #pragma once
 
-#include "client/client_types.h"
-#include "client/reception_monitor.h"
-#include "wire/access_messages.h"
-#include "wire/peer_report.h"
+#include "client/flow_sender.h"
 
 namespace wovenline {
 
-// What the other parts of a Client know of the call.
-struct CallObservation {
-  bool has_ended = false;
-  bool is_ticket_rejected = false;
-  bool has_healthy_relay = false;
-  // Of the primary relay.
-  ServiceState service;
-  // The part of the deadline that a packet uses up to the peer's relay, without queueing.
-  Duration send_delay{};
-  bool has_received_from_peer = false;
-  // Since the peer's last audio packet or report arrived, or since the client started.
-  Duration silence_duration{};
-  // Since the peer may have sent the newest of them.
-  Duration newest_packet_age{};
-  // From the peer's newest report.
-  Reception peer_reception = Reception::kGood;
-  bool is_send_path_too_slow = false;
-};
-
 class StatusMonitor {
  public:
-  explicit StatusMonitor(ReceptionMonitor& monitor) : monitor_(monitor) {}
+  StatusMonitor(const AttachmentSet& attachments, const PeerTracker& peer, const FlowSender& sender,
+                ReceptionMonitor& monitor)
+      : attachments_(attachments), peer_(peer), sender_(sender), monitor_(monitor) {}
 
   // Called at least every 50 ms. Returns true if the status or the reason has changed.
-  bool update_status(Instant now, const CallObservation& observation);
+  bool update_status(Instant now, bool has_ended);
 
   CallStatus get_status() const { return status_.first; }
   StatusReason get_reason() const { return status_.second; }
@@ -43,9 +23,13 @@ class StatusMonitor {
  private:
   using StatusWithReason = std::pair<CallStatus, StatusReason>;
 
-  void update_reception(Instant now, const CallObservation& observation);
-  StatusWithReason compute_status(const CallObservation& observation) const;
+  void update_reception(Instant now);
+  StatusWithReason compute_status() const;
+  bool is_send_path_too_slow() const;
 
+  const AttachmentSet& attachments_;
+  const PeerTracker& peer_;
+  const FlowSender& sender_;
   ReceptionMonitor& monitor_;
   StatusWithReason status_{CallStatus::kConnecting, StatusReason::kNone};
   Reception reception_ = Reception::kGood;
