@@ -2,7 +2,7 @@
 
 #include "link/chunk_packer.h"
 #include "link/datagram_cipher.h"
-#include "link/link.h"
+#include "link/link_types.h"
 #include "link/parity_streams.h"
 #include "link/recovery/ack_tracker.h"
 

@@ -1,6 +1,6 @@
 #include "link/frames.h"
 
-#include "link/link.h"
+#include "link/link_types.h"
 
 namespace wovenline {
 namespace {

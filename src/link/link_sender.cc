@@ -29,19 +29,29 @@ constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 // The crash of an overloaded relay still interrupts audio for less than a second.
 constexpr Duration kOverloadTimeoutExtension = 500ms;
 
+// Of a link's own store, which holds each message until it expires.
+constexpr size_t kAccessStoreCapacity = 8 << 20;
+constexpr size_t kTrunkStoreCapacity = 256 << 20;
+
+std::unique_ptr<MessageStore> make_own_store(LinkKind kind, const LinkSession& session) {
+  if (session.store != nullptr) return nullptr;
+  return std::make_unique<MessageStore>(kind == LinkKind::kTrunk ? kTrunkStoreCapacity : kAccessStoreCapacity);
+}
+
 }  // namespace
 
 LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy,
-                       MessageStore& store, AckTracker& acks, Instant now, uint64_t seed)
+                       Instant now, uint64_t seed)
     : last_activity_time_(now),
       max_queued_bytes_(config.kind == LinkKind::kTrunk ? kMaxTrunkQueuedBytes : kMaxAccessQueuedBytes),
       policy_(std::move(policy)),
-      acks_(acks),
-      queue_(store),
+      own_store_(make_own_store(config.kind, session)),
+      acks_(config.kind, session.first_number),
+      queue_(session.store != nullptr ? *session.store : *own_store_),
       detector_(now, session, tracker_),
       liveness_(now, detector_.get_round_trip().get_upper_bound(), config.idle_probe_interval, combine_hashes(seed, 1)),
       rates_(now),
-      builder_(config, session, {queue_, tracker_, detector_, *policy_, decision_, counters_, rates_}, acks) {
+      builder_(config, session, {queue_, tracker_, detector_, *policy_, decision_, counters_, rates_}, acks_) {
   update_policy(now);
 }
 
@@ -218,7 +228,7 @@ void LinkSender::set_path(Instant now, const NetworkPath& path) {
   return announced_timeout_ = timeout;
 }
 
-void LinkSender::poll(Instant now, DatagramSink& sink) {
+void LinkSender::poll_sender(Instant now, DatagramSink& sink) {
   record_activity(now);
   last_poll_time_ = now;
   const size_t queued_bytes = queue_.get_queued_bytes();
@@ -384,7 +394,7 @@ void LinkSender::record_datagram(Instant now, BuiltDatagram datagram) {
     liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);
 }
 
-void LinkSender::visit_unacknowledged(Instant now, bool hands_over, const MessageVisitor& visitor) {
+void LinkSender::visit_messages(Instant now, bool hands_over, const MessageVisitor& visitor) {
   std::vector<MessagePosition> positions;
   tracker_.list_unacknowledged(positions);
   detector_.list_untracked_chunks(handover_end_number_, positions);

@@ -11,26 +11,57 @@ namespace wovenline {
 // as the policy's last decision says.
 class LinkSender {
  public:
-  // acks belongs to the receiving direction; its acknowledgements ride on this one.
-  LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy,
-             MessageStore& store, AckTracker& acks, Instant now, uint64_t seed);
-
-  // See Link.
+  // Queues a copy of header followed by body, together 1 to kMaxMessageSize bytes. Returns false if the message was
+  // shed or the queue is full.
   bool send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
-  void process_ack(Instant now, Instant arrival_time, const AckFrame& frame);
-  void poll(Instant now, DatagramSink& sink);
+  // Keeps the link from adding to a relay's CPU overload. Acknowledgements may be waiting in this end's socket for
+  // socket_backlog, so probes and suspicion wait that much longer. While is_relay_overloaded, which both ends set, they
+  // also allow for the peer's queue, and the acknowledgements of sparse traffic wait for another datagram.
   void set_overload(Duration socket_backlog, bool is_relay_overloaded);
+  // When poll must run next. Cheap; send_message, receive_datagram and poll change it.
   Instant get_next_timeout() const;
-  void visit_unacknowledged(Instant now, bool hands_over, const MessageVisitor& visitor);
-  void set_path(Instant now, const NetworkPath& path);
-  // Passes the feedback and the offered bytes so far to the policy, and applies its decision.
+
+  // True from about 80 ms (up to 180 ms on a link with frequent outages) after an acknowledgement was due and none made
+  // progress, until one does. It changes only in poll and receive_datagram. A suspect link probes often and keeps
+  // carrying messages.
+  bool is_suspect() const { return liveness_.is_suspect(); }
+  // The send time of the newest acknowledged datagram, or kDistantPast.
+  Instant get_last_acknowledged_send_time() const { return detector_.get_last_acknowledged_send_time(); }
+  Instant get_last_receive_time() const { return liveness_.get_last_arrival_time(); }
+  // Makes the next poll send a datagram that the peer acknowledges at once.
+  void request_probe(Instant now) { liveness_.request_probe(now); }
+  // A background link repeats unanswered probes slowly, so that thousands of them cannot sustain a congestion.
+  void set_background(bool is_background) { liveness_.set_background(is_background); }
+  // While this is false, a gap is reported once, since no deadline depends on its repair. The default is true.
+  void set_receives_media(bool receives_media) { acks_.set_receives_media(receives_media); }
+
+  // Visits each media message that is unacknowledged, still in time and not handed over, so that the caller can send
+  // it on another link too. This link keeps repairing it.
+  void visit_unacknowledged(Instant now, const MessageVisitor& visitor) { visit_messages(now, false, visitor); }
+  // As visit_unacknowledged, but later calls of either method skip the visited messages.
+  void hand_over_unacknowledged(Instant now, const MessageVisitor& visitor) { visit_messages(now, true, visitor); }
+
+  // Media is carried if its priority is below this limit.
+  Priority get_priority_limit() const { return decision_.rate.priority_limit; }
+  // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
+  double get_instant_loss_fraction() const { return detector_.get_loss().get_instant_loss_fraction(); }
+  LinkStatistics get_statistics() const;
+  const NetworkPath& get_path() const { return builder_.get_path(); }
+  LinkPolicy& get_policy() const { return *policy_; }
+  // Passes the feedback and the offered bytes so far to the policy, and applies its decision. The policy's owner calls
+  // it after changing an input that cannot wait for the next update.
   void update_policy(Instant now);
 
-  const NetworkPath& get_path() const { return builder_.get_path(); }
-  LinkStatistics get_statistics() const;
-  LivenessMonitor& get_liveness() { return liveness_; }
-  LinkPolicy& get_policy() { return *policy_; }
-  const LinkDecision& get_decision() const { return decision_; }
+ protected:
+  LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
+             uint64_t seed);
+
+  void record_arrival(Instant now) { liveness_.record_arrival(now); }
+  void process_ack(Instant now, Instant arrival_time, const AckFrame& frame);
+  void poll_sender(Instant now, DatagramSink& sink);
+  void set_path(Instant now, const NetworkPath& path);
+  // The receiving direction's acknowledgements ride on this one.
+  AckTracker& get_acks() { return acks_; }
   const LossDetector& get_detector() const { return detector_; }
 
  private:
@@ -48,6 +79,7 @@ class LinkSender {
   void request_flush(Instant now);
   LinkSummary make_summary(Instant now) const;
   void run_probe_timers(Instant now);
+  void visit_messages(Instant now, bool hands_over, const MessageVisitor& visitor);
 
   bool can_wait_for_audio(Instant time) const;
   bool is_window_full(Instant now) const;
@@ -87,7 +119,9 @@ class LinkSender {
   uint8_t tail_probe_count_ = 0;
 
   std::unique_ptr<LinkPolicy> policy_;
-  AckTracker& acks_;
+  // Null if the session has a store.
+  std::unique_ptr<MessageStore> own_store_;
+  AckTracker acks_;
   LinkDecision decision_;
   LinkCounters counters_;
   OfferedBytes offered_;

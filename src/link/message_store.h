@@ -7,7 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/units.h"
-#include "link/link.h"
+#include "link/link_types.h"
 #include "link/ring_buffer.h"
 #include "link/traffic_class.h"
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "link/frames.h"
-#include "link/link.h"
+#include "link/link_types.h"
 #include "link/pooled_buffer.h"
 #include "link/sequence_window.h"
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "link/frames.h"
-#include "link/link.h"
+#include "link/link_types.h"
 #include "link/path_mtu.h"
 #include "link/recovery/loss_estimator.h"
 #include "link/recovery/repair_tracker.h"
