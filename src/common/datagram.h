@@ -5,6 +5,7 @@
 
 #include "common/address.h"
 #include "common/bytes.h"
+#include "common/units.h"
 
 namespace wovenline {
 
@@ -22,6 +23,13 @@ struct NetworkPath {
   Transport transport = Transport::kUdp;
 
   bool operator==(const NetworkPath&) const = default;
+};
+
+struct ReceivedDatagram {
+  NetworkPath source;
+  MutableBytes payload;
+  // When the kernel received it, on the wall clock. Set only for a socket with SO_TIMESTAMP.
+  MeshTime kernel_time;
 };
 
 // Collects outgoing datagrams. A socket driver joins consecutive datagrams of one path into one GSO message while

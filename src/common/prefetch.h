@@ -6,8 +6,9 @@
 
 namespace wovenline {
 
+inline constexpr size_t kCacheLineSize = 64;
+
 inline void prefetch_bytes(const void* address, size_t size) {
-  constexpr size_t kCacheLineSize = 64;
   for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(static_cast<const char*>(address) + offset);
     // GCC would otherwise delete a loop, or the call of a function, that does nothing but prefetch.

@@ -58,10 +58,6 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std
 [[gnu::flatten]] bool LinkSender::send_message(Instant now, Bytes header, Bytes body, const MessageOptions& options) {
   const size_t size = header.size() + body.size();
   if (size == 0 || size > kMaxMessageSize) return false;
-  if (queue_.get_occupied_queues() == 0) {
-    builder_.prefetch_key();
-    detector_.prefetch_next_records();
-  }
   record_activity(now);
   if ((options.priority && !admit_media(now, size, *options.priority, options.is_duplicate)) ||
       !enqueue_message(now, header, body, options)) {

@@ -51,6 +51,12 @@ class LinkSender {
   // Passes the feedback and the offered bytes so far to the policy, and applies its decision. The policy's owner calls
   // it after changing an input that cannot wait for the next update.
   void update_policy(Instant now);
+  // Loads the heap blocks that sending a datagram touches into the cache.
+  void prefetch_send_storage() const {
+    builder_.prefetch_key();
+    detector_.prefetch_next_records(std::min<size_t>(queue_.get_chunk_count(), 64));
+    tracker_.prefetch_oldest_fragment();
+  }
 
  protected:
   LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,

@@ -134,11 +134,10 @@ class MessageStore {
   // Adding a node invalidates the references to the others.
   uint32_t add_node(const ChunkReference& chunk) {
     if (2 * ++node_count_ > nodes_.size()) nodes_.resize(2 * nodes_.size());
-    const uint32_t mask = nodes_.size() - 1;
     do {
-      last_node_index_ = (last_node_index_ + 1) & mask;
+      if (++last_node_index_ >= 2 * node_count_) last_node_index_ = 0;
     } while (nodes_[last_node_index_].chunk.size != 0);
-    prefetch_object(nodes_[(last_node_index_ + kNodePrefetchDistance) & mask]);
+    prefetch_object(nodes_[(last_node_index_ + kNodePrefetchDistance) & (nodes_.size() - 1)]);
     nodes_[last_node_index_].chunk = chunk;
     return last_node_index_;
   }

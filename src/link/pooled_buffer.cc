@@ -3,8 +3,8 @@
 namespace wovenline {
 namespace {
 
-// Block sizes are multiples of this, which wastes at most 12% of a video packet.
-constexpr size_t kBlockGranularity = 128;
+// Block sizes are multiples of this. Usual messages and symbols share one size, and so reuse the same few blocks.
+constexpr size_t kBlockGranularity = 1536;
 #ifdef __SANITIZE_ADDRESS__
 // A cached block would hide a use after free.
 constexpr size_t kMaxCachedBytes = 0;

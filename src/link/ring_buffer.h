@@ -47,8 +47,11 @@ class RingBuffer {
     size_ -= index - std::exchange(begin_, index);
   }
 
-  void prefetch_element(uint64_t index) const {
-    if (capacity_ > 0) prefetch_object((*this)[index]);
+  void prefetch_elements(uint64_t first_index, size_t count) const {
+    if (capacity_ == 0) return;
+    for (size_t offset = 0; offset < count; offset += std::max<size_t>(kCacheLineSize / sizeof(Element), 1)) {
+      prefetch_bytes(&(*this)[first_index + offset], 1);
+    }
   }
 
   void release_storage_if_empty() {

@@ -13,13 +13,6 @@
 
 namespace wovenline {
 
-struct ReceivedDatagram {
-  NetworkPath source;
-  MutableBytes payload;
-  // When the kernel received it, on the wall clock. Set only for a socket with SO_TIMESTAMP.
-  MeshTime kernel_time;
-};
-
 // Buffers for recvmmsg, usable with any number of sockets by one thread.
 class ReceiveBatch {
  public:

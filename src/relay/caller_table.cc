@@ -80,7 +80,6 @@ void CallerTable::prefetch_receivers(std::span<const Bytes> messages) const {
     if (const CallerSession* session = find_session(call_id, participant)) receivers.push_back(session);
   }
   for (const CallerSession* session : receivers) session->prefetch_fields();
-  for (const CallerSession* session : receivers) session->get_link().prefetch_state();
 }
 
 InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) const {

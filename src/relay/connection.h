@@ -27,13 +27,11 @@ class Connection : protected MessageHandler {
   // receives what was under way.
   void close_connection(Duration linger_time);
 
-  void prefetch_fields() const { prefetch_bytes(this, kPrefetchSize); }
   // A connection that has been used since the last poll is in the cache already.
   void prefetch_state() const {
-    if (marked_) return;
-    prefetch_fields();
-    link_.prefetch_state();
+    if (!marked_) prefetch_fields();
   }
+  void prefetch_fields() const { prefetch_bytes(this, sizeof(Connection) + kDerivedFieldsSize); }
 
   void request_probe();
   const Link& get_link() const { return link_; }
@@ -71,7 +69,7 @@ class Connection : protected MessageHandler {
   friend class ConnectionTable;
 
   // Covers the fields of a CallerSession.
-  static constexpr size_t kPrefetchSize = 1280;
+  static constexpr size_t kDerivedFieldsSize = 1216;
 
   void handle_message(Bytes message) final;
   void open_connection();

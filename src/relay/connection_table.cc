@@ -12,6 +12,8 @@ constexpr Duration kPendingLifetime = 3s;
 constexpr size_t kSetupMessageCount = 12;
 // A delivery deadline of 5 Gbit/s, which is twice what a core forwards.
 constexpr size_t kStoreCapacity = 256 << 20;
+// The messages of one receive batch.
+constexpr size_t kMaxPrefetchedConnectionCount = 64;
 
 }  // namespace
 
@@ -63,14 +65,23 @@ void ConnectionTable::erase_connection(Connection& connection) {
   connections_.erase(ConnectionId{connection.id_});
 }
 
-void ConnectionTable::prefetch_connection(ConnectionId id) {
-  if (std::exchange(prefetched_id_, id) == id) return;
-  const auto entry = connections_.find(id);
-  if (entry == connections_.end()) return;
-  entry->second->prefetch_fields();
-  if (prefetched_[0] != nullptr) prefetched_[0]->link_.prefetch_state();
-  if (prefetched_[1] != nullptr) prefetched_[1]->link_.prefetch_receive_storage();
-  prefetched_ = {entry->second.get(), prefetched_[0]};
+// Each loop follows one level of indirection for all datagrams.
+void ConnectionTable::prefetch_connections(std::span<const ReceivedDatagram> datagrams) const {
+  InlineVector<ConnectionId, kMaxPrefetchedConnectionCount> ids;
+  for (const ReceivedDatagram& datagram : datagrams) {
+    ByteReader reader(datagram.payload);
+    const std::optional<DatagramHeader> header = read_datagram_header(reader);
+    if (!header || (!ids.empty() && ids.back() == header->connection_id)) continue;
+    ids.push_back(header->connection_id);
+    connections_.prefetch(ids.back());
+  }
+  InlineVector<const Connection*, kMaxPrefetchedConnectionCount> connections;
+  for (const ConnectionId id : ids) {
+    if (const auto entry = connections_.find(id); entry != connections_.end())
+      connections.push_back(entry->second.get());
+  }
+  for (const Connection* connection : connections) connection->prefetch_fields();
+  for (const Connection* connection : connections) connection->link_.prefetch_receive_storage();
 }
 
 void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagram) {
@@ -80,12 +91,6 @@ void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagra
 void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
                                    Duration socket_delay) {
   if (const auto entry = connections_.find(id); entry != connections_.end()) {
-    // The last connections of a batch have not passed all stages of prefetch_connection.
-    if (const Connection* connection = entry->second.get();
-        !connection->marked_ && (connection == prefetched_[0] || connection == prefetched_[1])) {
-      connection->link_.prefetch_state();
-      connection->link_.prefetch_receive_storage();
-    }
     pass_datagram(*entry->second, source, datagram, socket_delay);
   } else {
     receive_first_data(id, source, datagram, socket_delay);
@@ -127,11 +132,13 @@ bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& s
 
 Instant ConnectionTable::poll(DatagramSink& sink) {
   pending_.remove_expired(worker_.now);
-  prefetched_ = {};
   while (timers_.get_next_timeout() <= worker_.now) {
     Connection& connection = *slots_[timers_.pop_earliest_slot()];
-    connection.prefetch_state();
+    connection.prefetch_fields();
     mark_connection(connection);
+  }
+  for (const Connection* connection : marked_) {
+    if (connection->link_.get_next_timeout() <= worker_.now) connection->link_.prefetch_send_storage();
   }
   // Polling one connection can mark others, so the list grows during the loop.
   for (size_t index = 0; index < marked_.size(); ++index) poll_connection(*marked_[index], sink);

@@ -24,12 +24,12 @@ class ConnectionTable {
   // Queues a handshake datagram for the next poll.
   void queue_datagram(const NetworkPath& path, ByteVector datagram);
 
-  // Call a few datagrams before receive_data. Each call for another connection advances the previous ones by one level
-  // of indirection, so that their cache misses overlap.
-  void prefetch_connection(ConnectionId id);
+  void prefetch_connections(std::span<const ReceivedDatagram> datagrams) const;
   void receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram, Duration socket_delay);
   void mark_connection(Connection& connection) {
-    if (!std::exchange(connection.marked_, true)) marked_.push_back(&connection);
+    if (std::exchange(connection.marked_, true)) return;
+    marked_.push_back(&connection);
+    timers_.prefetch_slot(connection.slot_index_);
   }
   // Returns the next timeout.
   Instant poll(DatagramSink& sink);
@@ -57,9 +57,6 @@ class ConnectionTable {
   // By slot of timers_; null for a free slot.
   std::vector<Connection*> slots_;
   std::vector<uint32_t> free_slot_indices_;
-  // The arguments of the last calls of prefetch_connection since the last poll, the newest first.
-  ConnectionId prefetched_id_ = 0;
-  std::array<const Connection*, 2> prefetched_{};
   std::vector<std::pair<NetworkPath, ByteVector>> queued_datagrams_;
 };
 

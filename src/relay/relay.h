@@ -23,9 +23,9 @@ class Relay {
   // The driver calls poll after each batch of datagrams. socket_delay is the time since the kernel received it.
   void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
                         Duration socket_delay = {});
-  // Optional: call for each datagram, about kPrefetchDistance datagrams before it is received.
-  static constexpr size_t kPrefetchDistance = 12;
-  void prefetch_for_datagram(size_t worker_index, Bytes datagram);
+  // Optional, to overlap cache misses: call the first after a sleep, and the second before each batch of datagrams.
+  void prefetch_worker(size_t worker_index) const;
+  void prefetch_connections(size_t worker_index, std::span<const ReceivedDatagram> datagrams) const;
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
   // Takes each sample of the worker's LoadMeter. Returns the smoothed load, which is 1 while the worker sheds.

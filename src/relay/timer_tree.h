@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <utility>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/units.h"
 
 namespace wovenline {
@@ -11,37 +14,54 @@ namespace wovenline {
 // nearly every datagram does, causes no later work.
 class TimerTree {
  public:
-  Instant get_next_timeout() const { return nodes_[1]; }
+  Instant get_next_timeout() const { return groups_[0].nodes[1]; }
 
   void set_timeout(size_t slot_index, Instant timeout) {
-    while (slot_index >= get_slot_count()) double_slot_count();
-    for (size_t index = get_slot_count() + slot_index; index > 0 && nodes_[index] != timeout; index /= 2) {
-      nodes_[index] = timeout;
-      timeout = std::min(timeout, nodes_[index ^ 1]);
+    while (slot_index >= slot_count_) add_level();
+    for (size_t index = slot_count_ + slot_index; index > 0; index /= kFanOut) {
+      auto& siblings = groups_[index / kFanOut].nodes;
+      if (std::exchange(siblings[index % kFanOut], timeout) == timeout) return;
+      timeout = std::ranges::min(siblings);
     }
+  }
+
+  void prefetch_slot(size_t slot_index) const {
+    for (size_t index = slot_count_ + slot_index; index > 0; index /= kFanOut)
+      prefetch_object(groups_[index / kFanOut]);
   }
 
   // Clears the earliest timeout, and returns its slot.
   size_t pop_earliest_slot() {
     size_t index = 1;
-    while (index < get_slot_count()) index = 2 * index + (nodes_[2 * index] == nodes_[index] ? 0 : 1);
-    set_timeout(index - get_slot_count(), kNever);
-    return index - get_slot_count();
+    while (index < slot_count_) {
+      const auto& children = groups_[index].nodes;
+      index = kFanOut * index + (std::ranges::min_element(children) - children.begin());
+    }
+    set_timeout(index - slot_count_, kNever);
+    return index - slot_count_;
   }
 
  private:
-  size_t get_slot_count() const { return nodes_.size() / 2; }
+  // The children of a node fill one cache line.
+  static constexpr size_t kFanOut = 8;
+  struct alignas(kFanOut * sizeof(Instant)) Group {
+    Group() { nodes.fill(kNever); }
+    std::array<Instant, kFanOut> nodes;
+  };
 
-  void double_slot_count() {
-    const size_t slot_count = get_slot_count();
-    nodes_.resize(4 * slot_count, kNever);
-    std::copy_n(&nodes_[slot_count], slot_count, &nodes_[2 * slot_count]);
-    for (size_t index = 2 * slot_count - 1; index > 0; --index)
-      nodes_[index] = std::min(nodes_[2 * index], nodes_[2 * index + 1]);
+  // The tree becomes the first child of a new root.
+  void add_level() {
+    std::vector<Group> groups(2 * slot_count_);
+    groups[0].nodes[1] = groups[1].nodes[0] = get_next_timeout();
+    for (size_t width = 1; width < slot_count_; width *= kFanOut)
+      std::copy_n(&groups_[width], width, &groups[kFanOut * width]);
+    groups_ = std::move(groups);
+    slot_count_ *= kFanOut;
   }
 
-  // Node 1 is the root, and the second half are the slots. Node 0 is unused.
-  std::vector<Instant> nodes_ = std::vector<Instant>(2, kNever);
+  // Node 1 is the root, group n holds the children of node n, and the slots are the nodes from slot_count_ on.
+  std::vector<Group> groups_{1};
+  size_t slot_count_ = 1;
 };
 
 }  // namespace wovenline

@@ -91,12 +91,12 @@ class LossDetector {
   void release_idle_storage();
   // The records that the next acknowledgement reads, and those that the next datagrams write.
   void prefetch_unreported_records() const {
-    const uint64_t end_number = std::min(get_next_number(), unreported_begin_ + 16);
-    for (uint64_t number = unreported_begin_; number < end_number; number += 2) sent_.prefetch_element(number);
+    sent_.prefetch_elements(unreported_begin_, std::min<size_t>(get_next_number() - unreported_begin_, 16));
+    if (!gaps_.empty()) prefetch_object(gaps_.front());
   }
-  void prefetch_next_records() const {
-    sent_.prefetch_element(get_next_number());
-    sent_chunks_.prefetch_element(next_chunk_index_);
+  void prefetch_next_records(size_t chunk_count) const {
+    sent_.prefetch_elements(get_next_number(), chunk_count + 1);
+    sent_chunks_.prefetch_elements(next_chunk_index_, 2 * chunk_count);
   }
 
  private:

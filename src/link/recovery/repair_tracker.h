@@ -40,6 +40,9 @@ class RepairTracker {
   void list_unacknowledged(std::vector<MessagePosition>& positions) const;
   RepairBudget& get_budget() { return budget_; }
   void release_idle_storage();
+  void prefetch_oldest_fragment() const {
+    fragments_.prefetch_elements(fragments_.get_begin_index(), std::min<size_t>(fragments_.size(), 1));
+  }
 
  private:
   struct Fragment {

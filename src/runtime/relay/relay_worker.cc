@@ -91,6 +91,7 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
     const LoadMeter::Wait wait = load_meter_.begin_wait(now, timeout);
     planned_time = wait.end_time;
     wait.is_batching ? std::this_thread::sleep_for(wait.end_time - now) : wait_for_work(wait.end_time - now);
+    relay.prefetch_worker(index_);
   }
 }
 
@@ -107,10 +108,8 @@ bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
       // Read after the system call: the clock bounds need a time that is not before the arrival.
       now = read_unslewed_clock();
       const MeshTime wall_time = read_wall_clock();
-      for (size_t index = 0; index < datagrams.size() + Relay::kPrefetchDistance; ++index) {
-        if (index < datagrams.size()) relay.prefetch_for_datagram(index_, datagrams[index].payload);
-        if (index < Relay::kPrefetchDistance) continue;
-        const ReceivedDatagram& datagram = datagrams[index - Relay::kPrefetchDistance];
+      relay.prefetch_connections(index_, datagrams);
+      for (const ReceivedDatagram& datagram : datagrams) {
         // The kernel stamps with the wall clock, which can step.
         const Duration socket_delay = std::clamp(wall_time - datagram.kernel_time, 0us, now - drain_time_);
         load_meter_.record_arrival(now, now - socket_delay);

@@ -1,5 +1,6 @@
 #include "lab/simulator/engine/engine.h"
 
+#include "common/prefetch.h"
 #include "lab/simulator/engine/addressing.h"
 #include "lab/simulator/engine/capped_links.h"
 
@@ -10,7 +11,6 @@ namespace {
 constexpr size_t kMinParallelEventCount = 100;
 // Crossing a capped link costs about a tenth of an event.
 constexpr size_t kLinkCrossingsPerEvent = 10;
-constexpr size_t kCacheLineSize = 64;
 
 // A datagram with its sort key, so that sorting does not touch the datagrams.
 struct PostedDatagram {
