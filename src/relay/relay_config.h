@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "link/link_config.h"
-#include "routing/path_selector.h"
+#include "routing/path_choice.h"
 #include "wire/mesh_keys.h"
 #include "wire/relay_contact.h"
 

@@ -5,6 +5,7 @@
 #include "relay/expiring_table.h"
 #include "relay/hello_limiter.h"
 #include "relay/shared_state.h"
+#include "routing/path_selector.h"
 #include "wire/packet.h"
 
 namespace wovenline {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "routing/bottleneck_table.h"
+#include "routing/path_choice.h"
 #include "routing/path_finder.h"
-#include "routing/path_selector.h"
 #include "routing/probe_monitor.h"
 
 namespace wovenline {

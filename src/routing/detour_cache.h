@@ -3,8 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "routing/path_choice.h"
 #include "routing/path_finder.h"
-#include "routing/path_selector.h"
 
 namespace wovenline {
 

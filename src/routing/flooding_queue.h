@@ -6,7 +6,7 @@
 #include <set>
 
 #include "routing/link_state_database.h"
-#include "routing/router.h"
+#include "routing/router_output.h"
 
 namespace wovenline {
 

@@ -7,7 +7,7 @@
 #include "common/random.h"
 #include "common/token_bucket.h"
 #include "routing/link_state_database.h"
-#include "routing/router.h"
+#include "routing/router_output.h"
 
 namespace wovenline {
 

@@ -1,13 +1,10 @@
 #include "routing/path_selector.h"
 
 #include <algorithm>
-#include <deque>
 #include <utility>
 
-#include "routing/detour_cache.h"
 #include "routing/flow_splitter.h"
 #include "routing/probe_scheduler.h"
-#include "routing/protection_routes.h"
 
 namespace wovenline {
 namespace {
@@ -31,7 +28,17 @@ constexpr size_t kMaxSearchesPerPoll = 16;
 constexpr Duration kLastRouteGrace = 300ms;
 constexpr Duration kProbeLifetime = 2s;
 
-struct Egress {
+bool has_degraded_path(const CandidatePaths& candidates) {
+  return candidates.is_failing() || candidates.has_path([](const CandidatePath& path) {
+    return path.slot_count > 0 &&
+           (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
+            (path.bottleneck && path.bottleneck->is_nearly_full()) || path.suboptimal_start != kNever);
+  });
+}
+
+}  // namespace
+
+struct PathSelector::Egress {
   Egress(RelayId self, RelayId egress, CarriedLoad& load, Instant now, uint64_t seed)
       : id(egress),
         candidates(self, egress),
@@ -58,311 +65,224 @@ struct Egress {
   bool has_new_failure = false;
 };
 
-struct SentProbe {
-  Route route;
-  Instant send_time;
-};
-
-bool has_degraded_path(const Egress& egress) {
-  return egress.candidates.is_failing() || egress.candidates.has_path([](const CandidatePath& path) {
-    return path.slot_count > 0 &&
-           (path.priority_limit < kNoPriorityLimit || path.metrics.crosses_draining_relay ||
-            (path.bottleneck && path.bottleneck->is_nearly_full()) || path.suboptimal_start != kNever);
-  });
-}
-
-}  // namespace
-
-class PathSelector::Implementation {
- public:
-  Implementation(const PathSelectorConfig& config, RelayId self, uint64_t seed)
-      : config_(config), self_(self), random_(seed), load_(config.ramp_moved_video), next_probe_id_(random_()) {}
-
-  void set_topology(std::shared_ptr<const Topology> topology) {
-    if (topology.get() == finder_.get_topology()) return;
-    finder_.set_topology(std::move(topology));
-    invalidate_paths();
-  }
-
-  void set_neighbour_usable(Instant now, RelayId neighbour, bool usable) {
-    if (!finder_.set_neighbour_usable(neighbour, usable)) return;
-    invalidate_paths();
-    if (!usable && !egresses_.empty()) next_tick_time_ = now;
-  }
-
-  const PathChoice* select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Priority priority, size_t size) {
-    Egress* egress = find_egress(egress_id);
-    if (egress == nullptr) [[unlikely]] {
-      egress = add_egress(now, egress_id);
-      if (egress == nullptr) return nullptr;
-    }
-    if (egress->metrics_generation != generation_) [[unlikely]]
-      update_egress(now, *egress, false);
-    PathIndex path = egress->slots.record_packet(flow_hash, priority, size);
-    if (now >= egress->unreachable_time) [[unlikely]]
-      return nullptr;
-    if (path == kWithheld) [[unlikely]]
-      return &withheld_choice_;
-    if (path == kNoPath) [[unlikely]] {
-      path = egress->splitter.place_flow(now, flow_hash);
-      if (path == kNoPath) return nullptr;
-    }
-    const std::vector<CandidatePath>& paths = egress->candidates.get_paths();
-    const PathIndex fallback_path = egress->slots.get_slot(flow_hash).fallback_path;
-    if (fallback_path == kNoPath) [[likely]]
-      return &paths[path].choice;
-    trial_choice_ = paths[path].choice;
-    trial_choice_.audio_copy_route = paths[fallback_path].choice.route;
-    trial_choice_.audio_copy_delay = paths[fallback_path].choice.delay;
-    return &trial_choice_;
-  }
-
-  std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
-                                    uint64_t flow_hash) {
-    return detours_.find_detour(now, finder_, {crossed, destination, avoided_next_hop}, flow_hash);
-  }
-
-  std::optional<Detour> find_video_detour(Instant now, const Route& route, size_t hop_index, RelayId destination,
-                                          uint64_t flow_hash) {
-    DetourRequest request{route, destination, route[hop_index + 1]};
-    request.crossed.truncate(hop_index + 1);
-    for (const bool avoids_region_pair : {true, false}) {
-      request.avoids_region_pair = avoids_region_pair;
-      const std::optional<Detour> detour = detours_.find_detour(now, finder_, request, flow_hash);
-      if (!detour) break;
-      const Directory& directory = finder_.get_topology()->get_directory();
-      const RegionPairList source = list_region_pairs(directory, route);
-      if (load_.can_take_over(source, list_region_pairs(directory, detour->route), hop_index == 0)) return detour;
-    }
-    return std::nullopt;
-  }
-
-  std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, const AttachmentList& standbys,
-                                              Duration time_left) {
-    if (!config_.protect_long_paths) return std::nullopt;
-    return protection_routes_.find_route(now, finder_, path, standbys, time_left);
-  }
-
-  Instant get_egress_alive_time(Instant now, RelayId egress_id) {
-    Egress* egress = find_egress(egress_id);
-    if (egress == nullptr) return kDistantPast;
-    if (egress->metrics_generation != generation_) update_egress(now, *egress, false);
-    return egress->candidates.get_alive_time();
-  }
-
-  void record_probe_result(Instant now, const PathProbeResult& result) {
-    const uint32_t age = next_probe_id_ - result.probe_id;
-    if (age == 0 || age > sent_probes_.size()) return;
-    const SentProbe& probe = sent_probes_[sent_probes_.size() - age];
-    Egress* egress = find_egress(probe.route.back());
-    CandidatePath* path = egress == nullptr ? nullptr : egress->candidates.find_path(probe.route);
-    if (path == nullptr) return;
-    if (result.delivered) {
-      path->probes.record_answer(now, probe.send_time, std::min(result.priority_limit, kNoPriorityLimit));
-    } else {
-      path->probes.record_rejection(probe.send_time);
-    }
-    const bool is_expected =
-        result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
-        std::min(result.priority_limit, path->metrics.inherited_limit) == path->choice.priority_limit;
-    if (!is_expected) update_egress(now, *egress, false);
-  }
-
-  void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load) {
-    if (egresses_.empty()) return;
-    const bool is_new_overload =
-        bottlenecks_.record_notice(now, finder_.get_topology()->get_directory(), from, to, load);
-    if (is_new_overload) ++generation_;
-  }
-
-  void poll(Instant now, std::vector<PathProbe>& probes) {
-    if (now < next_tick_time_) return;
-    while (!sent_probes_.empty() && now - sent_probes_.front().send_time > kProbeLifetime) sent_probes_.pop_front();
-    remove_idle_egresses(now);
-    bottlenecks_.remove_expired(now);
-    const DataRate region_rate = estimate_region_rate();
-    routine_search_count_ = 0;
-    for (const auto& egress : egresses_) {
-      egress->splitter.set_region_rate(region_rate);
-      update_egress(now, *egress, true);
-      egress->slots.advance_ramps(now);
-      send_probes(now, *egress, probes);
-    }
-    if (now >= next_load_time_) measure_load(now);
-    next_tick_time_ = egresses_.empty() ? kNever : now + kTickInterval;
-  }
-
-  Instant get_next_timeout() const { return next_tick_time_; }
-  PathFinder& get_finder() { return finder_; }
-
- private:
-  Egress* find_egress(RelayId relay) const { return relay < egress_by_id_.size() ? egress_by_id_[relay] : nullptr; }
-
-  // Only members get an entry, which bounds the table.
-  Egress* add_egress(Instant now, RelayId relay) {
-    if (relay == self_ || finder_.get_topology() == nullptr || !finder_.get_topology()->is_live(relay)) return nullptr;
-    egresses_.push_back(std::make_unique<Egress>(self_, relay, load_, now, random_()));
-    if (relay >= egress_by_id_.size()) egress_by_id_.resize(relay + 1);
-    next_tick_time_ = std::min(next_tick_time_, now + kTickInterval);
-    return egress_by_id_[relay] = egresses_.back().get();
-  }
-
-  void remove_idle_egresses(Instant now) {
-    std::erase_if(egresses_, [&](const auto& egress) {
-      if (now - egress->last_active_time < kIdleEgressTimeout || egress->slots.get_rate() > DataRate()) return false;
-      egress_by_id_[egress->id] = nullptr;
-      return true;
-    });
-  }
-
-  // Each egress is evaluated again by its next packet or the next tick, so the work is spread out.
-  void invalidate_paths() {
-    ++generation_;
-    detours_.invalidate_entries();
-  }
-
-  void measure_load(Instant now) {
-    load_.start_measurement();
-    for (const auto& egress : egresses_) egress->slots.report_load();
-    load_.finish_measurement(now);
-    next_load_time_ = now + kBalanceInterval;
-  }
-
-  // Takes the other relays of this region to have as much traffic as this worker.
-  DataRate estimate_region_rate() const {
-    if (egresses_.empty()) return {};
-    DataRate rate;
-    for (const auto& egress : egresses_) rate += egress->slots.get_rate();
-    return rate * finder_.get_topology()->get_directory().count_own_region_relays();
-  }
-
-  void measure_rates(Instant now, Egress& egress) {
-    egress.slots.update_rates(now);
-    if (egress.slots.get_rate() > DataRate()) egress.last_active_time = now;
-    egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
-  }
-
-  bool is_search_due(Instant now, const Egress& egress, bool is_tick) {
-    const bool is_stale = egress.search_generation != generation_;
-    if (!egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; })) {
-      return is_stale && finder_.has_budget(now, SearchNeed::kEssential);
-    }
-    const bool is_degraded = has_degraded_path(egress);
-    const Duration age = now - egress.last_search_time;
-    const bool is_urgent =
-        (egress.has_new_failure && age >= kMinSearchInterval) || (is_degraded && !egress.was_search_wide);
-    const Duration normal_interval =
-        kNormalSearchInterval + kNormalSearchIntervalPerEgress * static_cast<int>(egresses_.size());
-    const bool is_routine =
-        is_tick && (is_stale || is_degraded) && age >= (is_degraded ? kDegradedSearchInterval : normal_interval);
-    return (is_urgent || (is_routine && routine_search_count_++ < kMaxSearchesPerPoll)) &&
-           finder_.has_budget(now, is_degraded ? SearchNeed::kOptional : SearchNeed::kRoutine);
-  }
-
-  void update_egress(Instant now, Egress& egress, bool is_tick) {
-    CandidatePaths& candidates = egress.candidates;
-    if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
-    candidates.update_bottlenecks(finder_, bottlenecks_);
-    if (candidates.update_health(now)) {
-      egress.has_new_failure = true;
-      next_tick_time_ = now;
-    }
-    if (is_search_due(now, egress, is_tick)) {
-      egress.has_new_failure = false;
-      egress.was_search_wide = has_degraded_path(egress) && finder_.has_budget(now, SearchNeed::kOptional);
-      candidates.search_paths(now, finder_, egress.was_search_wide ? kDegradedPathCount : kNormalPathCount);
-      candidates.update_bottlenecks(finder_, bottlenecks_);
-      candidates.update_health(now);
-      egress.search_generation = generation_;
-      egress.last_search_time = now;
-    }
-    const bool is_balance_due = is_tick && now >= egress.next_balance_time;
-    if (is_balance_due) measure_rates(now, egress);
-    if (config_.always_best_path) {
-      egress.splitter.move_to_best_path();
-    } else {
-      egress.splitter.move_flows(now, is_balance_due);
-    }
-    candidates.update_choices(now, config_.two_path_copies);
-    const bool is_reachable = egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; });
-    egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
-  }
-
-  void send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes) {
-    for (CandidatePath& path : egress.candidates.get_paths()) path.carries_audio = egress.slots.carries_audio(path);
-    for (const CandidatePath* path : egress.probe_scheduler.take_due_probes(now, egress.candidates)) {
-      sent_probes_.push_back({path->choice.route, now});
-      probes.push_back({next_probe_id_++, path->choice.route});
-    }
-  }
-
-  PathSelectorConfig config_;
-  RelayId self_;
-  Random random_;
-  PathFinder finder_;
-  const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
-  PathChoice trial_choice_;
-  ProtectionRoutes protection_routes_;
-  // Rises whenever the topology or the usability of a first hop changes.
-  uint64_t generation_ = 1;
-  std::vector<Egress*> egress_by_id_;
-  std::vector<std::unique_ptr<Egress>> egresses_;
-  CarriedLoad load_;
-  Instant next_load_time_ = kDistantPast;
-  DetourCache detours_;
-  BottleneckTable bottlenecks_;
-  // Consecutive probe IDs, ending before next_probe_id_.
-  std::deque<SentProbe> sent_probes_;
-  uint32_t next_probe_id_;
-  size_t routine_search_count_ = 0;
-  Instant next_tick_time_ = kNever;
-};
-
 PathSelector::PathSelector(const PathSelectorConfig& config, RelayId self, uint64_t seed)
-    : implementation_(std::make_unique<Implementation>(config, self, seed)) {}
+    : config_(config), self_(self), random_(seed), load_(config.ramp_moved_video), next_probe_id_(random_()) {}
 PathSelector::~PathSelector() = default;
 
 void PathSelector::set_topology(Instant /*now*/, std::shared_ptr<const Topology> topology) {
-  implementation_->set_topology(std::move(topology));
+  if (topology.get() == finder_.get_topology()) return;
+  finder_.set_topology(std::move(topology));
+  invalidate_paths();
 }
+
 void PathSelector::set_neighbour_usable(Instant now, RelayId neighbour, bool usable) {
-  implementation_->set_neighbour_usable(now, neighbour, usable);
+  if (!finder_.set_neighbour_usable(neighbour, usable)) return;
+  invalidate_paths();
+  if (!usable && !egresses_.empty()) next_tick_time_ = now;
 }
-const PathChoice* PathSelector::select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority,
+
+const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Priority priority,
                                             size_t size) {
-  return implementation_->select_path(now, egress, flow_hash, priority, size);
+  Egress* egress = find_egress(egress_id);
+  if (egress == nullptr) [[unlikely]] {
+    egress = add_egress(now, egress_id);
+    if (egress == nullptr) return nullptr;
+  }
+  if (egress->metrics_generation != generation_) [[unlikely]]
+    update_egress(now, *egress, false);
+  PathIndex path = egress->slots.record_packet(flow_hash, priority, size);
+  if (now >= egress->unreachable_time) [[unlikely]]
+    return nullptr;
+  if (path == kWithheld) [[unlikely]]
+    return &withheld_choice_;
+  if (path == kNoPath) [[unlikely]] {
+    path = egress->splitter.place_flow(now, flow_hash);
+    if (path == kNoPath) return nullptr;
+  }
+  const std::vector<CandidatePath>& paths = egress->candidates.get_paths();
+  const PathIndex fallback_path = egress->slots.get_slot(flow_hash).fallback_path;
+  if (fallback_path == kNoPath) [[likely]]
+    return &paths[path].choice;
+  trial_choice_ = paths[path].choice;
+  trial_choice_.audio_copy_route = paths[fallback_path].choice.route;
+  trial_choice_.audio_copy_delay = paths[fallback_path].choice.delay;
+  return &trial_choice_;
 }
+
 std::optional<Detour> PathSelector::find_detour(Instant now, const Route& crossed, RelayId destination,
                                                 RelayId avoided_next_hop, uint64_t flow_hash) {
-  return implementation_->find_detour(now, crossed, destination, avoided_next_hop, flow_hash);
+  return detours_.find_detour(now, finder_, {crossed, destination, avoided_next_hop}, flow_hash);
 }
+
 std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& route, size_t hop_index,
                                                       RelayId destination, uint64_t flow_hash) {
-  return implementation_->find_video_detour(now, route, hop_index, destination, flow_hash);
+  DetourRequest request{route, destination, route[hop_index + 1]};
+  request.crossed.truncate(hop_index + 1);
+  for (const bool avoids_region_pair : {true, false}) {
+    request.avoids_region_pair = avoids_region_pair;
+    const std::optional<Detour> detour = detours_.find_detour(now, finder_, request, flow_hash);
+    if (!detour) break;
+    const Directory& directory = finder_.get_topology()->get_directory();
+    const RegionPairList source = list_region_pairs(directory, route);
+    if (load_.can_take_over(source, list_region_pairs(directory, detour->route), hop_index == 0)) return detour;
+  }
+  return std::nullopt;
 }
+
 std::optional<Detour> PathSelector::find_protection_route(Instant now, const PathChoice& path,
                                                           const AttachmentList& standbys, Duration time_left) {
-  return implementation_->find_protection_route(now, path, standbys, time_left);
+  if (!config_.protect_long_paths) return std::nullopt;
+  return protection_routes_.find_route(now, finder_, path, standbys, time_left);
 }
 
-Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress) {
-  return implementation_->get_egress_alive_time(now, egress);
+Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress_id) {
+  Egress* egress = find_egress(egress_id);
+  if (egress == nullptr) return kDistantPast;
+  if (egress->metrics_generation != generation_) update_egress(now, *egress, false);
+  return egress->candidates.get_alive_time();
 }
+
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {
-  implementation_->record_probe_result(now, result);
+  const uint32_t age = next_probe_id_ - result.probe_id;
+  if (age == 0 || age > sent_probes_.size()) return;
+  const SentProbe& probe = sent_probes_[sent_probes_.size() - age];
+  Egress* egress = find_egress(probe.route.back());
+  CandidatePath* path = egress == nullptr ? nullptr : egress->candidates.find_path(probe.route);
+  if (path == nullptr) return;
+  if (result.delivered) {
+    path->probes.record_answer(now, probe.send_time, std::min(result.priority_limit, kNoPriorityLimit));
+  } else {
+    path->probes.record_rejection(probe.send_time);
+  }
+  const bool is_expected =
+      result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
+      std::min(result.priority_limit, path->metrics.inherited_limit) == path->choice.priority_limit;
+  if (!is_expected) update_egress(now, *egress, false);
 }
+
 void PathSelector::record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load) {
-  implementation_->record_bottleneck(now, from, to, load);
-}
-void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) { implementation_->poll(now, probes); }
-Instant PathSelector::get_next_timeout() const { return implementation_->get_next_timeout(); }
-
-void PathSelector::set_recovery_budget(RecoveryBudget& budget) {
-  implementation_->get_finder().set_recovery_budget(budget);
+  if (egresses_.empty()) return;
+  const bool is_new_overload = bottlenecks_.record_notice(now, finder_.get_topology()->get_directory(), from, to, load);
+  if (is_new_overload) ++generation_;
 }
 
-uint64_t PathSelector::get_searched_link_count() const {
-  return implementation_->get_finder().get_searched_link_count();
+void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) {
+  if (now < next_tick_time_) return;
+  while (!sent_probes_.empty() && now - sent_probes_.front().send_time > kProbeLifetime) sent_probes_.pop_front();
+  remove_idle_egresses(now);
+  bottlenecks_.remove_expired(now);
+  const DataRate region_rate = estimate_region_rate();
+  routine_search_count_ = 0;
+  for (const auto& egress : egresses_) {
+    egress->splitter.set_region_rate(region_rate);
+    update_egress(now, *egress, true);
+    egress->slots.advance_ramps(now);
+    send_probes(now, *egress, probes);
+  }
+  if (now >= next_load_time_) measure_load(now);
+  next_tick_time_ = egresses_.empty() ? kNever : now + kTickInterval;
+}
+
+PathSelector::Egress* PathSelector::find_egress(RelayId relay) const {
+  return relay < egress_by_id_.size() ? egress_by_id_[relay] : nullptr;
+}
+
+// Only members get an entry, which bounds the table.
+PathSelector::Egress* PathSelector::add_egress(Instant now, RelayId relay) {
+  if (relay == self_ || finder_.get_topology() == nullptr || !finder_.get_topology()->is_live(relay)) return nullptr;
+  egresses_.push_back(std::make_unique<Egress>(self_, relay, load_, now, random_()));
+  if (relay >= egress_by_id_.size()) egress_by_id_.resize(relay + 1);
+  next_tick_time_ = std::min(next_tick_time_, now + kTickInterval);
+  return egress_by_id_[relay] = egresses_.back().get();
+}
+
+void PathSelector::remove_idle_egresses(Instant now) {
+  std::erase_if(egresses_, [&](const auto& egress) {
+    if (now - egress->last_active_time < kIdleEgressTimeout || egress->slots.get_rate() > DataRate()) return false;
+    egress_by_id_[egress->id] = nullptr;
+    return true;
+  });
+}
+
+// Each egress is evaluated again by its next packet or the next tick, so the work is spread out.
+void PathSelector::invalidate_paths() {
+  ++generation_;
+  detours_.invalidate_entries();
+}
+
+void PathSelector::measure_load(Instant now) {
+  load_.start_measurement();
+  for (const auto& egress : egresses_) egress->slots.report_load();
+  load_.finish_measurement(now);
+  next_load_time_ = now + kBalanceInterval;
+}
+
+// Takes the other relays of this region to have as much traffic as this worker.
+DataRate PathSelector::estimate_region_rate() const {
+  if (egresses_.empty()) return {};
+  DataRate rate;
+  for (const auto& egress : egresses_) rate += egress->slots.get_rate();
+  return rate * finder_.get_topology()->get_directory().count_own_region_relays();
+}
+
+void PathSelector::measure_rates(Instant now, Egress& egress) {
+  egress.slots.update_rates(now);
+  if (egress.slots.get_rate() > DataRate()) egress.last_active_time = now;
+  egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
+}
+
+bool PathSelector::is_search_due(Instant now, const Egress& egress, bool is_tick) {
+  const bool is_stale = egress.search_generation != generation_;
+  if (!egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; })) {
+    return is_stale && finder_.has_budget(now, SearchNeed::kEssential);
+  }
+  const bool is_degraded = has_degraded_path(egress.candidates);
+  const Duration age = now - egress.last_search_time;
+  const bool is_urgent =
+      (egress.has_new_failure && age >= kMinSearchInterval) || (is_degraded && !egress.was_search_wide);
+  const Duration normal_interval =
+      kNormalSearchInterval + kNormalSearchIntervalPerEgress * static_cast<int>(egresses_.size());
+  const bool is_routine =
+      is_tick && (is_stale || is_degraded) && age >= (is_degraded ? kDegradedSearchInterval : normal_interval);
+  return (is_urgent || (is_routine && routine_search_count_++ < kMaxSearchesPerPoll)) &&
+         finder_.has_budget(now, is_degraded ? SearchNeed::kOptional : SearchNeed::kRoutine);
+}
+
+void PathSelector::update_egress(Instant now, Egress& egress, bool is_tick) {
+  CandidatePaths& candidates = egress.candidates;
+  if (std::exchange(egress.metrics_generation, generation_) != generation_) candidates.update_metrics(finder_);
+  candidates.update_bottlenecks(finder_, bottlenecks_);
+  if (candidates.update_health(now)) {
+    egress.has_new_failure = true;
+    next_tick_time_ = now;
+  }
+  if (is_search_due(now, egress, is_tick)) {
+    egress.has_new_failure = false;
+    egress.was_search_wide = has_degraded_path(egress.candidates) && finder_.has_budget(now, SearchNeed::kOptional);
+    candidates.search_paths(now, finder_, egress.was_search_wide ? kDegradedPathCount : kNormalPathCount);
+    candidates.update_bottlenecks(finder_, bottlenecks_);
+    candidates.update_health(now);
+    egress.search_generation = generation_;
+    egress.last_search_time = now;
+  }
+  const bool is_balance_due = is_tick && now >= egress.next_balance_time;
+  if (is_balance_due) measure_rates(now, egress);
+  if (config_.always_best_path) {
+    egress.splitter.move_to_best_path();
+  } else {
+    egress.splitter.move_flows(now, is_balance_due);
+  }
+  candidates.update_choices(now, config_.two_path_copies);
+  const bool is_reachable = egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; });
+  egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
+}
+
+void PathSelector::send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes) {
+  for (CandidatePath& path : egress.candidates.get_paths()) path.carries_audio = egress.slots.carries_audio(path);
+  for (const CandidatePath* path : egress.probe_scheduler.take_due_probes(now, egress.candidates)) {
+    sent_probes_.push_back({path->choice.route, now});
+    probes.push_back({next_probe_id_++, path->choice.route});
+  }
 }
 
 }  // namespace wovenline

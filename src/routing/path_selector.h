@@ -1,66 +1,16 @@
 // One worker's path choice: splits the flows that enter here over paths, checks those paths, and finds detours.
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <optional>
-#include <vector>
 
-#include "common/recovery_budget.h"
-#include "common/units.h"
-#include "routing/topology.h"
-#include "wire/bottleneck_load.h"
-#include "wire/priority.h"
-#include "wire/route.h"
+#include "common/random.h"
+#include "routing/bottleneck_table.h"
+#include "routing/carried_load.h"
+#include "routing/detour_cache.h"
+#include "routing/protection_routes.h"
 
 namespace wovenline {
-
-enum class TwoPathCopyMode : uint8_t { kOff, kAdaptive, kAlways };
-
-struct PathSelectorConfig {
-  // Puts every flow on the path that is cheapest now. That gives the lowest latency while no link is full, and is off
-  // because all ingresses then overload the same detour and oscillate. Turn it on only to reproduce that herd; see
-  // journal/traffic-split.md.
-  bool always_best_path = false;
-  // Sends audio on a second route all the time when its path is too long to fail over within the deadline. That about
-  // doubles the trunk bytes of such audio; see journal/failover.md.
-  bool protect_long_paths = true;
-  // kAdaptive copies audio to a second path while its own is suspect or too lossy to repair. kAlways also bridges long
-  // outages from their start, but doubles audio's trunk bytes; turn it on if links often fail for 50 ms or more. kOff
-  // is for comparisons; see journal/link-repair.md.
-  TwoPathCopyMode two_path_copies = TwoPathCopyMode::kAdaptive;
-  // Video follows its audio to another region pair only as far as it is known to fit. Without this a failover loses no
-  // video where the detour is wide, and loses audio where it is narrow. Turn it off if every link has ample capacity;
-  // see journal/failover-load.md.
-  bool ramp_moved_video = true;
-};
-
-struct PathChoice {
-  // Starts with this relay.
-  Route route;
-  Duration delay{};
-  // The lowest priority limit along route.
-  Priority priority_limit = kNoPriorityLimit;
-  // A disjoint route that also gets the flow's audio while route is suspect or cannot be repaired in time; else empty.
-  Route audio_copy_route;
-  Duration audio_copy_delay{};
-  // A path to the egress has failed and none has answered a probe since, so the egress itself may be dead.
-  bool is_egress_suspect = false;
-  // A bottleneck on route reports a queue that can make audio late, so silence is no sign of a failure.
-  bool has_long_queue = false;
-  // When a path to the egress last failed under flows.
-  Instant failure_time = kDistantPast;
-  // How much later the packets in flight arrive if a link of route is cut.
-  Duration failover_time{};
-};
-
-struct Detour {
-  // The crossed relays followed by the new remainder.
-  Route route;
-  // From this relay to the destination.
-  Duration delay{};
-  // The route carries all audio and has no link between the regions of this relay and of the avoided hop.
-  bool bypasses_bottleneck = false;
-};
 
 // An end-to-end check. The relay sends it along route, without detours, and the egress echoes it.
 struct PathProbe {
@@ -115,14 +65,49 @@ class PathSelector {
   // Appends the probes that are due, and moves flows between paths.
   void poll(Instant now, std::vector<PathProbe>& probes);
   // Cheap; kNever while no path is in use.
-  Instant get_next_timeout() const;
+  Instant get_next_timeout() const { return next_tick_time_; }
   // Searches then draw on budget, which outlives the selector.
-  void set_recovery_budget(RecoveryBudget& budget);
-  uint64_t get_searched_link_count() const;
+  void set_recovery_budget(RecoveryBudget& budget) { finder_.set_recovery_budget(budget); }
+  uint64_t get_searched_link_count() const { return finder_.get_searched_link_count(); }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct Egress;
+  struct SentProbe {
+    Route route;
+    Instant send_time;
+  };
+
+  Egress* find_egress(RelayId relay) const;
+  Egress* add_egress(Instant now, RelayId relay);
+  void remove_idle_egresses(Instant now);
+  void invalidate_paths();
+  void measure_load(Instant now);
+  DataRate estimate_region_rate() const;
+  void measure_rates(Instant now, Egress& egress);
+  bool is_search_due(Instant now, const Egress& egress, bool is_tick);
+  void update_egress(Instant now, Egress& egress, bool is_tick);
+  void send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes);
+
+  PathSelectorConfig config_;
+  RelayId self_;
+  Random random_;
+  PathFinder finder_;
+  const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
+  PathChoice trial_choice_;
+  ProtectionRoutes protection_routes_;
+  // Rises whenever the topology or the usability of a first hop changes.
+  uint64_t generation_ = 1;
+  std::vector<Egress*> egress_by_id_;
+  std::vector<std::unique_ptr<Egress>> egresses_;
+  CarriedLoad load_;
+  Instant next_load_time_ = kDistantPast;
+  DetourCache detours_;
+  BottleneckTable bottlenecks_;
+  // Consecutive probe IDs, ending before next_probe_id_.
+  std::deque<SentProbe> sent_probes_;
+  uint32_t next_probe_id_;
+  size_t routine_search_count_ = 0;
+  Instant next_tick_time_ = kNever;
 };
 
 }  // namespace wovenline

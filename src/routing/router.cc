@@ -1,12 +1,7 @@
 #include "routing/router.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
-
-#include "routing/advertiser.h"
-#include "routing/gap_repairer.h"
-#include "routing/neighbour_manager.h"
 
 namespace wovenline {
 namespace {
@@ -23,255 +18,208 @@ constexpr size_t kMaxDelegateCount = 8;
 
 }  // namespace
 
-class Router::Implementation {
- public:
-  Implementation(const RouterConfig& config, Instant now, uint64_t seed)
-      : self_(config.self.id),
-        database_(config.self),
-        advertiser_(config.self, now, combine_hashes(seed, 1)),
-        flooding_queue_(database_),
-        gap_repairer_(database_, flooding_queue_, now, combine_hashes(seed, 2)),
-        neighbour_manager_(database_, now, combine_hashes(seed, 3)) {
-    for (const RelayContact& contact : config.seeds) database_.add_member(now, contact, true);
-    publish_topology(now);
-  }
-
-  void add_members(Instant now, std::span<const RelayContact> members) {
-    for (const RelayContact& contact : members) database_.add_member(now, contact, false);
-    invalidate_topology(now, false);
-  }
-
-  void update_link(Instant now, const LinkMeasurement& measurement) {
-    const RelayId neighbour = measurement.neighbour;
-    const bool was_usable = flooding_queue_.is_neighbour_usable(neighbour);
-    if (neighbour_manager_.is_trial_neighbour(neighbour)) advertiser_.watch_link(now, neighbour);
-    const Urgency urgency = advertiser_.record_measurement(now, measurement);
-    if (urgency == Urgency::kNone) return;
-    const LinkAdvert& link = *advertiser_.find_link(neighbour);
-    flooding_queue_.set_neighbour_usable(neighbour, link.usable);
-    invalidate_topology(now, urgency >= Urgency::kStructural);
-    if (was_usable && link.has_failed_under_media()) verify_related_links(now, self_, neighbour);
-    if (!was_usable && link.usable) synchronize_neighbour(now, neighbour);
-  }
-
-  void notify_trunk_established(Instant now, RelayId neighbour) {
-    neighbours_[neighbour].is_session_new = true;
-    if (!flooding_queue_.is_neighbour_usable(neighbour)) return;
-    // The neighbour restarted before the link was seen to fail, so no new advert will follow.
-    flooding_queue_.push_update(now, neighbour, self_, kNoVersion, UpdateKind::kRoutine);
-    synchronize_neighbour(now, neighbour);
-  }
-
-  bool receive_message(Instant now, RelayId neighbour, Bytes message) {
-    const auto records = parse_routing_message(message);
-    if (!records) return false;
-    for (const RoutingRecord& record : *records) {
-      std::visit([&](const auto& content) { this->handle_record(now, neighbour, content); }, record);
-    }
-    return true;
-  }
-
-  void request_path(Instant now, RelayId destination) {
-    if (!neighbour_manager_.request_path(now, destination, false)) return;
-    size_t delegate_count = 0;
-    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
-      if (get_region(neighbour) == get_region(self_) && delegate_count++ < kMaxDelegateCount) {
-        flooding_queue_.push_request(now, neighbour, PathRequest{destination});
-      }
-    }
-  }
-
-  void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }
-
-  void begin_drain(Instant now) {
-    advertiser_.begin_drain(now);
-    invalidate_topology(now, true);
-  }
-
-  Instant poll(Instant now, RouterOutput& output) {
-    if (now >= next_topology_time_) publish_topology(now);
-    if (now >= advertiser_.get_next_timeout()) publish_advert(now);
-    neighbour_manager_.poll(now, *topology_, output);
-    gap_repairer_.poll(now, *topology_);
-    flooding_queue_.send_messages(now, output);
-    return std::min({next_topology_time_, advertiser_.get_next_timeout(), neighbour_manager_.get_next_timeout(),
-                     gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout()});
-  }
-
-  const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
-
- private:
-  struct NeighbourState {
-    bool is_session_new = false;
-    Instant next_ping_time = kDistantPast;
-  };
-
-  RegionSlot get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
-
-  void invalidate_topology(Instant now, bool is_urgent) {
-    const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * flooding_queue_.get_batch_delay();
-    next_topology_time_ = std::min(next_topology_time_, std::max(now, last_topology_time_ + gap));
-  }
-
-  void publish_topology(Instant now) {
-    const auto previous = std::exchange(topology_, database_.build_topology(now, advertiser_.build_local_advert()));
-    const Directory& directory = topology_->get_directory();
-    if (!previous || &previous->get_directory() != &directory) neighbour_manager_.notify_members_changed(now);
-    advertiser_.set_member_count(directory.nodes.size());
-    if (now >= plane_claim_time_) advertiser_.claim_plane(now, directory.nodes[0].plane);
-    last_topology_time_ = now;
-    next_topology_time_ = std::min(now + kMaxTopologyAge, now < plane_claim_time_ ? plane_claim_time_ : kNever);
-  }
-
-  void publish_advert(Instant now) {
-    const std::optional<Publication> publication = advertiser_.publish_advert(now);
-    if (!publication) return;
-    database_.store_advert(now, publication->advert);
-    database_.list_children(self_, publication->kind == UpdateKind::kUrgent ? RegionSet().set() : RegionSet(),
-                            children_);
-    for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
-      const bool needs_full_advert = std::exchange(neighbours_[neighbour].is_session_new, false);
-      if (!needs_full_advert && std::find(children_.begin(), children_.end(), neighbour) == children_.end()) continue;
-      flooding_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
-                                  publication->kind);
-    }
-  }
-
-  void synchronize_neighbour(Instant now, RelayId neighbour) {
-    plane_claim_time_ = std::min(plane_claim_time_, now + kPlaneClaimDelay);
-    // A restarted neighbour must number its adverts above those of its earlier process.
-    if (neighbours_[neighbour].is_session_new && database_.find_advert(neighbour) != nullptr) {
-      flooding_queue_.push_notice(now, neighbour, neighbour);
-    }
-    if (!topology_->is_live(neighbour)) gap_repairer_.prioritize_neighbour(now, neighbour);
-  }
-
-  // A link failed under media. Idle links to the same relay, and between the same regions, would need a second or more
-  // to notice the same fault and would attract the evacuated flows meanwhile, so they are tested now.
-  void verify_related_links(Instant now, RelayId origin, RelayId target) {
-    const bool shares_region_pair = get_region(origin) == get_region(self_) && get_region(target) != get_region(self_);
-    for (const VersionedLink& link : topology_->get_advert(0).links) {
-      const RelayId neighbour = link.state.neighbour;
-      if (neighbour != target && !(shares_region_pair && get_region(neighbour) == get_region(target))) continue;
-      advertiser_.watch_link(now, neighbour);
-      Instant& next_ping_time = neighbours_[neighbour].next_ping_time;
-      if (now < next_ping_time) continue;
-      next_ping_time = now + kMinPingGap;
-      flooding_queue_.push_ping(now, neighbour);
-    }
-  }
-
-  // The fault that an urgent update reports may have broken the branches into these regions too. In a small mesh, any
-  // branch can afford a second parent.
-  RegionSet list_affected_regions(const AdvertUpdate& update) const {
-    RegionSet regions;
-    if (database_.get_member_count() <= kMaxSmallMeshSize) return regions.set();
-    for (const LinkAdvert& link : update.links) {
-      if (link.has_failed_under_media()) regions.set(get_region(link.neighbour));
-    }
-    return regions;
-  }
-
-  void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
-    const RelayId origin = update.header.origin;
-    const bool is_urgent = update.kind == UpdateKind::kUrgent;
-    if (!database_.list_children(origin, is_urgent ? list_affected_regions(update) : RegionSet(), children_) &&
-        is_urgent) {
-      children_ = flooding_queue_.list_usable_neighbours();
-    }
-    // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.
-    const bool is_offer = update.kind == UpdateKind::kResponse && update.base == kNoVersion;
-    Version base = is_urgent || update.base == kNoVersion ? update.base : previous_version;
-    const Version oldest_base = database_.find_advert(origin)->oldest_delta_base;
-    if (base != kNoVersion && is_newer_version(oldest_base, base)) base = oldest_base;
-    for (RelayId child : children_) {
-      if (child == source) continue;
-      if (is_offer) {
-        flooding_queue_.push_notice(now, child, origin);
-      } else {
-        flooding_queue_.push_update(now, child, origin, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine);
-      }
-    }
-  }
-
-  void handle_record(Instant now, RelayId neighbour, const AdvertUpdate& update) {
-    const AdvertHeader& header = update.header;
-    if (header.origin == self_) return advertiser_.supersede_advert(now, header.version);
-    const Advert* stored = database_.find_advert(header.origin);
-    const AdvertHeader previous = stored == nullptr ? AdvertHeader{} : stored->header;
-    std::vector<RelayId> failed_links;
-    for (const LinkAdvert& link : update.links) {
-      if (!link.has_failed_under_media() || stored == nullptr) continue;
-      const LinkAdvert* stored_link = stored->find_link(link.neighbour);
-      if (stored_link != nullptr && stored_link->usable) failed_links.push_back(link.neighbour);
-    }
-    const UpdateResult result = database_.apply_update(now, update);
-    if (result == UpdateResult::kApplied) {
-      forward_update(now, neighbour, update, previous.version);
-      invalidate_topology(now, update.kind == UpdateKind::kUrgent);
-      for (RelayId target : failed_links) verify_related_links(now, header.origin, target);
-    } else if (result != UpdateResult::kObsolete) {
-      gap_repairer_.record_gap(now, neighbour, {header.origin, header.version},
-                               result == UpdateResult::kMissingFullAdvert);
-    }
-  }
-
-  void handle_record(Instant now, RelayId neighbour, const VersionNotice& notice) {
-    if (notice.origin == self_) return advertiser_.supersede_advert(now, notice.version);
-    gap_repairer_.record_notice(now, neighbour, notice);
-  }
-
-  void handle_record(Instant now, RelayId neighbour, const AdvertRequest& request) {
-    const Advert* advert = database_.find_advert(request.origin);
-    if (advert != nullptr && is_newer_version(advert->header.version, request.base)) {
-      flooding_queue_.push_update(now, neighbour, request.origin, request.base, UpdateKind::kResponse);
-    }
-  }
-
-  void handle_record(Instant now, RelayId neighbour, const DigestRequest& request) {
-    gap_repairer_.answer_digest_request(now, neighbour, request);
-  }
-
-  void handle_record(Instant now, RelayId /*neighbour*/, const PathRequest& request) {
-    neighbour_manager_.request_path(now, request.destination, true);
-  }
-
-  RelayId self_;
-  LinkStateDatabase database_;
-  Advertiser advertiser_;
-  FloodingQueue flooding_queue_;
-  GapRepairer gap_repairer_;
-  NeighbourManager neighbour_manager_;
-  std::map<RelayId, NeighbourState> neighbours_;
-  std::vector<RelayId> children_;
-  std::shared_ptr<const Topology> topology_;
-  Instant last_topology_time_;
-  Instant next_topology_time_;
-  Instant plane_claim_time_ = kNever;
-};
-
 Router::Router(const RouterConfig& config, Instant now, uint64_t seed)
-    : implementation_(std::make_unique<Implementation>(config, now, seed)) {}
-Router::~Router() = default;
+    : self_(config.self.id),
+      database_(config.self),
+      advertiser_(config.self, now, combine_hashes(seed, 1)),
+      flooding_queue_(database_),
+      gap_repairer_(database_, flooding_queue_, now, combine_hashes(seed, 2)),
+      neighbour_manager_(database_, now, combine_hashes(seed, 3)) {
+  for (const RelayContact& contact : config.seeds) database_.add_member(now, contact, true);
+  publish_topology(now);
+}
 
 void Router::add_members(Instant now, std::span<const RelayContact> members) {
-  implementation_->add_members(now, members);
+  for (const RelayContact& contact : members) database_.add_member(now, contact, false);
+  invalidate_topology(now, false);
 }
+
 void Router::update_link(Instant now, const LinkMeasurement& measurement) {
-  implementation_->update_link(now, measurement);
+  const RelayId neighbour = measurement.neighbour;
+  const bool was_usable = flooding_queue_.is_neighbour_usable(neighbour);
+  if (neighbour_manager_.is_trial_neighbour(neighbour)) advertiser_.watch_link(now, neighbour);
+  const Urgency urgency = advertiser_.record_measurement(now, measurement);
+  if (urgency == Urgency::kNone) return;
+  const LinkAdvert& link = *advertiser_.find_link(neighbour);
+  flooding_queue_.set_neighbour_usable(neighbour, link.usable);
+  invalidate_topology(now, urgency >= Urgency::kStructural);
+  if (was_usable && link.has_failed_under_media()) verify_related_links(now, self_, neighbour);
+  if (!was_usable && link.usable) synchronize_neighbour(now, neighbour);
 }
+
 void Router::notify_trunk_established(Instant now, RelayId neighbour) {
-  implementation_->notify_trunk_established(now, neighbour);
+  neighbours_[neighbour].is_session_new = true;
+  if (!flooding_queue_.is_neighbour_usable(neighbour)) return;
+  // The neighbour restarted before the link was seen to fail, so no new advert will follow.
+  flooding_queue_.push_update(now, neighbour, self_, kNoVersion, UpdateKind::kRoutine);
+  synchronize_neighbour(now, neighbour);
 }
+
 bool Router::receive_message(Instant now, RelayId neighbour, Bytes message) {
-  return implementation_->receive_message(now, neighbour, message);
+  const auto records = parse_routing_message(message);
+  if (!records) return false;
+  for (const RoutingRecord& record : *records) {
+    std::visit([&](const auto& content) { this->handle_record(now, neighbour, content); }, record);
+  }
+  return true;
 }
-void Router::request_path(Instant now, RelayId destination) { implementation_->request_path(now, destination); }
-void Router::begin_drain(Instant now) { implementation_->begin_drain(now); }
+
+void Router::request_path(Instant now, RelayId destination) {
+  if (!neighbour_manager_.request_path(now, destination, false)) return;
+  size_t delegate_count = 0;
+  for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
+    if (get_region(neighbour) == get_region(self_) && delegate_count++ < kMaxDelegateCount) {
+      flooding_queue_.push_request(now, neighbour, PathRequest{destination});
+    }
+  }
+}
+
 void Router::set_cpu_load(Instant now, double load, bool is_saturated) {
-  implementation_->set_cpu_load(now, load, is_saturated);
+  advertiser_.set_cpu_load(now, load, is_saturated);
 }
-Instant Router::poll(Instant now, RouterOutput& output) { return implementation_->poll(now, output); }
-std::shared_ptr<const Topology> Router::get_topology() const { return implementation_->get_topology(); }
+
+void Router::begin_drain(Instant now) {
+  advertiser_.begin_drain(now);
+  invalidate_topology(now, true);
+}
+
+Instant Router::poll(Instant now, RouterOutput& output) {
+  if (now >= next_topology_time_) publish_topology(now);
+  if (now >= advertiser_.get_next_timeout()) publish_advert(now);
+  neighbour_manager_.poll(now, *topology_, output);
+  gap_repairer_.poll(now, *topology_);
+  flooding_queue_.send_messages(now, output);
+  return std::min({next_topology_time_, advertiser_.get_next_timeout(), neighbour_manager_.get_next_timeout(),
+                   gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout()});
+}
+
+RegionSlot Router::get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
+
+void Router::invalidate_topology(Instant now, bool is_urgent) {
+  const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * flooding_queue_.get_batch_delay();
+  next_topology_time_ = std::min(next_topology_time_, std::max(now, last_topology_time_ + gap));
+}
+
+void Router::publish_topology(Instant now) {
+  const auto previous = std::exchange(topology_, database_.build_topology(now, advertiser_.build_local_advert()));
+  const Directory& directory = topology_->get_directory();
+  if (!previous || &previous->get_directory() != &directory) neighbour_manager_.notify_members_changed(now);
+  advertiser_.set_member_count(directory.nodes.size());
+  if (now >= plane_claim_time_) advertiser_.claim_plane(now, directory.nodes[0].plane);
+  last_topology_time_ = now;
+  next_topology_time_ = std::min(now + kMaxTopologyAge, now < plane_claim_time_ ? plane_claim_time_ : kNever);
+}
+
+void Router::publish_advert(Instant now) {
+  const std::optional<Publication> publication = advertiser_.publish_advert(now);
+  if (!publication) return;
+  database_.store_advert(now, publication->advert);
+  database_.list_children(self_, publication->kind == UpdateKind::kUrgent ? RegionSet().set() : RegionSet(), children_);
+  for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
+    const bool needs_full_advert = std::exchange(neighbours_[neighbour].is_session_new, false);
+    if (!needs_full_advert && std::find(children_.begin(), children_.end(), neighbour) == children_.end()) continue;
+    flooding_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
+                                publication->kind);
+  }
+}
+
+void Router::synchronize_neighbour(Instant now, RelayId neighbour) {
+  plane_claim_time_ = std::min(plane_claim_time_, now + kPlaneClaimDelay);
+  // A restarted neighbour must number its adverts above those of its earlier process.
+  if (neighbours_[neighbour].is_session_new && database_.find_advert(neighbour) != nullptr) {
+    flooding_queue_.push_notice(now, neighbour, neighbour);
+  }
+  if (!topology_->is_live(neighbour)) gap_repairer_.prioritize_neighbour(now, neighbour);
+}
+
+// A link failed under media. Idle links to the same relay, and between the same regions, would need a second or more
+// to notice the same fault and would attract the evacuated flows meanwhile, so they are tested now.
+void Router::verify_related_links(Instant now, RelayId origin, RelayId target) {
+  const bool shares_region_pair = get_region(origin) == get_region(self_) && get_region(target) != get_region(self_);
+  for (const VersionedLink& link : topology_->get_advert(0).links) {
+    const RelayId neighbour = link.state.neighbour;
+    if (neighbour != target && !(shares_region_pair && get_region(neighbour) == get_region(target))) continue;
+    advertiser_.watch_link(now, neighbour);
+    Instant& next_ping_time = neighbours_[neighbour].next_ping_time;
+    if (now < next_ping_time) continue;
+    next_ping_time = now + kMinPingGap;
+    flooding_queue_.push_ping(now, neighbour);
+  }
+}
+
+// The fault that an urgent update reports may have broken the branches into these regions too. In a small mesh, any
+// branch can afford a second parent.
+RegionSet Router::list_affected_regions(const AdvertUpdate& update) const {
+  RegionSet regions;
+  if (database_.get_member_count() <= kMaxSmallMeshSize) return regions.set();
+  for (const LinkAdvert& link : update.links) {
+    if (link.has_failed_under_media()) regions.set(get_region(link.neighbour));
+  }
+  return regions;
+}
+
+void Router::forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
+  const RelayId origin = update.header.origin;
+  const bool is_urgent = update.kind == UpdateKind::kUrgent;
+  if (!database_.list_children(origin, is_urgent ? list_affected_regions(update) : RegionSet(), children_) &&
+      is_urgent) {
+    children_ = flooding_queue_.list_usable_neighbours();
+  }
+  // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.
+  const bool is_offer = update.kind == UpdateKind::kResponse && update.base == kNoVersion;
+  Version base = is_urgent || update.base == kNoVersion ? update.base : previous_version;
+  const Version oldest_base = database_.find_advert(origin)->oldest_delta_base;
+  if (base != kNoVersion && is_newer_version(oldest_base, base)) base = oldest_base;
+  for (RelayId child : children_) {
+    if (child == source) continue;
+    if (is_offer) {
+      flooding_queue_.push_notice(now, child, origin);
+    } else {
+      flooding_queue_.push_update(now, child, origin, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine);
+    }
+  }
+}
+
+void Router::handle_record(Instant now, RelayId neighbour, const AdvertUpdate& update) {
+  const AdvertHeader& header = update.header;
+  if (header.origin == self_) return advertiser_.supersede_advert(now, header.version);
+  const Advert* stored = database_.find_advert(header.origin);
+  const AdvertHeader previous = stored == nullptr ? AdvertHeader{} : stored->header;
+  std::vector<RelayId> failed_links;
+  for (const LinkAdvert& link : update.links) {
+    if (!link.has_failed_under_media() || stored == nullptr) continue;
+    const LinkAdvert* stored_link = stored->find_link(link.neighbour);
+    if (stored_link != nullptr && stored_link->usable) failed_links.push_back(link.neighbour);
+  }
+  const UpdateResult result = database_.apply_update(now, update);
+  if (result == UpdateResult::kApplied) {
+    forward_update(now, neighbour, update, previous.version);
+    invalidate_topology(now, update.kind == UpdateKind::kUrgent);
+    for (RelayId target : failed_links) verify_related_links(now, header.origin, target);
+  } else if (result != UpdateResult::kObsolete) {
+    gap_repairer_.record_gap(now, neighbour, {header.origin, header.version},
+                             result == UpdateResult::kMissingFullAdvert);
+  }
+}
+
+void Router::handle_record(Instant now, RelayId neighbour, const VersionNotice& notice) {
+  if (notice.origin == self_) return advertiser_.supersede_advert(now, notice.version);
+  gap_repairer_.record_notice(now, neighbour, notice);
+}
+
+void Router::handle_record(Instant now, RelayId neighbour, const AdvertRequest& request) {
+  const Advert* advert = database_.find_advert(request.origin);
+  if (advert != nullptr && is_newer_version(advert->header.version, request.base)) {
+    flooding_queue_.push_update(now, neighbour, request.origin, request.base, UpdateKind::kResponse);
+  }
+}
+
+void Router::handle_record(Instant now, RelayId neighbour, const DigestRequest& request) {
+  gap_repairer_.answer_digest_request(now, neighbour, request);
+}
+
+void Router::handle_record(Instant now, RelayId /*neighbour*/, const PathRequest& request) {
+  neighbour_manager_.request_path(now, request.destination, true);
+}
 
 }  // namespace wovenline

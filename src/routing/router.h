@@ -1,12 +1,14 @@
 // A relay's routing control plane: neighbour choice, the link-state database and its dissemination.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "routing/topology.h"
-#include "wire/load_report.h"
+#include "routing/advertiser.h"
+#include "routing/gap_repairer.h"
+#include "routing/neighbour_manager.h"
 
 namespace wovenline {
 
@@ -16,21 +18,11 @@ struct RouterConfig {
   std::vector<RelayContact> seeds;
 };
 
-class RouterOutput {
- public:
-  virtual ~RouterOutput() = default;
-  // Sent as a control message of at most 4,000 bytes: repaired for a second, delivered at most once, in any order.
-  virtual void send_routing_message(RelayId neighbour, Bytes message) = 0;
-  // The relay keeps a trunk to contact, dialling again whenever it fails, until release_neighbour. It also accepts the
-  // trunks that others dial, and closes a trunk once neither end has requested it.
-  virtual void request_neighbour(const RelayContact& contact) = 0;
-  virtual void release_neighbour(RelayId neighbour) = 0;
-};
-
 class Router {
  public:
   Router(const RouterConfig& config, Instant now, uint64_t seed);
-  ~Router();
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
 
   void add_members(Instant now, std::span<const RelayContact> members);
   // Called at once when `usable` changes, every 100 ms for a trunk that carries media, and every second otherwise.
@@ -49,11 +41,40 @@ class Router {
   // Returns the next timeout. Any other call can bring it forward, so poll follows each batch of calls.
   Instant poll(Instant now, RouterOutput& output);
   // Never null. The pointer changes only in poll.
-  std::shared_ptr<const Topology> get_topology() const;
+  std::shared_ptr<const Topology> get_topology() const { return topology_; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct NeighbourState {
+    bool is_session_new = false;
+    Instant next_ping_time = kDistantPast;
+  };
+
+  RegionSlot get_region(RelayId relay) const;
+  void invalidate_topology(Instant now, bool is_urgent);
+  void publish_topology(Instant now);
+  void publish_advert(Instant now);
+  void synchronize_neighbour(Instant now, RelayId neighbour);
+  void verify_related_links(Instant now, RelayId origin, RelayId target);
+  RegionSet list_affected_regions(const AdvertUpdate& update) const;
+  void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version);
+  void handle_record(Instant now, RelayId neighbour, const AdvertUpdate& update);
+  void handle_record(Instant now, RelayId neighbour, const VersionNotice& notice);
+  void handle_record(Instant now, RelayId neighbour, const AdvertRequest& request);
+  void handle_record(Instant now, RelayId neighbour, const DigestRequest& request);
+  void handle_record(Instant now, RelayId neighbour, const PathRequest& request);
+
+  RelayId self_;
+  LinkStateDatabase database_;
+  Advertiser advertiser_;
+  FloodingQueue flooding_queue_;
+  GapRepairer gap_repairer_;
+  NeighbourManager neighbour_manager_;
+  std::map<RelayId, NeighbourState> neighbours_;
+  std::vector<RelayId> children_;
+  std::shared_ptr<const Topology> topology_;
+  Instant last_topology_time_;
+  Instant next_topology_time_;
+  Instant plane_claim_time_ = kNever;
 };
 
 }  // namespace wovenline

@@ -8,7 +8,7 @@
 #include "control/admission_config.h"
 #include "lab/scenario/event.h"
 #include "link/link_config.h"
-#include "routing/path_selector.h"
+#include "routing/path_choice.h"
 
 namespace wovenline {
 

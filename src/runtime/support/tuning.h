@@ -2,7 +2,7 @@
 #pragma once
 
 #include "link/link_config.h"
-#include "routing/path_selector.h"
+#include "routing/path_choice.h"
 #include "runtime/support/toml_table.h"
 
 namespace wovenline {
