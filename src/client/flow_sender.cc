@@ -84,12 +84,13 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   const RelayNotice& relay_state = primary->get_state();
   const Duration time_left =
       kDeliveryDeadline - uplink_cost_ - kClockErrorAllowance - relay_state.route_delay - header.delay_ahead;
-  // Video shares the kernel messages of the next audio packet on every hop, if each hop can still retransmit it.
+  // A deferred packet shares the kernel messages of the next audio packet, if each hop can still retransmit it.
   const Duration path_round_trip = uplink_cost_ + 2 * relay_state.route_delay + peer_access_delay;
+  const bool is_deferrable = is_video(stream) || (relay_state.service.relay_overloaded && header.starts_audio_pair());
   const MessageOptions options{.priority = header.get_priority(),
                                .latest_departure = std::max(offer_time + time_left, context_.now + kMinDepartureTime),
                                .hops_ahead = std::max<uint8_t>(relay_state.route_length, 1),
-                               .deferrable = is_video(stream) && time_left - kDeferralLimit >= path_round_trip * 3 / 2,
+                               .deferrable = is_deferrable && time_left - kDeferralLimit >= path_round_trip * 3 / 2,
                                .is_frame_part = is_video(stream)};
   return router_.send_packet({header, body}, options) ? SendResult::kAccepted : SendResult::kDropped;
 }

@@ -161,7 +161,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   if (std::optional<MessageOptions> options = parts_.forwarder.get_message_options(header)) {
     options->hops_ahead = 0;
     options->is_frame_part = is_video(header.stream);
-    options->deferrable = header.stream == Stream::kReport || (is_video(header.stream) && may_defer_video(*options));
+    options->deferrable = header.stream == Stream::kReport || may_defer_media(header, *options);
     worker_.increment_counter(send_compressed_packet(packet, *options) ? RelayCounter::kEgressPackets
                                                                        : RelayCounter::kShedPackets);
   }
@@ -174,9 +174,11 @@ bool CallerSession::deliver_packet(Packet& packet) {
 }
 
 // The wait must leave time for two retransmissions.
-bool CallerSession::may_defer_video(const MessageOptions& options) const {
-  return worker_.cpu.get_load() > worker_.shared.config.link_tuning.video_deferral_cpu_load &&
-         options.latest_departure - worker_.now > 3 * round_trip_time_ + kDeferralLimit;
+bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOptions& options) const {
+  const bool saves_needed_cpu = is_video(header.stream)
+                                    ? worker_.cpu.get_load() > worker_.shared.config.link_tuning.video_deferral_cpu_load
+                                    : service_.relay_overloaded && header.starts_audio_pair();
+  return saves_needed_cpu && options.latest_departure - worker_.now > 3 * round_trip_time_ + kDeferralLimit;
 }
 
 bool CallerSession::handle_control_message(Bytes message) {
@@ -269,7 +271,7 @@ Instant CallerSession::run_maintenance() {
     return kNever;
   }
   // Ranks that changed one by one would move calls across the CPU limit.
-  if (!worker_.cpu.has_shed_calls()) rank_.update_rank(worker_.now);
+  if (!worker_.cpu.has_audio_shortage()) rank_.update_rank(worker_.now);
   round_trip_time_ = get_policy().get_base_round_trip_time();
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {

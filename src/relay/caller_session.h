@@ -68,7 +68,7 @@ class CallerSession final : public Connection {
   AccessPolicy& get_policy() const { return static_cast<AccessPolicy&>(link_.get_policy()); }
   void echo_probe(const Packet& packet);
   void mark_active();
-  bool may_defer_video(const MessageOptions& options) const;
+  bool may_defer_media(const PacketHeader& header, const MessageOptions& options) const;
   void record_quality(const ReceptionCounts& quality);
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);

@@ -1,5 +1,6 @@
 #include "relay/cpu_budget.h"
 
+#include <cmath>
 #include <numeric>
 #include <span>
 #include <utility>
@@ -9,166 +10,190 @@ namespace {
 
 // Weights of the newest sample. A stall is one long sample, so it weighs no more than any other.
 constexpr double kLoadSmoothing = 0.1;
-constexpr float kCountSmoothing = 0.25;
+constexpr float kFastSmoothing = 0.25;
 // A smaller count is that of a flow which has left, and would decay into slow denormal numbers.
 constexpr float kMinPacketCount = 0.1;
 // A busier worker batches more, so it keeps up until it is almost never idle.
 constexpr double kSaturatedLoad = 0.95;
-constexpr double kTargetLoad = 0.85;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
-// A queue that will be gone within this time, such as that of a stall, needs no shedding.
-constexpr Duration kMaxDrainTime = 1s;
-constexpr int kVideoSampleCount = 3;
-constexpr int kAudioSampleCount = 4;
-// Calls are shed if the queue will reach this delay within the horizon. Audio survives less on each of three relays.
-constexpr Duration kAudioQueueDelay = 90ms;
+
+// Calls are shed for a growing queue that reaches this delay within the horizon. Audio survives it on two relays.
+constexpr Duration kMaxGrowingQueueDelay = 150ms;
 constexpr Duration kGrowthHorizon = 100ms;
-// Further calls are shed at a multiple of the usual delay, within these bounds. An early cut can be a small one.
-constexpr int kShedDelayFactor = 4;
-constexpr Duration kMinShedQueueDelay = 35ms;
-constexpr Duration kMaxShedQueueDelay = 75ms;
-constexpr double kMinDrainShare = 0.06;
+// A queue is standing if it has lasted this many samples and will not be gone within kMaxDrainTime.
+constexpr size_t kStandingSampleCount = 8;
+constexpr Duration kMaxDrainTime = 2s;
+// A cut frees the CPU that drains the queue in this time.
+constexpr Duration kTargetDrainTime = 1s;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// The senders of a shed call stop after this time and a wait in the queue. Until then the queue says little.
+// The senders of a shed flow stop after this time and a wait in the queue. Until then the queue says little.
 constexpr Duration kStopTime = 200ms;
-// In each sample, this share of a restore shows in the smoothed load: senders take a few hundred ms to resume.
-constexpr double kGrowthSmoothing = 0.08;
-constexpr Duration kRestoreInterval = 250ms;
-// On a shared core a worker is never idle, yet may have room. While its queue is short, it tries more calls this often.
-constexpr Duration kSaturatedRestoreInterval = 2s;
-constexpr double kProbeShare = 0.1;
-constexpr double kMaxRestoreShare = 0.5;
-// Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
-constexpr double kMinRestoreBase = 0.5;
+
+// Restored flows take about this long to show in the recent usage.
+constexpr Duration kRestoreDelay = 500ms;
+// The share of the packets that may be restored and not yet show is the room below kTargetUtilization, and a probe. An
+// idle worker's probe is kProbeShare, and grows by kProbeGain times its use beyond that at which it saturated.
+constexpr double kTargetUtilization = 0.9;
+constexpr double kProbeShare = 0.08;
+constexpr double kProbeGain = 3;
+// On a shared core a worker is never idle, yet may have room.
+constexpr double kMinIdleShare = 0.05;
+// A probe is a share of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
+constexpr double kMinProbeBase = 0.6;
+
 // The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
-constexpr Duration kSaturationMemory = 15s;
-constexpr double kSaturationTolerance = 1.08;
-// An overload is over this long after the last restore, if this share of the earlier audio has resumed.
+constexpr Duration kSaturationMemory = 5s;
+constexpr double kSaturationTolerance = 1.2;
+// A shortage ends this long after the last restore, if the utilization leaves room for unpaired audio. Otherwise the
+// worker tries that after twice the time, because nothing else shows that its quota has risen.
 constexpr Duration kSettlingTime = 2s;
+constexpr double kMaxUnpairingUtilization = 0.7;
+// Restored calls may still be stopped at their other relay. Their CPU is kept until this share of the audio is back.
 constexpr double kResumedShare = 0.85;
+constexpr Duration kResumeTimeout = 15s;
 
 double get_drop_share(const LoadSample& sample) {
   return static_cast<double>(sample.dropped_count) /
          std::max<uint64_t>(sample.dropped_count + sample.received_count, 1);
 }
 
+double get_cpu_use(const LoadSample& sample) { return to_seconds(sample.cpu_time) / to_seconds(sample.interval); }
+
 }  // namespace
+
+void CpuBudget::Usage::add_sample(const LoadSample& sample, double weight) {
+  load += weight * (sample.load - load);
+  cores += weight * (get_cpu_use(sample) - cores);
+}
 
 bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   const int previous_limit = limit_;
-  load_ += kLoadSmoothing * (sample.load - load_);
-  cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
-  if (cpu_use_ > kSaturationTolerance * saturated_cpu_use_ ||
-      (limit_ == kLevelCount && now - restore_time_ > kSaturationMemory)) {
-    saturated_cpu_use_ = 1;
+  usage_.add_sample(sample, kLoadSmoothing);
+  recent_usage_.add_sample(sample, kFastSmoothing);
+  if (usage_.cores > kSaturationTolerance * saturated_cores_ ||
+      (!is_saturated_ && now - limited_time_ > kSaturationMemory)) {
+    saturated_cores_ = 1;
   }
-  pending_growth_ *= 1 - kGrowthSmoothing;
-  recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
-  if (!is_falling_behind(sample) || (has_shed_calls_ && now - shed_time_ < kStopTime + sample.queue_delay)) {
-    backlog_ = {};
-  } else if (++backlog_.sample_count == 1) {
-    backlog_ = {1, now, sample.queue_delay};
-  } else {
-    backlog_.cpu_time += sample.cpu_time;
+  recovery.set_capacity(usage_.cores < usage_.load ? usage_.cores / usage_.load : 1, std::max(get_load(), sample.load));
+  std::shift_right(samples_.begin(), samples_.end(), 1);
+  samples_.front() = sample;
+  const bool has_queue = sample.queue_delay >= kVideoQueueDelay || get_drop_share(sample) >= kMinDropShare;
+  backlog_sample_count_ = has_queue && sample.load >= kSaturatedLoad ? backlog_sample_count_ + 1 : 0;
+  const uint64_t admitted_count = update_packet_counts();
+  if (backlog_sample_count_ == 0) {
+    pending_count_ *= std::exp(-to_seconds(sample.interval) / to_seconds(kRestoreDelay));
+    if (limit_ < kLevelCount) restore_flows();
+  } else if (std::optional<Excess> excess = measure_excess();
+             excess && now - shed_time_ >= kStopTime + sample.queue_delay) {
+    excess->threatens_audio &= admitted_count >= kMinMediaShare * sample.received_count;
+    shed_excess(now, *excess);
   }
-  queue_delay_ = sample.queue_delay;
-  mean_queue_delay_ +=
-      from_seconds(kCountSmoothing * to_seconds(std::min(queue_delay_, kAudioQueueDelay) - mean_queue_delay_));
-  // Steps of a fixed size find the median.
-  smoothed_queue_delay_ += queue_delay_ > smoothed_queue_delay_ ? 200us : -200us;
-  if (backlog_.sample_count >= kVideoSampleCount) shed_excess(now, sample);
-  if (is_restore_due(now)) restore_flows(now);
-  for (float& count : std::span(packet_counts_).first(limit_)) {
-    count = count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing);
-  }
-  update_call_shedding(now);
+  update_shortage(now);
   return limit_ != previous_limit;
 }
 
-// Restored calls may still be stopped at their other relay. Their CPU is then not free for new calls.
-void CpuBudget::update_call_shedding(Instant now) {
-  constexpr int kAudioLevelCount = kAllAudioLimit * kLevelsPerPriority;
+void CpuBudget::update_shortage(Instant now) {
+  if (limit_ < kLevelCount) limited_time_ = now;
+  if (limit_ < kAudioLevelCount) audio_excess_time_ = now;
   const double audio_count = count_packets_below(kAudioLevelCount);
-  const bool has_recovered = audio_count >= kResumedShare * smoothed_audio_count_ && get_utilization() < kTargetLoad;
-  has_shed_calls_ = limit_ < kAudioLevelCount ||
-                    (has_shed_calls_ && now - restore_time_ < (has_recovered ? kSettlingTime : kSaturationMemory));
-  if (!has_shed_calls_ && backlog_.sample_count == 0)
-    smoothed_audio_count_ += kLoadSmoothing * (audio_count - smoothed_audio_count_);
-}
-
-bool CpuBudget::is_falling_behind(const LoadSample& sample) const {
-  if (sample.load < kSaturatedLoad) return false;
-  if (get_drop_share(sample) >= kMinDropShare) return true;
-  // A worker that sheds calls is near its capacity on purpose, so a long queue that persists is an excess.
-  if (has_shed_calls_)
-    return sample.queue_delay >= std::max(get_shed_queue_delay() * 3 / 4, backlog_.start_delay * 3 / 4);
-  const double drained_share = to_seconds(sample.interval) / to_seconds(kMaxDrainTime);
-  return sample.queue_delay >= kVideoQueueDelay && sample.queue_delay > queue_delay_ * (1 - drained_share);
-}
-
-Duration CpuBudget::get_shed_queue_delay() const {
-  return std::clamp(kShedDelayFactor * smoothed_queue_delay_, kMinShedQueueDelay, kMaxShedQueueDelay);
+  const Duration hold_time = audio_count < kResumedShare * usual_audio_count_ ? kResumeTimeout
+                             : get_utilization() > kMaxUnpairingUtilization   ? 2 * kSettlingTime
+                                                                              : kSettlingTime;
+  has_audio_shortage_ = has_audio_shortage_ && now - audio_excess_time_ < hold_time;
+  if (has_audio_shortage_) shortage_time_ = now;
+  is_saturated_ = limit_ < kLevelCount || now - shortage_time_ < kLongQueueMemory;
+  if (!has_audio_shortage_ && backlog_sample_count_ == 0)
+    usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
 }
 
 double CpuBudget::count_packets_below(int level) const {
   return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + level, 0.0);
 }
 
-void CpuBudget::shed_excess(Instant now, const LoadSample& sample) {
-  const double carried_count = count_packets_below(limit_);
-  const double drop_share = get_drop_share(sample);
-  // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second. Once it sheds calls,
-  // fast growth is more often a slow moment of the host, and the length of the queue decides alone.
-  const double growth =
-      has_shed_calls_ ? 0
-                      : to_seconds(sample.queue_delay - backlog_.start_delay) / to_seconds(now - backlog_.start_time);
-  const Duration audio_delay_limit = has_shed_calls_ ? get_shed_queue_delay() : kAudioQueueDelay;
-  const bool threatens_audio =
-      sample.queue_delay + growth * kGrowthHorizon >= audio_delay_limit || drop_share >= kMinDropShare;
-  const bool may_shed_audio = threatens_audio && (has_shed_calls_ || backlog_.sample_count >= kAudioSampleCount) &&
-                              carried_count * kCountSmoothing >= kMinMediaShare * sample.received_count;
-  // The nearer the queue is to the deadline, the less there is to lose by a deep cut.
-  const double drain_share = to_seconds(sample.queue_delay - kLongQueueDelay) / to_seconds(kDeliveryDeadline);
-  const double shed_share = 1 - (1 - std::max(growth, drop_share)) * (1 - std::clamp(drain_share, kMinDrainShare, 1.0));
-  const double excess_count = carried_count * std::min(shed_share, kMaxShedShare);
-  double shed_count = 0;
-  const int lowest_level = (may_shed_audio ? 1 : kAllAudioLimit) * kLevelsPerPriority;
-  for (int level = limit_ - 1; level >= lowest_level && shed_count < excess_count; --level) {
-    if (packet_counts_[level] > 0) limit_ = level;
-    shed_count += packet_counts_[level];
+// A worker that is behind reads fewer packets than arrive, and some have expired, so no count falls meanwhile.
+uint64_t CpuBudget::update_packet_counts() {
+  uint64_t admitted_count = 0;
+  for (int level = 0; level < limit_; ++level) {
+    float& count = packet_counts_[level];
+    const float smoothed = (count < kMinPacketCount ? 0 : count * (1 - kFastSmoothing)) + new_packet_counts_[level];
+    count = backlog_sample_count_ > 0 ? std::max(count, smoothed) : smoothed;
+    admitted_count += std::exchange(new_packet_counts_[level], 0);
   }
-  if (shed_count == 0) return;
-  cpu_use_ = saturated_cpu_use_ = to_seconds(std::max(backlog_.cpu_time, 1us)) / to_seconds(now - backlog_.start_time);
-  load_ = 1;
-  shed_time_ = now;
-  pending_growth_ = 0;
-  backlog_ = {};
+  return admitted_count;
 }
 
-bool CpuBudget::is_restore_due(Instant now) const {
-  if (limit_ == kLevelCount || backlog_.sample_count > 1) return false;
-  const Duration unchanged_time = now - std::max(shed_time_, restore_time_);
-  if (load_ * (1 + pending_growth_) < kTargetLoad && mean_queue_delay_ < kVideoQueueDelay / 2)
-    return unchanged_time >= kRestoreInterval;
-  return has_shed_calls_ && mean_queue_delay_ < kLongQueueDelay / 2 && unchanged_time >= kSaturatedRestoreInterval;
+std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
+  // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second.
+  double growth = 1;
+  double drop_share = 1;
+  Duration min_delay = Duration::max();
+  bool has_stalled = false;
+  for (size_t index = 0; index < kGrowthSampleCount; ++index) {
+    const LoadSample& sample = samples_[index];
+    growth = std::min(growth, to_seconds(sample.queue_delay - samples_[index + 1].queue_delay) /
+                                  to_seconds(std::max(sample.interval, 1us)));
+    drop_share = std::min(drop_share, get_drop_share(sample));
+    min_delay = std::min(min_delay, sample.queue_delay);
+    has_stalled |= sample.interval >= kLoadSampleInterval + kVideoQueueDelay;
+  }
+  if (backlog_sample_count_ < (has_stalled ? samples_.size() : 2)) return std::nullopt;
+  const Duration delay = samples_.front().queue_delay;
+  const double drain_share = to_seconds(min_delay) / to_seconds(kTargetDrainTime);
+  if (drop_share >= kMinDropShare) return Excess{drop_share + drain_share, true};
+  if (growth > 0) {
+    const auto predicted_delay = delay + growth * kGrowthHorizon;
+    if (predicted_delay >= kMaxGrowingQueueDelay) return Excess{growth + drain_share, true};
+    // Near its capacity, a worker also falls behind in each slow moment of the host.
+    if (limit_ < kAudioLevelCount) return Excess{growth / 2 + drain_share, predicted_delay >= kLongQueueDelay};
+  }
+  const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
+  const bool is_standing =
+      backlog_sample_count_ >= kStandingSampleCount && delay > samples_.back().queue_delay * (1 - drained_share);
+  if (!is_standing && growth <= 0) return std::nullopt;
+  return Excess{std::max(growth, 0.0) + drain_share, is_standing && min_delay >= kLongQueueDelay};
 }
 
-// Even at its quota the worker restores a little, because nothing else shows that the quota has risen.
-void CpuBudget::restore_flows(Instant now) {
-  const double utilization = get_utilization() * (1 + pending_growth_);
-  const double share = std::clamp(kTargetLoad / utilization - 1, kProbeShare * (1 - load_), kMaxRestoreShare);
+void CpuBudget::shed_excess(Instant now, const Excess& excess) {
+  const int lowest_level = excess.threatens_audio ? kLevelsPerPriority : kAudioLevelCount;
+  double excess_count = count_packets_below(limit_) * std::min(excess.share, kMaxShedShare);
+  for (int level = limit_ - 1; level >= lowest_level && excess_count > 0; --level) {
+    if (packet_counts_[level] == 0) continue;
+    excess_count -= packet_counts_[level];
+    limit_ = level;
+    shed_time_ = now;
+  }
+  if (excess_count > 0 || limit_ < kAudioLevelCount) {
+    has_audio_shortage_ = true;
+    audio_excess_time_ = now;
+  }
+  Duration cpu_time = 1us;
+  Duration interval{};
+  for (const LoadSample& sample : std::span(samples_).first(std::min(backlog_sample_count_, samples_.size()))) {
+    cpu_time += sample.cpu_time;
+    interval += sample.interval;
+  }
+  saturated_cores_ = to_seconds(cpu_time) / to_seconds(interval);
+  usage_ = recent_usage_ = {.load = 1, .cores = saturated_cores_};
+  limited_time_ = now;
+}
+
+// As in CUBIC, growth is slowest where the worker saturated, and does not stop there, because a quota can have risen.
+void CpuBudget::restore_flows() {
+  const double relative_use = recent_usage_.cores / saturated_cores_;
+  const double room = kTargetUtilization / std::max({recent_usage_.load, relative_use, 0.1}) - 1;
+  const double probe =
+      std::max(1 - recent_usage_.load, kMinIdleShare) * (kProbeShare + kProbeGain * std::max(relative_use - 1, 0.0));
   const int layer_end = (get_limit() / kRanksPerLayer + 1) * kRanksPerLayer * kLevelsPerPriority;
   const double offered_count = count_packets_below(std::min(layer_end, kLevelCount));
-  const double base_count = std::max({count_packets_below(limit_), kMinRestoreBase * offered_count, 1.0});
-  double restored_count = 0;
-  while (limit_ < kLevelCount && (restored_count <= share * base_count || packet_counts_[limit_] == 0)) {
-    restored_count += packet_counts_[limit_++];
+  const double carried_count = count_packets_below(limit_);
+  const double max_pending_count =
+      std::max(room * carried_count, probe * std::max(carried_count, kMinProbeBase * offered_count));
+  while (limit_ < kLevelCount && (pending_count_ <= max_pending_count || packet_counts_[limit_] == 0)) {
+    pending_count_ += packet_counts_[limit_++];
   }
-  pending_growth_ += restored_count / base_count;
-  restore_time_ = now;
 }
 
 }  // namespace wovenline

@@ -7,7 +7,6 @@
 namespace wovenline {
 namespace {
 
-constexpr Duration kSampleInterval = 50ms;
 // Timer slack and the wake-up of an idle core, which are no sign of load.
 constexpr Duration kWakeUpLatency = 150us;
 // From this load on, the batch delay grows geometrically to kMaxDelayFactor times the configured one: near saturation,
@@ -34,8 +33,11 @@ bool LoadMeter::end_pass(Instant now, uint64_t event_count) {
   const Instant ready_time = pass_interval_ > 0us ? wait_end_time_ : std::min(wait_end_time_, first_arrival_time_);
   const Instant idle_end_time = std::min(pass_start_time_, ready_time + kWakeUpLatency);
   idle_time_ += std::max(idle_end_time - std::exchange(wait_start_time_, kNever), 0us);
+  min_queue_delay_ =
+      std::min(min_queue_delay_, std::exchange(pass_delay_sum_, {}) / std::max<int64_t>(pass_received_count_, 1));
+  received_count_ += std::exchange(pass_received_count_, 0);
   event_count_ += event_count;
-  return now - sample_start_time_ >= kSampleInterval;
+  return now - sample_start_time_ >= kLoadSampleInterval;
 }
 
 LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t total_dropped_count) {
@@ -44,7 +46,7 @@ LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t
   return {.interval = interval,
           .cpu_time = total_cpu_time - std::exchange(total_cpu_time_, total_cpu_time),
           .load = 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval),
-          .queue_delay = std::exchange(queue_delay_sum_, {}) / std::max<int64_t>(received_count_, 1),
+          .queue_delay = std::exchange(min_queue_delay_, Duration::max()),
           .received_count = std::exchange(received_count_, 0),
           .dropped_count = total_dropped_count -
                            std::min(std::exchange(total_dropped_count_, total_dropped_count), total_dropped_count)};

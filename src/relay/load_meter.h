@@ -10,6 +10,7 @@
 
 namespace wovenline {
 
+inline constexpr Duration kLoadSampleInterval = 50ms;
 inline constexpr Duration kDefaultReceiveBatchDelay = 1ms;
 // Under overload, a pass stops reading after this long, so that timers, acknowledgements and shedding keep running.
 inline constexpr Duration kMaxReceiveTime = 2ms;
@@ -19,7 +20,7 @@ struct LoadSample {
   Duration cpu_time{};
   // The share of interval in which the worker ran or could have run.
   double load = 0;
-  // The mean time for which datagrams waited in the socket.
+  // The mean time for which datagrams waited in the socket, in the pass where it was lowest: the queue that persisted.
   Duration queue_delay{};
   uint64_t received_count = 0;
   // Messages that did not fit in the socket's buffer.
@@ -34,8 +35,8 @@ class LoadMeter {
   void begin_pass(Instant now);
   // Called for each datagram. arrival_time is the kernel's.
   void record_arrival(Instant now, Instant arrival_time) {
-    queue_delay_sum_ += now - arrival_time;
-    ++received_count_;
+    pass_delay_sum_ += now - arrival_time;
+    ++pass_received_count_;
     first_arrival_time_ = std::min(first_arrival_time_, arrival_time);
   }
   // event_count is the number of messages and wake requests that the pass handled. Returns whether a sample is due.
@@ -58,13 +59,15 @@ class LoadMeter {
   Duration receive_batch_delay_;
   Instant pass_start_time_;
   Instant first_arrival_time_ = kNever;
+  Duration pass_delay_sum_{};
+  int64_t pass_received_count_ = 0;
   // The wait before the current pass, as planned.
   Instant wait_start_time_ = kNever;
   Instant wait_end_time_ = kNever;
 
   Instant sample_start_time_;
   Duration idle_time_{};
-  Duration queue_delay_sum_{};
+  Duration min_queue_delay_ = Duration::max();
   uint64_t received_count_ = 0;
   uint64_t event_count_ = 0;
   Duration total_cpu_time_{};

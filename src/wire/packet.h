@@ -62,6 +62,8 @@ struct PacketHeader {
   AttachmentList alternates;
 
   Priority get_priority() const { return make_priority(get_stream_layer(stream), rank); }
+  // On the access links of an overloaded relay, such a packet waits to share the datagram of the next one.
+  bool starts_audio_pair() const { return stream == Stream::kAudio && sequence % 2 == 0; }
 };
 
 struct Packet {
