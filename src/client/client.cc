@@ -193,10 +193,9 @@ class Client::Implementation final : private RelayListener {
 
   bool is_active(Layer layer) const { return (target.active_layer_mask >> to_index(layer) & 1) != 0; }
   bool has_moved() const { return attachments.get_failover_count() != context.heartbeat.quality.failover_count; }
-  // Whether the primary has no CPU for this call, so that receiving its audio would take CPU from others.
-  bool is_call_shed() const { return get_service().relay_overloaded && get_service().route_layer_count == 0; }
   bool is_audio_stopped() const {
-    return is_call_shed() || (peer.get_report().call_shed && peer.get_silence_duration() < kPeerShedLifetime);
+    return get_service().is_call_shed() ||
+           (peer.get_report().call_shed && peer.get_silence_duration() < kPeerShedLifetime);
   }
 
   bool fits_uplink(size_t frame_size) const {
@@ -247,7 +246,7 @@ class Client::Implementation final : private RelayListener {
             .peer_silent = peer.is_peer_silent(),
             .closed = has_ended_,
             .path_too_slow = status.is_receive_path_too_slow(),
-            .call_shed = is_call_shed(),
+            .call_shed = get_service().is_call_shed(),
             .access_congested = interruption.has_own_access_congestion(),
             .downlink_video_limit = get_service().downlink_video_limit,
             .rates_kbit_s = get_enabled_rates(),
@@ -267,7 +266,7 @@ class Client::Implementation final : private RelayListener {
         router.get_probe_interval().value_or(is_audio_stopped() ? kShedReportInterval : kReportInterval);
     if (elapsed >= interval - kMaintenanceInterval) return true;
     if (is_audio_stopped() || get_service().relay_overloaded) {
-      return is_call_shed() != last_report_.call_shed || attachments.list_relays() != last_report_.relays;
+      return get_service().is_call_shed() != last_report_.call_shed || attachments.list_relays() != last_report_.relays;
     }
     if (has_muted) return true;
     const auto tie_urgent_fields = [](const PeerReport& report) {

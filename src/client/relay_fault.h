@@ -19,7 +19,7 @@ enum RelayFault : uint16_t {
   kFaultSlowLink = 1 << 4,
   // The callers receive each other through other relays, but not through it.
   kFaultNotCarrying = 1 << 5,
-  // It is short of CPU. This keeps callers from coming, and is no reason to leave.
+  // It is short of CPU. This keeps callers from coming, and only one whose call it sheds leaves.
   kFaultOverloaded = 1 << 6,
   kFaultDraining = 1 << 7,
   kFaultNoRoute = 1 << 8,

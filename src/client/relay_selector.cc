@@ -99,6 +99,13 @@ void RelaySelector::run_maintenance(bool is_degraded) {
                             [this](const auto* standby) { return carries_call_alone(*standby); });
     not_carrying_start_time_ = is_not_carrying ? std::min(not_carrying_start_time_, now) : kNever;
     track_route_loss(*primary);
+    const bool is_shed = primary->get_state().service.is_call_shed() && context_.heartbeat.audio_shed;
+    if (!std::exchange(is_shed_, is_shed) && is_shed) {
+      // The answer may be an invitation.
+      for (RelayConnection* standby : attachments_.list_standbys()) {
+        if (!standby->get_state().service.relay_overloaded) standby->send_heartbeat();
+      }
+    }
     select_primary();
   }
   if (!interruption_.is_lasting() || now >= next_search_time_ + kSearchDialTime)
@@ -125,6 +132,7 @@ RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
   RelayScore score = primary.get_known_faults() & ~(kFaultOverloaded | kFaultSlowLink);
   if (primary.get_link() == nullptr) return score;
   if (context_.now - not_carrying_start_time_ >= kMinNotCarryingTime) score |= kFaultNotCarrying;
+  if (primary.get_state().service.is_call_shed()) score |= kFaultOverloaded;
   if (has_slow_link(primary)) score |= kFaultSlowLink;
   if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
   if (is_too_distant(primary)) score |= kFaultDistant;
@@ -171,8 +179,9 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
       return is_confirmed && is_return_due(standby);
-    case kFaultDraining:
     case kFaultOverloaded:
+      return standby.get_state().invites_caller;
+    case kFaultDraining:
       break;
   }
   return true;

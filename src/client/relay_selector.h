@@ -62,6 +62,7 @@ class RelaySelector {
   Instant probe_time_ = kDistantPast;
   Instant next_probe_time_ = kNever;
   Instant early_detection_time_ = kDistantPast;
+  bool is_shed_ = false;
   bool is_primary_down_ = false;
   // When the link to a remote standby last showed the congestion of the trunks.
   Instant shared_congestion_time_ = kDistantPast;

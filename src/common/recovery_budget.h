@@ -18,12 +18,11 @@ class RecoveryBudget {
     depth_ = rate_ * kBurstTime;
   }
 
-  // As the bucket empties, copies stop first and detours last.
   bool has_budget(Instant now, CpuWork work) {
     if (!is_limited_) return true;
     tokens_ = std::min(tokens_ + rate_ * (now - update_time_), depth_);
     update_time_ = now;
-    return tokens_ > depth_ * (work == CpuWork::kCopy ? 0.5 : work == CpuWork::kDetour ? 0 : 0.25);
+    return tokens_ > depth_ * get_reserved_share(work);
   }
   void charge_work(CpuWork work, size_t count = 1) { tokens_ -= get_cpu_cost(work) * count; }
   bool try_spend(Instant now, CpuWork work) {
@@ -37,6 +36,12 @@ class RecoveryBudget {
   static constexpr double kGuaranteedShare = 0.05;
   static constexpr double kSpareShare = 0.5;
   static constexpr CpuTime kBurstTime = 400ms;
+
+  // As the bucket empties, invitations stop first, then copies, and detours last.
+  static double get_reserved_share(CpuWork work) {
+    if (work == CpuWork::kInvitation) return 0.75;
+    return work == CpuWork::kCopy ? 0.5 : work == CpuWork::kDetour ? 0 : 0.25;
+  }
 
   bool is_limited_ = false;
   double rate_ = 0;

@@ -13,6 +13,9 @@ namespace {
 // One heartbeat interval of a primary.
 constexpr Duration kPolicingMemory = 500ms;
 
+// The caller checks the standby and moves within a few round trips.
+constexpr Duration kInvitationLifetime = 900ms;
+
 constexpr Duration kMaintenanceInterval = 1s;
 // A caller that has been silent for this long has left; it dials again if it has not.
 constexpr Duration kSessionTimeout = 10s;
@@ -149,6 +152,9 @@ bool CallerSession::deliver_packet(Packet& packet) {
   // By this session's rank, so that both directions of a call are shed together.
   const Priority priority = is_video(header.stream) ? header.get_priority() : rank_.get_audio_rank();
   if (header.stream != Stream::kReport && !worker_.cpu.admit_packet(priority, grant_.call_id)) {
+    WOVENLINE_ASSERT(
+        is_video(header.stream) || !is_primary() || (service_.relay_overloaded && service_.route_layer_count == 0),
+        "a caller whose audio is shed for CPU has been told");
     worker_.increment_counter(RelayCounter::kShedPackets);
     return true;
   }
@@ -206,14 +212,17 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
     service_.downlink_video_limit = encode_rate_limit(policy.get_video_payload_rate());
   }
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
-  if (!is_primary() && heartbeat.audio_shed) rank_.record_shedding(worker_.now);
+  if (!is_primary() && heartbeat.audio_shed) {
+    rank_.record_shedding(worker_.now);
+    if (!is_invited() && worker_.cpu.try_invite_caller(worker_.now)) invitation_time_ = worker_.now;
+  }
   // No packets renew a standby's state, and its caller waits for a route to return to it.
   const Route start{worker_.shared.config.self.id};
   service_.has_route =
       service_.has_route || std::any_of(peer_relays_.begin(), peer_relays_.end(), [&](RelayId relay) {
         return relay == start.front() || worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
       });
-  service_.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
+  service_ = apply_cpu_state(service_);
   send_state(heartbeat.sequence);
 }
 
@@ -251,6 +260,8 @@ void CallerSession::mark_active() {
   if (!is_active()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
   last_active_time_ = worker_.now;
 }
+
+bool CallerSession::is_invited() const { return worker_.now - invitation_time_ < kInvitationLifetime; }
 
 bool CallerSession::is_active() const { return worker_.now - last_active_time_ < kSessionTimeout; }
 
@@ -328,7 +339,8 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
       .downlink_kbit_s = static_cast<uint32_t>(get_policy().get_capacity().value_or(DataRate()).to_kbit_s()),
       .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
       .allows_bypass = allows_bypass_,
-      .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory};
+      .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory,
+      .invites_caller = is_invited()};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

@@ -36,7 +36,9 @@ class CallerSession final : public Connection {
   void apply_rate_update(const RateUpdate& update);
   // Tells the caller that the relay is draining.
   void announce_drain();
-  bool has_unannounced_limit() const { return is_primary() && count_route_layers() != service_.route_layer_count; }
+  bool has_unannounced_limit() const {
+    return is_primary() && (count_route_layers() != service_.route_layer_count || service_.route_layer_count == 0);
+  }
   void announce_cpu_limit() { update_service(apply_cpu_state(service_)); }
   void end_call();
 
@@ -68,6 +70,7 @@ class CallerSession final : public Connection {
   AccessPolicy& get_policy() const { return static_cast<AccessPolicy&>(link_.get_policy()); }
   void echo_probe(const Packet& packet);
   void mark_active();
+  bool is_invited() const;
   bool may_defer_media(const PacketHeader& header, const MessageOptions& options) const;
   void record_quality(const ReceptionCounts& quality);
   // Reports the time as the primary, if this relay is the primary.
@@ -99,6 +102,7 @@ class CallerSession final : public Connection {
   Duration route_delay_{};
   Duration round_trip_time_;
   uint64_t policed_packets_ = 0;
+  Instant invitation_time_ = kDistantPast;
   Instant audio_policing_time_ = kDistantPast;
 
   SentByteMeter byte_meter_;

@@ -10,7 +10,7 @@ namespace {
 
 // Weights of the newest sample. A stall is one long sample, so it weighs no more than any other.
 constexpr double kLoadSmoothing = 0.1;
-constexpr float kFastSmoothing = 0.25;
+constexpr float kCountSmoothing = 0.25;
 // A smaller count is that of a flow which has left, and would decay into slow denormal numbers.
 constexpr float kMinPacketCount = 0.1;
 // A busier worker batches more, so it keeps up until it is almost never idle.
@@ -29,28 +29,21 @@ constexpr Duration kTargetDrainTime = 1s;
 constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// The senders of a shed flow stop after this time and a wait in the queue. Until then the queue says little.
+// The senders of a shed flow stop after this time and a wait in the queue.
 constexpr Duration kStopTime = 200ms;
 
 // Restored flows take about this long to show in the recent usage.
 constexpr Duration kRestoreDelay = 500ms;
-// The share of the packets that may be restored and not yet show is the room below kTargetUtilization, and a probe. An
-// idle worker's probe is kProbeShare, and grows by kProbeGain times its use beyond that at which it saturated.
-constexpr double kTargetUtilization = 0.9;
-constexpr double kProbeShare = 0.08;
-constexpr double kProbeGain = 3;
+// The share of the packets that may be restored and not yet show is kRestoreGain times the distance to kTargetLoad.
+constexpr double kTargetLoad = 0.9;
+constexpr double kRestoreGain = 0.9;
 // On a shared core a worker is never idle, yet may have room.
-constexpr double kMinIdleShare = 0.05;
-// A probe is a share of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
-constexpr double kMinProbeBase = 0.6;
+constexpr double kMinRestoreShare = 0.003;
+// Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
+constexpr double kMinRestoreBase = 0.6;
 
-// The CPU that a saturated worker got is forgotten after this time, or once the worker has used this much more.
-constexpr Duration kSaturationMemory = 5s;
-constexpr double kSaturationTolerance = 1.2;
-// A shortage ends this long after the last restore, if the utilization leaves room for unpaired audio. Otherwise the
-// worker tries that after twice the time, because nothing else shows that its quota has risen.
+// A shortage ends when the worker has carried all calls for this long without larger batches.
 constexpr Duration kSettlingTime = 2s;
-constexpr double kMaxUnpairingUtilization = 0.7;
 // Restored calls may still be stopped at their other relay. Their CPU is kept until this share of the audio is back.
 constexpr double kResumedShare = 0.85;
 constexpr Duration kResumeTimeout = 15s;
@@ -60,35 +53,23 @@ double get_drop_share(const LoadSample& sample) {
          std::max<uint64_t>(sample.dropped_count + sample.received_count, 1);
 }
 
-double get_cpu_use(const LoadSample& sample) { return to_seconds(sample.cpu_time) / to_seconds(sample.interval); }
-
 }  // namespace
-
-void CpuBudget::Usage::add_sample(const LoadSample& sample, double weight) {
-  load += weight * (sample.load - load);
-  cores += weight * (get_cpu_use(sample) - cores);
-}
 
 bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   const int previous_limit = limit_;
-  usage_.add_sample(sample, kLoadSmoothing);
-  recent_usage_.add_sample(sample, kFastSmoothing);
-  if (usage_.cores > kSaturationTolerance * saturated_cores_ ||
-      (!is_saturated_ && now - limited_time_ > kSaturationMemory)) {
-    saturated_cores_ = 1;
-  }
-  recovery.set_capacity(usage_.cores < usage_.load ? usage_.cores / usage_.load : 1, std::max(get_load(), sample.load));
+  load_ += kLoadSmoothing * (sample.load - load_);
+  cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
+  recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
   std::shift_right(samples_.begin(), samples_.end(), 1);
   samples_.front() = sample;
   const bool has_queue = sample.queue_delay >= kVideoQueueDelay || get_drop_share(sample) >= kMinDropShare;
   backlog_sample_count_ = has_queue && sample.load >= kSaturatedLoad ? backlog_sample_count_ + 1 : 0;
-  const uint64_t admitted_count = update_packet_counts();
+  const uint64_t media_count = update_packet_counts() + std::exchange(expired_count_, 0);
   if (backlog_sample_count_ == 0) {
     pending_count_ *= std::exp(-to_seconds(sample.interval) / to_seconds(kRestoreDelay));
     if (limit_ < kLevelCount) restore_flows();
-  } else if (std::optional<Excess> excess = measure_excess();
-             excess && now - shed_time_ >= kStopTime + sample.queue_delay) {
-    excess->threatens_audio &= admitted_count >= kMinMediaShare * sample.received_count;
+  } else if (std::optional<Excess> excess = measure_excess()) {
+    excess->threatens_audio &= media_count >= kMinMediaShare * sample.received_count;
     shed_excess(now, *excess);
   }
   update_shortage(now);
@@ -96,15 +77,10 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
 }
 
 void CpuBudget::update_shortage(Instant now) {
-  if (limit_ < kLevelCount) limited_time_ = now;
-  if (limit_ < kAudioLevelCount) audio_excess_time_ = now;
+  if (limit_ < kAudioLevelCount || load_ >= kLowBatchingLoad) audio_excess_time_ = now;
   const double audio_count = count_packets_below(kAudioLevelCount);
-  const Duration hold_time = audio_count < kResumedShare * usual_audio_count_ ? kResumeTimeout
-                             : get_utilization() > kMaxUnpairingUtilization   ? 2 * kSettlingTime
-                                                                              : kSettlingTime;
-  has_audio_shortage_ = has_audio_shortage_ && now - audio_excess_time_ < hold_time;
-  if (has_audio_shortage_) shortage_time_ = now;
-  is_saturated_ = limit_ < kLevelCount || now - shortage_time_ < kLongQueueMemory;
+  const bool has_resumed = audio_count >= kResumedShare * usual_audio_count_;
+  has_audio_shortage_ &= now - audio_excess_time_ < (has_resumed ? kSettlingTime : kResumeTimeout);
   if (!has_audio_shortage_ && backlog_sample_count_ == 0)
     usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
 }
@@ -118,7 +94,7 @@ uint64_t CpuBudget::update_packet_counts() {
   uint64_t admitted_count = 0;
   for (int level = 0; level < limit_; ++level) {
     float& count = packet_counts_[level];
-    const float smoothed = (count < kMinPacketCount ? 0 : count * (1 - kFastSmoothing)) + new_packet_counts_[level];
+    const float smoothed = (count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing)) + new_packet_counts_[level];
     count = backlog_sample_count_ > 0 ? std::max(count, smoothed) : smoothed;
     admitted_count += std::exchange(new_packet_counts_[level], 0);
   }
@@ -142,7 +118,7 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
   if (backlog_sample_count_ < (has_stalled ? samples_.size() : 2)) return std::nullopt;
   const Duration delay = samples_.front().queue_delay;
   const double drain_share = to_seconds(min_delay) / to_seconds(kTargetDrainTime);
-  if (drop_share >= kMinDropShare) return Excess{drop_share + drain_share, true};
+  if (drop_share >= kMinDropShare) return Excess{drop_share + std::max(growth, 0.0) + drain_share, true};
   if (growth > 0) {
     const auto predicted_delay = delay + growth * kGrowthHorizon;
     if (predicted_delay >= kMaxGrowingQueueDelay) return Excess{growth + drain_share, true};
@@ -158,39 +134,29 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
 
 void CpuBudget::shed_excess(Instant now, const Excess& excess) {
   const int lowest_level = excess.threatens_audio ? kLevelsPerPriority : kAudioLevelCount;
-  double excess_count = count_packets_below(limit_) * std::min(excess.share, kMaxShedShare);
-  for (int level = limit_ - 1; level >= lowest_level && excess_count > 0; --level) {
-    if (packet_counts_[level] == 0) continue;
-    excess_count -= packet_counts_[level];
-    limit_ = level;
-    shed_time_ = now;
+  // Until the senders have stopped, the queue still shows the excess that is shed already.
+  if (now >= cut_end_time_ || cut_count_ == 0) {
+    cut_count_ = 0;
+    cut_end_time_ = now + kStopTime + samples_.front().queue_delay;
   }
-  if (excess_count > 0 || limit_ < kAudioLevelCount) {
+  const double excess_count = (count_packets_below(limit_) + cut_count_) * std::min(excess.share, kMaxShedShare);
+  for (int level = limit_ - 1; level >= lowest_level && cut_count_ < excess_count; --level) {
+    if (packet_counts_[level] == 0) continue;
+    cut_count_ += packet_counts_[level];
+    limit_ = level;
+  }
+  if (cut_count_ < excess_count || limit_ < kAudioLevelCount) {
     has_audio_shortage_ = true;
     audio_excess_time_ = now;
   }
-  Duration cpu_time = 1us;
-  Duration interval{};
-  for (const LoadSample& sample : std::span(samples_).first(std::min(backlog_sample_count_, samples_.size()))) {
-    cpu_time += sample.cpu_time;
-    interval += sample.interval;
-  }
-  saturated_cores_ = to_seconds(cpu_time) / to_seconds(interval);
-  usage_ = recent_usage_ = {.load = 1, .cores = saturated_cores_};
-  limited_time_ = now;
+  load_ = 1;
 }
 
-// As in CUBIC, growth is slowest where the worker saturated, and does not stop there, because a quota can have risen.
 void CpuBudget::restore_flows() {
-  const double relative_use = recent_usage_.cores / saturated_cores_;
-  const double room = kTargetUtilization / std::max({recent_usage_.load, relative_use, 0.1}) - 1;
-  const double probe =
-      std::max(1 - recent_usage_.load, kMinIdleShare) * (kProbeShare + kProbeGain * std::max(relative_use - 1, 0.0));
   const int layer_end = (get_limit() / kRanksPerLayer + 1) * kRanksPerLayer * kLevelsPerPriority;
   const double offered_count = count_packets_below(std::min(layer_end, kLevelCount));
-  const double carried_count = count_packets_below(limit_);
-  const double max_pending_count =
-      std::max(room * carried_count, probe * std::max(carried_count, kMinProbeBase * offered_count));
+  const double max_pending_count = std::max(kRestoreGain * (kTargetLoad - load_), kMinRestoreShare) *
+                                   std::max(count_packets_below(limit_), kMinRestoreBase * offered_count);
   while (limit_ < kLevelCount && (pending_count_ <= max_pending_count || packet_counts_[limit_] == 0)) {
     pending_count_ += packet_counts_[limit_++];
   }

@@ -27,9 +27,14 @@ class CpuBudget {
     ++new_packet_counts_[level];
     return true;
   }
+  void record_expired_packet() { ++expired_count_; }
   bool allows_copies(Instant now) {
     return limit_ == kLevelCount && samples_.front().queue_delay < kVideoQueueDelay &&
            recovery.has_budget(now, CpuWork::kCopy);
+  }
+  // Sets CPU aside for a caller that another relay sheds. The rate of these follows the spare CPU.
+  bool try_invite_caller(Instant now) {
+    return get_load() < kMaxInvitingLoad && !is_overloaded(now) && recovery.try_spend(now, CpuWork::kInvitation);
   }
 
   // The limit for one call, and the highest for any.
@@ -39,8 +44,9 @@ class CpuBudget {
   Priority get_limit() const { return (limit_ + kLevelsPerPriority - 1) / kLevelsPerPriority; }
   // Audio alone exceeds the CPU, or did so a moment ago.
   bool has_audio_shortage() const { return has_audio_shortage_; }
-  // Smoothed over about half a second, and 1 while the worker sheds or has a shortage.
-  double get_load() const { return is_saturated_ ? 1 : std::min(get_utilization(), 1.0); }
+  // Smoothed over about half a second.
+  double get_measured_load() const { return load_; }
+  double get_load() const { return limit_ < kLevelCount || has_audio_shortage_ ? 1 : load_; }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
   bool is_overloaded(Instant now) const { return has_audio_shortage_ || now - long_queue_time_ < kLongQueueMemory; }
 
@@ -59,13 +65,8 @@ class CpuBudget {
   static constexpr Duration kLongQueueDelay = 50ms;
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
-
-  struct Usage {
-    double load = 0;
-    double cores = 0;
-
-    void add_sample(const LoadSample& sample, double weight);
-  };
+  // Leaves room for callers that are invited and do not show in the load yet.
+  static constexpr double kMaxInvitingLoad = 0.7;
 
   struct Excess {
     // Of the carried packets.
@@ -74,7 +75,6 @@ class CpuBudget {
   };
 
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
-  double get_utilization() const { return std::max(usage_.load, usage_.cores / saturated_cores_); }
   double count_packets_below(int level) const;
   std::optional<Excess> measure_excess() const;
   // Returns the number of packets admitted in the last sample.
@@ -83,11 +83,9 @@ class CpuBudget {
   void restore_flows();
   void update_shortage(Instant now);
 
-  // Over about 500 and 200 ms.
-  Usage usage_;
-  Usage recent_usage_;
-  // What the worker got when it last fell behind. A quota does not show in the load until it is reached.
-  double saturated_cores_ = 1;
+  // Smoothed. cpu_use_ is in cores.
+  double load_ = 0;
+  double cpu_use_ = 0;
   // Newest first.
   std::array<LoadSample, kGrowthSampleCount + 1> samples_;
   // The consecutive samples in which the worker had a queue and no idle time.
@@ -95,22 +93,21 @@ class CpuBudget {
   Instant long_queue_time_ = kDistantPast;
 
   int limit_ = kLevelCount;
-  // The restored part of packet_counts_ that does not show in the usage yet.
+  // The restored part of packet_counts_ that does not show in the load yet.
   double pending_count_ = 0;
-  Instant shed_time_ = kDistantPast;
-  // When any media, and when audio alone, last exceeded the CPU.
-  Instant limited_time_ = kDistantPast;
-  Instant audio_excess_time_ = kDistantPast;
+  // The part that the latest cut has shed, and when that cut shows in the queue.
+  double cut_count_ = 0;
+  Instant cut_end_time_ = kDistantPast;
 
   bool has_audio_shortage_ = false;
-  Instant shortage_time_ = kDistantPast;
-  bool is_saturated_ = false;
+  Instant audio_excess_time_ = kDistantPast;
   // The audio in packet_counts_ before the shortage.
   double usual_audio_count_ = 0;
 
   // Recent packets by level. The count of a shed level stays as it was, to tell what restoring it will cost.
   std::array<float, kLevelCount> packet_counts_{};
   std::array<uint32_t, kLevelCount> new_packet_counts_{};
+  uint64_t expired_count_ = 0;
 };
 
 }  // namespace wovenline

@@ -302,6 +302,7 @@ bool Forwarder::drop_if_expired(const PacketHeader& header) {
   // A late report tells its receiver that the path is too slow.
   if (get_time_left(header) >= -kExpiryTolerance || header.stream == Stream::kReport) return false;
   worker_.increment_counter(RelayCounter::kExpiredPackets);
+  worker_.cpu.record_expired_packet();
   return true;
 }
 

@@ -9,9 +9,8 @@ namespace {
 
 // Timer slack and the wake-up of an idle core, which are no sign of load.
 constexpr Duration kWakeUpLatency = 150us;
-// From this load on, the batch delay grows geometrically to kMaxDelayFactor times the configured one: near saturation,
-// capacity is worth more than a few milliseconds.
-constexpr double kLowBatchingLoad = 0.7;
+// From kLowBatchingLoad on, the batch delay grows geometrically to this multiple of the configured one: near
+// saturation, capacity is worth more than a few milliseconds.
 constexpr double kMaxDelayFactor = 6;
 // Batching saves wake-ups only once more than one event arrives per batch delay.
 constexpr double kMinEventsPerBatch = 1.5;

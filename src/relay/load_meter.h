@@ -12,6 +12,8 @@ namespace wovenline {
 
 inline constexpr Duration kLoadSampleInterval = 50ms;
 inline constexpr Duration kDefaultReceiveBatchDelay = 1ms;
+// Up to this load a worker spends spare CPU on small batches. So a quota shows in the load well before it is too small.
+inline constexpr double kLowBatchingLoad = 0.7;
 // Under overload, a pass stops reading after this long, so that timers, acknowledgements and shedding keep running.
 inline constexpr Duration kMaxReceiveTime = 2ms;
 

@@ -53,7 +53,7 @@ double Relay::record_load(size_t worker_index, const LoadSample& sample) {
   Worker& worker = *implementation_->workers[worker_index];
   const bool has_new_limit = worker.cpu.record_load(worker.now, sample);
   if (has_new_limit) worker.callers.announce_cpu_limit();
-  return worker.cpu.get_load();
+  return worker.cpu.get_measured_load();
 }
 
 const RelayCounters& Relay::get_counters(size_t worker_index) const {

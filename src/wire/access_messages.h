@@ -57,6 +57,8 @@ struct ServiceState {
   // The payload rate that the link to this caller has left for video.
   RateLimit downlink_video_limit = kNoRateLimit;
 
+  // The relay has no CPU for this call, so receiving its audio would take CPU from others.
+  bool is_call_shed() const { return relay_overloaded && route_layer_count == 0; }
   bool operator==(const ServiceState&) const = default;
   auto tie_fields() {
     return std::tie(draining, has_route, route_suspect, route_overloaded, trunk_congested, relay_overloaded,
@@ -84,10 +86,13 @@ struct RelayNotice {
   bool allows_bypass = false;
   // The relay has recently dropped audio above the admitted rate.
   bool has_policed_audio = false;
+  // This standby has set CPU aside for the caller, whose audio is shed.
+  bool invites_caller = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
-                    route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio);
+                    route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio,
+                    invites_caller);
   }
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 // What one recvmmsg call returns.
 constexpr size_t kBatchSize = 64;
+// On a shared host the cost of the same work varies this much in each direction, from one such interval to the next.
+constexpr double kCostVariation = 0.12;
+constexpr Duration kCostVariationInterval = 500ms;
 
 // The work inside the relay, which the model sees only in its counters.
 CpuTime get_counted_cost(const RelayCounters& counters) {
@@ -92,13 +95,19 @@ void CpuModel::run_step(Duration now, size_t worker_index) {
   }
   const CpuTime counted_cost = get_counted_cost(relay_->get_counters(worker_index));
   step_cost_ += counted_cost - std::exchange(worker.counted_cost, counted_cost);
-  const auto cost = std::chrono::floor<Duration>(step_cost_);
-  step_cost_ -= cost;
+  const double cost_factor = get_cost_factor(now);
+  const auto cost = std::chrono::floor<Duration>(step_cost_ * cost_factor);
+  step_cost_ -= cost / cost_factor;
   worker.step_time = now + cost;
   worker.cpu_time += cost;
   cpu_time_ += cost;
   if (now < 0us) warmup_cpu_time_ = cpu_time_;
   faults_.charge_cpu_time(cost);
+}
+
+double CpuModel::get_cost_factor(Duration now) const {
+  Random random(combine_hashes(seed_, now / kCostVariationInterval));
+  return 1 + kCostVariation * (2 * random.draw_fraction() - 1);
 }
 
 // Consecutive datagrams of one path count as one message, as with GRO and GSO.

@@ -15,7 +15,7 @@ class CpuModel final : DatagramSink {
  public:
   // output outlives the model.
   CpuModel(const SkewedClock& clock, uint64_t seed, DatagramSink& output)
-      : clock_(clock), output_(output), faults_(seed) {}
+      : clock_(clock), output_(output), seed_(seed), faults_(seed) {}
 
   // relay is null while the process does not run.
   void set_relay(Duration now, Relay* relay, size_t worker_count);
@@ -62,12 +62,14 @@ class CpuModel final : DatagramSink {
   void commit_datagram(const NetworkPath& path, size_t size) override;
 
   void add_cost(CpuWork work, size_t count = 1) { step_cost_ += get_cpu_cost(work) * count; }
+  double get_cost_factor(Duration now) const;
   void run_step(Duration now, size_t worker_index);
   void receive_batch(Instant now, size_t worker_index);
   void end_pass(Duration now, size_t worker_index);
 
   SkewedClock clock_;
   DatagramSink& output_;
+  uint64_t seed_;
   CpuFaults faults_;
   Duration resume_time_ = Duration::min();
   Relay* relay_ = nullptr;
