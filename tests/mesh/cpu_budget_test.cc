@@ -97,6 +97,28 @@ TEST_F(CpuBudgetTest, ShedsNoCallForAFloodOfOtherDatagrams) {
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
 }
 
+TEST_F(CpuBudgetTest, ShedsCallsWhileAllTheirPacketsExpire) {
+  run_for(1s, 0.5);
+  for (int index = 0; index < 10; ++index, now += kInterval) {
+    for (int count = 0; count < kRankCount; ++count) budget.record_expired_packet();
+    budget.record_load(now, {kInterval, kInterval, 1, 450ms, kRankCount});
+  }
+  EXPECT_LE(budget.get_limit(), 0.7 * kRankCount);
+}
+
+TEST_F(CpuBudgetTest, InvitesCallersAtARateThatFollowsItsSpareCpu) {
+  const auto count_invitations = [&](double load) {
+    run_for(3s, load);
+    int count = 0;
+    for (const Instant end_time = now + 1s; now < end_time; now += 1ms) count += budget.try_invite_caller(now) ? 1 : 0;
+    return count;
+  };
+  const int busy_count = count_invitations(0.6);
+  EXPECT_GT(busy_count, 0);
+  EXPECT_NEAR(count_invitations(0.1), 2 * busy_count, 0.1 * busy_count);
+  EXPECT_EQ(count_invitations(0.8), 0);
+}
+
 // The CPU time that work gets in one second of constant demand, after the burst.
 double measure_spent_cores(RecoveryBudget budget, CpuWork work) {
   CpuTime spent_time{};
@@ -141,6 +163,22 @@ TEST(LoadMeter, CountsTheTimeInWhichWorkWaitsForACpu) {
   EXPECT_NEAR(measure_load(0ms).load, 0.1, 0.02);
   EXPECT_NEAR(measure_load(8ms).load, 0.9, 0.03);
   EXPECT_EQ(measure_load(8ms).queue_delay, 8ms);
+}
+
+// A cgroup stops a worker that has used its quota until the period ends, also while the worker sleeps.
+TEST(LoadMeter, CountsTheThrottledPartOfACgroupPeriod) {
+  Instant now;
+  LoadMeter meter(now, kDefaultReceiveBatchDelay);
+  for (int index = 0; index < 40; ++index) {
+    const Instant arrival_time = meter.begin_wait(now, now + 500us).end_time;
+    now = index == 39 ? Instant{100ms} : arrival_time;
+    meter.begin_pass(now);
+    meter.record_arrival(now, arrival_time);
+    meter.end_pass(now += 500us, 1);
+  }
+  const LoadSample sample = meter.take_sample(now, 20ms, 0);
+  EXPECT_NEAR(sample.load, 0.8, 0.01);
+  EXPECT_EQ(sample.queue_delay, 0ms);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ links = [{ between = ["a", "b"], delay_ms = 30 }]
 calls = [{ name = "old", count = 30, from = "a", to = "b" },
          { name = "new", count = 70, from = "a", to = "b", start_s = 1 },
          { name = "late", count = 10, from = "a", to = "b", start_s = 7, ramp_s = 4 }]
-events = [{ at_s = 5, until_s = 12, action = "limit_cpu", target = "*", load_percent = 400 }]
+events = [{ at_s = 5, until_s = 12, action = "limit_cpu", target = "*", load_percent = 550 }]
 windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", from_s = 15, until_s = 20 }]
 [expect]
 "groups.late.calls.refused" = { min = 10 }
@@ -27,6 +27,37 @@ windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", f
 "windows.after.audio.whole_call_percent" = { min = 100 })",
                                        "test.toml"),
                         1);
+  expect_success(simulation.finish_run());
+}
+
+TEST(CpuShortage, PairedAudioKeepsAllCallsOfAModerateOverload) {
+  Simulation simulation(parse_scenario(R"(duration_s = 7
+warmup_s = 2
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "all", count = 100, from = "a", to = "b" }]
+events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 330 }]
+expect = { "audio.min_flow_on_time_percent" = { min = 100 } })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
+TEST(CpuShortage, ShedCallersMoveToSiblingsWithSpareCpu) {
+  Simulation simulation(parse_scenario(R"(duration_s = 9
+warmup_s = 2
+regions = [{ name = "a", relays = 3 }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "all", count = 90, from = "a", to = "b" }]
+events = [{ at_s = 2, action = "limit_cpu", target = "a-0", load_percent = 1500 }]
+windows = [{ name = "moved", from_s = 6, until_s = 7.4 }]
+expect = { "windows.moved.audio.on_time_percent" = { min = 98 } })",
+                                       "test.toml"),
+                        1);
+  simulation.run_until(7s);
+  for (const RelayIndex relay : {1, 2}) {
+    EXPECT_GE(simulation.get_relay(relay).get_relay()->get_status().primary_caller_count, 35);
+  }
   expect_success(simulation.finish_run());
 }
 
