@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/input_error.h"
+#include "lab/addressing/relay_placement.h"
 
 namespace wovenline {
 namespace {
@@ -30,7 +31,8 @@ std::string get_node_name(const Scenario& scenario, LabNodeIndex node_index) {
   return format_control_node_name(node_index - scenario.relays.size());
 }
 
-MachineLayout::MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index)
+MachineLayout::MachineLayout(const Scenario& scenario, const std::vector<std::string>& descriptions,
+                             MachineIndex local_index)
     : descriptions_(descriptions), local_index_(local_index) {
   if (local_index >= std::max<size_t>(descriptions.size(), 1)) {
     throw InputError("--machine-index " + std::to_string(local_index) + " is outside the " +
@@ -44,6 +46,12 @@ MachineLayout::MachineLayout(const std::vector<std::string>& descriptions, Machi
   for (const std::string& description : descriptions) add_machine(description);
   if (relay_machines_.empty() || control_machines_.empty() || caller_machines_.empty()) {
     throw InputError("--machines: each of the roles relays, control and callers needs a machine");
+  }
+  for (const size_t position : place_relays(scenario, relay_machines_.size())) {
+    node_machines_.push_back(relay_machines_[position]);
+  }
+  for (uint32_t index = 0; index < scenario.control_node_count; ++index) {
+    node_machines_.push_back(control_machines_[index % control_machines_.size()]);
   }
 }
 
@@ -89,30 +97,10 @@ bool MachineLayout::has_callers(MachineIndex machine) const {
   return has_attached_callers(machine) || std::binary_search(caller_machines_.begin(), caller_machines_.end(), machine);
 }
 
-// A relay's traffic goes to its plane and its region. So the machines form a grid with a column for each plane, and a
-// machine has busy tunnels only to its row and its column (journal/several-machines.md). Round robin gives that grid
-// only if the machine count is a multiple of the plane count.
-size_t MachineLayout::get_relay_machine_position(const Scenario& scenario, RelayIndex relay) const {
-  const size_t machine_count = relay_machines_.size();
-  const RegionIndex region = scenario.relays[relay].region;
-  const size_t plane_count = scenario.regions[region].relay_count;
-  const bool is_grid = plane_count * scenario.regions.size() == scenario.relays.size() &&
-                       plane_count <= machine_count && machine_count < scenario.relays.size();
-  if (!is_grid) return relay % machine_count;
-  const size_t plane = relay - scenario.regions[region].first_relay;
-  const size_t row_count = (machine_count - plane + plane_count - 1) / plane_count;
-  return region % row_count * plane_count + plane;
-}
-
-MachineIndex MachineLayout::get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const {
-  if (node_index < scenario.relays.size()) return relay_machines_[get_relay_machine_position(scenario, node_index)];
-  return control_machines_[(node_index - scenario.relays.size()) % control_machines_.size()];
-}
-
 MachineIndex MachineLayout::get_cap_machine(const Scenario& scenario, RegionIndex source,
                                             RegionIndex destination) const {
   const Region& region = scenario.regions[source];
-  return get_node_machine(scenario, region.first_relay + (source + destination) % std::max(region.relay_count, 1U));
+  return get_node_machine(region.first_relay + (source + destination) % std::max(region.relay_count, 1U));
 }
 
 }  // namespace wovenline

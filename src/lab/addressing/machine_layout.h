@@ -34,9 +34,8 @@ class MachineLayout {
   // One machine that runs everything and opens no port to others.
   MachineLayout() = default;
   // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control, callers and attached-callers; the
-  // default
-  // is the first three. An empty list means one machine. Throws InputError.
-  MachineLayout(const std::vector<std::string>& descriptions, MachineIndex local_index);
+  // default is the first three. An empty list means one machine. Throws InputError.
+  MachineLayout(const Scenario& scenario, const std::vector<std::string>& descriptions, MachineIndex local_index);
 
   size_t get_machine_count() const { return std::max<size_t>(addresses_.size(), 1); }
   MachineIndex get_local_index() const { return local_index_; }
@@ -45,10 +44,10 @@ class MachineLayout {
   SocketAddress get_address(MachineIndex machine, MachinePort port) const;
   std::optional<MachineIndex> find_machine(const IpAddress& ip) const;
 
-  MachineIndex get_node_machine(const Scenario& scenario, LabNodeIndex node_index) const;
-  bool is_local_node(const Scenario& scenario, LabNodeIndex node_index) const {
-    return get_node_machine(scenario, node_index) == local_index_;
+  MachineIndex get_node_machine(LabNodeIndex node_index) const {
+    return node_machines_.empty() ? 0 : node_machines_[node_index];
   }
+  bool is_local_node(LabNodeIndex node_index) const { return get_node_machine(node_index) == local_index_; }
   // They request the calls in turn, and play those that no other machine takes over. Both callers of a call run on one
   // machine, so each latency is measured on one clock.
   const std::vector<MachineIndex>& get_caller_machines() const { return caller_machines_; }
@@ -61,8 +60,6 @@ class MachineLayout {
 
  private:
   void add_machine(const std::string& description);
-  // The index in relay_machines_.
-  size_t get_relay_machine_position(const Scenario& scenario, RelayIndex relay) const;
 
   std::vector<std::string> descriptions_;
   std::vector<SocketAddress> addresses_;
@@ -71,6 +68,8 @@ class MachineLayout {
   std::vector<MachineIndex> control_machines_{0};
   std::vector<MachineIndex> caller_machines_{0};
   std::vector<MachineIndex> attached_caller_machines_;
+  // By node; empty for one machine.
+  std::vector<MachineIndex> node_machines_;
 };
 
 }  // namespace wovenline

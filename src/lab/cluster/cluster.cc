@@ -58,7 +58,7 @@ std::string describe_run(const Scenario& scenario, const ClusterOptions& options
 Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, InterruptibleWaiter& waiter)
     : scenario_(scenario),
       waiter_(waiter),
-      layout_(options.machines, options.machine_index),
+      layout_(scenario, options.machines, options.machine_index),
       directory_(options.directory, scenario),
       machines_(layout_, waiter),
       nodes_(get_node_count(scenario)) {
@@ -120,7 +120,7 @@ void Cluster::start_nodes() {
   const int relay_niceness =
       relay_thread_count > std::thread::hardware_concurrency() ? kOversubscribedRelayNiceness : 0;
   for (LabNodeIndex node = 0; node < nodes_.size(); ++node) {
-    if (!layout_.is_local_node(scenario_, node)) continue;
+    if (!layout_.is_local_node(node)) continue;
     const bool is_relay = node < scenario_.relays.size();
     const auto register_process = [this, node, is_relay](pid_t pid) {
       if (!is_relay) emulator_->post_request("/process", {{"node_index", node}, {"pid", pid}});
@@ -247,7 +247,7 @@ void Cluster::supervise_processes() {
 std::vector<std::string> Cluster::get_control_urls() const {
   std::vector<std::string> urls;
   for (LabNodeIndex node = scenario_.relays.size(); node < nodes_.size(); ++node) {
-    const bool is_local = layout_.is_local_node(scenario_, node);
+    const bool is_local = layout_.is_local_node(node);
     urls.push_back(format_http_url(
         is_local ? get_addresses().get_listen_ip(node) : get_addresses().get_advertised_ip(node), kLabControlApiPort));
   }

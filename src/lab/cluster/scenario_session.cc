@@ -40,7 +40,7 @@ LoadConfig make_load_config(const Cluster& cluster, const ClusterOptions& option
   if (layout.has_attached_callers(local_machine))
     config.handover_address = layout.get_address(local_machine, MachinePort::kCallHandover);
   for (RelayIndex relay = 0; relay < cluster.get_scenario().relays.size(); ++relay) {
-    const MachineIndex machine = layout.get_node_machine(cluster.get_scenario(), relay);
+    const MachineIndex machine = layout.get_node_machine(relay);
     const SocketAddress address = layout.get_address(machine, MachinePort::kCallHandover);
     const bool takes_calls = machine != local_machine && layout.has_attached_callers(machine);
     config.handover_urls.push_back(takes_calls ? format_http_url(address.ip, address.port) : "");

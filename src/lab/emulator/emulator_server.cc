@@ -47,7 +47,7 @@ void append_ports(const std::vector<std::string>& ranges, std::vector<uint16_t>&
 
 EmulatorConfig make_config(const EmulatorOptions& options, const Scenario& scenario, const AddressPlan& addresses) {
   EmulatorConfig config{.addresses = addresses,
-                        .machines = MachineLayout(options.machines, options.machine_index),
+                        .machines = MachineLayout(scenario, options.machines, options.machine_index),
                         .plays_scenario_events = !options.is_endless};
   // A cluster from `up` also carries callers that the scenario does not list.
   const size_t min_worker_count = options.is_endless ? std::thread::hardware_concurrency() / kCoresPerSpareWorker : 0;

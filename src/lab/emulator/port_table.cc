@@ -23,7 +23,7 @@ uint64_t count_receive_drops(const PublicPort& port) {
 Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t port) {
   return {.endpoint = Endpoint::for_relay(context.scenario, relay),
           .address = {context.config.addresses.get_listen_ip(relay), port},
-          .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(context.scenario, relay))};
+          .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(relay))};
 }
 
 RelaySocket::RelaySocket(const Peer& peer, const UdpSocketOptions& options)

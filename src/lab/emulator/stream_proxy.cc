@@ -154,12 +154,12 @@ class StreamProxy::Implementation {
     route.get_conditions = [this, source, node, generation = get_generation(source)] {
       return get_conditions(source, context_.get_node_endpoint(node), generation);
     };
-    if (const MachineLayout& machines = context_.config.machines; !machines.is_local_node(context_.scenario, node)) {
+    if (const MachineLayout& machines = context_.config.machines; !machines.is_local_node(node)) {
       const auto* preamble_bytes = reinterpret_cast<const uint8_t*>(&preamble);
       route.preamble.assign(preamble_bytes, preamble_bytes + sizeof preamble);
       route.source = to_asio_address({machines.get_address(machines.get_local_index(), MachinePort::kStreamTunnel).ip});
-      route.destination = to_asio_address(
-          machines.get_address(machines.get_node_machine(context_.scenario, node), MachinePort::kStreamTunnel));
+      route.destination =
+          to_asio_address(machines.get_address(machines.get_node_machine(node), MachinePort::kStreamTunnel));
     }
     std::make_shared<StreamConnection>(std::move(client), std::move(route))->start_forwarding();
   }
