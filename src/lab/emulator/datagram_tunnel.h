@@ -4,26 +4,9 @@
 #pragma once
 
 #include "lab/addressing/record_stream.h"
-#include "lab/emulator/port_table.h"
+#include "lab/emulator/tunnel_header.h"
 
 namespace wovenline {
-
-enum class TunnelRecordKind : uint8_t {
-  // A datagram, and the next part of its path. The source's machine has applied the source's access link.
-  kMeshLink,
-  kDelivery,
-  // A report for SharedCaps.
-  kOfferedRates,
-};
-
-struct TunnelHeader {
-  Peer source;
-  Peer destination;
-  // Its times are on the cluster clock.
-  Transit transit{0us, 0};
-  uint16_t payload_size = 0;
-  TunnelRecordKind kind = TunnelRecordKind::kMeshLink;
-};
 
 struct Tunnel : PollTarget {
   Tunnel(MachineIndex machine, FileDescriptor socket)

@@ -41,24 +41,6 @@ void request_short_time_slice() {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void shift_transit(Transit& transit, Duration offset) {
-  transit.send_time += offset;
-  transit.arrival_time += offset;
-}
-
-bool is_valid_peer(const Peer& peer, const EmulatorContext& context) {
-  const Endpoint& endpoint = peer.endpoint;
-  const Scenario& scenario = context.scenario;
-  if (peer.machine >= context.config.machines.get_machine_count() || !peer.address.ip.is_loopback() ||
-      endpoint.region >= scenario.regions.size()) {
-    return false;
-  }
-  if (endpoint.is_relay()) return endpoint.index < scenario.relays.size();
-  return endpoint.is_caller() &&
-         (endpoint.group == kNoGroup ||
-          (endpoint.group < scenario.groups.size() && endpoint.index < 2 * scenario.groups[endpoint.group].count));
-}
-
 }  // namespace
 
 DatagramWorker::DatagramWorker(size_t index, EmulatorContext& context, PortTable& ports, TunnelSet& tunnels,
@@ -246,13 +228,13 @@ void DatagramWorker::receive_from_tunnel(MachineIndex machine, const TunnelHeade
     if (local_machine_ == 0) send_rate_report(machine, reply);
     return;
   }
-  if (!is_valid_peer(header.source, context_) || !is_valid_peer(header.destination, context_)) return;
-  Channel* channel = find_channel(header.source, header.destination);
+  const std::optional<Peer> source = header.source.to_peer(context_);
+  const std::optional<Peer> destination = header.destination.to_peer(context_);
+  Channel* channel = source && destination ? find_channel(*source, *destination) : nullptr;
   if (channel == nullptr) return;
-  Transit transit = header.transit;
-  shift_transit(transit, -clock_.start_time);
+  Transit transit = header.to_transit(clock_.to_scenario_time(now_), clock_.start_time);
   if (header.kind == TunnelRecordKind::kMeshLink) {
-    shard_.cross_mesh_link(transit, header.source.endpoint, header.destination.endpoint, random_);
+    shard_.cross_mesh_link(transit, source->endpoint, destination->endpoint, random_);
   }
   schedule_delivery(*channel, transit, payload);
 }
@@ -335,10 +317,9 @@ void DatagramWorker::send_to_machine(MachineIndex machine, TunnelRecordKind kind
   // A cap must see datagrams promptly, or it takes a held batch for a burst.
   const Instant flush_time =
       kind == TunnelRecordKind::kMeshLink ? now_ : tunnels_.choose_flush_time(machine, now_, remaining_delay);
-  shift_transit(transit, clock_.start_time);
-  tunnels_.get_stream(machine).append_record(
-      TunnelHeader{channel.source->peer, destination, transit, static_cast<uint16_t>(payload.size()), kind}, payload,
-      flush_time);
+  const auto header =
+      TunnelHeader::for_datagram(kind, channel.source->peer, destination, transit, clock_.start_time, payload.size());
+  tunnels_.get_stream(machine).append_record(header, payload, flush_time);
 }
 
 // Returns whether a tunnel or a stream has a backlog.
