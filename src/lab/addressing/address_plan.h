@@ -21,7 +21,6 @@ inline constexpr uint16_t kLabEtcdClientPort = 15704;
 inline constexpr uint16_t kLabEtcdPeerPort = 15705;
 inline constexpr uint16_t kLabEmulatorPort = 15706;
 inline constexpr uint16_t kLabLauncherPort = 15707;
-inline constexpr uint16_t kLabCallerStreamPort = 15708;
 
 // Nodes are numbered relays first, in scenario order, then control nodes.
 class AddressPlan {
@@ -36,6 +35,8 @@ class AddressPlan {
   uint8_t get_block() const { return block_; }
   // Where the launcher and the emulator take requests, and the address of the load generator's backend.
   IpAddress get_service_ip() const { return make_ip(1); }
+  // Of the emulator's abstract Unix socket for multiplexed callers.
+  std::string get_caller_stream_name() const { return "wovenline-callers-" + std::to_string(block_); }
   IpAddress get_listen_ip(size_t node_index) const { return make_ip(kListenOffset + node_index); }
   IpAddress get_advertised_ip(size_t node_index) const { return make_ip(kAdvertisedOffset + node_index); }
   // Any socket bound to this address is a caller of the region, behind the default access link.

@@ -1,5 +1,5 @@
 // Multiplexed callers have no sockets. Each thread of the load generator exchanges their datagrams with the emulator
-// over one RecordStream, at kLabCallerStreamPort.
+// over one RecordStream, on a Unix socket.
 #pragma once
 
 #include "common/address.h"

@@ -1,6 +1,7 @@
 #include "lab/addressing/record_stream.h"
 
 #include <netinet/tcp.h>
+#include <sys/un.h>
 
 #include "net/socket_calls.h"
 
@@ -10,6 +11,8 @@ namespace {
 // About 250 ms at 1 Gbit/s, by when the datagrams are of no use.
 constexpr size_t kMaxBacklogSize = 32 << 20;
 constexpr size_t kReadBufferSize = 256 << 10;
+// Unlike that of TCP, this buffer does not grow by itself.
+constexpr int kUnixSendBufferSize = 4 << 20;
 // A peer that acknowledges nothing for this long is lost.
 constexpr int kConnectionTimeoutMs = 5000;
 // Every process may select it, and it does not pace. BBR, the default of some hosts, spreads each batch over time.
@@ -25,13 +28,33 @@ FileDescriptor open_blocking_socket(const SocketAddress& address) {
   return result;
 }
 
+FileDescriptor configure_tcp_socket(FileDescriptor socket) {
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeoutMs);
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  return socket;
+}
+
+// fd is the result of the system call that opened it.
+FileDescriptor configure_unix_socket(int fd) {
+  FileDescriptor socket(check_system_call(fd, "cannot open a Unix socket"));
+  set_socket_option(fd, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferSize);
+  return socket;
+}
+
+// attach is bind or connect.
+FileDescriptor open_unix_socket(const std::string& name, int (*attach)(int, const sockaddr*, socklen_t)) {
+  FileDescriptor result = configure_unix_socket(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  check_system_call(attach(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    "cannot use the Unix socket @" + name);
+  return result;
+}
+
 }  // namespace
 
-RecordStream::RecordStream(FileDescriptor socket) : socket_(std::move(socket)), input_(kReadBufferSize) {
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeoutMs);
-  setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
-}
+RecordStream::RecordStream(FileDescriptor socket) : socket_(std::move(socket)), input_(kReadBufferSize) {}
 
 void RecordStream::append_bytes(Bytes header, Bytes payload, Instant flush_time) {
   if (has_failed_) return;
@@ -90,7 +113,7 @@ FileDescriptor connect_stream(const IpAddress& local_ip, const SocketAddress& re
   const KernelAddress address = to_kernel_address(remote, get_family(remote.ip));
   check_system_call(connect(connection.get(), &address.generic, address.get_size()),
                     "cannot connect to TCP " + remote.to_string());
-  return connection;
+  return configure_tcp_socket(std::move(connection));
 }
 
 std::pair<FileDescriptor, IpAddress> accept_stream(const FileDescriptor& listener) {
@@ -99,7 +122,19 @@ std::pair<FileDescriptor, IpAddress> accept_stream(const FileDescriptor& listene
   FileDescriptor connection(
       check_system_call(accept4(listener.get(), &remote.generic, &address_size, SOCK_CLOEXEC),
                         "cannot accept a connection on TCP " + get_bound_address(listener.get()).to_string()));
-  return {std::move(connection), from_kernel_address(remote).ip};
+  return {configure_tcp_socket(std::move(connection)), from_kernel_address(remote).ip};
+}
+
+FileDescriptor open_unix_listener(const std::string& name) {
+  FileDescriptor listener = open_unix_socket(name, bind);
+  check_system_call(listen(listener.get(), SOMAXCONN), "cannot listen on the Unix socket @" + name);
+  return listener;
+}
+
+FileDescriptor connect_unix_stream(const std::string& name) { return open_unix_socket(name, connect); }
+
+FileDescriptor accept_unix_stream(const FileDescriptor& listener) {
+  return configure_unix_socket(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
 }
 
 }  // namespace wovenline

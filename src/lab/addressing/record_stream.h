@@ -1,4 +1,4 @@
-// Records, each a fixed header and one datagram, in both directions of a TCP connection. Many records share a kernel
+// Records, each a fixed header and one datagram, in both directions of a stream socket. Many records share a kernel
 // message. Headers are sent as bytes, since both ends run the same program.
 #pragma once
 
@@ -84,5 +84,10 @@ class RecordStream {
 FileDescriptor open_stream_listener(const SocketAddress& address);
 FileDescriptor connect_stream(const IpAddress& local_ip, const SocketAddress& remote);
 std::pair<FileDescriptor, IpAddress> accept_stream(const FileDescriptor& listener);
+
+// The same for a Unix socket with an abstract name, whose messages cost less than those of TCP on loopback.
+FileDescriptor open_unix_listener(const std::string& name);
+FileDescriptor connect_unix_stream(const std::string& name);
+FileDescriptor accept_unix_stream(const FileDescriptor& listener);
 
 }  // namespace wovenline

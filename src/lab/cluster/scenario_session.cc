@@ -32,8 +32,7 @@ LoadConfig make_load_config(const Cluster& cluster, const ClusterOptions& option
                                                        requesters.begin()),
                     .share_count = requesters.size(),
                     .player_count = requesters.size()};
-  if (options.multiplexes_callers)
-    config.caller_stream_address = {cluster.get_addresses().get_service_ip(), kLabCallerStreamPort};
+  if (options.multiplexes_callers) config.caller_stream_name = cluster.get_addresses().get_caller_stream_name();
   if (options.bypasses_emulator) config.max_core_share = kLoadCoreShareWithoutEmulator;
   if (layout.get_attached_caller_machines().empty()) return config;
   config.player_count = layout.get_attached_caller_machines().size();

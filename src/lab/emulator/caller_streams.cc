@@ -7,13 +7,13 @@ namespace wovenline {
 CallerStreamSet::CallerStreamSet(const AddressPlan& addresses, std::vector<Poller>& pollers)
     : PollTarget{Kind::kCallerStreamListener},
       pollers_(pollers),
-      listener_(open_stream_listener({addresses.get_service_ip(), kLabCallerStreamPort})) {
+      listener_(open_unix_listener(addresses.get_caller_stream_name())) {
   pollers.front().add_fd(listener_.get(), to_token());
 }
 
 void CallerStreamSet::accept_connection() {
   try {
-    FileDescriptor socket = accept_stream(listener_).first;
+    FileDescriptor socket = accept_unix_stream(listener_);
     const size_t index = stream_count_;
     if (index == kMaxStreamCount) return;
     streams_[index] = std::make_unique<CallerStream>(index, std::move(socket));

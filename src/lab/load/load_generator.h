@@ -15,8 +15,8 @@ struct LoadConfig {
   std::string api_token;
   // The source address of the requests, by which the emulator recognises them.
   std::optional<IpAddress> backend_ip;
-  // With this address of the emulator, callers are multiplexed instead of having sockets.
-  std::optional<SocketAddress> caller_stream_address;
+  // With this name of a Unix socket of the emulator, callers are multiplexed instead of having sockets.
+  std::optional<std::string> caller_stream_name;
   // When measured time starts. Calls start at this plus their request_time, so it lies warmup_s or more ahead.
   std::chrono::steady_clock::time_point start_time;
   // 0 chooses by the plan's packet rate.

@@ -49,8 +49,8 @@ ToolHealth MediaWorker::stop_worker() {
 void MediaWorker::run_loop() {
   pthread_setname_np(pthread_self(), "load-media");
   poller_.add_fd(wake_event_.get_fd(), kWakeToken);
-  if (const std::optional<SocketAddress>& address = context_.config.caller_stream_address) {
-    poller_.add_fd(stream_.emplace(connect_stream(address->ip, *address)).get_fd(), kStreamToken);
+  if (const std::optional<std::string>& name = context_.config.caller_stream_name) {
+    poller_.add_fd(stream_.emplace(connect_unix_stream(*name)).get_fd(), kStreamToken);
   }
   const Duration pass_interval = stream_ ? kMultiplexedPassInterval : kPassInterval;
   for (bool has_backlog = false; !stop_requested_;) {
