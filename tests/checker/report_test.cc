@@ -75,6 +75,7 @@ TEST(ReportTest, OutageShowsInItsGroupAndWindowOnly) {
   EXPECT_EQ(report["windows"]["short"]["audio"]["on_time_percent"], 100);
   EXPECT_TRUE(report["windows"]["short"]["audio"]["min_flow_on_time_percent"].is_null());
   EXPECT_THAT(report["worst_flows"][0]["losses"][0].get<std::string>(), HasSubstr("50 missed"));
+  EXPECT_EQ(report["worst_seconds"].dump(), R"([{"start_s":6,"bad_windows":1,"relays":{"a-0":1,"b-0":1}}])");
 }
 
 TEST(ReportTest, FinalPartialWindowIsDroppedButItsGapCounts) {

@@ -10,10 +10,30 @@ namespace {
 // Below this many calls per thread, starting the thread costs more than it saves.
 constexpr size_t kMinCallsPerThread = 50;
 
+std::vector<BadWindow> list_bad_windows(const FlowTrace& flow) {
+  std::vector<BadWindow> bad_windows;
+  for (const TimeSpan& window : flow.counted_span.split_into(kQualityWindow)) {
+    if (!flow.get_on_time_share(Layer::kAudio, window).is_below_percent(kMinAudioOnTimePercent)) continue;
+    std::vector<Duration> loss_times;
+    for (const FrameOutcome& packet : flow.get_frames(Layer::kAudio, window)) {
+      if (packet.on_time_count == 0) loss_times.push_back(packet.send_time);
+    }
+    bad_windows.push_back({loss_times[loss_times.size() / 2]});
+    for (const FrameOutcome& packet : flow.get_frames(Layer::kAudio, {loss_times.front() - 1s, loss_times.front()})) {
+      if (packet.delivered_count != 0) bad_windows.back().route = flow.receiver->routes[packet.route_index];
+    }
+  }
+  return bad_windows;
+}
+
 FlowFaults summarize_faults(const FlowTrace& flow, const ViolationCounts& violations, bool falsely_degraded) {
   const Share audio = flow.get_on_time_share(Layer::kAudio, flow.counted_span);
-  return {violations.get_total(), falsely_degraded, audio.total - audio.count,
-          flow.find_longest_gap(flow.counted_span).get_length(), std::max<size_t>(flow.route_changes.size(), 1) - 1};
+  return {violations.get_total(),
+          falsely_degraded,
+          audio.total - audio.count,
+          flow.find_longest_gap(flow.counted_span).get_length(),
+          std::max<size_t>(flow.route_changes.size(), 1) - 1,
+          list_bad_windows(flow)};
 }
 
 // flows is null unless the call was admitted.

@@ -7,6 +7,13 @@
 
 namespace wovenline {
 
+struct BadWindow {
+  // The median send time of its missed audio packets.
+  Duration loss_time{};
+  // Of the last packet delivered in the second before the first missed one; empty if there is none.
+  std::vector<RelayId> route;
+};
+
 // What went wrong in one flow, to choose the flows that a report describes.
 struct FlowFaults {
   uint64_t violation_count = 0;
@@ -14,6 +21,7 @@ struct FlowFaults {
   uint64_t missed_audio_count = 0;
   Duration longest_gap{};
   uint64_t move_count = 0;
+  std::vector<BadWindow> bad_windows;
 };
 
 // The calls that were requested, and the packets that were offered, in one span of time.

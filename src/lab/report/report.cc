@@ -153,6 +153,7 @@ Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResul
   report["expect"] = expectations;
   report["target"] = evaluate_bounds(scenario.targets, report);
   report["worst_flows"] = describe_worst_flows(scenario, plan, results.record, analysis.flow_faults);
+  report["worst_seconds"] = describe_worst_seconds(scenario, analysis.flow_faults);
   report["timeline"] = describe_timeline(scenario, analysis.timeline, results.wire);
   return report;
 }

@@ -18,6 +18,9 @@ Json evaluate_bounds(const std::vector<FieldBound>& bounds, const Json& report);
 Json describe_worst_flows(const Scenario& scenario, const CallPlan& plan, const RunRecord& record,
                           const std::vector<FlowFaults>& flow_faults);
 
+// The seconds whose losses caused the most bad windows, each with the relays that most of those flows crossed.
+Json describe_worst_seconds(const Scenario& scenario, const std::vector<FlowFaults>& flow_faults);
+
 Json describe_health(const ToolHealth& health);
 
 Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const WireCounters* wire);
