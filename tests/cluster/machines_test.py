@@ -101,6 +101,7 @@ class MachinesTest(ProcessTestCase):
         for machines, index, cause in [("127.0.0.1,localhost", 0, "is not IP or IP:PORT"),
                                        ("127.0.0.1,127.0.0.2", 2, "is outside the 2 entries"),
                                        ("127.0.0.1/relays,127.0.0.2/control", 0, "needs a machine"),
+                                       ("127.0.0.1/relays=d", 0, "no region 'd'"),
                                        ("127.0.0.1/relay", 0, "role 'relay'"), ("127.0.0.1,127.0.0.1", 0, "twice")]:
             result = self.run_wovenline("run", "scenario.toml", "--out", "out", "--machines", machines,
                                         "--machine-index", str(index), expected_status=2)

@@ -1,6 +1,7 @@
 #include "lab/addressing/machine_layout.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 
@@ -43,28 +44,47 @@ MachineLayout::MachineLayout(const Scenario& scenario, const std::vector<std::st
   }
   if (descriptions.empty()) return;
   relay_machines_ = control_machines_ = caller_machines_ = {};
-  for (const std::string& description : descriptions) add_machine(description);
-  if (relay_machines_.empty() || control_machines_.empty() || caller_machines_.empty()) {
+  region_machines_.resize(scenario.regions.size());
+  for (const std::string& description : descriptions) add_machine(scenario, description);
+  place_nodes(scenario);
+}
+
+void MachineLayout::place_nodes(const Scenario& scenario) {
+  node_machines_.resize(scenario.relays.size());
+  std::vector<RegionIndex> unnamed_regions;
+  for (RegionIndex index = 0; index < scenario.regions.size(); ++index) {
+    const Region& region = scenario.regions[index];
+    const std::vector<MachineIndex>& machines = region_machines_[index];
+    if (machines.empty() && region.relay_count > 0) unnamed_regions.push_back(index);
+    for (size_t plane = 0; plane < region.relay_count && !machines.empty(); ++plane) {
+      node_machines_[region.first_relay + plane] = machines[plane % machines.size()];
+    }
+  }
+  if ((relay_machines_.empty() && !unnamed_regions.empty()) || control_machines_.empty() || caller_machines_.empty()) {
     throw InputError("--machines: each of the roles relays, control and callers needs a machine");
   }
-  for (const size_t position : place_relays(scenario, relay_machines_.size())) {
-    node_machines_.push_back(relay_machines_[position]);
+  for (const auto& [relay, position] : place_relays(scenario, unnamed_regions, relay_machines_.size())) {
+    node_machines_[relay] = relay_machines_[position];
   }
   for (uint32_t index = 0; index < scenario.control_node_count; ++index) {
     node_machines_.push_back(control_machines_[index % control_machines_.size()]);
   }
 }
 
-void MachineLayout::add_machine(const std::string& description) {
+void MachineLayout::add_machine(const Scenario& scenario, const std::string& description) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(description, absl::MaxSplits('/', 1));
   const MachineIndex machine = addresses_.size();
   const SocketAddress address = parse_machine_address(parts.first);
   if (find_machine(address.ip)) throw InputError("--machines lists " + address.ip.to_string() + " twice");
   addresses_.push_back(address);
   const std::string roles = parts.second.empty() ? "relays+control+callers" : parts.second;
-  for (const absl::string_view role : absl::StrSplit(roles, '+')) {
+  for (absl::string_view role : absl::StrSplit(roles, '+')) {
     if (role == "relays") {
       relay_machines_.push_back(machine);
+    } else if (absl::ConsumePrefix(&role, "relays=")) {
+      const std::optional<RegionIndex> region = scenario.find_region(std::string(role));
+      if (!region) throw InputError("--machines: the scenario has no region '" + std::string(role) + "'");
+      region_machines_[*region].push_back(machine);
     } else if (role == "control") {
       control_machines_.push_back(machine);
     } else if (role == "callers") {
@@ -73,7 +93,7 @@ void MachineLayout::add_machine(const std::string& description) {
       attached_caller_machines_.push_back(machine);
     } else {
       throw InputError("--machines: role '" + std::string(role) +
-                       "' is not relays, control, callers or attached-callers");
+                       "' is not relays, relays=REGION, control, callers or attached-callers");
     }
   }
 }

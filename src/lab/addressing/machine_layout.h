@@ -33,8 +33,8 @@ class MachineLayout {
  public:
   // One machine that runs everything and opens no port to others.
   MachineLayout() = default;
-  // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control, callers and attached-callers; the
-  // default is the first three. An empty list means one machine. Throws InputError.
+  // Each description is IP[:PORT][/ROLE+ROLE], with the roles relays, control, callers, attached-callers and
+  // relays=REGION; the default is the first three. An empty list means one machine. Throws InputError.
   MachineLayout(const Scenario& scenario, const std::vector<std::string>& descriptions, MachineIndex local_index);
 
   size_t get_machine_count() const { return std::max<size_t>(addresses_.size(), 1); }
@@ -59,12 +59,15 @@ class MachineLayout {
   MachineIndex get_cap_machine(const Scenario& scenario, RegionIndex source, RegionIndex destination) const;
 
  private:
-  void add_machine(const std::string& description);
+  void add_machine(const Scenario& scenario, const std::string& description);
+  void place_nodes(const Scenario& scenario);
 
   std::vector<std::string> descriptions_;
   std::vector<SocketAddress> addresses_;
   MachineIndex local_index_ = 0;
   std::vector<MachineIndex> relay_machines_{0};
+  // By region: the machines that name it, and so run its relays in place of relay_machines_.
+  std::vector<std::vector<MachineIndex>> region_machines_;
   std::vector<MachineIndex> control_machines_{0};
   std::vector<MachineIndex> caller_machines_{0};
   std::vector<MachineIndex> attached_caller_machines_;

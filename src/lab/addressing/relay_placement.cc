@@ -33,19 +33,21 @@ std::vector<double> estimate_region_loads(const Scenario& scenario) {
 
 }  // namespace
 
-std::vector<size_t> place_relays(const Scenario& scenario, size_t machine_count) {
-  std::vector<size_t> machines(scenario.relays.size());
-  const size_t plane_count = scenario.regions.front().relay_count;
-  const bool is_grid =
-      plane_count <= machine_count && machine_count < scenario.relays.size() &&
-      std::ranges::all_of(scenario.regions, [&](const Region& region) { return region.relay_count == plane_count; });
-  if (!is_grid) {
-    for (RelayIndex relay = 0; relay < machines.size(); ++relay) machines[relay] = relay % machine_count;
-    return machines;
+std::map<RelayIndex, size_t> place_relays(const Scenario& scenario, std::vector<RegionIndex> regions,
+                                          size_t machine_count) {
+  std::map<RelayIndex, size_t> machines;
+  size_t plane_count = 0;
+  for (const RegionIndex index : regions) {
+    const Region& region = scenario.regions[index];
+    plane_count = std::max<size_t>(plane_count, region.relay_count);
+    for (size_t plane = 0; plane < region.relay_count; ++plane) {
+      machines.emplace(region.first_relay + plane, machines.size() % machine_count);
+    }
   }
+  const bool is_grid = plane_count * regions.size() == machines.size() && plane_count <= machine_count &&
+                       machine_count < machines.size();
+  if (!is_grid) return machines;
   const std::vector<double> region_loads = estimate_region_loads(scenario);
-  std::vector<RegionIndex> regions(region_loads.size());
-  std::iota(regions.begin(), regions.end(), 0);
   std::ranges::stable_sort(regions, std::greater(), [&](RegionIndex region) { return region_loads[region]; });
   for (size_t plane = 0; plane < plane_count; ++plane) {
     std::vector<double> row_loads((machine_count - plane + plane_count - 1) / plane_count);
