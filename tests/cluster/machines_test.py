@@ -66,6 +66,7 @@ class MachinesTest(ProcessTestCase):
         self.assertEqual(report["machines"]["count"], 3)
         self.assertGreater(report["machines"]["clock_error_bound_ms"], 0)
         self.assertEqual([machine["relay_cores"] > 0 for machine in report["machines"]["each"]], [True] * 3)
+        self.assertGreater(report["machines"]["each"][2]["kernel_message_us"], 0.1)
         self.assertEqual(report["calls"]["admitted"], 18)
         self.assertGreaterEqual(report["groups"]["main"]["audio"]["latency_p50_ms"], 10 + 30 + 10)
         # 6 Mbit/s of video1 meet one cap of 3 Mbit/s in each direction, however many machines send them.

@@ -6,6 +6,8 @@
 
 #include "lab/emulator/process_tree.h"
 #include "lab/report/report_sections.h"
+#include "net/socket_calls.h"
+#include "net/udp_socket.h"
 
 namespace wovenline {
 namespace {
@@ -25,6 +27,20 @@ void read_system_times(MachineUsage& usage) {
   usage.busy_seconds =
       (ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq]) / sysconf(_SC_CLK_TCK);
   usage.steal_seconds = ticks[kSteal] / sysconf(_SC_CLK_TCK);
+}
+
+// Kernel messages are the largest cost of a relay, so this tells slow machines from fast ones. It takes about 20 ms.
+double measure_kernel_message_us() {
+  constexpr int kMessageCount = 4000;
+  const UdpSocket socket({.address = {IpAddress::from_ipv4(INADDR_LOOPBACK)}});
+  const KernelAddress address = to_kernel_address(socket.get_local_address(), AF_INET);
+  std::array<uint8_t, 200> payload{};
+  const Duration start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  for (int index = 0; index < kMessageCount; ++index) {
+    sendto(socket.get_fd(), payload.data(), payload.size(), 0, &address.generic, address.get_size());
+    recv(socket.get_fd(), payload.data(), payload.size(), MSG_DONTWAIT);
+  }
+  return static_cast<double>((read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time).count()) / kMessageCount;
 }
 
 void add_steal_note(const Json& machines, std::vector<std::string>& notes) {
@@ -54,6 +70,7 @@ MachineUsage read_machine_usage(Cluster& cluster) {
   }
   read_system_times(usage);
   cluster.get_emulator().post_request("/tunnels").get_to(usage.tunnel_counters);
+  usage.kernel_message_us = measure_kernel_message_us();
   return usage;
 }
 
@@ -71,6 +88,7 @@ json describe_machine(Cluster& cluster, const MachineUsage& start, const Machine
           {"usage",
            {{"busy_percent", 100 * (end.busy_seconds - start.busy_seconds) / core_seconds},
             {"steal_percent", 100 * (end.steal_seconds - start.steal_seconds) / core_seconds},
+            {"kernel_message_us", (start.kernel_message_us + end.kernel_message_us) / 2},
             {"tunnels", tunnels},
             {"relay_cores", relay_seconds / seconds},
             {"emulator_cores", (end.emulator_seconds - start.emulator_seconds) / seconds},
