@@ -1,5 +1,7 @@
 #include "client/attachment_set.h"
 
+#include "common/prefetch.h"
+
 namespace wovenline {
 namespace {
 
@@ -177,6 +179,13 @@ void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
   if (dialler_.add_search_connections(peer_relays)) return;
   const ConnectionList standbys = list_standbys();
   if (!standbys.empty() && !standbys.back()->get_state().service.has_route) standbys.back()->close_time = context_.now;
+}
+
+void AttachmentSet::prefetch_links() const {
+  for (const auto& connection : connections_) prefetch_object(*connection);
+  for (const auto& connection : connections_) {
+    if (const Link* link = connection->get_link()) prefetch_object(*link);
+  }
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {

@@ -18,6 +18,7 @@ class AttachmentSet {
   void run_maintenance();
   // Polls the links, and returns the next timeout.
   Instant poll(DatagramSink& sink);
+  void prefetch_links() const;
 
   // Returns false, and charges nothing, if the uplink has no room for size more bytes of copies and replays.
   bool charge_recovery(size_t size);

@@ -4,6 +4,7 @@
 #include "client/location_publisher.h"
 #include "client/status_monitor.h"
 #include "client/video_allocator.h"
+#include "common/prefetch.h"
 #include "wire/policer.h"
 #include "wire/video_limit.h"
 
@@ -317,6 +318,11 @@ void Client::receive_datagram(Instant now, const NetworkPath& source, MutableByt
 Instant Client::poll(Instant now, DatagramSink& sink) {
   implementation_->advance_time(now);
   return implementation_->poll(sink);
+}
+
+void Client::prefetch_state() const {
+  prefetch_object(*implementation_);
+  implementation_->attachments.prefetch_links();
 }
 
 std::optional<ReceivedPacket> Client::pop_packet(Instant now) {

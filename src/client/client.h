@@ -27,6 +27,8 @@ class Client {
   SendResult send_packet(Instant now, Layer layer, Bytes payload) { return send_frame(now, layer, {&payload, 1}); }
   void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);
   Instant poll(Instant now, DatagramSink& sink);
+  // For a thread with more clients than fit in its cache, before it calls the methods above.
+  void prefetch_state() const;
 
   // Returns the next packet that is provably within its deadline at now, so now is read just before each call.
   std::optional<ReceivedPacket> pop_packet(Instant now);

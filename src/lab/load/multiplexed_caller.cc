@@ -1,5 +1,7 @@
 #include "lab/load/multiplexed_caller.h"
 
+#include <utility>
+
 #include "lab/addressing/caller_stream_header.h"
 #include "net/clocks.h"
 
@@ -29,10 +31,12 @@ ClientConfig MultiplexedCaller::make_client_config() {
 }
 
 void MultiplexedCaller::receive_datagram(const SocketAddress& relay, MutableBytes datagram) {
+  if (!std::exchange(is_prefetched_, true)) client_.prefetch_state();
   client_.receive_datagram(read_local_time(), {.remote = relay}, datagram);
 }
 
 Duration MultiplexedCaller::process_events(bool) {
+  if (!std::exchange(is_prefetched_, false)) client_.prefetch_state();
   while (const std::optional<ReceivedPacket> packet = client_.pop_packet(read_local_time())) {
     record_delivery(context_.read_time(), packet->layer, packet->payload, {packet->route.begin(), packet->route.end()});
   }

@@ -28,6 +28,8 @@ class MultiplexedCaller final : public LoadCaller, private DatagramSink {
   RecordStream& stream_;
   SystemEntropy entropy_;
   Client client_;
+  // Since the last process_events.
+  bool is_prefetched_ = false;
 };
 
 }  // namespace wovenline

@@ -10,7 +10,8 @@
 namespace wovenline {
 
 void restart_with_huge_pages() {
-  constexpr const char* kTunables = "glibc.malloc.hugetlb=1";
+  // glibc requests huge pages for a thread's heap only when it creates it, so top_pad is the heap's whole 64 MiB.
+  constexpr const char* kTunables = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
   if (const char* tunables = std::getenv("GLIBC_TUNABLES")) {
     // Child processes, such as relays, keep their own allocation.
     if (std::string_view(tunables) == kTunables) unsetenv("GLIBC_TUNABLES");
