@@ -35,12 +35,7 @@ constexpr DataRate kMinCopyRate = DataRate::from_kbit_s(70);
 // Above the 15% that repair is designed for; acknowledgements are then lost too often for the model to hold.
 constexpr float kSevereLossFraction = 0.19;
 
-}  // namespace
-
-bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
-  return share_region_pair(first.metrics.region_pairs, second.metrics.region_pairs);
-}
-
+// The number of links, region pairs and transit relays that two paths have in common.
 size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second) {
   const Route& route = first.choice.route;
   const Route& other = second.choice.route;
@@ -51,6 +46,23 @@ size_t count_shared_parts(const CandidatePath& first, const CandidatePath& secon
   }
   for (RegionPair pair : first.metrics.region_pairs) count += second.metrics.region_pairs.contains(pair);
   return count;
+}
+
+// The cost of duplicating the audio of path to other, or kInfiniteCost if that would not help.
+float compute_copy_cost(const CandidatePath& path, const CandidatePath& other) {
+  if (&other == &path || !other.is_healthy() || other.is_shedding_audio() || other.has_unmeasured_queue ||
+      from_milliseconds(other.metrics.delay_ms) >= kDeliveryDeadline ||
+      (other.bottleneck && other.bottleneck->get_audio_utilization(kMinCopyRate) > kMaxCopyUtilization) ||
+      (path.bottleneck && path.bottleneck->load.is_shared && share_region_pair(path, other))) {
+    return kInfiniteCost;
+  }
+  return other.get_target_cost() + kSharedRegionPairCost * static_cast<float>(count_shared_parts(path, other));
+}
+
+}  // namespace
+
+bool share_region_pair(const CandidatePath& first, const CandidatePath& second) {
+  return share_region_pair(first.metrics.region_pairs, second.metrics.region_pairs);
 }
 
 Duration CandidatePath::get_overdue_time(Instant now) const {
@@ -167,27 +179,19 @@ bool CandidatePaths::update_health(Instant now) {
   return has_new_failure;
 }
 
-const CandidatePath* CandidatePaths::choose_copy_path(const CandidatePath& path) const {
-  const CandidatePath* best = nullptr;
-  float best_cost = kInfiniteCost;
-  for (const CandidatePath& other : paths_) {
-    if (&other == &path || !other.is_healthy() || other.is_shedding_audio() || other.has_unmeasured_queue) continue;
-    if (other.bottleneck && other.bottleneck->get_audio_utilization(kMinCopyRate) > kMaxCopyUtilization) continue;
-    const size_t shared_count = count_shared_parts(path, other);
-    // A copy through the same bottleneck only adds load, and one through the same lossy link adds nothing to repair.
-    if (share_region_pair(path, other) &&
-        (path.bottleneck ? path.bottleneck->load.is_shared : path.metrics.headroom || other.metrics.headroom))
-      continue;
-    const bool is_independent = shared_count == 0 || other.metrics.miss_probability < path.metrics.miss_probability / 2;
-    // Under severe loss any other trunk helps, and the copies reveal whether it is really as lossy as its region pair.
-    if (path.is_healthy() && !is_independent && path.metrics.max_loss_fraction < kSevereLossFraction) continue;
-    const float cost = other.get_target_cost() + kSharedRegionPairCost * static_cast<float>(shared_count);
-    if (cost < best_cost && from_milliseconds(other.metrics.delay_ms) < kDeliveryDeadline) {
-      best = &other;
-      best_cost = cost;
-    }
+// Every ingress duplicates at the same time, so the cheapest backup alone would get the load of the whole failed link.
+PathIndexList CandidatePaths::choose_copy_paths(const CandidatePath& path) const {
+  InlineVector<std::pair<float, PathIndex>, kMaxPathCount> ranking;
+  for (const CandidatePath& other : paths_) ranking.push_back({compute_copy_cost(path, other), ranking.size()});
+  std::ranges::sort(ranking);
+  PathIndexList chosen;
+  for (const auto& [cost, index] : ranking) {
+    if (cost == kInfiniteCost || cost > ranking[0].first + kSpreadTolerance) break;
+    const CandidatePath& next = paths_[index];
+    if (std::ranges::none_of(chosen, [&](PathIndex other) { return share_region_pair(paths_[other], next); }))
+      chosen.push_back(index);
   }
-  return best;
+  return chosen;
 }
 
 // When a hop fails, the packets in flight on it are sent again after its round trip and the suspicion delay.
@@ -219,14 +223,12 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
                                                           path.metrics.miss_probability > kCopyMissProbability ||
                                                           path.metrics.max_loss_fraction >= kSevereLossFraction);
     const bool uses_copy = copy_mode == TwoPathCopyMode::kAdaptive ? needs_copy : copy_mode == TwoPathCopyMode::kAlways;
-    const CandidatePath* copy = uses_copy ? choose_copy_path(path) : nullptr;
+    path.copy_paths = uses_copy ? choose_copy_paths(path) : PathIndexList{};
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
     choice.failover_time = estimate_failover_time(path);
     choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
     if (path.has_unmeasured_queue) choice.priority_limit = std::min(choice.priority_limit, kAllAudioLimit);
-    choice.audio_copy_route = copy != nullptr ? copy->choice.route : Route{};
-    choice.audio_copy_delay = from_milliseconds(copy != nullptr ? copy->metrics.delay_ms : 0);
     choice.is_egress_suspect = alive_time_ < last_failure_time_;
     choice.has_long_queue = path.has_unmeasured_queue || path.get_reported_queue_delay(now) >= kLongQueueDelay;
     choice.failure_time = last_failure_time_;

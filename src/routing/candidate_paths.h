@@ -18,6 +18,7 @@ inline constexpr Duration kFailureDuration = 1s;
 using PathIndex = uint8_t;
 inline constexpr PathIndex kNoPath = UINT8_MAX;
 inline constexpr size_t kMaxPathCount = 10;
+using PathIndexList = InlineVector<PathIndex, kMaxPathCount>;
 
 // In ascending order of severity.
 enum class PathHealth : uint8_t {
@@ -33,6 +34,8 @@ enum class PathHealth : uint8_t {
 struct CandidatePath {
   // An empty route marks a free position.
   PathChoice choice;
+  // Each flow's audio is duplicated to one of these.
+  PathIndexList copy_paths;
   PathMetrics metrics;
   ProbeMonitor probes;
   PathHealth health = PathHealth::kHealthy;
@@ -107,7 +110,7 @@ class CandidatePaths {
  private:
   void add_path(Instant now, const PathFinder& finder, const Route& route);
   Duration estimate_failover_time(const CandidatePath& path) const;
-  const CandidatePath* choose_copy_path(const CandidatePath& path) const;
+  PathIndexList choose_copy_paths(const CandidatePath& path) const;
 
   RelayId self_;
   RelayId egress_;
@@ -120,7 +123,5 @@ class CandidatePaths {
 };
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);
-// The number of links, region pairs and transit relays that two paths have in common.
-size_t count_shared_parts(const CandidatePath& first, const CandidatePath& second);
 
 }  // namespace wovenline

@@ -13,7 +13,6 @@ constexpr size_t kMaxEntryCount = 4096;
 constexpr float kFailedRegionPairCost = 150;
 constexpr float kFailedRelayCost = 300;
 // Detoured packets have little time left, so they are spread only over short detours that cost about the same.
-constexpr float kMaxExtraCost = 30;
 constexpr float kMaxSpreadDelayMs = kMeshBudgetMs / 3;
 // Detours that still work are replaced by those of a newer topology after this long.
 constexpr Duration kSearchInterval = 250ms;
@@ -46,7 +45,7 @@ DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const De
     const bool bypasses_bottleneck = !pairs.contains(avoided_pair) && metrics.priority_limit >= kRanksPerLayer;
     if (detours.empty()) {
       first_cost = metrics.cost + metrics.risk;
-    } else if (!bypasses_bottleneck || metrics.cost + metrics.risk > first_cost + kMaxExtraCost ||
+    } else if (!bypasses_bottleneck || metrics.cost + metrics.risk > first_cost + kSpreadTolerance ||
                metrics.delay_ms > kMaxSpreadDelayMs ||
                (avoided_next_hop != destination && remainder.contains(avoided_next_hop)) ||
                std::find_first_of(pairs.begin(), pairs.end(), used_pairs.begin(), used_pairs.end()) != pairs.end()) {

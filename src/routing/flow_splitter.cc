@@ -14,9 +14,7 @@ constexpr float kSuspectCost = 200;
 // After a partition most idle links that look usable are dead, and each one that is tried costs about 150 ms of audio.
 constexpr float kUnconfirmedCost = 150;
 
-// Capacity is unknown until a link is full, so a forced move is spread evenly over the backups within this much of the
-// lowest score, and less up to twice as much. A region below kFullSpreadRate spreads in proportion.
-constexpr float kSpreadTolerance = 30;
+// A region below this rate spreads a forced move over a proportional part of kSpreadTolerance.
 constexpr DataRate kFullSpreadRate = DataRate::from_mbit_s(2);
 // Audio that does not fit takes any timely path.
 constexpr float kAudioSpreadTolerance = 200;

@@ -20,6 +20,8 @@ inline constexpr float kSaturatedCost = 30;
 inline constexpr float kFailedRelayRisk = 100;
 // A link that sheds all video costs 150 ms more, so the search offers the ways around it.
 inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
+// Capacity is unknown until a link is full, so displaced traffic is spread over the routes within this of the cheapest.
+inline constexpr float kSpreadTolerance = 30;
 
 // Twice the loss that repair is designed for. Such a link is worse for audio than one that sheds all video.
 inline constexpr float kUnrepairableLossFraction = 0.3;

@@ -100,13 +100,15 @@ const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint
     if (path == kNoPath) return nullptr;
   }
   const std::vector<CandidatePath>& paths = egress->candidates.get_paths();
-  const PathIndex fallback_path = egress->slots.get_slot(flow_hash).fallback_path;
-  if (fallback_path == kNoPath) [[likely]]
+  const PathIndexList& copy_paths = paths[path].copy_paths;
+  PathIndex copy_path = egress->slots.get_slot(flow_hash).fallback_path;
+  if (copy_path == kNoPath && copy_paths.empty()) [[likely]]
     return &paths[path].choice;
-  trial_choice_ = paths[path].choice;
-  trial_choice_.audio_copy_route = paths[fallback_path].choice.route;
-  trial_choice_.audio_copy_delay = paths[fallback_path].choice.delay;
-  return &trial_choice_;
+  if (copy_path == kNoPath) copy_path = copy_paths[mix_bits(flow_hash) % copy_paths.size()];
+  copied_choice_ = paths[path].choice;
+  copied_choice_.audio_copy_route = paths[copy_path].choice.route;
+  copied_choice_.audio_copy_delay = paths[copy_path].choice.delay;
+  return &copied_choice_;
 }
 
 std::optional<Detour> PathSelector::find_detour(Instant now, const Route& crossed, RelayId destination,

@@ -93,7 +93,7 @@ class PathSelector {
   Random random_;
   PathFinder finder_;
   const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
-  PathChoice trial_choice_;
+  PathChoice copied_choice_;
   ProtectionRoutes protection_routes_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;

@@ -316,6 +316,20 @@ TEST_F(PathSelectorTest, BlackHoleGetsAudioCopiesAndIsThenAvoided) {
   EXPECT_FALSE(last_choice_->is_egress_suspect);
 }
 
+TEST_F(PathSelectorTest, DuplicatesOfASuspectPathAreSpreadOverAllBackups) {
+  run_for(1s);
+  extra_round_trips_[kEgress] = 10s;
+  run_for(400ms);
+  ASSERT_EQ(count_flows(kEgress), kFlowCount);
+  std::map<RelayId, double> copy_counts;
+  for (size_t flow = 0; flow < kFlowCount; ++flow) {
+    const PathChoice* choice = selector_->select_path(now_, kEgress, mix_bits(flow), 0, 150);
+    ASSERT_FALSE(choice->audio_copy_route.empty());
+    ++copy_counts[choice->audio_copy_route[1]];
+  }
+  for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(copy_counts[transit], kFlowCount / 3.0, 30);
+}
+
 TEST_F(PathSelectorTest, BlackHolesOnThePathAndItsBackupAreBothAvoided) {
   cut_link(kIngress, kEgress);
   run_for(1s);
