@@ -133,7 +133,6 @@ void Coordinator::publish_neighbour(RelayId id, Neighbour& neighbour) {
   update_lane_count(id, neighbour);
   access_router().update_link(worker_.now, neighbour.measurement);
   NeighbourView view{.usable = neighbour.measurement.usable, .delay = neighbour.view.delay};
-  view.failure_time = neighbour.view.usable && !view.usable ? worker_.now : neighbour.view.failure_time;
   while (view.lane_count < neighbour.lane_count && neighbour.lanes.contains(view.lane_count)) ++view.lane_count;
   if (std::chrono::abs(neighbour.measurement.delay - view.delay) >= kDelayResolution) {
     view.delay = neighbour.measurement.delay;

@@ -32,8 +32,6 @@ bool has_recent_receive(const Link& link, Instant time) {
   return time - link.get_last_receive_time() < kRecentReceiveTime;
 }
 
-bool is_nearly_full(const PathChoice& path) { return path.priority_limit < make_priority(Layer::kVideo1, 0); }
-
 }  // namespace
 
 IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay) {
@@ -63,10 +61,8 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
     const IngressResult result{path.route, path.delay, path.priority_limit, path.is_egress_suspect,
                                path.has_long_queue};
 
-    const bool is_copy_on_full_path = is_from_standby && header.stream == Stream::kAudio && is_nearly_full(path);
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
-    if (header.get_priority() >= std::max(path.priority_limit, kOriginalAudioLimit) || !admit_packet(header) ||
-        is_copy_on_full_path) {
+    if (header.get_priority() >= std::max(path.priority_limit, kOriginalAudioLimit) || !admit_packet(header)) {
       worker_.increment_counter(RelayCounter::kShedPackets);
       return result;
     }
@@ -98,25 +94,17 @@ ForwardingView Forwarder::make_view() const {
 }
 
 EgressSuspicion Forwarder::find_suspicion(const PathChoice& path) const {
-  const RelayId egress = path.route.back();
-  // On a nearly full path, lost probes mean congestion, which duplicates would add to.
-  Instant failure_time = path.is_egress_suspect && !is_nearly_full(path) ? path.failure_time : kDistantPast;
-  if (trunks_.has_failed_recently(egress)) {
-    failure_time = std::max(failure_time, trunks_.get_neighbour(egress).failure_time);
-  }
-  if (failure_time == kDistantPast || is_egress_alive({egress, failure_time})) return {};
-  return {egress, failure_time};
+  const EgressSuspicion suspicion{path.route.back(), path.failure_time};
+  return path.is_egress_suspect && !is_egress_alive(suspicion) ? suspicion : EgressSuspicion{};
 }
 
 bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   const auto& [egress, failure_time] = suspicion;
-  // An egress that is heard on a suspect trunk is behind a queue or a one-way failure. A black hole is not suspect.
+  // After a cut the egress probes its own detours at once, which takes half the time of an answer. A black hole sends
+  // probes too, but its trunk is not suspect.
   const TrunkConnection* lane = trunks_.find_lane({egress, 0});
-  if (lane != nullptr && lane->get_link().is_suspect()) {
-    // After a cut the egress probes its own detours at once, which takes half the time of an answer.
-    const Instant probe_time = relay_messages_.get_last_probe_time(egress);
-    if (has_recent_receive(lane->get_link(), failure_time) || probe_time >= failure_time) return true;
-  }
+  if (lane != nullptr && lane->get_link().is_suspect() && relay_messages_.get_last_probe_time(egress) >= failure_time)
+    return true;
   return worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
          worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
 }

@@ -12,8 +12,6 @@ constexpr Duration kFirstHelloInterval = 100ms;
 constexpr Duration kMaxHelloInterval = 1s;
 // Two sessions that open within this time come from simultaneous dials, and both ends keep that of the lower relay ID.
 constexpr Duration kSimultaneousDialTime = 1s;
-// A caller fails over in about 250 ms, and its report reaches the peer within a deadline.
-constexpr Duration kCallerMoveTime = 650ms;
 
 }  // namespace
 
@@ -117,11 +115,6 @@ bool TrunkTable::add_lane(TrunkConnection& connection) {
 bool TrunkTable::remove_lane(const TrunkConnection& connection) {
   const LaneKey key = connection.get_session().key;
   return find_lane(key) == &connection && lanes_.erase(key.to_integer()) != 0;
-}
-
-bool TrunkTable::has_failed_recently(RelayId neighbour) const {
-  const NeighbourView view = get_neighbour(neighbour);
-  return !view.usable && worker_.now - view.failure_time < kCallerMoveTime;
 }
 
 void TrunkTable::set_neighbour(RelayId neighbour, const NeighbourView& view) {

@@ -16,8 +16,6 @@ struct NeighbourView {
   uint8_t lane_count = 0;
   bool usable = false;
   Duration delay{};
-  // When the trunk last stopped being usable.
-  Instant failure_time = kDistantPast;
 
   bool operator==(const NeighbourView&) const = default;
 };
@@ -47,8 +45,6 @@ class TrunkTable {
     const auto entry = neighbours_.find(neighbour);
     return entry == neighbours_.end() ? NeighbourView{} : entry->second;
   }
-  // True for as long as a dead neighbour's callers can take to move and to tell their peers.
-  bool has_failed_recently(RelayId neighbour) const;
 
  private:
   struct Dial {

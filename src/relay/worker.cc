@@ -102,7 +102,7 @@ void Worker::flush_outboxes() {
 
 void Worker::set_topology(std::shared_ptr<const Topology> new_topology) {
   topology = std::move(new_topology);
-  paths.set_topology(now, topology);
+  paths.set_topology(topology);
 }
 
 void Worker::set_clock(const std::optional<MeshClockReading>& reading, Instant reading_time) {

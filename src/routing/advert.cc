@@ -6,11 +6,6 @@
 namespace wovenline {
 namespace {
 
-// The headroom of code 1, which stands for none: less than one audio flow.
-constexpr double kMinHeadroomKbitS = 32;
-// About 100 Tbit/s.
-constexpr double kMaxHeadroomCode = 64;
-
 bool precedes_neighbour(const VersionedLink& link, RelayId neighbour) { return link.state.neighbour < neighbour; }
 
 }  // namespace
@@ -19,17 +14,6 @@ uint8_t encode_delay(Duration delay) {
   const double value = std::max(0.0, to_milliseconds(delay));
   const double code = std::min({2 * value, value + 32, (value + 192) / 2, (value + 3328) / 16, 255.0});
   return static_cast<uint8_t>(std::lround(code));
-}
-
-uint8_t encode_headroom(std::optional<DataRate> headroom) {
-  if (!headroom) return 0;
-  const double code = 1 + 2 * std::log2(std::max(1.0, headroom->to_kbit_s() / kMinHeadroomKbitS));
-  return static_cast<uint8_t>(std::min(code, kMaxHeadroomCode));
-}
-
-std::optional<DataRate> decode_headroom(uint8_t code) {
-  if (code == 0) return std::nullopt;
-  return DataRate::from_kbit_s(kMinHeadroomKbitS * std::exp2((code - 1) / 2.0));
 }
 
 const LinkAdvert* Advert::find_link(RelayId neighbour) const {

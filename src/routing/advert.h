@@ -39,10 +39,6 @@ constexpr float decode_delay_ms(uint8_t code) {
   return code < 224 ? 2 * value - 192 : 16 * value - 3328;
 }
 
-// Headroom codes step by a factor of the square root of 2. Code 0 means that no bottleneck is known.
-uint8_t encode_headroom(std::optional<DataRate> headroom);
-std::optional<DataRate> decode_headroom(uint8_t code);
-
 // One direction of a trunk, quantized.
 struct LinkAdvert {
   RelayId neighbour = kNoRelay;
@@ -53,7 +49,6 @@ struct LinkAdvert {
   uint8_t flap_level = 0;
   uint8_t delay_code = 0;
   uint8_t loss_percent = 0;
-  uint8_t headroom_code = 0;
   uint8_t limit_code = kNoLimitCode;
 
   Priority get_priority_limit() const { return limit_code * kPriorityLimitStep; }

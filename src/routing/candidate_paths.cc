@@ -15,17 +15,30 @@ constexpr float kSilentPartCost = 300;
 // One lost probe is covered by the answer to the next; two in a row make the path suspect.
 constexpr Duration kSuspectOverdueTime = 130ms;
 constexpr Duration kSilentOverdueTime = 350ms;
-// The queues that a failover builds in both directions of its detour.
-constexpr Duration kAnswerMargin = 80ms;
+// A failure is recent for this long. After that, the failed path is probed as a backup.
+constexpr Duration kFailureDuration = 1s;
+
+// A little under every second and every fourth tick of the selector, so a late tick skips no probe.
+constexpr Duration kActiveProbeInterval = 90ms;
+constexpr Duration kFullLinkProbeInterval = 190ms;
+constexpr Duration kBackupProbeInterval = 1s;
+// Above the jitter of a wired path.
+constexpr Duration kMaxNormalOverdueTime = 20ms;
+// Bounds the probes of the backups beyond their routine ones. A failover needs a burst of them, but on a narrow link a
+// lasting failure would fill the link with probes and so sustain itself.
+constexpr double kExtraProbesPerSecond = 4;
+constexpr double kMaxExtraProbeCount = 24;
+// Bounds the routine probes of all backups that cross a full region pair.
+constexpr double kFullLinkProbesPerSecond = 1;
+constexpr double kMaxFullLinkProbeCount = 3;
 
 // A path that no search finds any more is dropped after this long. A silent one is kept longer, because only its entry
 // keeps the search away from it.
 constexpr Duration kPathRetention = 5s;
 constexpr Duration kSilentPathRetention = 60s;
 
-// That of a link without loss, and the extra delay of a typical detour.
-constexpr Duration kSuspicionDelay = 80ms;
-constexpr float kMinDetourDelayMs = 20;
+// The suspicion delay of a link without loss, and the extra delay of a typical detour.
+constexpr Duration kFailoverDelay = 100ms;
 
 // Audio is copied when retransmission alone would leave this share late.
 constexpr float kCopyMissProbability = 0.005;
@@ -167,14 +180,9 @@ bool CandidatePaths::update_health(Instant now) {
     path.health = health;
     path.priority_limit = std::min(path.metrics.priority_limit, path.probes.get_priority_limit(now));
   }
-  const bool has_recent_failure = now - last_failure_time_ <= kFailureDuration;
+  const bool has_recent_failure = now - last_failure_time_ <= kFailureDuration && is_failing();
   for (CandidatePath& path : paths_) {
-    // Only a failure in progress penalizes a path whose answer is not due yet. Otherwise the path with the shortest
-    // round trip would get all flows that move for relief.
-    const bool is_answer_due =
-        now >= first_failure_time_ + from_milliseconds(path.metrics.round_trip_ms) + kAnswerMargin;
-    path.is_unconfirmed = has_recent_failure && (is_answer_due || is_failing()) &&
-                          path.probes.get_answered_send_time() < first_failure_time_;
+    path.is_unconfirmed = has_recent_failure && path.probes.get_answered_send_time() < first_failure_time_;
   }
   return has_new_failure;
 }
@@ -192,17 +200,6 @@ PathIndexList CandidatePaths::choose_copy_paths(const CandidatePath& path) const
       chosen.push_back(index);
   }
   return chosen;
-}
-
-// When a hop fails, the packets in flight on it are sent again after its round trip and the suspicion delay.
-Duration CandidatePaths::estimate_failover_time(const CandidatePath& path) const {
-  float extra_delay_ms = kInfiniteCost;
-  for (const CandidatePath& other : paths_) {
-    if (&other == &path || !other.is_healthy() || share_region_pair(path, other)) continue;
-    extra_delay_ms = std::min(extra_delay_ms, other.metrics.delay_ms - path.metrics.delay_ms);
-  }
-  extra_delay_ms = extra_delay_ms == kInfiniteCost ? kMinDetourDelayMs : std::max(extra_delay_ms, kMinDetourDelayMs);
-  return from_milliseconds(2 * path.metrics.longest_hop_ms + extra_delay_ms) + kSuspicionDelay;
 }
 
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
@@ -226,13 +223,46 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
     path.copy_paths = uses_copy ? choose_copy_paths(path) : PathIndexList{};
     PathChoice& choice = path.choice;
     choice.delay = from_milliseconds(path.metrics.delay_ms);
-    choice.failover_time = estimate_failover_time(path);
-    choice.priority_limit = std::min(path.probes.get_priority_limit(now), path.metrics.inherited_limit);
+    // The packets in flight on a failed hop are sent again only after its round trip.
+    choice.failover_time = from_milliseconds(2 * path.metrics.longest_hop_ms) + kFailoverDelay;
+    choice.priority_limit = path.probes.get_priority_limit(now);
     if (path.has_unmeasured_queue) choice.priority_limit = std::min(choice.priority_limit, kAllAudioLimit);
     choice.is_egress_suspect = alive_time_ < last_failure_time_;
     choice.has_long_queue = path.has_unmeasured_queue || path.get_reported_queue_delay(now) >= kLongQueueDelay;
     choice.failure_time = last_failure_time_;
   }
+}
+
+bool CandidatePaths::take_probe(Instant now, const CandidatePath& path, bool carries_audio) {
+  const Duration age = now - path.probes.get_last_send_time();
+  const bool is_full = path.metrics.crosses_full_region_pair || path.choice.has_long_queue;
+  const bool needs_confirmation = path.is_healthy() ? is_failing() || path.get_overdue_time(now) > kMaxNormalOverdueTime
+                                                    : now - path.failure_start < kFailureDuration;
+  // A long queue explains late answers, and more probes would only add to it.
+  const bool needs_extra_probe = (path.is_healthy() && now - age < last_failure_time_) ||
+                                 (needs_confirmation && age >= kActiveProbeInterval && !path.choice.has_long_queue);
+  if (carries_audio) return needs_extra_probe || age >= (is_full ? kFullLinkProbeInterval : kActiveProbeInterval);
+  if (age >= kBackupProbeInterval &&
+      (!is_full || full_link_probe_bucket_.take_tokens(now, 1, kFullLinkProbesPerSecond, kMaxFullLinkProbeCount))) {
+    return true;
+  }
+  return needs_extra_probe && (!is_full || is_failing()) &&
+         extra_probe_bucket_.take_tokens(now, 1, kExtraProbesPerSecond, kMaxExtraProbeCount);
+}
+
+PathIndexList CandidatePaths::take_due_probes(Instant now, bool has_audio) {
+  // The path that has waited longest gets the next token.
+  InlineVector<std::pair<Instant, PathIndex>, kMaxPathCount> ranking;
+  for (const CandidatePath& path : paths_) ranking.push_back({path.probes.get_last_send_time(), ranking.size()});
+  std::ranges::sort(ranking);
+  PathIndexList due_paths;
+  for (const auto& [send_time, index] : ranking) {
+    CandidatePath& path = paths_[index];
+    if (!path.metrics.usable || !take_probe(now, path, has_audio && path.slot_count > 0)) continue;
+    path.probes.record_sent_probe(now);
+    due_paths.push_back(index);
+  }
+  return due_paths;
 }
 
 }  // namespace wovenline

@@ -4,15 +4,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "routing/bottleneck_table.h"
 #include "routing/path_choice.h"
 #include "routing/path_finder.h"
 #include "routing/probe_monitor.h"
 
 namespace wovenline {
-
-// A failure is recent for this long. After that, the failed path is probed as a backup.
-inline constexpr Duration kFailureDuration = 1s;
 
 // A position in CandidatePaths, stable while flows use the path.
 using PathIndex = uint8_t;
@@ -55,8 +53,6 @@ struct CandidatePath {
 
   // The state of FlowSplitter.
   uint16_t slot_count = 0;
-  // False if the slots have only reports, as those of a standby or a muted caller do.
-  bool carries_audio = false;
   // Since when the path has been overloaded, and since when another one has been better.
   Instant overload_start = kNever;
   Instant suboptimal_start = kNever;
@@ -92,6 +88,9 @@ class CandidatePaths {
   bool update_health(Instant now);
   // Fills in each path's PathChoice.
   void update_choices(Instant now, TwoPathCopyMode copy_mode);
+  // Returns the paths to probe now, and records their probes as sent. Without has_audio, the flows have only reports,
+  // as those of a standby do, and every path is probed as a backup.
+  PathIndexList take_due_probes(Instant now, bool has_audio);
 
   template <typename Predicate>
   bool has_path(Predicate predicate) const {
@@ -100,7 +99,6 @@ class CandidatePaths {
   }
   // True if a path with flows is not healthy.
   bool is_failing() const;
-  Instant get_last_failure_time() const { return last_failure_time_; }
   // See PathSelector::get_egress_alive_time.
   Instant get_alive_time() const { return alive_time_; }
   CandidatePath* find_path(const Route& route);
@@ -109,7 +107,7 @@ class CandidatePaths {
 
  private:
   void add_path(Instant now, const PathFinder& finder, const Route& route);
-  Duration estimate_failover_time(const CandidatePath& path) const;
+  bool take_probe(Instant now, const CandidatePath& path, bool carries_audio);
   PathIndexList choose_copy_paths(const CandidatePath& path) const;
 
   RelayId self_;
@@ -120,6 +118,8 @@ class CandidatePaths {
   // The first failure that followed a second without any.
   Instant first_failure_time_ = kDistantPast;
   Instant alive_time_ = kDistantPast;
+  TokenBucket extra_probe_bucket_;
+  TokenBucket full_link_probe_bucket_;
 };
 
 bool share_region_pair(const CandidatePath& first, const CandidatePath& second);

@@ -8,88 +8,79 @@
 namespace wovenline {
 namespace {
 
-constexpr size_t kMaxEntryCount = 4096;
-// A detour avoids the failed hop's region pair and its far relay, because either may be the cause.
-constexpr float kFailedRegionPairCost = 150;
-constexpr float kFailedRelayCost = 300;
-// Detoured packets have little time left, so they are spread only over short detours that cost about the same.
-constexpr float kMaxSpreadDelayMs = kMeshBudgetMs / 3;
-// Detours that still work are replaced by those of a newer topology after this long.
-constexpr Duration kSearchInterval = 250ms;
-constexpr Duration kFailedSearchInterval = 20ms;
-
-Route get_remainder(const Route& route, const Route& crossed) { return route.get_suffix(crossed.size() - 1); }
+constexpr size_t kMaxEntryCount = 8192;
+constexpr float kAvoidedRelayCost = 300;
+// Detoured packets have little time left, so they are spread only over short detours.
+constexpr Duration kMaxSpreadDelay = 97ms;
+// Routes that still work are replaced by those of a newer topology after this long.
+constexpr Duration kDetourSearchInterval = 250ms;
+constexpr Duration kProtectionSearchInterval = 2s;
+constexpr Duration kSearchRetryInterval = 20ms;
 
 }  // namespace
 
-DetourCache::DetourList DetourCache::search_detours(PathFinder& finder, const DetourRequest& request) {
-  const auto& [crossed, destination, avoided_next_hop, avoids_region_pair] = request;
+std::optional<Detour> DetourCache::evaluate_detour(const DetourRequest& request, const Route& route) const {
+  const PathMetrics metrics = finder_.evaluate_route(route.get_suffix(request.crossed.size() - 1));
+  if (!metrics.usable) return std::nullopt;
+  const RegionPairList avoided_pairs = list_region_pairs(finder_.get_topology()->get_directory(), request.avoided);
+  return Detour{.route = route,
+                .delay = from_milliseconds(metrics.delay_ms),
+                .cost = metrics.cost + metrics.risk,
+                .bypasses_bottleneck =
+                    !share_region_pair(metrics.region_pairs, avoided_pairs) && metrics.priority_limit >= kAllAudioLimit,
+                .is_full = metrics.priority_limit < kNoPriorityLimit || metrics.crosses_full_region_pair};
+}
+
+DetourCache::DetourList DetourCache::search_detours(const DetourRequest& request) {
+  const RelayId failed_relay = request.is_protection || request.avoided.empty() ? kNoRelay : request.avoided.back();
+  SearchPenalties penalties{.excluded_next_hop = failed_relay};
+  penalties.add_route(request.avoided, 0, request.region_pair_cost, kAvoidedRelayCost);
   DetourList detours;
-  if (finder.get_topology() == nullptr || crossed.empty()) return detours;
-  const Directory& directory = finder.get_topology()->get_directory();
-  const RegionSlot own_region = directory.find_region(crossed.back());
-  const RegionPair avoided_pair = make_region_pair(own_region, directory.find_region(avoided_next_hop));
-  SearchPenalties penalties{.excluded_next_hop = avoided_next_hop};
-  if (avoided_next_hop != kNoRelay) {
-    penalties.add_route({crossed.back(), avoided_next_hop}, 0, avoids_region_pair ? kFailedRegionPairCost : 0,
-                        kFailedRelayCost);
-  }
   std::vector<RegionPair> used_pairs;
-  float first_cost = 0;
   while (detours.size() < DetourList::kCapacity) {
-    const std::optional<Route> route = finder.find_route(crossed, destination, penalties);
-    if (!route) break;
-    const Route remainder = get_remainder(*route, crossed);
-    const PathMetrics metrics = finder.evaluate_route(remainder);
-    const auto& pairs = metrics.region_pairs;
-    const bool bypasses_bottleneck = !pairs.contains(avoided_pair) && metrics.priority_limit >= kRanksPerLayer;
-    if (detours.empty()) {
-      first_cost = metrics.cost + metrics.risk;
-    } else if (!bypasses_bottleneck || metrics.cost + metrics.risk > first_cost + kSpreadTolerance ||
-               metrics.delay_ms > kMaxSpreadDelayMs ||
-               (avoided_next_hop != destination && remainder.contains(avoided_next_hop)) ||
-               std::find_first_of(pairs.begin(), pairs.end(), used_pairs.begin(), used_pairs.end()) != pairs.end()) {
+    const std::optional<Route> route = finder_.find_route(request.crossed, request.destination, penalties);
+    const std::optional<Detour> detour = route ? evaluate_detour(request, *route) : std::nullopt;
+    if (!detour) break;
+    const Route remainder = route->get_suffix(request.crossed.size() - 1);
+    const RegionPairList pairs = list_region_pairs(finder_.get_topology()->get_directory(), remainder);
+    if (!detours.empty() &&
+        (!detour->bypasses_bottleneck || detour->cost > detours[0].cost + kSpreadTolerance ||
+         detour->delay > kMaxSpreadDelay || (failed_relay != request.destination && remainder.contains(failed_relay)) ||
+         std::ranges::find_first_of(pairs, used_pairs) != pairs.end())) {
       break;
     }
-    detours.push_back({*route, from_milliseconds(metrics.delay_ms), bypasses_bottleneck});
-    if (!avoids_region_pair || pairs.empty() || metrics.delay_ms > kMaxSpreadDelayMs) break;
+    detours.push_back(*detour);
+    if (request.is_protection || request.region_pair_cost == 0 || pairs.empty() || detour->delay > kMaxSpreadDelay)
+      break;
     used_pairs.insert(used_pairs.end(), pairs.begin(), pairs.end());
-    penalties.add_route(remainder, 0, kFailedRegionPairCost, 0);
+    penalties.add_route(remainder, 0, request.region_pair_cost, 0);
   }
   return detours;
 }
 
-void DetourCache::refresh_entry(Instant now, PathFinder& finder, const DetourRequest& request, Entry& entry) const {
+void DetourCache::refresh_entry(Instant now, const DetourRequest& request, Entry& entry) {
   if (std::exchange(entry.checked_generation, generation_) != generation_) {
-    DetourList usable;
-    for (Detour detour : entry.detours) {
-      const PathMetrics metrics = finder.evaluate_route(get_remainder(detour.route, request.crossed));
-      detour.bypasses_bottleneck &= metrics.priority_limit >= kRanksPerLayer;
-      if (metrics.usable) usable.push_back(detour);
+    for (const Detour& previous : std::exchange(entry.detours, {})) {
+      const std::optional<Detour> detour = evaluate_detour(request, previous.route);
+      if (detour) entry.detours.push_back(*detour);
+      if (!detour || detour->cost > previous.cost + kSpreadTolerance) entry.next_search_time = now;
     }
-    entry.is_damaged |= usable.size() < entry.detours.size();
-    entry.detours = usable;
   }
-  const Duration interval = entry.is_damaged ? 0ms : entry.detours.empty() ? kFailedSearchInterval : kSearchInterval;
-  if (now - entry.search_time < interval ||
-      !finder.has_budget(now, entry.detours.empty() ? SearchNeed::kEssential : SearchNeed::kOptional))
+  const bool is_essential = entry.detours.empty() && !request.is_protection;
+  if (now < entry.next_search_time ||
+      !finder_.has_budget(now, is_essential ? SearchNeed::kEssential : SearchNeed::kOptional))
     return;
-  entry = {search_detours(finder, request), generation_, generation_, now};
+  entry = {search_detours(request), generation_, generation_,
+           now + (request.is_protection ? kProtectionSearchInterval : kDetourSearchInterval)};
+  if (entry.detours.empty() && !request.is_protection) entry.next_search_time = now + kSearchRetryInterval;
 }
 
-std::optional<Detour> DetourCache::find_detour(Instant now, PathFinder& finder, const DetourRequest& request,
-                                               uint64_t flow_hash) {
-  Key key{};
-  std::copy(request.crossed.begin(), request.crossed.end(), key.begin());
-  key[kMaxRouteLength] = request.destination;
-  key[kMaxRouteLength + 1] = request.avoided_next_hop;
-  key[kMaxRouteLength + 2] = request.avoids_region_pair;
+std::optional<Detour> DetourCache::find_detour(Instant now, const DetourRequest& request, uint64_t flow_hash) {
   if (entries_.size() >= kMaxEntryCount) entries_.clear();
-  Entry& entry = entries_[key];
-  if (entry.search_generation != generation_) refresh_entry(now, finder, request, entry);
-  const DetourList& detours = entry.detours;
-  if (detours.empty()) return std::nullopt;
-  return detours[mix_bits(flow_hash) % detours.size()];
+  Entry& entry = entries_[request];
+  if (entry.search_generation != generation_) refresh_entry(now, request, entry);
+  if (entry.detours.empty()) return std::nullopt;
+  return entry.detours[mix_bits(flow_hash) % entry.detours.size()];
 }
 
 }  // namespace wovenline

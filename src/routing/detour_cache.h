@@ -1,4 +1,4 @@
-// The ways around a failed hop, computed on demand.
+// Routes that avoid a hop or another route, computed on demand: detours and protection routes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,39 +8,50 @@
 
 namespace wovenline {
 
-// See PathSelector::find_detour.
 struct DetourRequest {
+  // Ends with this relay.
   Route crossed;
   RelayId destination = kNoRelay;
-  RelayId avoided_next_hop = kNoRelay;
-  // Whether the other links between the regions of the avoided hop are taken to have failed with it.
-  bool avoids_region_pair = true;
+  // Starts with this relay. Its other relays are avoided where possible, and its region pairs at region_pair_cost.
+  Route avoided;
+  uint16_t region_pair_cost = 0;
+  // Otherwise avoided is a failed hop, which is excluded, or empty; and the traffic is spread over several routes.
+  bool is_protection = false;
+
+  bool operator==(const DetourRequest&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const DetourRequest& request) {  // NOLINT(readability-identifier-naming)
+    state = State::combine_contiguous(std::move(state), request.crossed.begin(), request.crossed.size());
+    state = State::combine_contiguous(std::move(state), request.avoided.begin(), request.avoided.size());
+    return State::combine(std::move(state), request.destination, request.region_pair_cost);
+  }
 };
 
 class DetourCache {
  public:
-  std::optional<Detour> find_detour(Instant now, PathFinder& finder, const DetourRequest& request, uint64_t flow_hash);
+  explicit DetourCache(PathFinder& finder) : finder_(finder) {}
+
+  std::optional<Detour> find_detour(Instant now, const DetourRequest& request, uint64_t flow_hash = 0);
   // Each entry is checked against the new topology at its next use.
   void invalidate_entries() { ++generation_; }
 
  private:
-  // The crossed relays, padded with kNoRelay, then the other fields of the request.
-  using Key = std::array<RelayId, kMaxRouteLength + 3>;
   using DetourList = InlineVector<Detour, 3>;
 
   struct Entry {
     DetourList detours;
     uint64_t checked_generation = 0;
     uint64_t search_generation = 0;
-    Instant search_time = kDistantPast;
-    // The last check removed a detour.
-    bool is_damaged = false;
+    Instant next_search_time = kDistantPast;
   };
 
-  void refresh_entry(Instant now, PathFinder& finder, const DetourRequest& request, Entry& entry) const;
-  static DetourList search_detours(PathFinder& finder, const DetourRequest& request);
+  void refresh_entry(Instant now, const DetourRequest& request, Entry& entry);
+  DetourList search_detours(const DetourRequest& request);
+  // Returns nullopt if route is not usable.
+  std::optional<Detour> evaluate_detour(const DetourRequest& request, const Route& route) const;
 
-  absl::flat_hash_map<Key, Entry> entries_;
+  PathFinder& finder_;
+  absl::flat_hash_map<DetourRequest, Entry> entries_;
   uint64_t generation_ = 1;
 };
 

@@ -5,11 +5,12 @@
 #include <numeric>
 #include <utility>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
-// The score of a path that sheds everything, and of each step of PathHealth.
-constexpr float kShedCost = 300;
+// The score of each step of PathHealth.
 constexpr float kSuspectCost = 200;
 // After a partition most idle links that look usable are dead, and each one that is tried costs about 150 ms of audio.
 constexpr float kUnconfirmedCost = 150;
@@ -18,8 +19,6 @@ constexpr float kUnconfirmedCost = 150;
 constexpr DataRate kFullSpreadRate = DataRate::from_mbit_s(2);
 // Audio that does not fit takes any timely path.
 constexpr float kAudioSpreadTolerance = 200;
-// A full backup still gets this weight in an evacuation, since its load is old.
-constexpr double kMinEvacuationWeight = 0.05;
 
 // An outage this short is undone, so a false alarm leaves every flow where it was.
 constexpr Duration kFalseAlarmWindow = 150ms;
@@ -71,6 +70,26 @@ constexpr Duration kHoldDown = 20s;
 constexpr Duration kTrialDuration = 600ms;
 constexpr Duration kTrialRetryDelay = 10s;
 
+// Ranks the paths for every kind of move, in milliseconds of latency or their equivalent.
+float get_score(const CandidatePath& path) {
+  return path.get_target_cost() + kCostPerShedRank * static_cast<float>(kNoPriorityLimit - path.priority_limit) +
+         kSuspectCost * static_cast<float>(path.health) + (path.is_unconfirmed ? kUnconfirmedCost : 0);
+}
+
+double get_utilization(const CandidatePath& path, bool is_for_audio = false) {
+  return is_for_audio ? path.bottleneck->get_audio_utilization() : path.bottleneck->get_media_utilization();
+}
+
+// The share of a move of rate that fits into the bottleneck of path; 1 if none is known.
+double get_fitting_share(const CandidatePath& path, DataRate rate) {
+  if (!path.bottleneck) return 1;
+  const double spare_utilization = std::min(kTargetMediaUtilization - get_utilization(path),
+                                            kTargetAudioUtilization - path.bottleneck->get_audio_utilization());
+  const DataRate spare_rate =
+      path.bottleneck->load.capacity * std::max(spare_utilization - kUtilizationHysteresis, 0.0);
+  return spare_rate < rate ? spare_rate / rate : 1;
+}
+
 bool is_overloaded_by_audio(Instant now, const CandidatePath& path) {
   return path.bottleneck && path.bottleneck->is_current(now) && path.bottleneck->is_overloaded_by_audio();
 }
@@ -98,26 +117,6 @@ bool can_take_offload(Instant now, const CandidatePath& path, const CandidatePat
 
 FlowSplitter::FlowSplitter(std::vector<CandidatePath>& paths, SlotTable& slots, uint64_t seed)
     : paths_(paths), slots_(slots), random_(seed) {}
-
-float FlowSplitter::get_score(const CandidatePath& path) const {
-  return path.get_target_cost() +
-         kShedCost * slots_.get_shed_fraction(std::min(path.priority_limit, path.metrics.inherited_limit)) +
-         kSuspectCost * static_cast<float>(path.health) + (path.is_unconfirmed ? kUnconfirmedCost : 0);
-}
-
-double FlowSplitter::get_utilization(const CandidatePath& path) const {
-  const double shed_fraction = std::min(slots_.get_shed_fraction(path.metrics.priority_limit), 0.95F);
-  return std::max(path.bottleneck->get_media_utilization(), shed_fraction > 0 ? 1 / (1 - shed_fraction) : 0);
-}
-
-double FlowSplitter::get_fitting_share(const CandidatePath& path, DataRate rate) const {
-  if (!path.bottleneck) return 1;
-  const double spare_utilization = std::min(kTargetMediaUtilization - get_utilization(path),
-                                            kTargetAudioUtilization - path.bottleneck->get_audio_utilization());
-  const DataRate spare_rate =
-      path.bottleneck->load.capacity * std::max(spare_utilization - kUtilizationHysteresis, 0.0);
-  return spare_rate < rate ? spare_rate / rate : 1;
-}
 
 float FlowSplitter::get_spread_tolerance() const {
   return kSpreadTolerance * static_cast<float>(std::min(1.0, region_rate_ / kFullSpreadRate));
@@ -163,12 +162,10 @@ std::optional<PathWeights> FlowSplitter::choose_targets(float tolerance, const T
 }
 
 PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
-  const float tolerance = now - last_forced_move_time_ < kHysteresisHalfLife ? get_spread_tolerance() : 0;
-  const auto weights = choose_targets(tolerance, [](const CandidatePath& path) { return path.metrics.usable; });
+  const auto weights = choose_targets(0, [](const CandidatePath& path) { return path.metrics.usable; });
   if (!weights) return kNoPath;
   FlowSlot& slot = slots_.get_slot(flow_hash);
   slots_.move_slots(now, {&slot}, *weights);
-  if (tolerance > 0) slot.move_time = last_forced_move_time_;
   return slot.path;
 }
 
@@ -179,30 +176,24 @@ void FlowSplitter::move_flows(Instant now, bool seeks_gain) {
       path.overload_start = path.suboptimal_start = kNever;
       continue;
     }
-    std::optional<Move> move = plan_evacuation(now, path);
+    std::optional<Move> move = plan_evacuation(path);
     if (!move) move = plan_offload(now, path);
-    if (move) last_forced_move_time_ = now;
     if (!move && seeks_gain) move = plan_improvement(now, path);
     if (move) execute_move(now, path, *move);
   }
 }
 
-std::optional<FlowSplitter::Move> FlowSplitter::plan_evacuation(Instant now, const CandidatePath& path) const {
+std::optional<FlowSplitter::Move> FlowSplitter::plan_evacuation(const CandidatePath& path) const {
   if (path.health < PathHealth::kSilent && !path.metrics.crosses_draining_relay) return std::nullopt;
   const auto is_target = [&](const CandidatePath& target) {
     if (!path.metrics.usable) return target.metrics.usable;
     if (!target.is_healthy()) return false;
-    if (path.health == PathHealth::kSilent && share_bottleneck(path, target) && is_overloaded_by_audio(now, path))
-      return false;
     // If the egress is dead or this relay was paused, every path is silent and a move would gain nothing.
     if (path.health == PathHealth::kSilent) return target.probes.get_answered_send_time() >= path.failure_start;
     return path.health == PathHealth::kDown ||
            (!target.metrics.crosses_draining_relay && target.metrics.cost < path.metrics.cost);
   };
-  const DataRate rate = slots_.get_path_rate(path);
-  const auto weights = choose_targets(get_spread_tolerance(), [&](const CandidatePath& target) {
-    return is_target(target) ? std::max(get_fitting_share(target, rate), kMinEvacuationWeight) : 0;
-  });
+  const auto weights = choose_targets(get_spread_tolerance(), is_target);
   return weights ? std::optional(Move{.weights = *weights}) : std::nullopt;
 }
 
@@ -218,8 +209,7 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
   if (path.bottleneck->notice_time < path.offload_time + interval) return std::nullopt;
 
   const auto get_load = [&](const CandidatePath& other) {
-    const double utilization = is_for_audio ? other.bottleneck->get_audio_utilization() : get_utilization(other);
-    return other.bottleneck->load.capacity * utilization;
+    return other.bottleneck->load.capacity * get_utilization(other, is_for_audio);
   };
   const DataRate load = get_load(path);
   DataRate pooled_load = load;
@@ -237,7 +227,7 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
     pooled_capacity += target.bottleneck->load.capacity;
   }
   double goal = is_for_audio ? kTargetAudioUtilization : kTargetMediaUtilization;
-  const double utilization = load / path.bottleneck->load.capacity;
+  const double utilization = get_utilization(path, is_for_audio);
   if (!has_unlimited_target && pooled_load / pooled_capacity > goal) {
     goal = pooled_load / pooled_capacity;
     if (utilization < goal * (is_for_audio ? kMinAudioImbalance : kMinMediaImbalance)) return std::nullopt;
@@ -255,6 +245,13 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
                                  : kAssumedSpareShare;
       });
   if (!weights) return std::nullopt;
+  WOVENLINE_ASSERT(fraction > 0 && utilization * (1 - fraction) >= kTargetAudioUtilization * 0.99,
+                   "an offload's fraction is at most the bottleneck's excess");
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    WOVENLINE_ASSERT((*weights)[index] == 0 || !paths_[index].bottleneck ||
+                         get_utilization(paths_[index], is_for_audio) < utilization,
+                     "an offload moves flows only to a bottleneck with a lower utilization");
+  }
   path.offload_time = now;
   return Move{is_abandoned ? 1 : fraction, *weights, !is_for_audio};
 }
@@ -305,7 +302,7 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
 
 void FlowSplitter::execute_move(Instant now, CandidatePath& path, const Move& move) {
   const auto path_index = static_cast<PathIndex>(&path - paths_.data());
-  SlotList slots = slots_.list_slots(path);
+  SlotList slots = slots_.list_slots(path_index);
   std::erase_if(slots, [&](const FlowSlot* slot) { return slot->move_time > move.latest_move_time; });
   slots.resize(static_cast<size_t>(move.fraction * static_cast<double>(slots.size()) + random_.draw_fraction()));
   slots_.move_slots(now, slots, move.weights);

@@ -35,17 +35,11 @@ class FlowSplitter {
   // The relative capacity that a path has for a move; zero if it is no target.
   using TargetCapacity = std::function<double(const CandidatePath&)>;
 
-  // In milliseconds of latency or their equivalent.
-  float get_score(const CandidatePath& path) const;
-  // Of the path's bottleneck. It counts the video that senders withhold.
-  double get_utilization(const CandidatePath& path) const;
   float get_spread_tolerance() const;
   // Weights the targets within tolerance of the lowest score by their capacity. Returns nullopt if there is none.
   std::optional<PathWeights> choose_targets(float tolerance, const TargetCapacity& get_capacity) const;
-  // The share of a move of rate that fits into the bottleneck of path; 1 if none is known.
-  double get_fitting_share(const CandidatePath& path, DataRate rate) const;
 
-  std::optional<Move> plan_evacuation(Instant now, const CandidatePath& path) const;
+  std::optional<Move> plan_evacuation(const CandidatePath& path) const;
   std::optional<Move> plan_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_improvement(Instant now, CandidatePath& path) const;
   void execute_move(Instant now, CandidatePath& path, const Move& move);
@@ -57,7 +51,6 @@ class FlowSplitter {
   Random random_;
   DataRate region_rate_;
   bool has_revertible_moves_ = false;
-  Instant last_forced_move_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -14,8 +14,6 @@ constexpr Duration kMinFlapOutage = 200ms;
 // An idle link on a lossy path is often suspect for a few probes. Nothing depends on it, so the mesh is not told.
 constexpr Duration kMinIdleOutage = 400ms;
 constexpr Duration kFlapHalfLife = 10s;
-// Headroom is measured up to this share of capacity, which leaves room for key frames and repair.
-constexpr double kTargetUtilization = 0.85;
 
 // Loss bursts make a lossy link suspect every few seconds. Its own relay detours packets meanwhile.
 Duration get_min_urgent_outage(const LinkAdvert& state) { return state.loss_percent >= 5 ? 150ms : 0ms; }
@@ -90,13 +88,6 @@ Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
   const auto loss_percent = static_cast<int>(std::lround(100 * std::clamp(measurement.loss_fraction, 0.0, 1.0)));
   if (is_loss_changed(state_, loss_percent) || (loss_percent == 0 && measurement.loss_fraction < 0.001)) {
     state_.loss_percent = loss_percent;
-  }
-
-  std::optional<DataRate> headroom;
-  if (measurement.capacity) headroom = *measurement.capacity * kTargetUtilization - measurement.send_rate;
-  const uint8_t headroom_code = encode_headroom(headroom);
-  if (std::abs(headroom_code - state_.headroom_code) >= 2 || (headroom_code == 0) != (state_.headroom_code == 0)) {
-    state_.headroom_code = headroom_code;
   }
 
   const int limit_code = std::min(measurement.priority_limit, kNoPriorityLimit) / kPriorityLimitStep;

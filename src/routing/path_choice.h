@@ -51,8 +51,11 @@ struct Detour {
   Route route;
   // From this relay to the destination.
   Duration delay{};
-  // The route carries all audio and has no link between the regions of this relay and of the avoided hop.
+  float cost = 0;
+  // The route carries all audio and shares no region pair with what it avoids.
   bool bypasses_bottleneck = false;
+  // Any further packet would displace another.
+  bool is_full = false;
 };
 
 }  // namespace wovenline

@@ -20,8 +20,6 @@ constexpr float kFlapLevelCost = 20;
 // Breaks ties towards trunks within a plane, so traffic forms few thick trunks that batch and repair well. A
 // large mesh has few trunks across planes, and needs all of them to spread a detour.
 constexpr float kCrossPlaneCost = 1.5;
-// An idle link that shows a trace of loss is taken to have up to this many times more.
-constexpr float kMaxIdleLossFactor = 5;
 constexpr float kFailedRegionPairRisk = 40;
 // Below kHopCost, so that it adds no hop.
 constexpr float kMaxTieBreakCost = 1.4;
@@ -45,8 +43,6 @@ bool share_region_pair(const RegionPairList& first, const RegionPairList& second
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
                            const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
-                        .priority_limit = link.get_priority_limit(),
-                        .headroom_code = link.headroom_code,
                         .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level,
                         .risk = regions.has_failed_incoming_link(to) ? kFailedRelayRisk : 0};
   float loss_percent = link.loss_percent;
@@ -58,22 +54,7 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
     if (source.plane != target.plane && directory.nodes.size() <= kMaxSmallMeshSize)
       estimate.fixed_cost += kCrossPlaneCost;
     if (siblings.has_failed_link) estimate.risk += kFailedRegionPairRisk;
-    // The lowest of many noisy delays is probably an error.
-    estimate.risk += std::max(0.0F, siblings.delay_sum_ms / siblings.usable_link_count - estimate.delay_ms - 1);
-    // A link below its share of a full bottleneck does not shed yet.
-    estimate.risk += kCostPerShedRank * kPriorityLimitStep * std::max(0, link.limit_code - siblings.min_limit_code);
-    if (link.headroom_code == 0) estimate.headroom_code = siblings.min_headroom_code;
-    if (siblings.media_link_count > 0 && !link.carries_media) {
-      estimate.inherited_limit =
-          std::max<Priority>(siblings.min_limit_code * kPriorityLimitStep, kEstablishedAudioLimit);
-      loss_percent = std::max(loss_percent, static_cast<float>(siblings.loss_percent_sum) / siblings.media_link_count);
-    } else if (!link.carries_media) {
-      loss_percent =
-          std::max(loss_percent, static_cast<float>(siblings.idle_loss_percent_sum) / siblings.usable_link_count);
-      // Idle estimates need many seconds to follow a brownout, and would draw flows from one lossy link to the next.
-      const float regional_loss_percent = regions.get_regional_loss_percent(source.region, target.region);
-      loss_percent = std::max(loss_percent, std::min(regional_loss_percent, kMaxIdleLossFactor * loss_percent));
-    }
+    if (!link.carries_media) loss_percent = std::max(loss_percent, siblings.get_loss_percent());
   }
   estimate.loss_fraction = loss_percent / 100;
   return estimate;
@@ -122,10 +103,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     if (hop > 0 && topology.get_advert(from).header.is_saturated) transit_cost += kSaturatedCost;
     if (hop > 0) metrics.risk += get_tie_break_cost(route.front(), route.back(), topology.get_advert(from).header);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
-    if (const std::optional<DataRate> headroom = decode_headroom(links.back().headroom_code)) {
-      metrics.headroom = std::min(*headroom, metrics.headroom.value_or(*headroom));
-    }
-    metrics.priority_limit = std::min(metrics.priority_limit, links.back().priority_limit);
+    metrics.priority_limit = std::min(metrics.priority_limit, link->get_priority_limit());
   }
   metrics.usable = true;
   metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
@@ -138,7 +116,6 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     metrics.risk += link.risk;
     metrics.max_loss_fraction = std::max(metrics.max_loss_fraction, link.loss_fraction);
     metrics.miss_probability += estimate_miss_probability(link, slack_ms);
-    metrics.inherited_limit = std::min(metrics.inherited_limit, link.inherited_limit);
   }
   return metrics;
 }

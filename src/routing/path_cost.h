@@ -1,8 +1,6 @@
 // The cost of links and paths, in milliseconds of latency or their equivalent.
 #pragma once
 
-#include <optional>
-
 #include "routing/topology.h"
 #include "wire/route.h"
 
@@ -39,10 +37,6 @@ bool share_region_pair(const RegionPairList& first, const RegionPairList& second
 struct LinkEstimate {
   float delay_ms = 0;
   float loss_fraction = 0;
-  Priority priority_limit = kNoPriorityLimit;
-  // On an idle link, the lowest limit in its region pair. Being a guess, it never sheds audio.
-  Priority inherited_limit = kNoPriorityLimit;
-  uint8_t headroom_code = 0;
   // The cost of the hop itself and of flapping.
   float fixed_cost = 0;
   // The cost of signs that the link may have failed unnoticed. It counts against moving flows onto a link, and is no
@@ -76,8 +70,6 @@ struct PathMetrics {
   float miss_probability = 0;
   float max_loss_fraction = 0;
   Priority priority_limit = kNoPriorityLimit;
-  Priority inherited_limit = kNoPriorityLimit;
-  std::optional<DataRate> headroom;
   RegionPairList region_pairs;
 };
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "routing/flow_splitter.h"
-#include "routing/probe_scheduler.h"
 
 namespace wovenline {
 namespace {
@@ -13,7 +12,7 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 // Jittered by 20%, so that ingresses do not move in step.
 constexpr Duration kBalanceInterval = 250ms;
-constexpr Duration kIdleEgressTimeout = 3s;
+constexpr Duration kIdleEgressTimeout = 5s;
 // A healthy egress has a best path and a backup. One with a degraded path gets enough backups to spread over.
 constexpr size_t kNormalPathCount = 2;
 constexpr size_t kDegradedPathCount = 5;
@@ -28,6 +27,16 @@ constexpr size_t kMaxSearchesPerPoll = 16;
 constexpr Duration kLastRouteGrace = 300ms;
 constexpr Duration kProbeLifetime = 2s;
 
+// A detour avoids the failed hop's region pair as well as its far relay, because either may be the cause.
+constexpr uint16_t kFailedRegionPairCost = 150;
+// A protection route that shares a region pair does not survive a cut, but a long path may have no time for any other.
+constexpr uint16_t kFastRegionPairCost = 30;
+constexpr uint16_t kDisjointRegionPairCost = 250;
+// Three audio packets, half of what takes a 5 s window under 98%.
+constexpr Duration kToleratedOutage = 60ms;
+// A protection route leaves this much time for jitter and the error of its estimate.
+constexpr Duration kDelayMargin = 40ms;
+
 bool has_degraded_path(const CandidatePaths& candidates) {
   return candidates.is_failing() || candidates.has_path([](const CandidatePath& path) {
     return path.slot_count > 0 &&
@@ -39,15 +48,15 @@ bool has_degraded_path(const CandidatePaths& candidates) {
 }  // namespace
 
 struct PathSelector::Egress {
-  Egress(RelayId self, RelayId egress, CarriedLoad& load, Instant now, uint64_t seed)
+  Egress(RelayId self, RelayId egress, bool ramps_video, Instant now, uint64_t seed)
       : id(egress),
         candidates(self, egress),
-        slots(candidates.get_paths(), load, now, combine_hashes(seed, 1)),
+        slots(candidates.get_paths(), ramps_video, now, combine_hashes(seed, 1)),
         splitter(candidates.get_paths(), slots, seed),
-        last_active_time(now),
         next_balance_time(now + kBalanceInterval / 2) {}
 
   RelayId id;
+  Instant last_active_time;
   // The generation of the topology that the metrics come from, and of the last search.
   uint64_t metrics_generation = 0;
   uint64_t search_generation = 0;
@@ -56,20 +65,18 @@ struct PathSelector::Egress {
   CandidatePaths candidates;
   SlotTable slots;
   FlowSplitter splitter;
-  Instant last_active_time;
   Instant last_search_time = kDistantPast;
   Instant next_balance_time;
-  ProbeScheduler probe_scheduler;
   bool was_search_wide = false;
   // Since the last search.
   bool has_new_failure = false;
 };
 
 PathSelector::PathSelector(const PathSelectorConfig& config, RelayId self, uint64_t seed)
-    : config_(config), self_(self), random_(seed), load_(config.ramp_moved_video), next_probe_id_(random_()) {}
+    : config_(config), self_(self), random_(seed), next_probe_id_(random_()) {}
 PathSelector::~PathSelector() = default;
 
-void PathSelector::set_topology(Instant /*now*/, std::shared_ptr<const Topology> topology) {
+void PathSelector::set_topology(std::shared_ptr<const Topology> topology) {
   if (topology.get() == finder_.get_topology()) return;
   finder_.set_topology(std::move(topology));
   invalidate_paths();
@@ -90,6 +97,7 @@ const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint
   }
   if (egress->metrics_generation != generation_) [[unlikely]]
     update_egress(now, *egress, false);
+  egress->last_active_time = now;
   PathIndex path = egress->slots.record_packet(flow_hash, priority, size);
   if (now >= egress->unreachable_time) [[unlikely]]
     return nullptr;
@@ -113,28 +121,57 @@ const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint
 
 std::optional<Detour> PathSelector::find_detour(Instant now, const Route& crossed, RelayId destination,
                                                 RelayId avoided_next_hop, uint64_t flow_hash) {
-  return detours_.find_detour(now, finder_, {crossed, destination, avoided_next_hop}, flow_hash);
+  const Route avoided = avoided_next_hop == kNoRelay ? Route{} : Route{self_, avoided_next_hop};
+  return detours_.find_detour(now, {crossed, destination, avoided, kFailedRegionPairCost}, flow_hash);
 }
 
 std::optional<Detour> PathSelector::find_video_detour(Instant now, const Route& route, size_t hop_index,
                                                       RelayId destination, uint64_t flow_hash) {
-  DetourRequest request{route, destination, route[hop_index + 1]};
+  const Directory& directory = finder_.get_topology()->get_directory();
+  const RegionPairList pairs = list_region_pairs(directory, route);
+  // Only the ingress knows the load of the flows.
+  const Egress* egress = hop_index == 0 ? find_egress(route.back()) : nullptr;
+  const auto has_capacity = [&](RegionPair pair) {
+    return !config_.ramp_moved_video || pairs.contains(pair) ||
+           (egress != nullptr && egress->slots.has_carried_all_slots(pair));
+  };
+  DetourRequest request{route, destination, {self_, route[hop_index + 1]}};
   request.crossed.truncate(hop_index + 1);
-  for (const bool avoids_region_pair : {true, false}) {
-    request.avoids_region_pair = avoids_region_pair;
-    const std::optional<Detour> detour = detours_.find_detour(now, finder_, request, flow_hash);
-    if (!detour) break;
-    const Directory& directory = finder_.get_topology()->get_directory();
-    const RegionPairList source = list_region_pairs(directory, route);
-    if (load_.can_take_over(source, list_region_pairs(directory, detour->route), hop_index == 0)) return detour;
+  for (const uint16_t region_pair_cost : {kFailedRegionPairCost, uint16_t{0}}) {
+    request.region_pair_cost = region_pair_cost;
+    const std::optional<Detour> detour = detours_.find_detour(now, request, flow_hash);
+    if (!detour || std::ranges::all_of(list_region_pairs(directory, detour->route), has_capacity)) return detour;
   }
   return std::nullopt;
 }
 
 std::optional<Detour> PathSelector::find_protection_route(Instant now, const PathChoice& path,
                                                           const AttachmentList& standbys, Duration time_left) {
-  if (!config_.protect_long_paths) return std::nullopt;
-  return protection_routes_.find_route(now, finder_, path, standbys, time_left);
+  if (!config_.protect_long_paths || path.failover_time <= time_left - path.delay + kToleratedOutage)
+    return std::nullopt;
+  const RelayId egress = path.route.back();
+  // The last standby is in another region, and so covers the loss of the egress's whole region too.
+  for (size_t index = standbys.size(); index-- > 0;) {
+    const RelayId standby = standbys[index];
+    // A path that crosses the standby already survives the egress, and needs a second route that avoids the standby.
+    const RelayId destination = path.route.contains(standby) ? egress : standby;
+    for (const uint16_t region_pair_cost : {kDisjointRegionPairCost, kFastRegionPairCost}) {
+      std::optional<Detour> detour =
+          detours_.find_detour(now, {{self_}, destination, path.route, region_pair_cost, true});
+      if (!detour || detour->is_full || detour->route == path.route) continue;
+      const Duration standby_delay = finder_.get_topology()->get_region_delay(standby, egress);
+      if (destination != egress) {
+        if (detour->route.contains(egress)) continue;
+        // On a route of the maximum length, the standby delivers the packet itself.
+        if (detour->route.size() < kMaxRouteLength) detour->route.push_back(egress);
+        detour->delay += standby_delay;
+      }
+      // The standby notices a failure after its round trip to the egress.
+      const bool is_in_time = detour->delay + 2 * standby_delay <= time_left - kDelayMargin;
+      if (is_in_time || (standby == standbys.front() && region_pair_cost == kFastRegionPairCost)) return detour;
+    }
+  }
+  return std::nullopt;
 }
 
 Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress_id) {
@@ -156,9 +193,8 @@ void PathSelector::record_probe_result(Instant now, const PathProbeResult& resul
   } else {
     path->probes.record_rejection(probe.send_time);
   }
-  const bool is_expected =
-      result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
-      std::min(result.priority_limit, path->metrics.inherited_limit) == path->choice.priority_limit;
+  const bool is_expected = result.delivered && path->is_healthy() && !path->choice.is_egress_suspect &&
+                           result.priority_limit == path->choice.priority_limit;
   if (!is_expected) update_egress(now, *egress, false);
 }
 
@@ -179,9 +215,11 @@ void PathSelector::poll(Instant now, std::vector<PathProbe>& probes) {
     egress->splitter.set_region_rate(region_rate);
     update_egress(now, *egress, true);
     egress->slots.advance_ramps(now);
-    send_probes(now, *egress, probes);
+    for (const PathIndex path : egress->candidates.take_due_probes(now, egress->slots.has_audio())) {
+      sent_probes_.push_back({egress->candidates.get_paths()[path].choice.route, now});
+      probes.push_back({next_probe_id_++, sent_probes_.back().route});
+    }
   }
-  if (now >= next_load_time_) measure_load(now);
   next_tick_time_ = egresses_.empty() ? kNever : now + kTickInterval;
 }
 
@@ -192,7 +230,7 @@ PathSelector::Egress* PathSelector::find_egress(RelayId relay) const {
 // Only members get an entry, which bounds the table.
 PathSelector::Egress* PathSelector::add_egress(Instant now, RelayId relay) {
   if (relay == self_ || finder_.get_topology() == nullptr || !finder_.get_topology()->is_live(relay)) return nullptr;
-  egresses_.push_back(std::make_unique<Egress>(self_, relay, load_, now, random_()));
+  egresses_.push_back(std::make_unique<Egress>(self_, relay, config_.ramp_moved_video, now, random_()));
   if (relay >= egress_by_id_.size()) egress_by_id_.resize(relay + 1);
   next_tick_time_ = std::min(next_tick_time_, now + kTickInterval);
   return egress_by_id_[relay] = egresses_.back().get();
@@ -200,7 +238,7 @@ PathSelector::Egress* PathSelector::add_egress(Instant now, RelayId relay) {
 
 void PathSelector::remove_idle_egresses(Instant now) {
   std::erase_if(egresses_, [&](const auto& egress) {
-    if (now - egress->last_active_time < kIdleEgressTimeout || egress->slots.get_rate() > DataRate()) return false;
+    if (now - egress->last_active_time < kIdleEgressTimeout) return false;
     egress_by_id_[egress->id] = nullptr;
     return true;
   });
@@ -212,25 +250,12 @@ void PathSelector::invalidate_paths() {
   detours_.invalidate_entries();
 }
 
-void PathSelector::measure_load(Instant now) {
-  load_.start_measurement();
-  for (const auto& egress : egresses_) egress->slots.report_load();
-  load_.finish_measurement(now);
-  next_load_time_ = now + kBalanceInterval;
-}
-
 // Takes the other relays of this region to have as much traffic as this worker.
 DataRate PathSelector::estimate_region_rate() const {
   if (egresses_.empty()) return {};
   DataRate rate;
   for (const auto& egress : egresses_) rate += egress->slots.get_rate();
   return rate * finder_.get_topology()->get_directory().count_own_region_relays();
-}
-
-void PathSelector::measure_rates(Instant now, Egress& egress) {
-  egress.slots.update_rates(now);
-  if (egress.slots.get_rate() > DataRate()) egress.last_active_time = now;
-  egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
 }
 
 bool PathSelector::is_search_due(Instant now, const Egress& egress, bool is_tick) {
@@ -268,7 +293,10 @@ void PathSelector::update_egress(Instant now, Egress& egress, bool is_tick) {
     egress.last_search_time = now;
   }
   const bool is_balance_due = is_tick && now >= egress.next_balance_time;
-  if (is_balance_due) measure_rates(now, egress);
+  if (is_balance_due) {
+    egress.slots.update_rates(now);
+    egress.next_balance_time = now + random_.draw_duration(kBalanceInterval * 4 / 5, kBalanceInterval * 6 / 5);
+  }
   if (config_.always_best_path) {
     egress.splitter.move_to_best_path();
   } else {
@@ -277,14 +305,6 @@ void PathSelector::update_egress(Instant now, Egress& egress, bool is_tick) {
   candidates.update_choices(now, config_.two_path_copies);
   const bool is_reachable = egress.candidates.has_path([](const CandidatePath& path) { return path.metrics.usable; });
   egress.unreachable_time = is_reachable ? kNever : std::min(egress.unreachable_time, now + kLastRouteGrace);
-}
-
-void PathSelector::send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes) {
-  for (CandidatePath& path : egress.candidates.get_paths()) path.carries_audio = egress.slots.carries_audio(path);
-  for (const CandidatePath* path : egress.probe_scheduler.take_due_probes(now, egress.candidates)) {
-    sent_probes_.push_back({path->choice.route, now});
-    probes.push_back({next_probe_id_++, path->choice.route});
-  }
 }
 
 }  // namespace wovenline

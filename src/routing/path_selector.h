@@ -6,9 +6,7 @@
 
 #include "common/random.h"
 #include "routing/bottleneck_table.h"
-#include "routing/carried_load.h"
 #include "routing/detour_cache.h"
-#include "routing/protection_routes.h"
 
 namespace wovenline {
 
@@ -30,7 +28,7 @@ class PathSelector {
   PathSelector(const PathSelectorConfig& config, RelayId self, uint64_t seed);
   ~PathSelector();
 
-  void set_topology(Instant now, std::shared_ptr<const Topology> topology);
+  void set_topology(std::shared_ptr<const Topology> topology);
   // Local knowledge of a first hop, which is ahead of the topology. Neighbours are usable until reported otherwise.
   void set_neighbour_usable(Instant now, RelayId neighbour, bool usable);
 
@@ -45,8 +43,8 @@ class PathSelector {
   std::optional<Detour> find_detour(Instant now, const Route& crossed, RelayId destination, RelayId avoided_next_hop,
                                     uint64_t flow_hash = 0);
 
-  // The same for a video packet whose next hop on route has failed. It takes only a detour that is known to have room,
-  // because video that overflows a narrow detour destroys the audio that needs it.
+  // The same for a video packet whose next hop on route has failed. It takes only a detour that is known to have
+  // capacity, because video that overflows a narrow detour destroys the audio that needs it.
   std::optional<Detour> find_video_detour(Instant now, const Route& route, size_t hop_index, RelayId destination,
                                           uint64_t flow_hash);
 
@@ -81,12 +79,9 @@ class PathSelector {
   Egress* add_egress(Instant now, RelayId relay);
   void remove_idle_egresses(Instant now);
   void invalidate_paths();
-  void measure_load(Instant now);
   DataRate estimate_region_rate() const;
-  void measure_rates(Instant now, Egress& egress);
   bool is_search_due(Instant now, const Egress& egress, bool is_tick);
   void update_egress(Instant now, Egress& egress, bool is_tick);
-  void send_probes(Instant now, Egress& egress, std::vector<PathProbe>& probes);
 
   PathSelectorConfig config_;
   RelayId self_;
@@ -94,14 +89,11 @@ class PathSelector {
   PathFinder finder_;
   const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
   PathChoice copied_choice_;
-  ProtectionRoutes protection_routes_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;
   std::vector<Egress*> egress_by_id_;
   std::vector<std::unique_ptr<Egress>> egresses_;
-  CarriedLoad load_;
-  Instant next_load_time_ = kDistantPast;
-  DetourCache detours_;
+  DetourCache detours_{finder_};
   BottleneckTable bottlenecks_;
   // Consecutive probe IDs, ending before next_probe_id_.
   std::deque<SentProbe> sent_probes_;

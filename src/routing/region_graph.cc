@@ -4,17 +4,6 @@
 #include <numeric>
 
 namespace wovenline {
-namespace {
-
-// The audio of three flows.
-constexpr DataRate kMinHeadroom = DataRate::from_kbit_s(250);
-
-bool is_full(const LinkAdvert& link) {
-  const std::optional<DataRate> headroom = decode_headroom(link.headroom_code);
-  return link.carries_media && (link.limit_code < kNoLimitCode || (headroom && *headroom < kMinHeadroom));
-}
-
-}  // namespace
 
 RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), links_(region_count * region_count) {}
 
@@ -30,24 +19,13 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
       link.has_failed_link = true;
       failed_nodes_[neighbour] = true;
     }
-    link.is_full |= is_full(state);
+    link.is_full |= state.carries_media && state.limit_code < kNoLimitCode;
     if (!state.usable) continue;
     link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));
     link.delay_sum_ms += decode_delay_ms(state.delay_code);
     ++link.usable_link_count;
-    if (state.headroom_code != 0 && (link.min_headroom_code == 0 || state.headroom_code < link.min_headroom_code)) {
-      link.min_headroom_code = state.headroom_code;
-    }
-    if (!state.carries_media) {
-      link.idle_loss_percent_sum += state.loss_percent;
-      continue;
-    }
-    uint8_t& incoming_loss_percent = incoming_loss_percents_[directory.nodes[neighbour].region];
-    incoming_loss_percent = std::max(incoming_loss_percent, state.loss_percent);
-    outgoing_loss_percents_[region] = std::max(outgoing_loss_percents_[region], state.loss_percent);
-    ++link.media_link_count;
-    link.loss_percent_sum += state.loss_percent;
-    link.min_limit_code = std::min(link.min_limit_code, state.limit_code);
+    link.media_link_count += state.carries_media;
+    (state.carries_media ? link.loss_percent_sum : link.idle_loss_percent_sum) += state.loss_percent;
   }
 }
 

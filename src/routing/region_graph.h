@@ -2,8 +2,6 @@
 // traffic has measured on one of them is the best estimate for the idle ones.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <cmath>
 #include <vector>
 
@@ -23,13 +21,15 @@ struct RegionPairState {
   // Over the usable links that carry media.
   uint16_t media_link_count = 0;
   uint32_t loss_percent_sum = 0;
-  uint8_t min_limit_code = kNoLimitCode;
-  // Over the links with a known bottleneck; 0 if there is none.
-  uint8_t min_headroom_code = 0;
   bool has_failed_link = false;
-  // A link with media sheds or has almost no headroom. Failed links count, because a full queue makes links suspect.
+  // A link with media sheds. Failed links count, because a full queue makes links suspect.
   bool is_full = false;
 
+  // The mean of the links with media, which have far more samples, or else of all.
+  float get_loss_percent() const {
+    return media_link_count > 0 ? static_cast<float>(loss_percent_sum) / media_link_count
+                                : static_cast<float>(idle_loss_percent_sum) / std::max<int>(usable_link_count, 1);
+  }
   // The mean delay of the links, unless delay_ms differs from it by more than noise. Otherwise all ingresses would
   // prefer the link whose measurement happens to be lowest.
   float remove_noise(float delay_ms) const {
@@ -45,10 +45,6 @@ class RegionGraph {
   void add_advert(const Directory& directory, const Advert& advert);
 
   const RegionPairState& get_link(RegionSlot from, RegionSlot to) const { return links_[from * region_count_ + to]; }
-  // The highest loss that media has measured on any link out of `from` or into `to`.
-  uint8_t get_regional_loss_percent(RegionSlot from, RegionSlot to) const {
-    return std::max(outgoing_loss_percents_[from], incoming_loss_percents_[to]);
-  }
   // True if a link to node failed while it carried media, so node may be dead although idle links to it look usable.
   bool has_failed_incoming_link(NodeIndex node) const { return node < failed_nodes_.size() && failed_nodes_[node]; }
   // For each region, a lower bound on the cost of reaching destination: delay, plus hop_cost per link.
@@ -58,8 +54,6 @@ class RegionGraph {
   size_t region_count_;
   std::vector<RegionPairState> links_;
   std::vector<bool> failed_nodes_;
-  std::array<uint8_t, kRegionIndexCount> outgoing_loss_percents_{};
-  std::array<uint8_t, kRegionIndexCount> incoming_loss_percents_{};
 };
 
 }  // namespace wovenline

@@ -19,23 +19,20 @@ constexpr uint8_t kNoPlane = UINT8_MAX;
 constexpr uint8_t kUsableFlag = 4;
 constexpr uint8_t kMediaFlag = 8;
 constexpr uint8_t kLossFlag = 16;
-constexpr uint8_t kHeadroomFlag = 32;
-constexpr uint8_t kLimitFlag = 64;
+constexpr uint8_t kLimitFlag = 32;
 
 // One more advert of typical size still fits the same datagram.
 constexpr size_t kFullMessageSize = 950;
-constexpr size_t kMaxAdvertSize = 14 + (5 + 2 * kMaxNameSize + 38) + 7 * kMaxAdvertLinkCount;
+constexpr size_t kMaxAdvertSize = 14 + (5 + 2 * kMaxNameSize + 38) + 6 * kMaxAdvertLinkCount;
 static_assert(kFullMessageSize + kMaxAdvertSize <= kMaxRoutingMessageSize);
 
 void write_link(ByteWriter& writer, const LinkAdvert& link) {
   const bool has_limit = link.limit_code != kNoLimitCode;
   writer.write<RelayId>(link.neighbour);
   writer.write<uint8_t>(link.flap_level | (link.usable ? kUsableFlag : 0) | (link.carries_media ? kMediaFlag : 0) |
-                        (link.loss_percent != 0 ? kLossFlag : 0) | (link.headroom_code != 0 ? kHeadroomFlag : 0) |
-                        (has_limit ? kLimitFlag : 0));
+                        (link.loss_percent != 0 ? kLossFlag : 0) | (has_limit ? kLimitFlag : 0));
   writer.write<uint8_t>(link.delay_code);
   if (link.loss_percent != 0) writer.write<uint8_t>(link.loss_percent);
-  if (link.headroom_code != 0) writer.write<uint8_t>(link.headroom_code);
   if (has_limit) writer.write<uint8_t>(link.limit_code);
 }
 
@@ -47,7 +44,6 @@ LinkAdvert read_link(ByteReader& reader) {
   link.flap_level = flags & kMaxFlapLevel;
   link.delay_code = reader.read<uint8_t>();
   if ((flags & kLossFlag) != 0) link.loss_percent = reader.read<uint8_t>();
-  if ((flags & kHeadroomFlag) != 0) link.headroom_code = reader.read<uint8_t>();
   if ((flags & kLimitFlag) != 0) link.limit_code = reader.read<uint8_t>();
   if (link.loss_percent > 100 || link.limit_code > kNoLimitCode) reader.invalidate();
   return link;

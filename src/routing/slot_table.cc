@@ -5,14 +5,13 @@
 #include <numeric>
 #include <utility>
 
-#include "routing/decay.h"
-
 namespace wovenline {
 namespace {
 
 // About 2 s without a packet.
 constexpr uint8_t kMaxIdleIntervalCount = 8;
-constexpr Duration kDemandHalfLife = 10s;
+// Covers a flapping link, and is short against the daily change of other traffic.
+constexpr Duration kPeakLifetime = 60s;
 // A third of an audio flow, and over twice a caller's reports: as a rate, and within one measurement of 250 ms.
 constexpr float kMinAudioBytesPerSecond = 2000;
 constexpr uint32_t kMinAudioByteCount = 500;
@@ -32,19 +31,13 @@ bool is_congested(Instant now, const CandidatePath& path) {
 
 }  // namespace
 
-DataRate sum_rates(const SlotList& slots) {
-  double total = 0;
-  for (const FlowSlot* slot : slots) total += slot->bytes_per_second;
-  return DataRate::from_bytes_per_second(total);
-}
+SlotTable::SlotTable(std::vector<CandidatePath>& paths, bool ramps_video, Instant now, uint64_t seed)
+    : paths_(paths), random_(seed), ramps_video_(ramps_video), rate_time_(now) {}
 
-SlotTable::SlotTable(std::vector<CandidatePath>& paths, CarriedLoad& load, Instant now, uint64_t seed)
-    : paths_(paths), load_(load), random_(seed), rate_time_(now) {}
-
-SlotList SlotTable::list_slots(const CandidatePath& path) {
+SlotList SlotTable::list_slots(PathIndex path) {
   SlotList slots;
   for (FlowSlot& slot : slots_) {
-    if (slot.path == get_index(path)) slots.push_back(&slot);
+    if (slot.path == path) slots.push_back(&slot);
   }
   std::stable_sort(slots.begin(), slots.end(),
                    [](auto* left, auto* right) { return left->move_time < right->move_time; });
@@ -54,58 +47,63 @@ SlotList SlotTable::list_slots(const CandidatePath& path) {
 void SlotTable::update_rates(Instant now) {
   const Duration interval = std::max<Duration>(now - std::exchange(rate_time_, now), 1ms);
   const auto seconds = static_cast<float>(to_seconds(interval));
-  double total = 0;
-  for (FlowSlot& slot : slots_) {
-    const float sample = static_cast<float>(std::exchange(slot.byte_count, 0)) / seconds;
-    slot.bytes_per_second = slot.bytes_per_second == 0 ? sample : (slot.bytes_per_second + sample) / 2;
-    slot.idle_interval_count = sample > 0 ? 0 : slot.idle_interval_count + 1;
-    if (slot.idle_interval_count >= kMaxIdleIntervalCount) {
-      assign_slot(slot, kNoPath);
-      slot = {};
-    }
-    total += slot.bytes_per_second;
-  }
-  rate_ = DataRate::from_bytes_per_second(total);
-  const bool is_shedding = std::any_of(paths_.begin(), paths_.end(), [](const CandidatePath& path) {
-    return path.slot_count > 0 && path.priority_limit < kNoPriorityLimit;
-  });
-  const float decay = is_shedding ? get_decay(interval, kDemandHalfLife) : 0.5F;
   for (size_t layer = 0; layer < kLayerCount; ++layer) {
     const float sample = static_cast<float>(std::exchange(layer_byte_counts_[layer], 0)) / seconds;
-    layer_demands_[layer] = std::max(sample, layer_demands_[layer] * decay);
+    layer_demands_[layer] = std::max(sample, layer_demands_[layer] / 2);
   }
+  for (FlowSlot& slot : slots_) {
+    if (slot.path == kNoPath || ++slot.idle_interval_count <= kMaxIdleIntervalCount) continue;
+    assign_slot(slot, kNoPath);
+    slot = {};
+  }
+  update_peak_loads(now);
 }
 
-DataRate SlotTable::get_path_rate(const CandidatePath& path) const {
-  double total = 0;
+DataRate SlotTable::get_rate() const {
+  return DataRate::from_bytes_per_second(std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
+}
+
+bool SlotTable::has_audio() const {
+  return layer_demands_[0] >= kMinAudioBytesPerSecond || layer_byte_counts_[0] >= kMinAudioByteCount;
+}
+
+float SlotTable::count_slots(RegionPair pair) const {
+  float count = 0;
   for (const FlowSlot& slot : slots_) {
-    if (slot.path == get_index(path)) total += slot.bytes_per_second * slot.moved_share;
+    if (slot.path != kNoPath && paths_[slot.path].is_healthy() && paths_[slot.path].metrics.region_pairs.contains(pair))
+      count += slot.moved_share;
   }
-  return DataRate::from_bytes_per_second(total);
+  return count;
 }
 
-bool SlotTable::carries_audio(const CandidatePath& path) const {
-  return path.slot_count > 0 && std::any_of(slots_.begin(), slots_.end(), [&](const FlowSlot& slot) {
-           return slot.path == get_index(path) &&
-                  (slot.bytes_per_second >= kMinAudioBytesPerSecond || slot.byte_count >= kMinAudioByteCount);
-         });
-}
-
-float SlotTable::get_shed_fraction(Priority limit) const {
-  if (limit >= kNoPriorityLimit) return 0;
-  float shed = 0;
-  for (size_t layer = 0; layer < kLayerCount; ++layer) {
-    const float carried = static_cast<float>(limit) / kRanksPerLayer - static_cast<float>(layer);
-    shed += layer_demands_[layer] * (1 - std::clamp(carried, 0.0F, 1.0F));
-  }
-  return shed / std::max(1.0F, std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
-}
-
-void SlotTable::report_load() const {
+void SlotTable::update_peak_loads(Instant now) {
+  absl::erase_if(peak_loads_, [now](const auto& entry) { return now - entry.second.time > kPeakLifetime; });
   for (const CandidatePath& path : paths_) {
-    if (path.slot_count == 0 || !path.is_healthy()) continue;
-    load_.add_path_rate(path.metrics.region_pairs, get_path_rate(path), path.priority_limit == kNoPriorityLimit);
+    if (path.slot_count == 0) continue;
+    for (const RegionPair pair : path.metrics.region_pairs) {
+      PeakLoad& peak = peak_loads_[pair];
+      if (const float count = count_slots(pair); count >= peak.slot_count) peak = {count, now};
+      if (path.priority_limit < kNoPriorityLimit) peak = {};
+    }
   }
+}
+
+float SlotTable::get_confirmed_share(const RegionPairList& source, const RegionPairList& target,
+                                     size_t slot_count) const {
+  float share = 1;
+  for (const RegionPair pair : target) {
+    if (!ramps_video_ || source.contains(pair)) continue;
+    const auto peak = peak_loads_.find(pair);
+    if (peak == peak_loads_.end()) return 0;
+    share = std::clamp((peak->second.slot_count - count_slots(pair)) / static_cast<float>(slot_count), 0.0F, share);
+  }
+  return share;
+}
+
+bool SlotTable::has_carried_all_slots(RegionPair pair) const {
+  const auto peak = peak_loads_.find(pair);
+  const auto free_count = static_cast<float>(std::ranges::count(slots_, kNoPath, &FlowSlot::path));
+  return peak != peak_loads_.end() && peak->second.slot_count + free_count >= kSlotCount;
 }
 
 void SlotTable::assign_slot(FlowSlot& slot, PathIndex path) {
@@ -116,9 +114,9 @@ void SlotTable::assign_slot(FlowSlot& slot, PathIndex path) {
   set_moved_share(slot, 1);
 }
 
-// The inverse of get_shed_fraction. Ranks are uniform, so the share holds for the sum of many slots and ingresses.
+// Ranks are uniform, so the share holds for the sum of many slots and ingresses.
 void SlotTable::set_moved_share(FlowSlot& slot, float share) const {
-  const float total = std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F);
+  const auto total = static_cast<float>(get_rate().to_bytes_per_second());
   slot.moved_share = total > 0 ? std::clamp(share, std::max(kMinMovedShare, layer_demands_[0] / total), 1.0F) : 1;
   if (slot.moved_share == 1) {
     slot.moved_limit = kNoPriorityLimit;
@@ -145,15 +143,12 @@ void SlotTable::start_ramp(FlowSlot& slot, PathIndex path, float confirmed_share
   set_moved_share(slot, confirmed_share * carried_share);
 }
 
-// Systematic sampling: the split of the rate is exact to one slot, and unbiased even for a single slot.
+// Systematic sampling: the split is exact to one slot, and unbiased even for a single slot.
 void SlotTable::move_slots(Instant now, const SlotList& slots, const PathWeights& weights) {
-  const double total = sum_rates(slots).to_bytes_per_second() + static_cast<double>(slots.size());
   std::array<SlotList, kMaxPathCount> moves;
   double position = 0;
   for (FlowSlot* slot : slots) {
-    const double width = (slot->bytes_per_second + 1) / total;
-    double point = position + width * random_.draw_fraction();
-    position += width;
+    double point = (position++ + random_.draw_fraction()) / static_cast<double>(slots.size());
     PathIndex target = kNoPath;
     for (size_t index = 0; index < paths_.size() && (point >= 0 || target == kNoPath); ++index) {
       if (weights[index] > 0) target = index;
@@ -165,12 +160,9 @@ void SlotTable::move_slots(Instant now, const SlotList& slots, const PathWeights
   for (size_t target = 0; target < paths_.size(); ++target) {
     if (moves[target].empty()) continue;
     const RegionPairList& source_pairs = paths_[moves[target].front()->path].metrics.region_pairs;
-    const RegionPairList& target_pairs = paths_[target].metrics.region_pairs;
-    const DataRate rate = sum_rates(moves[target]);
-    const double share = load_.get_confirmed_share(source_pairs, target_pairs, rate);
-    load_.reserve_rate(source_pairs, target_pairs, rate);
+    const float share = get_confirmed_share(source_pairs, paths_[target].metrics.region_pairs, moves[target].size());
     for (FlowSlot* slot : moves[target]) {
-      start_ramp(*slot, target, static_cast<float>(share));
+      start_ramp(*slot, target, share);
       slot->move_time = now;
     }
     ramp_time_ = std::min(ramp_time_, now);
@@ -192,7 +184,8 @@ void SlotTable::advance_ramps(Instant now) {
     const bool is_clear = has_answered && !is_congested(now, path);
     const Duration doubling_time =
         is_clear ? from_milliseconds(path.metrics.round_trip_ms) + kRampFeedbackDelay : kCongestedDoublingTime;
-    set_moved_share(slot, slot.moved_share / get_decay(elapsed, doubling_time));
+    set_moved_share(slot,
+                    slot.moved_share * std::exp2f(static_cast<float>(to_seconds(elapsed) / to_seconds(doubling_time))));
   }
 }
 

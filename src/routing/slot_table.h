@@ -1,11 +1,12 @@
-// The flows to one egress, grouped into slots, with the path and the rate of each slot.
+// The flows to one egress, grouped into slots, with the path of each slot.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 
 #include "common/random.h"
 #include "routing/candidate_paths.h"
-#include "routing/carried_load.h"
 
 namespace wovenline {
 
@@ -31,8 +32,6 @@ struct FlowSlot {
   // The working path that the slot has left. It also carries the audio until path has passed its trial.
   PathIndex fallback_path = kNoPath;
   uint8_t idle_interval_count = 0;
-  uint32_t byte_count = 0;
-  float bytes_per_second = 0;
   // The share of the slot's bytes below moved_limit.
   float moved_share = 1;
   Instant move_time = kDistantPast;
@@ -42,12 +41,12 @@ using SlotList = std::vector<FlowSlot*>;
 
 class SlotTable {
  public:
-  SlotTable(std::vector<CandidatePath>& paths, CarriedLoad& load, Instant now, uint64_t seed);
+  SlotTable(std::vector<CandidatePath>& paths, bool ramps_video, Instant now, uint64_t seed);
 
   // Counts a packet and returns its path, kNoPath if its flow is new, or kWithheld.
   PathIndex record_packet(uint64_t flow_hash, Priority priority, size_t size) {
     FlowSlot& slot = get_slot(flow_hash);
-    slot.byte_count += size;
+    slot.idle_interval_count = 0;
     layer_byte_counts_[to_index(get_priority_layer(priority))] += size;
     if (priority < slot.moved_limit) return slot.path;
     return slot.withholds_video ? kWithheld : slot.previous_path;
@@ -55,17 +54,17 @@ class SlotTable {
   FlowSlot& get_slot(uint64_t flow_hash) { return slots_[flow_hash % kSlotCount]; }
   std::array<FlowSlot, kSlotCount>& get_slots() { return slots_; }
   // The slots of path, starting with those that have stayed longest.
-  SlotList list_slots(const CandidatePath& path);
+  SlotList list_slots(PathIndex path);
 
   // Converts the counts into rates and frees the slots of flows that have ended.
   void update_rates(Instant now);
-  DataRate get_rate() const { return rate_; }
-  DataRate get_path_rate(const CandidatePath& path) const;
-  // The share of the offered bytes with a priority of limit or more.
-  float get_shed_fraction(Priority limit) const;
-  bool carries_audio(const CandidatePath& path) const;
-  // Adds the paths in use to a measurement of the CarriedLoad.
-  void report_load() const;
+  DataRate get_rate() const;
+  // False if the flows have only reports, as those of a standby or a muted caller do.
+  bool has_audio() const;
+  // The share of slot_count slots that is known to fit when they move from a path over source to one over target.
+  float get_confirmed_share(const RegionPairList& source, const RegionPairList& target, size_t slot_count) const;
+  // True if pair has recently carried as many slots as are in use.
+  bool has_carried_all_slots(RegionPair pair) const;
 
   // Moves all of the slot's traffic.
   void assign_slot(FlowSlot& slot, PathIndex path);
@@ -75,23 +74,29 @@ class SlotTable {
   void advance_ramps(Instant now);
 
  private:
-  PathIndex get_index(const CandidatePath& path) const { return static_cast<PathIndex>(&path - paths_.data()); }
+  // A link's capacity is unknown until it is full, so the most that it has carried is the only confirmed lower bound.
+  struct PeakLoad {
+    float slot_count = 0;
+    Instant time = kDistantPast;
+  };
+
+  // The slots on healthy paths across pair. One in a ramp counts by its moved share.
+  float count_slots(RegionPair pair) const;
+  void update_peak_loads(Instant now);
   void start_ramp(FlowSlot& slot, PathIndex path, float confirmed_share);
   void set_moved_share(FlowSlot& slot, float share) const;
 
   std::array<uint64_t, kLayerCount> layer_byte_counts_{};
   std::array<FlowSlot, kSlotCount> slots_;
   std::vector<CandidatePath>& paths_;
-  CarriedLoad& load_;
   Random random_;
-  // The offered rate of each layer. Senders stop a layer that is shed, so these decay slowly while any path sheds.
+  bool ramps_video_;
+  absl::flat_hash_map<RegionPair, PeakLoad> peak_loads_;
+  // The offered bytes per second of each layer.
   std::array<float, kLayerCount> layer_demands_{};
-  DataRate rate_;
   Instant rate_time_;
   // When the ramps last advanced, or kNever if there is none.
   Instant ramp_time_ = kNever;
 };
-
-DataRate sum_rates(const SlotList& slots);
 
 }  // namespace wovenline

@@ -25,7 +25,7 @@ class ForwardingTest : public testing::Test {
     return builder.build_topology(kSelf);
   }
 
-  ForwardingTest() { paths_.set_topology({}, topology_); }
+  ForwardingTest() { paths_.set_topology(topology_); }
 
   std::shared_ptr<const Topology> topology_ = build_topology();
   PathSelector paths_{{}, kSelf, 1};

@@ -45,7 +45,7 @@ class PathSelectorTest : public testing::Test {
       builder_.get_link(kIngress, next_hop).limit_code = carried == 1 ? kNoLimitCode : 8 + 8 * video_share;
       if (carried < 1) measured_hops_.insert(next_hop);
     }
-    selector_->set_topology(now_, builder_.build_topology(kIngress));
+    selector_->set_topology(builder_.build_topology(kIngress));
     for (const RelayId next_hop : measured_hops_) {
       const DataRate media_rate = kFlowRate * count_flows(next_hop);
       selector_->record_bottleneck(now_, kIngress, next_hop,
@@ -284,7 +284,7 @@ TEST_F(PathSelectorTest, ProbesAcrossFullRegionPairsAreBounded) {
 }
 
 TEST_F(PathSelectorTest, PathWithOnlyReportsIsProbedAsABackup) {
-  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  selector_->set_topology(builder_.build_topology(kIngress));
   for (int step = 0; step < 500; ++step, now_ += kStep) {
     if (step % 12 == 0) selector_->select_path(now_, kEgress, 1, make_priority(Layer::kAudio, 0), 80);
     exchange_probes();
@@ -416,16 +416,16 @@ TEST_F(PathSelectorTest, AlwaysBestPathOscillates) {
 TEST_F(PathSelectorTest, CachedDetourIsReplacedAtOnceWhenItFails) {
   cut_link(kIngress, 4);
   cut_link(kIngress, 5);
-  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  selector_->set_topology(builder_.build_topology(kIngress));
   EXPECT_EQ(selector_->find_detour(now_, {kIngress}, kEgress, kEgress)->route[1], 3);
   builder_.add_link(kIngress, 5, 33ms);
   cut_link(3, kEgress);
-  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  selector_->set_topology(builder_.build_topology(kIngress));
   EXPECT_EQ(selector_->find_detour(now_, {kIngress}, kEgress, kEgress)->route[1], 5);
 }
 
 TEST_F(PathSelectorTest, DetourRepeatsNoRelayAndRespectsTheHopLimit) {
-  selector_->set_topology(now_, builder_.build_topology(kIngress));
+  selector_->set_topology(builder_.build_topology(kIngress));
   const auto detour = selector_->find_detour(now_, {3, kIngress}, kEgress, kEgress);
   ASSERT_TRUE(detour);
   EXPECT_EQ(detour->route, (Route{3, kIngress, 4, kEgress}));

@@ -48,7 +48,7 @@ TEST(PathSpeedTest, DISABLED_SelectionAndSearch) {
     const double search_ns =
         measure_nanoseconds(relay_count - 1, [&](size_t index) { ASSERT_TRUE(finder.find_route({1}, index + 2, {})); });
     PathSelector selector({}, 1, 1);
-    selector.set_topology({}, topology);
+    selector.set_topology(topology);
     Instant now;
     const auto select_path = [&](RelayId egress, uint64_t flow_hash) {
       ASSERT_NE(selector.select_path(now, egress, flow_hash, make_priority(Layer::kAudio, 0), 150), nullptr);

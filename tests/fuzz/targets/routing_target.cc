@@ -88,7 +88,7 @@ bool run_routing_message(Bytes input) {
   Instant now = kStartTime;
   for (int tick = 0; tick < kTickCount; ++tick) router.poll(now += kTickInterval, collector);
   PathSelector selector({}, 1, 1);
-  selector.set_topology(now, router.get_topology());
+  selector.set_topology(router.get_topology());
   for (RelayId destination = 2; destination <= kRelayCount + 1; ++destination) {
     if (const PathChoice* choice = selector.select_path(now, destination, 1, make_priority(Layer::kAudio, 0), 120)) {
       check_route(choice->route, destination);
