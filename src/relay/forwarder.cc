@@ -32,6 +32,11 @@ bool has_recent_receive(const Link& link, Instant time) {
   return time - link.get_last_receive_time() < kRecentReceiveTime;
 }
 
+// A failover fills all its detours at once, so duplicates from one would only overflow the others.
+bool needs_bypass(const TrunkConnection& lane, const PacketHeader& header, Instant now) {
+  return lane.is_overloaded() && (header.hop_index == 0 || !lane.has_audio_surge(now));
+}
+
 }  // namespace
 
 IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay) {
@@ -153,7 +158,7 @@ Forwarder::HopResult Forwarder::try_next_hop(Packet& packet) {
     return {};
   }
   if (!is_lane_usable) return {HopFault::kFailed, lane};
-  if (header.stream == Stream::kAudio && lane->is_overloaded()) return {HopFault::kOverloaded, lane};
+  if (header.stream == Stream::kAudio && needs_bypass(*lane, header, worker_.now)) return {HopFault::kOverloaded, lane};
   send_on_lane(*lane, packet, neighbour.delay);
   return {};
 }
@@ -240,14 +245,15 @@ bool Forwarder::defer_send(const PacketSend& send, Bytes body, Duration replay_d
 }
 
 // Each audio packet waits for its distance to the oldest, so all arrive equally old and at their original rate.
-void Forwarder::replay_unacknowledged(Link& link) {
+void Forwarder::replay_unacknowledged(const TrunkConnection& lane, Link& link) {
   std::optional<uint16_t> first_send_time_ms;
   const auto replay_message = [&](Bytes message, const MessageOptions& /*options*/) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
     PacketHeader& header = packet->header;
-    if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kDetour)) return;
     --header.hop_index;
+    if (!link.is_suspect() && !needs_bypass(lane, header, worker_.now)) return;
+    if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kDetour)) return;
     header.delay_ahead += trunks_.get_neighbour(header.route[header.hop_index + 1]).delay;
     first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
     const Duration delay =

@@ -36,8 +36,8 @@ class Forwarder {
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.
   void forward_packet(Packet& packet);
-  // Sends what is unacknowledged on link around it. link has just become suspect or overloaded.
-  void replay_unacknowledged(Link& link);
+  // Sends what is unacknowledged on link, which belongs to lane, around it. It has just become suspect or overloaded.
+  void replay_unacknowledged(const TrunkConnection& lane, Link& link);
 
   // Sends the deferred packets that are due.
   void poll();

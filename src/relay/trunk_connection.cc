@@ -118,14 +118,14 @@ void TrunkConnection::handle_suspicion_change() {
   request_maintenance(worker_.now + kRedialDelay);
   // The detours below must already avoid this hop; the coordinator's update comes later.
   worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
-  parts_.forwarder.replay_unacknowledged(link_);
+  parts_.forwarder.replay_unacknowledged(*this, link_);
 }
 
 void TrunkConnection::check_overload() {
   const bool is_onset = overload_.update_state(worker_.now, link_);
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
-  if (is_onset && !link_.is_suspect()) parts_.forwarder.replay_unacknowledged(link_);
+  if (is_onset && !link_.is_suspect()) parts_.forwarder.replay_unacknowledged(*this, link_);
 }
 
 Instant TrunkConnection::run_maintenance() {

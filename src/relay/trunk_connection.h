@@ -59,6 +59,7 @@ class TrunkConnection final : public Connection {
   Duration get_suspect_duration() const;
   // True while the link sheds audio or loses too much to repair it, although acknowledgements arrive.
   bool is_overloaded() const { return overload_.is_overloaded(); }
+  bool has_audio_surge(Instant now) const { return policy_.has_audio_surge(now); }
 
  private:
   void handle_open() override;

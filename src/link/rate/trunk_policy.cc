@@ -69,6 +69,9 @@ constexpr double kMinConstrainedAudioShare = 0.2;
 constexpr double kMinLastingLoss = 0.06;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr int kMaxOutageRepeatCount = 12;
+// A surge is twice the earlier audio plus that of four flows. It lasts until the controller has measured the capacity.
+constexpr DataRate kMinSurgeRate = DataRate::from_kbit_s(300);
+constexpr Duration kSurgeDuration = 400ms;
 // Long enough to average several video frames.
 constexpr Duration kRateInterval = 250ms;
 // From this rate on, datagrams of unequal sizes would cost a quarter of a core in kernel messages.
@@ -137,6 +140,9 @@ void TrunkPolicy::update_decision(const LinkSummary& summary, LinkDecision& deci
     repair_.finish_rate_interval(now - std::exchange(rate_interval_start_, now), summary.send_rate);
   }
   if (now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time) lag_time_ = now;
+  if (summary.partial_audio_rate > summary.audio_rate * 2 + kMinSurgeRate &&
+      summary.loss.get_recent_loss_fraction() < kMinLastingLoss)
+    surge_end_time_ = now + kSurgeDuration;
   decide_rate(summary, decision.rate);
   update_repair_conditions(summary, decision.rate);
   decide_repair(summary, decision.repair);
@@ -230,7 +236,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
     conditions.audio_parity_loss_fraction = std::min(conditions.audio_loss_fraction, kMaxAudioParityLoss);
   }
   conditions.allows_control_copies = !is_paced;
-  conditions.allows_copies = rate.accepts_duplicates;
+  conditions.allows_copies = rate.accepts_duplicates && !has_audio_surge(summary.now);
   repair_.set_conditions(conditions);
 }
 

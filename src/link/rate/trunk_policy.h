@@ -27,6 +27,8 @@ class TrunkPolicy : public LinkPolicy {
   const TrunkAllocation& get_allocation() const { return allocation_; }
   // When a long queue was last seen to grow. In the reverse direction, it delays the controller's evidence too.
   Instant get_growing_queue_time() const { return growing_queue_time_; }
+  // True just after a failover has multiplied the audio of a lane without loss. Loss that follows is probably overflow.
+  bool has_audio_surge(Instant now) const { return now < surge_end_time_; }
 
  private:
   DataRate get_rate_share(const LinkSummary& summary) const;
@@ -53,6 +55,7 @@ class TrunkPolicy : public LinkPolicy {
   Duration round_trip_rise_{};
   int rising_step_count_ = 0;
   Instant growing_queue_time_ = kDistantPast;
+  Instant surge_end_time_ = kDistantPast;
   bool was_suspect_ = false;
   // Offered since the last update, without duplicates.
   size_t offered_bytes_ = 0;
