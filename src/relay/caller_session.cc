@@ -102,7 +102,7 @@ void CallerSession::handle_packet(Packet& packet) {
   header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   peer_relays_ = header.alternates;
-  const IngressResult result =
+  const PathChoice result =
       parts_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;

@@ -39,7 +39,7 @@ bool needs_bypass(const TrunkConnection& lane, const PacketHeader& header, Insta
 
 }  // namespace
 
-IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay) {
+PathChoice Forwarder::route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay) {
   PacketHeader& header = packet.header;
   const RelayId self = worker_.shared.config.self.id;
   const AttachmentList targets = header.alternates;
@@ -63,13 +63,10 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
         }
       }
     }
-    const IngressResult result{path.route, path.delay, path.priority_limit, path.is_egress_suspect,
-                               path.has_long_queue};
-
     // A trunk sheds original audio itself, and so knows how much of it waits to return.
     if (header.get_priority() >= std::max(path.priority_limit, kOriginalAudioLimit) || !admit_packet(header)) {
       worker_.increment_counter(RelayCounter::kShedPackets);
-      return result;
+      return path;
     }
     if (is_video_packet) header.alternates.truncate(1);
     header.hop_index = 0;
@@ -78,12 +75,12 @@ IngressResult Forwarder::route_from_caller(Packet& packet, bool is_from_standby,
       const SendList sends = decide_at_ingress(header, path, state, make_view());
       if (sends.size() > 1) worker_.cpu.recovery.charge_work(CpuWork::kCopy);
       execute_sends(sends, packet.body);
-      return result;
+      return path;
     }
     header.route = path.route;
     header.delay_ahead += path.delay;
     forward_packet(packet);
-    return result;
+    return path;
   }
   worker_.increment_counter(RelayCounter::kUnroutablePackets);
   return {};
@@ -110,8 +107,7 @@ bool Forwarder::is_egress_alive(const EgressSuspicion& suspicion) const {
   const TrunkConnection* lane = trunks_.find_lane({egress, 0});
   if (lane != nullptr && lane->get_link().is_suspect() && relay_messages_.get_last_probe_time(egress) >= failure_time)
     return true;
-  return worker_.topology->reports_failed_link(egress, worker_.shared.config.self.id) ||
-         worker_.paths.get_egress_alive_time(worker_.now, egress) >= failure_time;
+  return worker_.paths.get_egress_alive_time(egress) >= failure_time;
 }
 
 void Forwarder::route_from_trunk(Packet& packet) {

@@ -14,15 +14,6 @@ class RelayMessageHandler;
 struct WorkerContext;
 class TrunkConnection;
 
-struct IngressResult {
-  // Empty if none of the receiver's relays is reachable.
-  Route route;
-  Duration delay{};
-  Priority priority_limit = kNoPriorityLimit;
-  bool is_egress_suspect = false;
-  bool has_long_queue = false;
-};
-
 // Every packet passed in has header.route[header.hop_index] equal to this relay, unless stated otherwise.
 class Forwarder {
  public:
@@ -30,8 +21,8 @@ class Forwarder {
       : worker_(worker), callers_(callers), trunks_(trunks), relay_messages_(relay_messages) {}
 
   // The packet has no route yet; its alternates are the receiver's relays. It crosses avoided_relay, which may be
-  // kNoRelay, only as its egress or for lack of another route.
-  IngressResult route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay);
+  // kNoRelay, only as its egress or for lack of another route. The result has no route if none of them is reachable.
+  PathChoice route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay);
   void route_from_trunk(Packet& packet);
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.

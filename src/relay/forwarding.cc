@@ -130,13 +130,6 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
     }
   }
   const RelayId suspect_egress = state.suspicion.egress;
-  // A full path has no capacity for a duplicate, so the packet itself goes to the standby.
-  if (suspect_egress != kNoRelay && view.topology.crosses_full_region_pair(path.route) &&
-      is_same_region(view, standby, suspect_egress)) {
-    PacketHeader unrouted = make_send({path.route.front()}, {}).header;
-    unrouted.alternates = {suspect_egress};
-    return {reroute_packet(unrouted, standby, kNoRelay, view).value_or(sends[0])};
-  }
   if (!may_duplicate(header, view)) return sends;
   std::optional<PacketSend> duplicate;
   if (!path.audio_copy_route.empty()) {

@@ -75,6 +75,8 @@ struct AdvertHeader {
   bool is_saturated = false;
   // The CPU load, rounded down to a multiple of 1 / kCpuLevelCount.
   uint8_t cpu_level = 0;
+
+  bool operator==(const AdvertHeader&) const = default;
 };
 
 // Immutable once shared. A member that is known only by its contact has kNoVersion and no links.

@@ -14,9 +14,6 @@ constexpr Duration kMinUrgentGap = 20ms;
 // A routine update waits for kRoutineInterval plus kRoutineIntervalPerMember for each member: 1.9 s at 320 relays.
 constexpr Duration kRoutineInterval = 300ms;
 constexpr Duration kRoutineIntervalPerMember = 5ms;
-// An urgent delta repeats the changes of this long, so that it applies even where it overtakes earlier deltas.
-constexpr Duration kCumulativeWindow = 1s;
-constexpr int kMaxCumulativeLinkCount = 8;
 // A full advert removes the links that have been down for kLinkExpiry.
 constexpr Duration kFullAdvertInterval = 10min;
 constexpr Duration kLinkExpiry = 1min;
@@ -122,37 +119,19 @@ Instant Advertiser::get_publication_time() const {
       return std::max({std::min(last_structural_time_ + interval / 16, change_time_ + interval / 3),
                        last_publication_time_ + interval / 4, bucket_full_time_});
     case Urgency::kRoutine:
-      return std::max({change_time_ + interval / 4, last_routine_time_ + interval, bucket_full_time_});
+      return std::max({change_time_ + interval / 4, last_publication_time_ + interval, bucket_full_time_});
     case Urgency::kNone:
       break;
   }
   return links_.empty() ? kNever : std::max(next_full_advert_time_, bucket_full_time_);
 }
 
-Version Advertiser::choose_base(Instant now, const Advert& advert, bool is_urgent) {
-  recent_versions_.emplace_back(now, published_->header.version);
-  const auto is_too_old = [&](const auto& entry) {
-    const auto is_included = [&](const VersionedLink& link) {
-      return is_newer_version(link.changed_version, entry.second);
-    };
-    return now - entry.first > kCumulativeWindow ||
-           std::count_if(advert.links.begin(), advert.links.end(), is_included) > kMaxCumulativeLinkCount;
-  };
-  while (recent_versions_.size() > 1 && is_too_old(recent_versions_.front())) recent_versions_.pop_front();
-  return (is_urgent ? recent_versions_.front() : recent_versions_.back()).second;
-}
-
-// The metrics of other links keep to the routine interval, so that an urgent delta stays small.
-bool Advertiser::copy_links(Instant now, Advert& advert, Version version, bool includes_routine) {
+bool Advertiser::copy_links(Instant now, Advert& advert, Version version) {
   bool is_changed = false;
   for (auto& [neighbour, link] : links_) {
     const LinkAdvert* advertised = advert.find_link(neighbour);
     if (advertised != nullptr && now < link.get_confirmation_time()) continue;
     if (advertised == nullptr || *advertised != link.get_state()) {
-      if (advertised != nullptr && !includes_routine && link.get_pending_urgency() <= Urgency::kRoutine) {
-        record_change(now, Urgency::kRoutine);
-        continue;
-      }
       advert.set_link(link.get_state(), version);
       is_changed = true;
     }
@@ -176,25 +155,18 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     std::erase_if(links_, [&](const auto& link) { return now - link.second.get_outage_start() > kLinkExpiry; });
     advert->links.clear();
     advert->oldest_delta_base = version;
-    recent_versions_.clear();
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
-  const bool includes_routine = is_full || now >= last_routine_time_ + get_routine_interval();
-  const bool is_header_changed =
-      header_.draining != advert->header.draining || header_.claimed_plane != advert->header.claimed_plane ||
-      header_.is_saturated != advert->header.is_saturated || header_.cpu_level != advert->header.cpu_level;
-  if (!copy_links(now, *advert, version, includes_routine) && !is_header_changed && !is_full) return std::nullopt;
+  if (!copy_links(now, *advert, version) && header_ == advert->header && !is_full) return std::nullopt;
 
-  const bool is_urgent = urgency == Urgency::kUrgent;
-  const Version base = is_full ? kNoVersion : choose_base(now, *advert, is_urgent);
+  const Version base = is_full ? kNoVersion : published_->header.version;
   header_.version = version;
   advert->header = header_;
   published_ = std::move(advert);
   last_publication_time_ = now;
-  if (includes_routine) last_routine_time_ = now;
   bucket_full_time_ = std::max(bucket_full_time_, now) + kTokenInterval;
   jitter_ = 0.75 + random_.draw_fraction() / 2;
-  return Publication{published_, base, is_urgent ? UpdateKind::kUrgent : UpdateKind::kRoutine};
+  return Publication{published_, base, urgency == Urgency::kUrgent ? UpdateKind::kUrgent : UpdateKind::kRoutine};
 }
 
 std::shared_ptr<const Advert> Advertiser::build_local_advert() const {

@@ -1,7 +1,6 @@
 // Builds this relay's own adverts and paces them.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -48,23 +47,19 @@ class Advertiser {
   // Schedules the publication of link's state, or the confirmation of its outage.
   void review_link(Instant now, RelayId neighbour, LinkQuantizer& link);
   // Returns true if any link of advert changed.
-  bool copy_links(Instant now, Advert& advert, Version version, bool includes_routine);
-  Version choose_base(Instant now, const Advert& advert, bool is_urgent);
+  bool copy_links(Instant now, Advert& advert, Version version);
 
   Random random_;
   std::map<RelayId, LinkQuantizer> links_;
   // Holds the pending changes of the header; its version is that of the last publication.
   AdvertHeader header_;
   std::shared_ptr<const Advert> published_;
-  // The versions that were replaced within the last kCumulativeWindow, with the time of replacement.
-  std::deque<std::pair<Instant, Version>> recent_versions_;
   size_t member_count_ = 1;
   Urgency urgency_ = Urgency::kNone;
   // When urgency_ was last raised.
   Instant change_time_;
   Instant last_structural_time_;
   Instant last_publication_time_ = kDistantPast;
-  Instant last_routine_time_ = kDistantPast;
   Instant next_confirmation_time_ = kNever;
   Instant next_full_advert_time_;
   // The state of the token bucket: it is full again at this time.

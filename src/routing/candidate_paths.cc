@@ -144,8 +144,6 @@ void CandidatePaths::update_metrics(const PathFinder& finder) {
     if (metrics.usable && !path.metrics.usable) path.probes = {};
     if (metrics.usable) path.metrics = metrics;
     path.metrics.usable = metrics.usable;
-    const Route& route = path.choice.route;
-    path.is_failure_reported_by_egress = finder.get_topology()->reports_failed_link(egress_, route[route.size() - 2]);
   }
 }
 
@@ -203,13 +201,7 @@ PathIndexList CandidatePaths::choose_copy_paths(const CandidatePath& path) const
 }
 
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
-  for (const CandidatePath& path : paths_) {
-    alive_time_ = std::max(alive_time_, path.probes.get_answered_send_time());
-    // That report takes half the time of an answer.
-    if (path.is_failure_reported_by_egress && !path.is_healthy() && now - path.failure_start < kFailureDuration) {
-      alive_time_ = now;
-    }
-  }
+  for (const CandidatePath& path : paths_) alive_time_ = std::max(alive_time_, path.probes.get_answered_send_time());
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
     // Only a probe shows that a transit relay forwards. After a failure, the detour may have no room for a copy.

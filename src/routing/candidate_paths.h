@@ -40,8 +40,6 @@ struct CandidatePath {
   // When health last left kHealthy, and the last time that it was anything else.
   Instant failure_start = kDistantPast;
   Instant failure_end = kDistantPast;
-  // The egress itself advertises the failure of the last hop, so it has survived that failure.
-  bool is_failure_reported_by_egress = false;
   // Paths to the egress are failing, and this one has not answered a probe since the first of those failures.
   bool is_unconfirmed = false;
   // The lower of the advertised and the probed limit.

@@ -50,8 +50,6 @@ constexpr float kMinGain = 6;
 constexpr float kMinRelativeGain = 0.08;
 constexpr float kMoveHysteresis = 60;
 constexpr Duration kHysteresisHalfLife = 10s;
-// The cost of loss is steep and its estimate noisy, so this share of it adds to the hysteresis.
-constexpr float kCostUncertainty = 0.7;
 // A gain must last for kGainDuration, or for one interval if it is at least kLargeGain.
 constexpr Duration kGainDuration = 1500ms;
 constexpr float kLargeGain = 40;
@@ -139,13 +137,6 @@ std::optional<PathWeights> FlowSplitter::choose_targets(float tolerance, const T
   PathWeights unshared{};
   for (size_t index = 0; index < paths_.size(); ++index) {
     unshared[index] = std::clamp(2 - (scores[index] - *lowest) / tolerance, 0.0F, 1.0F);
-    // A path that only adds relays to another one adds no capacity.
-    for (size_t other = 0; other < paths_.size(); ++other) {
-      if (scores[other] < scores[index] && paths_[other].choice.route.size() < paths_[index].choice.route.size() &&
-          paths_[other].metrics.region_pairs == paths_[index].metrics.region_pairs) {
-        unshared[index] = 0;
-      }
-    }
   }
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (unshared[index] == 0) continue;
@@ -291,11 +282,8 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
   for (size_t index = 0; index < paths_.size(); ++index) {
     if ((*weights)[index] > 0) fitting_fraction += get_fitting_fraction(paths_[index]);
   }
-  // Where audio is being duplicated, the other path carries it already, and a slow move only prolongs the double load.
-  const bool is_duplicated = gain >= kLargeGain && !path.choice.audio_copy_route.empty();
-  const double fraction = is_duplicated ? 1 : std::min(kMaxGainFraction, gain * kFractionPerGain);
-  const float hysteresis = kMoveHysteresis + kCostUncertainty * (path.metrics.cost - path.metrics.delay_ms);
-  const double half_life_count = std::log2(std::max(hysteresis / (gain - min_gain), 1.0F));
+  const double fraction = std::min(kMaxGainFraction, gain * kFractionPerGain);
+  const double half_life_count = std::log2(std::max(kMoveHysteresis / (gain - min_gain), 1.0F));
   return Move{std::min(fraction, fitting_fraction), *weights, true,
               now - from_seconds(to_seconds(kHysteresisHalfLife) * half_life_count)};
 }

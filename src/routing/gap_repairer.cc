@@ -72,13 +72,7 @@ void GapRepairer::answer_digest_request(Instant now, RelayId neighbour, const Di
   for (const VersionNotice& notice : versions) flooding_queue_.push_notice(now, neighbour, notice.origin);
 }
 
-void GapRepairer::request_adverts(Instant now, const Topology& topology) {
-  // A restarted relay fetches each region's adverts from a neighbour there, so no neighbour sends the whole database.
-  const Directory& directory = topology.get_directory();
-  std::vector<RelayId> region_neighbours(directory.region_names.size(), kNoRelay);
-  const std::vector<RelayId> neighbours = flooding_queue_.list_usable_neighbours();
-  for (RelayId neighbour : neighbours) region_neighbours[directory.find_region(neighbour)] = neighbour;
-
+void GapRepairer::request_adverts(Instant now) {
   next_request_time_ = kNever;
   std::erase_if(gaps_, [&](const auto& entry) {
     const Gap& gap = entry.second;
@@ -88,12 +82,7 @@ void GapRepairer::request_adverts(Instant now, const Topology& topology) {
     if (now >= gap.request_time) {
       const Advert* advert = database_.find_advert(origin);
       const Version base = advert == nullptr || gap.needs_full_advert ? kNoVersion : advert->header.version;
-      RelayId source = gap.holder;
-      if (advert == nullptr && gap.request_count == 0 && region_neighbours[directory.find_region(origin)] != kNoRelay) {
-        source =
-            flooding_queue_.is_neighbour_usable(origin) ? origin : region_neighbours[directory.find_region(origin)];
-      }
-      flooding_queue_.push_request(now, source, AdvertRequest{origin, base});
+      flooding_queue_.push_request(now, gap.holder, AdvertRequest{origin, base});
       ++gap.request_count;
       gap.request_time = now + kRequestTimeout + kTreeDelayBatches * flooding_queue_.get_batch_delay();
       // What lost one update has probably lost others.
@@ -125,8 +114,8 @@ void GapRepairer::request_digest(Instant now) {
   next_digest_time_ = now + random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
 }
 
-void GapRepairer::poll(Instant now, const Topology& topology) {
-  if (now >= next_request_time_) request_adverts(now, topology);
+void GapRepairer::poll(Instant now) {
+  if (now >= next_request_time_) request_adverts(now);
   if (now >= next_digest_time_) request_digest(now);
 }
 

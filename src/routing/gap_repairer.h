@@ -22,7 +22,7 @@ class GapRepairer {
   void answer_digest_request(Instant now, RelayId neighbour, const DigestRequest& request);
 
   Instant get_next_timeout() const { return std::min(next_digest_time_, next_request_time_); }
-  void poll(Instant now, const Topology& topology);
+  void poll(Instant now);
 
  private:
   struct Gap {
@@ -36,7 +36,7 @@ class GapRepairer {
 
   bool is_missing(RelayId origin, Version version) const;
   Gap* open_gap(RelayId neighbour, const VersionNotice& notice, Instant request_time);
-  void request_adverts(Instant now, const Topology& topology);
+  void request_adverts(Instant now);
   void request_digest(Instant now);
 
   const LinkStateDatabase& database_;

@@ -43,8 +43,7 @@ bool share_region_pair(const RegionPairList& first, const RegionPairList& second
 LinkEstimate estimate_link(const Directory& directory, const RegionGraph& regions, NodeIndex from, NodeIndex to,
                            const LinkAdvert& link) {
   LinkEstimate estimate{.delay_ms = decode_delay_ms(link.delay_code),
-                        .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level,
-                        .risk = regions.has_failed_incoming_link(to) ? kFailedRelayRisk : 0};
+                        .fixed_cost = kHopCost + kFlapLevelCost * link.flap_level};
   float loss_percent = link.loss_percent;
   const DirectoryEntry& source = directory.nodes[from];
   const DirectoryEntry& target = directory.nodes[to];

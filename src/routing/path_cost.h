@@ -14,8 +14,6 @@ inline constexpr float kMeshBudgetMs = 290;
 inline constexpr float kDrainingCost = 500;
 // The cost of transit through a saturated relay: above that of crossing to another plane.
 inline constexpr float kSaturatedCost = 30;
-// The risk of a link into a relay that another link has just lost.
-inline constexpr float kFailedRelayRisk = 100;
 // A link that sheds all video costs 150 ms more, so the search offers the ways around it.
 inline constexpr float kCostPerShedRank = 50.0F / kRanksPerLayer;
 // Capacity is unknown until a link is full, so displaced traffic is spread over the routes within this of the cheapest.

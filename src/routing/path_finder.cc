@@ -122,8 +122,6 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     if (next != destination)
       cost += get_tie_break_cost(directory.nodes[0].id, directory.nodes[destination].id,
                                  topology_->get_advert(next).header);
-    // Every route has the risk of its destination.
-    if (next == destination && regions.has_failed_incoming_link(next)) cost -= kFailedRelayRisk;
     for (const SearchPenalties::Link& penalty : region_penalties_) {
       if (penalty.from == advert.header.origin && penalty.to == link.neighbour) cost += penalty.link_cost;
       if (next_region != region && directory.find_region(penalty.to) == next_region) cost += penalty.region_pair_cost;

@@ -174,11 +174,9 @@ std::optional<Detour> PathSelector::find_protection_route(Instant now, const Pat
   return std::nullopt;
 }
 
-Instant PathSelector::get_egress_alive_time(Instant now, RelayId egress_id) {
-  Egress* egress = find_egress(egress_id);
-  if (egress == nullptr) return kDistantPast;
-  if (egress->metrics_generation != generation_) update_egress(now, *egress, false);
-  return egress->candidates.get_alive_time();
+Instant PathSelector::get_egress_alive_time(RelayId egress_id) const {
+  const Egress* egress = find_egress(egress_id);
+  return egress == nullptr ? kDistantPast : egress->candidates.get_alive_time();
 }
 
 void PathSelector::record_probe_result(Instant now, const PathProbeResult& result) {

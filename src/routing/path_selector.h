@@ -54,9 +54,9 @@ class PathSelector {
   std::optional<Detour> find_protection_route(Instant now, const PathChoice& path, const AttachmentList& standbys,
                                               Duration time_left);
 
-  // The send time of the newest probe that egress has answered, on any path, or the present while egress itself reports
-  // a failure. Only the egresses of flows that enter here are probed; for any other it is kDistantPast.
-  Instant get_egress_alive_time(Instant now, RelayId egress);
+  // The send time of the newest probe that egress has answered, on any path. Only the egresses of flows that enter here
+  // are probed; for any other it is kDistantPast.
+  Instant get_egress_alive_time(RelayId egress) const;
   void record_probe_result(Instant now, const PathProbeResult& result);
   // See BottleneckNotice.
   void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load);

@@ -9,16 +9,12 @@ RegionGraph::RegionGraph(size_t region_count) : region_count_(region_count), lin
 
 void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
   const RegionSlot region = directory.nodes[directory.find_node(advert.header.origin)].region;
-  failed_nodes_.resize(directory.nodes.size());
   for (const VersionedLink& advert_link : advert.links) {
     const LinkAdvert& state = advert_link.state;
     const NodeIndex neighbour = directory.find_node(state.neighbour);
     if (neighbour == kNoNode) continue;
     RegionPairState& link = links_[region * region_count_ + directory.nodes[neighbour].region];
-    if (state.has_failed_under_media()) {
-      link.has_failed_link = true;
-      failed_nodes_[neighbour] = true;
-    }
+    link.has_failed_link |= state.has_failed_under_media();
     link.is_full |= state.carries_media && state.limit_code < kNoLimitCode;
     if (!state.usable) continue;
     link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));

@@ -45,15 +45,12 @@ class RegionGraph {
   void add_advert(const Directory& directory, const Advert& advert);
 
   const RegionPairState& get_link(RegionSlot from, RegionSlot to) const { return links_[from * region_count_ + to]; }
-  // True if a link to node failed while it carried media, so node may be dead although idle links to it look usable.
-  bool has_failed_incoming_link(NodeIndex node) const { return node < failed_nodes_.size() && failed_nodes_[node]; }
   // For each region, a lower bound on the cost of reaching destination: delay, plus hop_cost per link.
   std::vector<float> compute_distances(RegionSlot destination, float hop_cost) const;
 
  private:
   size_t region_count_;
   std::vector<RegionPairState> links_;
-  std::vector<bool> failed_nodes_;
 };
 
 }  // namespace wovenline

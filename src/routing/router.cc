@@ -8,6 +8,8 @@ namespace {
 
 // Each new topology makes every worker evaluate its paths again.
 constexpr Duration kMinUrgentTopologyGap = 10ms;
+// Changes of metrics alone wait this many batch delays, which is half the interval of their origin's updates.
+constexpr int kRoutineTopologyBatchCount = 8;
 // Reachability and expiry are reviewed this often even when nothing changes.
 constexpr Duration kMaxTopologyAge = 1min;
 // A relay claims its plane once it has had this long to learn the claims of its region.
@@ -31,7 +33,7 @@ Router::Router(const RouterConfig& config, Instant now, uint64_t seed)
 
 void Router::add_members(Instant now, std::span<const RelayContact> members) {
   for (const RelayContact& contact : members) database_.add_member(now, contact, false);
-  invalidate_topology(now, false);
+  invalidate_topology(now, Urgency::kStructural);
 }
 
 void Router::update_link(Instant now, const LinkMeasurement& measurement) {
@@ -42,7 +44,7 @@ void Router::update_link(Instant now, const LinkMeasurement& measurement) {
   if (urgency == Urgency::kNone) return;
   const LinkAdvert& link = *advertiser_.find_link(neighbour);
   flooding_queue_.set_neighbour_usable(neighbour, link.usable);
-  invalidate_topology(now, urgency >= Urgency::kStructural);
+  invalidate_topology(now, urgency >= Urgency::kStructural ? Urgency::kUrgent : urgency);
   if (was_usable && link.has_failed_under_media()) verify_related_links(now, self_, neighbour);
   if (!was_usable && link.usable) synchronize_neighbour(now, neighbour);
 }
@@ -59,7 +61,12 @@ bool Router::receive_message(Instant now, RelayId neighbour, Bytes message) {
   const auto records = parse_routing_message(message);
   if (!records) return false;
   for (const RoutingRecord& record : *records) {
-    std::visit([&](const auto& content) { this->handle_record(now, neighbour, content); }, record);
+    if (const auto* update = std::get_if<AdvertUpdate>(&record)) {
+      handle_record(now, neighbour, *update);
+    } else {
+      std::visit([&](const auto& content) { this->handle_record(now, neighbour, content); },
+                 std::get<ShortRecord>(record));
+    }
   }
   return true;
 }
@@ -80,14 +87,14 @@ void Router::set_cpu_load(Instant now, double load, bool is_saturated) {
 
 void Router::begin_drain(Instant now) {
   advertiser_.begin_drain(now);
-  invalidate_topology(now, true);
+  invalidate_topology(now, Urgency::kUrgent);
 }
 
 Instant Router::poll(Instant now, RouterOutput& output) {
   if (now >= next_topology_time_) publish_topology(now);
   if (now >= advertiser_.get_next_timeout()) publish_advert(now);
   neighbour_manager_.poll(now, *topology_, output);
-  gap_repairer_.poll(now, *topology_);
+  gap_repairer_.poll(now);
   flooding_queue_.send_messages(now, output);
   return std::min({next_topology_time_, advertiser_.get_next_timeout(), neighbour_manager_.get_next_timeout(),
                    gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout()});
@@ -95,8 +102,11 @@ Instant Router::poll(Instant now, RouterOutput& output) {
 
 RegionSlot Router::get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
 
-void Router::invalidate_topology(Instant now, bool is_urgent) {
-  const Duration gap = is_urgent ? kMinUrgentTopologyGap : 2 * flooding_queue_.get_batch_delay();
+void Router::invalidate_topology(Instant now, Urgency urgency) {
+  const Duration gap =
+      urgency == Urgency::kUrgent
+          ? kMinUrgentTopologyGap
+          : flooding_queue_.get_batch_delay() * (urgency == Urgency::kStructural ? 2 : kRoutineTopologyBatchCount);
   next_topology_time_ = std::min(next_topology_time_, std::max(now, last_topology_time_ + gap));
 }
 
@@ -167,7 +177,7 @@ void Router::forward_update(Instant now, RelayId source, const AdvertUpdate& upd
   }
   // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.
   const bool is_offer = update.kind == UpdateKind::kResponse && update.base == kNoVersion;
-  Version base = is_urgent || update.base == kNoVersion ? update.base : previous_version;
+  Version base = update.base == kNoVersion ? kNoVersion : previous_version;
   const Version oldest_base = database_.find_advert(origin)->oldest_delta_base;
   if (base != kNoVersion && is_newer_version(oldest_base, base)) base = oldest_base;
   for (RelayId child : children_) {
@@ -186,15 +196,17 @@ void Router::handle_record(Instant now, RelayId neighbour, const AdvertUpdate& u
   const Advert* stored = database_.find_advert(header.origin);
   const AdvertHeader previous = stored == nullptr ? AdvertHeader{} : stored->header;
   std::vector<RelayId> failed_links;
+  Urgency urgency = Urgency::kRoutine;
   for (const LinkAdvert& link : update.links) {
-    if (!link.has_failed_under_media() || stored == nullptr) continue;
-    const LinkAdvert* stored_link = stored->find_link(link.neighbour);
-    if (stored_link != nullptr && stored_link->usable) failed_links.push_back(link.neighbour);
+    const LinkAdvert* stored_link = stored == nullptr ? nullptr : stored->find_link(link.neighbour);
+    if (link.usable == (stored_link != nullptr && stored_link->usable)) continue;
+    urgency = Urgency::kStructural;
+    if (link.has_failed_under_media()) failed_links.push_back(link.neighbour);
   }
   const UpdateResult result = database_.apply_update(now, update);
   if (result == UpdateResult::kApplied) {
     forward_update(now, neighbour, update, previous.version);
-    invalidate_topology(now, update.kind == UpdateKind::kUrgent);
+    invalidate_topology(now, update.kind == UpdateKind::kUrgent ? Urgency::kUrgent : urgency);
     for (RelayId target : failed_links) verify_related_links(now, header.origin, target);
   } else if (result != UpdateResult::kObsolete) {
     gap_repairer_.record_gap(now, neighbour, {header.origin, header.version},

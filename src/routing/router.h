@@ -50,7 +50,7 @@ class Router {
   };
 
   RegionSlot get_region(RelayId relay) const;
-  void invalidate_topology(Instant now, bool is_urgent);
+  void invalidate_topology(Instant now, Urgency urgency);
   void publish_topology(Instant now);
   void publish_advert(Instant now);
   void synchronize_neighbour(Instant now, RelayId neighbour);

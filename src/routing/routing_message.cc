@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "wire/message_codec.h"
+
 namespace wovenline {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-
-enum RecordType : uint8_t { kAdvertUpdate = 1, kVersionNotice, kAdvertRequest, kDigestRequest, kPathRequest };
+constexpr uint8_t kAdvertUpdate = std::variant_size_v<ShortRecord>;
 
 constexpr uint8_t kKindMask = 3;
 constexpr uint8_t kDrainingFlag = 4;
@@ -50,6 +51,7 @@ LinkAdvert read_link(ByteReader& reader) {
 }
 
 AdvertUpdate read_advert_update(ByteReader& reader) {
+  reader.read<uint8_t>();
   AdvertUpdate update{.header = {reader.read<RelayId>(), reader.read<uint16_t>(), reader.read<Version>()}};
   AdvertHeader& header = update.header;
   const auto base_distance = reader.read<uint8_t>();
@@ -89,24 +91,10 @@ std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message) {
   if (message.size() > kMaxRoutingMessageSize || reader.read<uint8_t>() != kFormatVersion) return std::nullopt;
   std::vector<RoutingRecord> records;
   while (reader.get_remaining_size() > 0) {
-    switch (reader.read<uint8_t>()) {
-      case kAdvertUpdate:
-        records.emplace_back(read_advert_update(reader));
-        break;
-      case kVersionNotice:
-        records.emplace_back(VersionNotice{reader.read<RelayId>(), reader.read<Version>()});
-        break;
-      case kAdvertRequest:
-        records.emplace_back(AdvertRequest{reader.read<RelayId>(), reader.read<Version>()});
-        break;
-      case kDigestRequest:
-        records.emplace_back(DigestRequest{reader.read<uint64_t>()});
-        break;
-      case kPathRequest:
-        records.emplace_back(PathRequest{reader.read<RelayId>()});
-        break;
-      default:
-        reader.invalidate();
+    if (ByteReader(reader).read<uint8_t>() == kAdvertUpdate) {
+      records.emplace_back(read_advert_update(reader));
+    } else {
+      codec::read_value(reader, records.emplace_back().emplace<ShortRecord>());
     }
   }
   if (!reader.is_complete()) return std::nullopt;
@@ -139,26 +127,6 @@ void RoutingMessageWriter::write_advert(const Advert& advert, Version base, Upda
   }
 }
 
-void RoutingMessageWriter::write_record(const VersionNotice& notice) {
-  writer_.write<uint8_t>(kVersionNotice);
-  writer_.write<RelayId>(notice.origin);
-  writer_.write<Version>(notice.version);
-}
-
-void RoutingMessageWriter::write_record(const AdvertRequest& request) {
-  writer_.write<uint8_t>(kAdvertRequest);
-  writer_.write<RelayId>(request.origin);
-  writer_.write<Version>(request.base);
-}
-
-void RoutingMessageWriter::write_record(const DigestRequest& request) {
-  writer_.write<uint8_t>(kDigestRequest);
-  writer_.write<uint64_t>(request.digest);
-}
-
-void RoutingMessageWriter::write_record(const PathRequest& request) {
-  writer_.write<uint8_t>(kPathRequest);
-  writer_.write<RelayId>(request.destination);
-}
+void RoutingMessageWriter::write_record(const ShortRecord& record) { codec::write_value(writer_, record); }
 
 }  // namespace wovenline

@@ -34,25 +34,30 @@ struct AdvertUpdate {
 struct VersionNotice {
   RelayId origin = kNoRelay;
   Version version = kNoVersion;
+  auto tie_fields() { return std::tie(origin, version); }
 };
 
 // Asks for what changed in origin's advert after base.
 struct AdvertRequest {
   RelayId origin = kNoRelay;
   Version base = kNoVersion;
+  auto tie_fields() { return std::tie(origin, base); }
 };
 
 // Asks for a VersionNotice of every reachable relay, unless the receiver's digest is the same.
 struct DigestRequest {
   uint64_t digest = 0;
+  auto tie_fields() { return std::tie(digest); }
 };
 
 // Asks the receiver to probe new relay pairs towards destination.
 struct PathRequest {
   RelayId destination = kNoRelay;
+  auto tie_fields() { return std::tie(destination); }
 };
 
-using RoutingRecord = std::variant<AdvertUpdate, VersionNotice, AdvertRequest, DigestRequest, PathRequest>;
+using ShortRecord = std::variant<VersionNotice, AdvertRequest, DigestRequest, PathRequest>;
+using RoutingRecord = std::variant<ShortRecord, AdvertUpdate>;
 
 // Returns nullopt if any part of message is malformed.
 std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message);
@@ -67,10 +72,7 @@ class RoutingMessageWriter {
   bool is_full() const;
   // Writes a delta if advert can express the changes after base, else the full advert.
   void write_advert(const Advert& advert, Version base, UpdateKind kind);
-  void write_record(const VersionNotice& notice);
-  void write_record(const AdvertRequest& request);
-  void write_record(const DigestRequest& request);
-  void write_record(const PathRequest& request);
+  void write_record(const ShortRecord& record);
   Bytes get_message() const { return writer_.get_written(); }
 
  private:

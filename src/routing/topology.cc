@@ -46,11 +46,6 @@ const LinkAdvert* Topology::find_link(RelayId origin, RelayId neighbour) const {
   return node == kNoNode ? nullptr : adverts_[node]->find_link(neighbour);
 }
 
-bool Topology::reports_failed_link(RelayId origin, RelayId neighbour) const {
-  const LinkAdvert* link = find_link(origin, neighbour);
-  return link != nullptr && !link->usable;
-}
-
 const RegionGraph& Topology::get_region_graph() const {
   std::call_once(region_graph_flag_, [this] {
     auto graph = std::make_unique<RegionGraph>(directory_->region_names.size());

@@ -39,8 +39,6 @@ class Topology {
   // True if usable links, any number of them, lead from the owner to relay.
   bool is_live(RelayId relay) const;
   const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;
-  // True if origin advertises its link to neighbour as unusable. A relay that has crashed reports no such failure.
-  bool reports_failed_link(RelayId origin, RelayId neighbour) const;
 
   const Directory& get_directory() const { return *directory_; }
   const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }

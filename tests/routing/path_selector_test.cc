@@ -259,17 +259,6 @@ TEST_F(PathSelectorTest, SecondFailureMovesFlowsOnlyToAPathThatHasAnsweredSinceT
   EXPECT_EQ(count_flows(4), earlier_count);
 }
 
-TEST_F(PathSelectorTest, EgressThatReportsTheFailureItselfIsNotSuspect) {
-  run_for(1s);
-  probe_round_trip_ = 300ms;
-  cut_link(kIngress, kEgress);
-  run_for(100ms);
-  ASSERT_TRUE(last_choice_->is_egress_suspect);
-  cut_link(kEgress, kIngress);
-  run_for(100ms);
-  EXPECT_FALSE(last_choice_->is_egress_suspect);
-}
-
 TEST_F(PathSelectorTest, ProbesAcrossFullRegionPairsAreBounded) {
   for (RelayId next_hop : {2, 3, 4, 5}) {
     LinkAdvert& link = builder_.get_link(kIngress, next_hop);
