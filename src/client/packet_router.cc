@@ -240,6 +240,7 @@ AttachmentList PacketRouter::list_targets() const {
     if (targets.size() > 1 && (selector_.is_primary_down() || primary != failed_relay_))
       targets.remove_element(failed_relay_);
   }
+  if (targets.size() > 1) targets.remove_element(selector_.get_black_hole());
   return targets;
 }
 
