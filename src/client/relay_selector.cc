@@ -99,7 +99,7 @@ void RelaySelector::run_maintenance(bool is_degraded) {
                             [this](const auto* standby) { return carries_call_alone(*standby); });
     not_carrying_start_time_ = is_not_carrying ? std::min(not_carrying_start_time_, now) : kNever;
     track_route_loss(*primary);
-    const bool is_shed = primary->get_state().service.is_call_shed() && context_.heartbeat.audio_shed;
+    const bool is_shed = is_call_starved_of_cpu() && context_.heartbeat.audio_shed;
     if (!std::exchange(is_shed_, is_shed) && is_shed) {
       // The answer may be an invitation.
       for (RelayConnection* standby : attachments_.list_standbys()) {
@@ -128,11 +128,19 @@ Instant RelaySelector::poll() {
   return probe_time_ != previous_probe_time ? context_.now : std::min(promotion_time_, next_probe_time_);
 }
 
+// A relay that is far behind loses calls before it has shed them.
+bool RelaySelector::is_call_starved_of_cpu() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary == nullptr || !primary->get_state().service.relay_overloaded) return false;
+  return primary->get_state().service.is_call_shed() ||
+         (interruption_.is_interrupted() && interruption_.get_duration() >= kSilenceSearchDelay);
+}
+
 RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
   RelayScore score = primary.get_known_faults() & ~(kFaultOverloaded | kFaultSlowLink);
   if (primary.get_link() == nullptr) return score;
   if (context_.now - not_carrying_start_time_ >= kMinNotCarryingTime) score |= kFaultNotCarrying;
-  if (primary.get_state().service.is_call_shed()) score |= kFaultOverloaded;
+  if (is_call_starved_of_cpu()) score |= kFaultOverloaded;
   if (has_slow_link(primary)) score |= kFaultSlowLink;
   if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
   if (is_too_distant(primary)) score |= kFaultDistant;

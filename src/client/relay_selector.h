@@ -26,6 +26,7 @@ class RelaySelector {
   void avoid_relay(RelayId relay);
   // The former primary, for a while after it was left because it did not echo; otherwise kNoRelay.
   RelayId get_black_hole() const;
+  bool is_call_starved_of_cpu() const;
 
  private:
   RelayScore score_primary(const RelayConnection& primary) const;

@@ -113,8 +113,9 @@ void CallerSession::handle_packet(Packet& packet) {
   ServiceState service = service_;
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
-  service.trunk_congested = worker_.has_congested_trunk() || result.priority_limit < kNoPriorityLimit;
-  service.route_overloaded = result.priority_limit < kFirstCopyRank || result.has_long_queue;
+  const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
+  service.trunk_congested = worker_.has_congested_trunk() || limit < kNoPriorityLimit;
+  service.route_overloaded = limit < kFirstCopyRank || result.has_long_queue;
   update_service(apply_cpu_state(service));
 }
 
@@ -123,11 +124,14 @@ uint8_t CallerSession::count_route_layers() const {
   return count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank());
 }
 
+// A standby that does not know of the overload would follow each delayed heartbeat with a dozen probes.
+bool CallerSession::has_unannounced_limit() const {
+  return (!heartbeat_.background && service_.relay_overloaded != worker_.cpu.is_overloaded(worker_.now)) ||
+         (is_primary() && count_route_layers() != service_.route_layer_count);
+}
+
 ServiceState CallerSession::apply_cpu_state(ServiceState service) const {
-  const Priority limit = worker_.cpu.get_limit(grant_.call_id);
   service.route_layer_count = count_route_layers();
-  service.trunk_congested = service.trunk_congested || limit < kNoPriorityLimit;
-  service.route_overloaded = service.route_overloaded || limit < kFirstCopyRank;
   service.relay_overloaded = worker_.cpu.is_overloaded(worker_.now);
   return service;
 }

@@ -36,9 +36,7 @@ class CallerSession final : public Connection {
   void apply_rate_update(const RateUpdate& update);
   // Tells the caller that the relay is draining.
   void announce_drain();
-  bool has_unannounced_limit() const {
-    return is_primary() && (count_route_layers() != service_.route_layer_count || service_.route_layer_count == 0);
-  }
+  bool has_unannounced_limit() const;
   void announce_cpu_limit() { update_service(apply_cpu_state(service_)); }
   void end_call();
 

@@ -56,7 +56,7 @@ double get_drop_share(const LoadSample& sample) {
 }  // namespace
 
 bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
-  const int previous_limit = limit_;
+  const std::pair previous_state(limit_, has_audio_shortage_);
   load_ += kLoadSmoothing * (sample.load - load_);
   cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
   recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
@@ -73,7 +73,7 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
     shed_excess(now, *excess);
   }
   update_shortage(now);
-  return limit_ != previous_limit;
+  return std::pair(limit_, has_audio_shortage_) != previous_state;
 }
 
 void CpuBudget::update_shortage(Instant now) {

@@ -13,7 +13,7 @@ namespace wovenline {
 
 class CpuBudget {
  public:
-  // Returns whether the limit has changed.
+  // Returns whether the limit or the shortage has changed.
   bool record_load(Instant now, const LoadSample& sample);
   // Notices a long queue before the sample ends.
   void record_socket_delay(Instant now, Duration delay) {
