@@ -25,6 +25,7 @@ class AckTracker {
 
   // Makes acknowledgements wait much longer for a datagram that is sent anyway.
   void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
+  bool is_deferring() const { return is_deferring_; }
 
   // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
   Instant get_ack_time(bool includes_redundant) const {
