@@ -8,11 +8,14 @@
 
 namespace wovenline {
 
+// Holds the video that a busy worker receives during a stall of 150 ms.
+inline constexpr size_t kDefaultRelayBufferSize = 16 << 20;
+
 struct RelayProcessConfig {
   RelayConfig relay;
   std::vector<SocketAddress> listen_addresses;
   // For every listen address; its own address is unused.
-  UdpSocketOptions socket_options;
+  UdpSocketOptions socket_options{.buffer_size = kDefaultRelayBufferSize};
   // How long a busy worker lets datagrams accumulate between passes (journal/worker_loop.md).
   Duration receive_batch_delay = kDefaultReceiveBatchDelay;
   bool has_tls_fallback = true;

@@ -31,7 +31,8 @@ std::vector<UdpSockets> open_worker_sockets(const RelayProcessConfig& config) {
     options.address = address;
     // SO_REUSEPORT would silently share the port with another relay; an exclusive bind fails if there is one.
     const size_t granted_size = UdpSocket(options).get_receive_buffer_size();
-    if (granted_size < UdpSocketOptions{}.buffer_size || granted_size < options.buffer_size) {
+    if (granted_size < UdpSocketOptions{}.buffer_size ||
+        (granted_size < options.buffer_size && options.buffer_size != kDefaultRelayBufferSize)) {
       log_warning(
           "the receive buffer is small, so bursts may be dropped; raise net.core.rmem_max and socket_buffer_bytes",
           {{"granted_bytes", granted_size}, {"requested_bytes", options.buffer_size}});
