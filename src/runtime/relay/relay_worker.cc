@@ -130,7 +130,9 @@ void RelayWorker::wait_for_work(Duration timeout) {
 }
 
 void RelayWorker::publish_statistics(Relay& relay, Instant now) {
-  const LoadSample sample = load_meter_.take_sample(now, read_clock(CLOCK_THREAD_CPUTIME_ID), count_receive_drops());
+  LoadSample sample = load_meter_.take_sample(now, read_clock(CLOCK_THREAD_CPUTIME_ID), count_receive_drops());
+  // A worker can be idle for most of a period and still exhaust its quota.
+  if (cgroup_monitor_.check_throttling(now)) sample.load = 1;
   load_meter_.update_batching(relay.record_load(index_, sample));
 
   const std::scoped_lock lock(statistics_mutex_);

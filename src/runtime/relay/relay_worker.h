@@ -10,6 +10,7 @@
 #include "relay/relay.h"
 #include "runtime/relay/tls_listener.h"
 #include "runtime/relay/worker_sockets.h"
+#include "runtime/support/cgroup_monitor.h"
 
 namespace wovenline {
 
@@ -65,6 +66,7 @@ class RelayWorker final : DatagramSink {
   std::vector<pollfd> poll_entries_;
 
   LoadMeter load_meter_;
+  CgroupMonitor cgroup_monitor_;
   // The sockets were empty at or after this time.
   Instant drain_time_ = kDistantPast;
   // Since the last publish_statistics.
