@@ -40,7 +40,7 @@ void Advertiser::record_change(Instant now, Urgency urgency) {
   change_time_ = now;
 }
 
-Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measurement) {
+Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial) {
   if (measurement.neighbour == kNoRelay || measurement.neighbour == header_.origin) return Urgency::kNone;
   if (!links_.contains(measurement.neighbour)) {
     if (!measurement.usable) return Urgency::kNone;
@@ -52,16 +52,9 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
     }
   }
   LinkQuantizer& link = links_[measurement.neighbour];
-  const Urgency urgency = link.record_measurement(now, measurement);
+  const Urgency urgency = link.record_measurement(now, measurement, is_trial);
   if (urgency != Urgency::kNone) review_link(now, measurement.neighbour, link);
   return urgency;
-}
-
-void Advertiser::watch_link(Instant now, RelayId neighbour) {
-  const auto link = links_.find(neighbour);
-  if (link == links_.end()) return;
-  link->second.watch_link(now);
-  review_link(now, neighbour, link->second);
 }
 
 void Advertiser::review_link(Instant now, RelayId neighbour, LinkQuantizer& link) {

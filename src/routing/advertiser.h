@@ -21,8 +21,8 @@ class Advertiser {
  public:
   Advertiser(const RelayContact& self, Instant now, uint64_t seed);
 
-  Urgency record_measurement(Instant now, const LinkMeasurement& measurement);
-  void watch_link(Instant now, RelayId neighbour);
+  // Media may be waiting for a trial trunk, so its start is urgent.
+  Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
   void begin_drain(Instant now);
   void set_cpu_load(Instant now, double load, bool is_saturated);
   void claim_plane(Instant now, Plane plane);

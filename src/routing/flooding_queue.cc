@@ -79,19 +79,10 @@ void FloodingQueue::push_notice(Instant now, RelayId neighbour, RelayId origin) 
   if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->notices.insert(origin);
 }
 
-void FloodingQueue::push_request(Instant now, RelayId neighbour, const AdvertRequest& request) {
-  if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->advert_requests[request.origin] = request.base;
+void FloodingQueue::push_request(Instant now, RelayId neighbour, const ShortRecord& request) {
+  NeighbourQueue* queue = open_queue(now, neighbour, std::holds_alternative<PathRequest>(request));
+  if (queue != nullptr && queue->requests.size() < kMaxNodeCount) queue->requests.insert(request);
 }
-
-void FloodingQueue::push_request(Instant now, RelayId neighbour, const DigestRequest& request) {
-  if (NeighbourQueue* queue = open_queue(now, neighbour, false)) queue->digest_request = request;
-}
-
-void FloodingQueue::push_request(Instant now, RelayId neighbour, const PathRequest& request) {
-  if (NeighbourQueue* queue = open_queue(now, neighbour, true)) queue->path_request = request;
-}
-
-void FloodingQueue::push_ping(Instant now, RelayId neighbour) { open_queue(now, neighbour, true); }
 
 bool FloodingQueue::is_backlogged(Instant now) const { return routine_time_ < now; }
 
@@ -106,7 +97,7 @@ bool FloodingQueue::is_redundant(Instant now, RelayId neighbour, RelayId origin,
   if (update.base != kNoVersion || update.kind != UpdateKind::kRoutine || now - routine_time_ < get_batch_delay()) {
     return false;
   }
-  return database_.list_children(origin, {}, children_) &&
+  return database_.list_children(origin, children_) &&
          std::find(children_.begin(), children_.end(), neighbour) == children_.end();
 }
 
@@ -117,14 +108,10 @@ void FloodingQueue::send_message(Instant now, RelayId neighbour, NeighbourQueue&
       writer.write_advert(*advert, entry.second.base, entry.second.kind);
     }
   };
-  if (const auto request = std::exchange(queue.path_request, std::nullopt)) writer.write_record(*request);
-  if (const auto request = std::exchange(queue.digest_request, std::nullopt)) writer.write_record(*request);
   drain_entries(queue.urgent_updates, writer, write_update);
+  drain_entries(queue.requests, writer, [&](const ShortRecord& request) { writer.write_record(request); });
   queue.is_urgent = !queue.urgent_updates.empty();
   if (bucket_full_time_ - now <= kRoutineBurst) {
-    drain_entries(queue.advert_requests, writer, [&](const auto& entry) {
-      writer.write_record(AdvertRequest{entry.first, entry.second});
-    });
     drain_entries(queue.updates, writer, [&](const auto& entry) {
       if (is_redundant(now, neighbour, entry.first, entry.second)) {
         queue.notices.insert(entry.first);

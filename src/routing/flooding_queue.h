@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 
 #include "routing/link_state_database.h"
@@ -23,11 +22,8 @@ class FloodingQueue {
 
   void push_update(Instant now, RelayId neighbour, RelayId origin, Version base, UpdateKind kind);
   void push_notice(Instant now, RelayId neighbour, RelayId origin);
-  void push_request(Instant now, RelayId neighbour, const AdvertRequest& request);
-  void push_request(Instant now, RelayId neighbour, const DigestRequest& request);
-  void push_request(Instant now, RelayId neighbour, const PathRequest& request);
-  // Sends a message at once, even an empty one, so that the trunk expects an acknowledgement.
-  void push_ping(Instant now, RelayId neighbour);
+  // A PathRequest is urgent. Requests beyond kMaxNodeCount are dropped; their senders repeat them.
+  void push_request(Instant now, RelayId neighbour, const ShortRecord& request);
 
   // How long a routine entry waits for others to share its datagram.
   Duration get_batch_delay() const;
@@ -46,14 +42,11 @@ class FloodingQueue {
     std::map<RelayId, PendingUpdate> urgent_updates;
     std::map<RelayId, PendingUpdate> updates;
     std::set<RelayId> notices;
-    std::map<RelayId, Version> advert_requests;
-    std::optional<DigestRequest> digest_request;
-    std::optional<PathRequest> path_request;
+    // Path requests are first.
+    std::set<ShortRecord, std::greater<>> requests;
     bool is_urgent = false;
 
-    bool has_routine_entries() const {
-      return !updates.empty() || !notices.empty() || !advert_requests.empty() || digest_request;
-    }
+    bool has_routine_entries() const { return !updates.empty() || !notices.empty() || !requests.empty(); }
   };
 
   // Returns null if neighbour is not usable. Otherwise it schedules the transmission.

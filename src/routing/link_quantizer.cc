@@ -8,7 +8,6 @@ namespace {
 
 // Longer than the time that idle links to the same relay or region need to notice the same failure.
 constexpr Duration kMediaHoldTime = 3s;
-constexpr Duration kWatchDuration = 2s;
 // A shorter outage is a loss burst or a scheduling delay, which repair covers.
 constexpr Duration kMinFlapOutage = 200ms;
 // An idle link on a lossy path is often suspect for a few probes. Nothing depends on it, so the mesh is not told.
@@ -35,23 +34,16 @@ bool is_loss_changed(const LinkAdvert& state, int loss_percent) {
 
 }  // namespace
 
-void LinkQuantizer::watch_link(Instant now) {
-  watch_end_ = now + kWatchDuration;
-  if (state_.usable || pending_urgency_ != Urgency::kStructural) return;
-  confirmation_time_ = outage_start_ + get_min_urgent_outage(state_);
-  pending_urgency_ = Urgency::kUrgent;
-}
-
 double LinkQuantizer::get_flap_score(Instant now) const {
   return flap_score_ == 0 ? 0 : flap_score_ * std::exp2(-to_seconds(now - flap_time_) / to_seconds(kFlapHalfLife));
 }
 
-Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& measurement) {
+Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial) {
   const LinkAdvert previous = state_;
   state_.neighbour = measurement.neighbour;
   if (measurement.usable && measurement.audio_rate > DataRate()) last_media_time_ = now;
   state_.carries_media = now - last_media_time_ < kMediaHoldTime;
-  Urgency urgency = update_usability(now, measurement.usable);
+  Urgency urgency = update_usability(now, measurement.usable, is_trial);
   if (state_.usable) {
     if (!previous.usable) state_.delay_code = encode_delay(measurement.delay);
     urgency = std::max(urgency, update_metrics(measurement));
@@ -63,7 +55,7 @@ Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& me
   return urgency;
 }
 
-Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
+Urgency LinkQuantizer::update_usability(Instant now, bool usable, bool is_trial) {
   if (usable == state_.usable) return Urgency::kNone;
   state_.usable = usable;
   recovery_time_ = usable ? now : kDistantPast;
@@ -76,7 +68,7 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable) {
   // A link that failed under media may be the last path, however long the outage was.
   const bool resumes_media =
       usable && last_media_time_ + kMediaHoldTime > outage_start_ && last_media_time_ != kDistantPast;
-  const bool is_urgent = state_.carries_media || resumes_media || now < watch_end_;
+  const bool is_urgent = state_.carries_media || resumes_media || is_trial;
   confirmation_time_ = now + (is_urgent ? get_min_urgent_outage(state_) : kMinIdleOutage);
   return is_urgent ? Urgency::kUrgent : Urgency::kStructural;
 }

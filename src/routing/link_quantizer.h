@@ -19,9 +19,7 @@ enum class Urgency : uint8_t {
 
 class LinkQuantizer {
  public:
-  Urgency record_measurement(Instant now, const LinkMeasurement& measurement);
-  // Makes a change of usability urgent for a while, as if the link carried media.
-  void watch_link(Instant now);
+  Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
   void clear_pending_urgency() { pending_urgency_ = Urgency::kNone; }
 
   const LinkAdvert& get_state() const { return state_; }
@@ -34,7 +32,7 @@ class LinkQuantizer {
   Instant get_outage_start() const { return state_.usable ? kNever : outage_start_; }
 
  private:
-  Urgency update_usability(Instant now, bool usable);
+  Urgency update_usability(Instant now, bool usable, bool is_trial);
   Urgency update_metrics(const LinkMeasurement& measurement);
   double get_flap_score(Instant now) const;
 
@@ -44,7 +42,6 @@ class LinkQuantizer {
   Instant confirmation_time_ = kDistantPast;
   Instant recovery_time_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
-  Instant watch_end_ = kDistantPast;
   double flap_score_ = 0;
   Instant flap_time_;
 };

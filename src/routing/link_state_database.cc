@@ -127,38 +127,29 @@ bool LinkStateDatabase::is_bridge(RelayId neighbour) const {
   return node != kNoNode && !find_reachable(NodeSet(members_[kSelf].successors).reset(node))[node];
 }
 
-// An origin with several trunks to another region uses one of them, or two for a redundant region, and their far ends
-// pass the update on. The trunks of a region pair share a link, which would otherwise carry each update once per trunk.
-void LinkStateDatabase::select_first_hops(NodeIndex root, const RegionSet& redundant_regions, NodeSet& hops) const {
+// An origin with several trunks to another region uses one of them, and its far end passes the update on. The trunks of
+// a region pair share a link, which would otherwise carry each update once per trunk.
+void LinkStateDatabase::select_first_hops(NodeIndex root, NodeSet& hops) const {
   hops = members_[root].successors;
   const DirectoryEntry& origin = directory_.nodes[root];
   const auto get_score = [&](size_t node) { return combine_hashes(origin.id, directory_.nodes[node].id); };
-  // The two relays with the highest scores in each region.
-  gateways_.assign(directory_.region_names.size(), {kNoNode, kNoNode});
+  // The relay with the highest score in each region.
+  gateways_.assign(directory_.region_names.size(), kNoNode);
   visit_nodes(hops, [&](size_t node) {
-    auto candidate = static_cast<NodeIndex>(node);
-    for (NodeIndex& gateway : gateways_[directory_.nodes[node].region]) {
-      if (gateway == kNoNode) return void(gateway = candidate);
-      if (get_score(candidate) > get_score(gateway)) std::swap(gateway, candidate);
-    }
+    NodeIndex& gateway = gateways_[directory_.nodes[node].region];
+    if (gateway == kNoNode || get_score(node) > get_score(gateway)) gateway = node;
   });
   visit_nodes(members_[root].successors, [&](size_t node) {
     const RegionSlot region = directory_.nodes[node].region;
-    if (region == origin.region || region == 0) return;
-    const auto is_parent = [&](NodeIndex gateway) {
-      return gateway != kNoNode && gateway != node && members_[gateway].successors[node];
-    };
-    const auto [first, second] = gateways_[region];
-    if (is_parent(first) && (!redundant_regions[region] || is_parent(second))) hops.reset(node);
+    if (region != origin.region && region != 0 && members_[gateways_[region]].successors[node]) hops.reset(node);
   });
 }
 
-bool LinkStateDatabase::list_children(RelayId origin, const RegionSet& redundant_regions,
-                                      std::vector<RelayId>& children) const {
+bool LinkStateDatabase::list_children(RelayId origin, std::vector<RelayId>& children) const {
   children.clear();
   const NodeIndex root = directory_.find_node(origin);
   if (root == kNoNode) return false;
-  select_first_hops(root, redundant_regions, level_);
+  select_first_hops(root, level_);
   if (root == kSelf) {
     visit_nodes(level_, [&](size_t child) { children.push_back(directory_.nodes[child].id); });
     return true;
@@ -175,8 +166,7 @@ bool LinkStateDatabase::list_children(RelayId origin, const RegionSet& redundant
   });
   covered_regions.reset(directory_.nodes[kSelf].region).reset(0);
   visit_nodes(members_[kSelf].successors, [&](size_t child) {
-    const size_t parent_count = redundant_regions[directory_.nodes[child].region] ? 2 : 1;
-    if (visited_[child] || (parent_count == 1 && covered_regions[directory_.nodes[child].region])) return;
+    if (visited_[child] || covered_regions[directory_.nodes[child].region]) return;
     // A parent in the child's region batches the updates of a whole plane into a few datagrams, and its link to the
     // child is the least likely to fail.
     const auto get_score = [&](size_t parent) {
@@ -188,7 +178,7 @@ bool LinkStateDatabase::list_children(RelayId origin, const RegionSet& redundant
     scratch_ = members_[child].predecessors;
     scratch_ &= level_;
     visit_nodes(scratch_, [&](size_t parent) { better_count += get_score(parent) > own_score; });
-    if (better_count < parent_count) children.push_back(directory_.nodes[child].id);
+    if (better_count == 0) children.push_back(directory_.nodes[child].id);
   });
   return true;
 }

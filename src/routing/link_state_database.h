@@ -33,9 +33,9 @@ class LinkStateDatabase {
   // holds the owner's links as measured, which can be ahead of its stored advert.
   std::shared_ptr<const Topology> build_topology(Instant now, std::shared_ptr<const Advert> local_advert);
 
-  // The owner's children in the shortest-hop tree from origin, where a relay of redundant_regions has two parents.
+  // The owner's children in the shortest-hop tree from origin.
   // Returns false if no stored links lead from origin to the owner.
-  bool list_children(RelayId origin, const RegionSet& redundant_regions, std::vector<RelayId>& children) const;
+  bool list_children(RelayId origin, std::vector<RelayId>& children) const;
   // True if the owner would not reach neighbour without its link to it.
   bool is_bridge(RelayId neighbour) const;
 
@@ -59,7 +59,7 @@ class LinkStateDatabase {
   void replace_advert(NodeIndex node, std::shared_ptr<const Advert> advert);
   // Replaces level with the successors of its nodes that are not in visited, and adds them to visited.
   void advance_level(NodeSet& level, NodeSet& visited, NodeSet& scratch) const;
-  void select_first_hops(NodeIndex root, const RegionSet& redundant_regions, NodeSet& hops) const;
+  void select_first_hops(NodeIndex root, NodeSet& hops) const;
   NodeSet find_reachable(NodeSet first_hops) const;
   void remove_expired_members(Instant now);
   void rebuild_directory();
@@ -76,7 +76,7 @@ class LinkStateDatabase {
   mutable NodeSet level_;
   mutable NodeSet visited_;
   mutable NodeSet scratch_;
-  mutable std::vector<std::array<NodeIndex, 2>> gateways_;
+  mutable std::vector<NodeIndex> gateways_;
 };
 
 }  // namespace wovenline

@@ -27,17 +27,13 @@ constexpr Duration kTrialRefillTime = 10s;
 // A live destination lacks a route only because of the hop limit, or until the next search.
 constexpr size_t kTrialsPerRoundWhileLive = 3;
 constexpr size_t kMaxSearchCount = 64;
-// A relay that has reached under half of the members for this long tries others, even without calls. It is longer than
-// the convergence of a mesh that starts all at once.
-constexpr Duration kMinorityTimeout = 5s;
-constexpr size_t kMinorityTrialsPerReview = 4;
 
 const Advert& get_own_advert(const Topology& topology) { return topology.get_advert(0); }
 
 }  // namespace
 
 NeighbourManager::NeighbourManager(const LinkStateDatabase& database, Instant now, uint64_t seed)
-    : database_(database), random_(seed), majority_time_(now), next_review_time_(now), next_timeout_(now) {}
+    : database_(database), random_(seed), next_review_time_(now), next_timeout_(now) {}
 
 bool NeighbourManager::request_path(Instant now, RelayId destination, bool is_delegated) {
   if (searches_.size() >= kMaxSearchCount && !searches_.contains(destination)) return false;
@@ -67,7 +63,6 @@ void NeighbourManager::update_plan(Instant now, const Topology& topology) {
     if (now - failure_time >= kSubstitutionDelay) absent_relays.push_back(entry.id);
   }
   failure_times_ = std::move(failure_times);
-  if (2 * failure_times_.size() < directory.nodes.size()) majority_time_ = now;
   std::sort(absent_relays.begin(), absent_relays.end());
   if (directory.nodes == planned_members_ && absent_relays == planned_absent_relays_) return;
 
@@ -135,14 +130,6 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
   }
 }
 
-void NeighbourManager::escape_minority(Instant now, const Topology& topology) {
-  if (now - majority_time_ < kMinorityTimeout || failure_times_.empty()) return;
-  for (size_t trial = 0; trial < kMinorityTrialsPerReview; ++trial) {
-    const RelayId relay = std::next(failure_times_.begin(), random_.draw_below(failure_times_.size()))->first;
-    if (can_start_trial(topology, relay)) trials_.emplace(relay, now + kTrialDuration);
-  }
-}
-
 void NeighbourManager::expire_trials(Instant now, const Topology& topology) {
   for (auto& [neighbour, release_time] : trials_) {
     const LinkAdvert* link = get_own_advert(topology).find_link(neighbour);
@@ -179,7 +166,6 @@ void NeighbourManager::poll(Instant now, const Topology& topology, RouterOutput&
   if (now >= next_review_time_) {
     update_plan(now, topology);
     expire_trials(now, topology);
-    escape_minority(now, topology);
     next_review_time_ = now + kReviewInterval;
   }
   for (auto& [destination, search] : searches_) {

@@ -36,7 +36,6 @@ class NeighbourManager {
 
   void update_plan(Instant now, const Topology& topology);
   void start_trials(Instant now, const Topology& topology, RelayId destination, PathSearchState& search);
-  void escape_minority(Instant now, const Topology& topology);
   bool can_start_trial(const Topology& topology, RelayId relay) const;
   void expire_trials(Instant now, const Topology& topology);
   void update_requests(const Topology& topology, RouterOutput& output);
@@ -53,8 +52,6 @@ class NeighbourManager {
   TokenBucket trial_budget_;
   std::map<RelayId, PathSearchState> searches_;
   std::map<RelayId, RelayContact> requested_;
-  // The last time that most members were live.
-  Instant majority_time_;
   Instant next_review_time_;
   Instant next_timeout_;
 };

@@ -14,7 +14,6 @@ constexpr int kRoutineTopologyBatchCount = 8;
 constexpr Duration kMaxTopologyAge = 1min;
 // A relay claims its plane once it has had this long to learn the claims of its region.
 constexpr Duration kPlaneClaimDelay = 30s;
-constexpr Duration kMinPingGap = 500ms;
 // The relays of this region that are asked to probe new pairs too.
 constexpr size_t kMaxDelegateCount = 8;
 
@@ -39,18 +38,17 @@ void Router::add_members(Instant now, std::span<const RelayContact> members) {
 void Router::update_link(Instant now, const LinkMeasurement& measurement) {
   const RelayId neighbour = measurement.neighbour;
   const bool was_usable = flooding_queue_.is_neighbour_usable(neighbour);
-  if (neighbour_manager_.is_trial_neighbour(neighbour)) advertiser_.watch_link(now, neighbour);
-  const Urgency urgency = advertiser_.record_measurement(now, measurement);
+  const Urgency urgency =
+      advertiser_.record_measurement(now, measurement, neighbour_manager_.is_trial_neighbour(neighbour));
   if (urgency == Urgency::kNone) return;
   const LinkAdvert& link = *advertiser_.find_link(neighbour);
   flooding_queue_.set_neighbour_usable(neighbour, link.usable);
   invalidate_topology(now, urgency >= Urgency::kStructural ? Urgency::kUrgent : urgency);
-  if (was_usable && link.has_failed_under_media()) verify_related_links(now, self_, neighbour);
   if (!was_usable && link.usable) synchronize_neighbour(now, neighbour);
 }
 
 void Router::notify_trunk_established(Instant now, RelayId neighbour) {
-  neighbours_[neighbour].is_session_new = true;
+  new_sessions_.insert(neighbour);
   if (!flooding_queue_.is_neighbour_usable(neighbour)) return;
   // The neighbour restarted before the link was seen to fail, so no new advert will follow.
   flooding_queue_.push_update(now, neighbour, self_, kNoVersion, UpdateKind::kRoutine);
@@ -124,9 +122,9 @@ void Router::publish_advert(Instant now) {
   const std::optional<Publication> publication = advertiser_.publish_advert(now);
   if (!publication) return;
   database_.store_advert(now, publication->advert);
-  database_.list_children(self_, publication->kind == UpdateKind::kUrgent ? RegionSet().set() : RegionSet(), children_);
+  database_.list_children(self_, children_);
   for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
-    const bool needs_full_advert = std::exchange(neighbours_[neighbour].is_session_new, false);
+    const bool needs_full_advert = new_sessions_.erase(neighbour) != 0;
     if (!needs_full_advert && std::find(children_.begin(), children_.end(), neighbour) == children_.end()) continue;
     flooding_queue_.push_update(now, neighbour, self_, needs_full_advert ? kNoVersion : publication->base,
                                 publication->kind);
@@ -136,43 +134,16 @@ void Router::publish_advert(Instant now) {
 void Router::synchronize_neighbour(Instant now, RelayId neighbour) {
   plane_claim_time_ = std::min(plane_claim_time_, now + kPlaneClaimDelay);
   // A restarted neighbour must number its adverts above those of its earlier process.
-  if (neighbours_[neighbour].is_session_new && database_.find_advert(neighbour) != nullptr) {
+  if (new_sessions_.contains(neighbour) && database_.find_advert(neighbour) != nullptr) {
     flooding_queue_.push_notice(now, neighbour, neighbour);
   }
   if (!topology_->is_live(neighbour)) gap_repairer_.prioritize_neighbour(now, neighbour);
 }
 
-// A link failed under media. Idle links to the same relay, and between the same regions, would need a second or more
-// to notice the same fault and would attract the evacuated flows meanwhile, so they are tested now.
-void Router::verify_related_links(Instant now, RelayId origin, RelayId target) {
-  const bool shares_region_pair = get_region(origin) == get_region(self_) && get_region(target) != get_region(self_);
-  for (const VersionedLink& link : topology_->get_advert(0).links) {
-    const RelayId neighbour = link.state.neighbour;
-    if (neighbour != target && !(shares_region_pair && get_region(neighbour) == get_region(target))) continue;
-    advertiser_.watch_link(now, neighbour);
-    Instant& next_ping_time = neighbours_[neighbour].next_ping_time;
-    if (now < next_ping_time) continue;
-    next_ping_time = now + kMinPingGap;
-    flooding_queue_.push_ping(now, neighbour);
-  }
-}
-
-// The fault that an urgent update reports may have broken the branches into these regions too. In a small mesh, any
-// branch can afford a second parent.
-RegionSet Router::list_affected_regions(const AdvertUpdate& update) const {
-  RegionSet regions;
-  if (database_.get_member_count() <= kMaxSmallMeshSize) return regions.set();
-  for (const LinkAdvert& link : update.links) {
-    if (link.has_failed_under_media()) regions.set(get_region(link.neighbour));
-  }
-  return regions;
-}
-
 void Router::forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
   const RelayId origin = update.header.origin;
   const bool is_urgent = update.kind == UpdateKind::kUrgent;
-  if (!database_.list_children(origin, is_urgent ? list_affected_regions(update) : RegionSet(), children_) &&
-      is_urgent) {
+  if (!database_.list_children(origin, children_) && is_urgent) {
     children_ = flooding_queue_.list_usable_neighbours();
   }
   // Whoever fetches a full advert is probably behind its neighbours, so it only offers the advert.
@@ -195,19 +166,15 @@ void Router::handle_record(Instant now, RelayId neighbour, const AdvertUpdate& u
   if (header.origin == self_) return advertiser_.supersede_advert(now, header.version);
   const Advert* stored = database_.find_advert(header.origin);
   const AdvertHeader previous = stored == nullptr ? AdvertHeader{} : stored->header;
-  std::vector<RelayId> failed_links;
   Urgency urgency = Urgency::kRoutine;
   for (const LinkAdvert& link : update.links) {
     const LinkAdvert* stored_link = stored == nullptr ? nullptr : stored->find_link(link.neighbour);
-    if (link.usable == (stored_link != nullptr && stored_link->usable)) continue;
-    urgency = Urgency::kStructural;
-    if (link.has_failed_under_media()) failed_links.push_back(link.neighbour);
+    if (link.usable != (stored_link != nullptr && stored_link->usable)) urgency = Urgency::kStructural;
   }
   const UpdateResult result = database_.apply_update(now, update);
   if (result == UpdateResult::kApplied) {
     forward_update(now, neighbour, update, previous.version);
     invalidate_topology(now, update.kind == UpdateKind::kUrgent ? Urgency::kUrgent : urgency);
-    for (RelayId target : failed_links) verify_related_links(now, header.origin, target);
   } else if (result != UpdateResult::kObsolete) {
     gap_repairer_.record_gap(now, neighbour, {header.origin, header.version},
                              result == UpdateResult::kMissingFullAdvert);

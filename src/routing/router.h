@@ -1,8 +1,8 @@
 // A relay's routing control plane: neighbour choice, the link-state database and its dissemination.
 #pragma once
 
-#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -44,18 +44,11 @@ class Router {
   std::shared_ptr<const Topology> get_topology() const { return topology_; }
 
  private:
-  struct NeighbourState {
-    bool is_session_new = false;
-    Instant next_ping_time = kDistantPast;
-  };
-
   RegionSlot get_region(RelayId relay) const;
   void invalidate_topology(Instant now, Urgency urgency);
   void publish_topology(Instant now);
   void publish_advert(Instant now);
   void synchronize_neighbour(Instant now, RelayId neighbour);
-  void verify_related_links(Instant now, RelayId origin, RelayId target);
-  RegionSet list_affected_regions(const AdvertUpdate& update) const;
   void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version);
   void handle_record(Instant now, RelayId neighbour, const AdvertUpdate& update);
   void handle_record(Instant now, RelayId neighbour, const VersionNotice& notice);
@@ -69,7 +62,8 @@ class Router {
   FloodingQueue flooding_queue_;
   GapRepairer gap_repairer_;
   NeighbourManager neighbour_manager_;
-  std::map<RelayId, NeighbourState> neighbours_;
+  // The neighbours that need a full advert.
+  std::set<RelayId> new_sessions_;
   std::vector<RelayId> children_;
   std::shared_ptr<const Topology> topology_;
   Instant last_topology_time_;

@@ -35,6 +35,7 @@ struct VersionNotice {
   RelayId origin = kNoRelay;
   Version version = kNoVersion;
   auto tie_fields() { return std::tie(origin, version); }
+  auto operator<=>(const VersionNotice&) const = default;
 };
 
 // Asks for what changed in origin's advert after base.
@@ -42,18 +43,21 @@ struct AdvertRequest {
   RelayId origin = kNoRelay;
   Version base = kNoVersion;
   auto tie_fields() { return std::tie(origin, base); }
+  auto operator<=>(const AdvertRequest&) const = default;
 };
 
 // Asks for a VersionNotice of every reachable relay, unless the receiver's digest is the same.
 struct DigestRequest {
   uint64_t digest = 0;
   auto tie_fields() { return std::tie(digest); }
+  auto operator<=>(const DigestRequest&) const = default;
 };
 
 // Asks the receiver to probe new relay pairs towards destination.
 struct PathRequest {
   RelayId destination = kNoRelay;
   auto tie_fields() { return std::tie(destination); }
+  auto operator<=>(const PathRequest&) const = default;
 };
 
 using ShortRecord = std::variant<VersionNotice, AdvertRequest, DigestRequest, PathRequest>;

@@ -98,7 +98,7 @@ struct FloodCounts {
   int crossing_count = 0;
 };
 
-FloodCounts flood_update(const std::function<bool(RelayId, RelayId)>& is_linked, const RegionSet& redundant_regions) {
+FloodCounts flood_update(const std::function<bool(RelayId, RelayId)>& is_linked) {
   const std::vector<RelayContact> contacts = make_contacts({4, 4});
   FloodCounts counts;
   for (const RelayContact& owner : contacts) {
@@ -112,7 +112,7 @@ FloodCounts flood_update(const std::function<bool(RelayId, RelayId)>& is_linked,
     }
     database.build_topology({}, std::make_shared<Advert>(*database.find_advert(owner.id)));
     std::vector<RelayId> children;
-    EXPECT_TRUE(database.list_children(1, redundant_regions, children));
+    EXPECT_TRUE(database.list_children(1, children));
     for (const RelayId child : children) {
       ++counts.receptions[child];
       counts.crossing_count += owner.region != contacts[child - 1].region ? 1 : 0;
@@ -121,18 +121,15 @@ FloodCounts flood_update(const std::function<bool(RelayId, RelayId)>& is_linked,
   return counts;
 }
 
-TEST(LinkStateDatabaseTest, UpdateCrossesARegionPairOnceAndTwiceIfRedundant) {
+TEST(LinkStateDatabaseTest, UpdateCrossesARegionPairOnce) {
   const auto is_linked = [](RelayId, RelayId) { return true; };
-  const FloodCounts routine = flood_update(is_linked, {});
+  const FloodCounts routine = flood_update(is_linked);
   EXPECT_EQ(routine.crossing_count, 1);
   EXPECT_EQ(routine.receptions, (std::map<RelayId, int>{{2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 1}, {7, 1}, {8, 1}}));
-  const FloodCounts urgent = flood_update(is_linked, RegionSet().set());
-  EXPECT_EQ(urgent.crossing_count, 2);
-  EXPECT_EQ(urgent.receptions.size(), 7);
 }
 
 TEST(LinkStateDatabaseTest, UpdateReachesRelaysThatTheirRegionCannotReach) {
-  const FloodCounts counts = flood_update([](RelayId first, RelayId second) { return first == 1 || second == 1; }, {});
+  const FloodCounts counts = flood_update([](RelayId first, RelayId second) { return first == 1 || second == 1; });
   EXPECT_EQ(counts.crossing_count, 4);
   EXPECT_EQ(counts.receptions.size(), 7);
 }

@@ -93,17 +93,6 @@ TEST(RouterTest, RestartedRelaySupersedesItsOldAdverts) {
   }
 }
 
-TEST(RouterTest, FailureUnderMediaMakesIdleLinksNoticeADeadRelay) {
-  const auto get_conditions = [](const RelayContact& first, const RelayContact& second) {
-    return Conditions{.delay = 20ms, .carries_media = first.id == 1 && second.id == 9};
-  };
-  RouterMesh mesh(make_contacts({8, 8, 8, 8, 8}), get_conditions);
-  mesh.start_all_relays();
-  mesh.run_for(5s);
-  mesh.kill_relay(9);
-  EXPECT_LE(mesh.run_until([&] { return !mesh.get_topology(1)->is_live(9); }, 5s), 450ms);
-}
-
 TEST(RouterTest, RequestPathFindsTheOnlyOpenPairOutsideThePlan) {
   // The first pair starts at the requesting relay, the second at another relay of its region.
   for (const auto& open_pair : {std::pair<RelayId, RelayId>(1, 30), std::pair<RelayId, RelayId>(4, 27)}) {
