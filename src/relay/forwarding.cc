@@ -132,18 +132,19 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   const RelayId suspect_egress = state.suspicion.egress;
   if (!may_duplicate(header, view)) return sends;
   std::optional<PacketSend> duplicate;
-  if (!path.audio_copy_route.empty()) {
-    duplicate = make_send(path.audio_copy_route, path.audio_copy_delay);
-  } else if (header.stream == Stream::kAudio && !state.is_from_standby) {
+  // A protection route survives the egress as well as a fault of the path, so it comes first.
+  if (header.stream == Stream::kAudio && !state.is_from_standby) {
     if (auto protection = view.paths.find_protection_route(view.now, path, header.alternates, state.time_left)) {
       Route& route = protection->route;
       // The standby would not notice an egress that acknowledges packets and discards them.
       if (suspect_egress == route.back()) route.truncate(route.size() - 1);
-      if (suspect_egress == kNoRelay || header.alternates.contains(route.back())) {
+      if ((suspect_egress == kNoRelay || header.alternates.contains(route.back())) &&
+          (protection->bypasses_bottleneck || path.audio_copy_route.empty())) {
         duplicate = make_send(route, protection->delay);
       }
     }
   }
+  if (!duplicate && !path.audio_copy_route.empty()) duplicate = make_send(path.audio_copy_route, path.audio_copy_delay);
   if (!duplicate && suspect_egress != kNoRelay) {
     duplicate = route_standby_copy(make_send({path.route.front()}, {}).header, state.suspicion, view);
   }

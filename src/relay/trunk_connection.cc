@@ -24,6 +24,8 @@ constexpr Duration kGrowingQueueNoticeTime = 250ms;
 // Round trips show a queue for this long after it has grown. As the hop's delay, it would expire audio after it has
 // drained.
 constexpr Duration kQueueFeedbackTime = 2s;
+// The estimate of loss shows an overflow for this long after it has ended.
+constexpr Duration kLossMemory = 3s;
 
 LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kTrunk, kIdleProbeInterval, worker.shared.config.link_tuning};
@@ -147,7 +149,9 @@ Instant TrunkConnection::run_maintenance() {
 // Overflow is no property of the path. Routing would answer it with duplicates, and with moves that overflow others.
 double TrunkConnection::estimate_loss(const LinkStatistics& statistics) const {
   if (statistics.audio_rate == DataRate()) return statistics.loss_fraction;
-  const double loss = std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction);
+  if (has_audio_surge(worker_.now)) return 0;
+  double loss = std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction);
+  if (has_audio_surge(worker_.now - kLossMemory)) loss = std::min(loss, link_.get_instant_loss_fraction());
   const TrunkAllocation& allocation = policy_.get_allocation();
   return allocation.is_paced() ? std::min(loss, allocation.get_path_loss()) : loss;
 }
