@@ -59,6 +59,7 @@ std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, Queu
         continue;
       }
       // A tracked fragment keeps the tail, so that the acknowledgement of a longer transmission stays true for it.
+      if (chunk.is_tracked()) parts_.queue.get_store().retain_bytes(chunk.position, capacity);
       chunk = {.position = chunk.position, .size = static_cast<uint16_t>(capacity), .offset = chunk.offset};
       parts_.queue.trim_front(queue_index, capacity);
     } else {

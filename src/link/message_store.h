@@ -54,50 +54,81 @@ struct QueueNode {
   uint32_t next_index = 0;
 };
 
-// A ring of segments that is only appended to. A segment is reused once all its messages have expired, so no message is
-// ever released, and an acknowledgement does not touch the log.
+// A sequence of segments that is only appended to. The memory of a segment is reused once all its messages have been
+// acknowledged or have expired. An acknowledgement only counts bytes, and touches no message.
 class MessageLog {
  public:
   MessageLog(unsigned segment_shift, size_t capacity)
       : segment_shift_(segment_shift), max_segment_count_(capacity >> segment_shift) {}
 
-  // Returns the offset of size bytes that stay valid until expiry_time, or kNoPosition if the log is full. Its last
-  // quarter is only for is_essential.
+  // Returns the offset of size bytes, or kNoPosition if the log is full. Its last quarter is only for is_essential.
+  // They stay valid until expiry_time, or until their segment has no unacknowledged bytes.
   uint64_t reserve_bytes(Instant now, size_t size, Instant expiry_time, bool is_essential) {
-    if (size > free_size_ && !add_segment(now)) return kNoPosition;
-    if (is_nearly_full_ && !is_essential && segments_.front().expiry_time >= now) return kNoPosition;
+    if (is_nearly_full()) remove_expired_segments(now);
+    if ((size > free_size_ && !add_segment(now)) || (is_nearly_full() && !is_essential)) return kNoPosition;
     Instant& segment_expiry_time = segments_[segments_.get_end_index() - 1].expiry_time;
     segment_expiry_time = std::max(segment_expiry_time, expiry_time);
     return (segments_.get_end_index() << segment_shift_) - std::exchange(free_size_, free_size_ - size);
   }
 
+  void add_unacknowledged_bytes(uint64_t offset, int32_t byte_count) {
+    const uint64_t index = offset >> segment_shift_;
+    if (!segments_.contains(index)) return;
+    segments_[index].unacknowledged_bytes += byte_count;
+    if (segments_[index].unacknowledged_bytes == 0) release_segment(segments_[index]);
+  }
+
   // nullptr once the segment of offset has been reused.
   uint8_t* find_bytes(uint64_t offset) const {
-    return segments_.contains(offset >> segment_shift_) ? get_bytes(offset) : nullptr;
+    const uint64_t index = offset >> segment_shift_;
+    return segments_.contains(index) && segments_[index].bytes ? get_bytes(offset) : nullptr;
   }
   uint8_t* get_bytes(uint64_t offset) const {
     return &segments_[offset >> segment_shift_].bytes[offset & ((uint64_t{1} << segment_shift_) - 1)];
   }
 
-  size_t get_free_size() const { return free_size_; }
-  size_t get_allocated_size() const { return (segments_.size() + spare_segments_.size()) << segment_shift_; }
+  // Call after writing size bytes. The log has left the cache since its last use, and stores that miss stall the CPU.
+  void prefetch_ahead(size_t size) const {
+    const size_t segment_size = size_t{1} << segment_shift_;
+    const size_t next_size = kPrefetchDistance - std::min(free_size_, kPrefetchDistance);
+    const size_t next_part_size = std::min(size, next_size);
+    const uint8_t* end = &segments_[segments_.get_end_index() - 1].bytes[0] +
+                         std::min(segment_size - free_size_ + kPrefetchDistance, segment_size);
+    prefetch_bytes(end - (size - next_part_size), size - next_part_size);
+    prefetch_bytes(&next_bytes_[next_size - next_part_size], next_part_size);
+  }
+
+  size_t get_allocated_size() const {
+    return (used_segment_count_ + spare_segments_.size() + (next_bytes_ ? 1 : 0)) << segment_shift_;
+  }
   void release_expired_segments(Instant now);
 
  private:
   struct Segment {
+    // Null once released.
     std::unique_ptr<uint8_t[]> bytes;
     Instant expiry_time;
+    // Plus one for the last segment, which is still being written.
+    int32_t unacknowledged_bytes = 1;
   };
 
+  static constexpr size_t kPrefetchDistance = 3072;
+
+  bool is_nearly_full() const { return used_segment_count_ > max_segment_count_ / 4 * 3; }
   bool add_segment(Instant now);
+  std::unique_ptr<uint8_t[]> take_spare_segment();
+  void release_segment(Segment& segment);
+  void remove_expired_segments(Instant time);
 
   unsigned segment_shift_;
-  bool is_nearly_full_ = false;
+  size_t used_segment_count_ = 0;
   size_t max_segment_count_;
   // Of the last segment.
   size_t free_size_ = 0;
   RingBuffer<Segment> segments_;
-  // Expired segments, which absorb the variation of the rate without the allocator.
+  // For the next segment, unless segments_ is empty.
+  std::unique_ptr<uint8_t[]> next_bytes_;
+  // Released memory, which absorbs the variation of the rate without the allocator.
   std::vector<std::unique_ptr<uint8_t[]>> spare_segments_;
 };
 
@@ -122,11 +153,18 @@ class MessageStore {
     new (bytes) StoredMessage{
         expiry_time, 0, size, options.priority.value_or(0), traffic_class, options.hops_ahead, options.is_duplicate};
     std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes + sizeof(StoredMessage)));
-    // The log has left the cache since its last use.
-    if (log.get_free_size() >= kLogPrefetchDistance) prefetch_bytes(bytes + kLogPrefetchDistance, record_size);
+    log.add_unacknowledged_bytes(offset, size);
+    log.prefetch_ahead(record_size);
     return offset | log_index;
   }
-  // nullptr for a message that has expired and been overwritten.
+  // Each byte of a message is released at most once, plus once for each call of retain_bytes.
+  void release_bytes(MessagePosition position, uint16_t size) {
+    logs_[position & 1].add_unacknowledged_bytes(position, -size);
+  }
+  void retain_bytes(MessagePosition position, uint16_t size) {
+    logs_[position & 1].add_unacknowledged_bytes(position, size);
+  }
+  // nullptr for a message that has been released or has expired, once its memory is reusable.
   StoredMessage* find_message(MessagePosition position) const {
     return reinterpret_cast<StoredMessage*>(logs_[position & 1].find_bytes(position & ~uint64_t{1}));
   }
@@ -137,7 +175,6 @@ class MessageStore {
     do {
       if (++last_node_index_ >= 2 * node_count_) last_node_index_ = 0;
     } while (nodes_[last_node_index_].chunk.size != 0);
-    prefetch_object(nodes_[(last_node_index_ + kNodePrefetchDistance) & (nodes_.size() - 1)]);
     nodes_[last_node_index_].chunk = chunk;
     return last_node_index_;
   }
@@ -147,6 +184,10 @@ class MessageStore {
   }
   QueueNode& get_node(uint32_t index) { return nodes_[index]; }
 
+  void prefetch_nodes() const {
+    prefetch_bytes(nodes_.data(), std::min<size_t>(nodes_.size(), 128) * sizeof(QueueNode));
+  }
+
   size_t get_allocated_size() const { return logs_[0].get_allocated_size() + logs_[1].get_allocated_size(); }
   // Frees the memory of a store to which little is appended.
   void release_expired_segments(Instant now);
@@ -155,8 +196,6 @@ class MessageStore {
   // Bounds the time for which one message can pin its segment and all later ones.
   static constexpr Duration kMaxLifetime = 5s;
   static constexpr Duration kMaxShortLifetime = kDeliveryDeadline * 5 / 4;
-  static constexpr size_t kLogPrefetchDistance = 4096;
-  static constexpr uint32_t kNodePrefetchDistance = 8;
 
   // The second holds the long-lived messages, which would pin the segments of the first. The low bit of a position
   // selects the log.

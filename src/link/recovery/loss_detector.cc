@@ -106,7 +106,7 @@ void LossDetector::process_new_numbers(Instant now, const RangeList& received, b
   RangeCursor cursor(received);
   const uint64_t known_begin = received[received.size() - 1].begin;
   for (; unreported_begin_ < received[0].end; ++unreported_begin_) {
-    const SentDatagram& datagram = sent_[unreported_begin_];
+    SentDatagram& datagram = sent_[unreported_begin_];
     bytes_in_flight_ -= datagram.ip_size;
     const bool is_received = cursor.contains(unreported_begin_);
     const bool is_known = unreported_begin_ >= known_begin && !datagram.is_mtu_probe;
@@ -139,7 +139,7 @@ void LossDetector::process_old_gaps(Instant now, const AckFrame& frame) {
   });
 }
 
-void LossDetector::record_delivery(const SentDatagram& datagram) {
+void LossDetector::record_delivery(SentDatagram& datagram) {
   ++delivered_count_;
   if (datagram.is_ack_eliciting()) {
     ++feedback_.delivered_datagrams;
@@ -167,16 +167,15 @@ void LossDetector::record_reordering(Duration extent) {
   reorder_window_ = std::max(reorder_window_, std::min(extent + kReorderMargin, kMaxReorderWindow));
 }
 
-void LossDetector::acknowledge_chunks(const SentDatagram& datagram) {
-  if (!datagram.has_tracked_chunk) return;
+void LossDetector::acknowledge_chunks(SentDatagram& datagram) {
   for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
-    const ChunkReference& chunk = sent_chunks_[datagram.first_chunk_index + offset];
-    if (chunk.is_tracked()) tracker_.acknowledge_chunk(chunk);
+    tracker_.acknowledge_chunk(sent_chunks_[datagram.first_chunk_index + offset]);
   }
+  // A datagram that parity recovered can still arrive.
+  datagram.chunk_count = 0;
 }
 
 void LossDetector::declare_chunks_lost(Instant now, SentDatagram& datagram) {
-  datagram.has_tracked_chunk = true;
   for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
     tracker_.record_lost_chunk(now, sent_chunks_[datagram.first_chunk_index + offset]);
   }
@@ -267,7 +266,6 @@ void LossDetector::repeat_overdue_chunks(Instant now, bool is_outage) {
       is_outage ? get_next_number() : std::min(get_next_number(), unreported_begin_ + kMaxRepeatedDatagramCount);
   for (uint64_t number = unreported_begin_; number < end && sent_[number].send_time <= sent_before; ++number) {
     SentDatagram& datagram = sent_[number];
-    datagram.has_tracked_chunk = true;
     for (size_t offset = 0; offset < datagram.chunk_count; ++offset) {
       tracker_.repeat_urgent_chunk(now, sent_chunks_[datagram.first_chunk_index + offset], is_outage);
     }

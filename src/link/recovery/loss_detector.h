@@ -22,8 +22,6 @@ struct SentDatagram {
   // DatagramFlag bits.
   uint8_t flags = 0;
   bool is_mtu_probe = false;
-  // Without one, its acknowledgement need not visit its chunks.
-  bool has_tracked_chunk = false;
 
   bool is_ack_eliciting() const { return (flags & kAckEliciting) != 0; }
 };
@@ -36,14 +34,10 @@ class LossDetector {
 
   uint64_t get_next_number() const { return sent_.get_end_index(); }
   // Call for each chunk of the next datagram, and then record_datagram.
-  void record_chunk(const ChunkReference& chunk) {
-    sent_chunks_.push_back(chunk);
-    has_tracked_chunk_ = has_tracked_chunk_ || chunk.is_tracked();
-  }
+  void record_chunk(const ChunkReference& chunk) { sent_chunks_.push_back(chunk); }
   void record_datagram(SentDatagram datagram) {
     datagram.first_chunk_index = std::exchange(next_chunk_index_, sent_chunks_.get_end_index());
     datagram.chunk_count = next_chunk_index_ - datagram.first_chunk_index;
-    datagram.has_tracked_chunk = std::exchange(has_tracked_chunk_, false);
     bytes_in_flight_ += datagram.ip_size;
     if (datagram.is_ack_eliciting())
       oldest_unacknowledged_time_ = std::min(oldest_unacknowledged_time_, datagram.send_time);
@@ -92,6 +86,7 @@ class LossDetector {
   // The records that the next acknowledgement reads, and those that the next datagrams write.
   void prefetch_unreported_records() const {
     sent_.prefetch_elements(unreported_begin_, std::min<size_t>(get_next_number() - unreported_begin_, 16));
+    sent_chunks_.prefetch_elements(sent_chunks_.get_begin_index(), std::min<size_t>(sent_chunks_.size(), 20));
     if (!gaps_.empty()) prefetch_object(gaps_.front());
   }
   void prefetch_next_records(size_t chunk_count) const {
@@ -112,11 +107,11 @@ class LossDetector {
 
   void process_new_numbers(Instant now, const RangeList& received, bool ends_outage);
   void process_old_gaps(Instant now, const AckFrame& frame);
-  void record_delivery(const SentDatagram& datagram);
+  void record_delivery(SentDatagram& datagram);
   void record_loss(const SentDatagram& datagram);
   void record_timing(Instant now, const SentDatagram& newest, const AckFrame& frame);
   void record_reordering(Duration extent);
-  void acknowledge_chunks(const SentDatagram& datagram);
+  void acknowledge_chunks(SentDatagram& datagram);
   void declare_chunks_lost(Instant now, SentDatagram& datagram);
   void remove_old_records(Instant now);
   void update_oldest_unacknowledged_time();
@@ -129,7 +124,6 @@ class LossDetector {
   uint64_t next_chunk_index_ = 0;
   Instant oldest_unacknowledged_time_ = kNever;
   size_t bytes_in_flight_ = 0;
-  bool has_tracked_chunk_ = false;
   uint64_t unreported_begin_;
   // detect_outage_losses has handed the chunks of the unreported datagrams below this back to the queue.
   uint64_t outage_end_number_ = 0;

@@ -14,7 +14,7 @@ const StoredMessage* RepairTracker::find_unexpired_message(Instant now, const Ch
 RepairTracker::Fragment* RepairTracker::track_chunk(ChunkReference& chunk, const StoredMessage& message) {
   if (!chunk.is_tracked()) {
     chunk.fragment_id =
-        fragments_.push_back({chunk.position, message.latest_departure}) * ChunkReference::kFragmentStep |
+        fragments_.push_back({chunk.position, message.latest_departure, chunk.size}) * ChunkReference::kFragmentStep |
         ChunkReference::kTrackedFlag;
   }
   return find_fragment(chunk);
@@ -65,10 +65,6 @@ void RepairTracker::repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool
   ChunkReference repeat = chunk;
   repeat.fragment_id |= ChunkReference::kRepeatFlag;
   enqueue_copy(get_queue_index(message->traffic_class, message->priority, TransmissionKind::kCopy), repeat, *fragment);
-}
-
-void RepairTracker::acknowledge_chunk(const ChunkReference& chunk) {
-  if (Fragment* fragment = find_fragment(chunk)) fragment->is_acknowledged = true;
 }
 
 void RepairTracker::record_sent_copy(const ChunkReference& chunk) {

@@ -24,8 +24,15 @@ class RepairTracker {
   // one. With is_outage, audio gets one whenever none is queued.
   void repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool is_outage);
 
-  // These three require a tracked chunk.
-  void acknowledge_chunk(const ChunkReference& chunk);
+  // Call at most once for each transmission.
+  void acknowledge_chunk(const ChunkReference& chunk) {
+    if (!chunk.is_tracked()) return queue_.get_store().release_bytes(chunk.position, chunk.size);
+    if (Fragment* fragment = find_fragment(chunk)) {
+      fragment->is_acknowledged = true;
+      queue_.get_store().release_bytes(chunk.position, fragment->size);
+    }
+  }
+  // These two require a tracked chunk.
   bool needs_transmission(const ChunkReference& chunk) { return find_fragment(chunk) != nullptr; }
   void record_sent_copy(const ChunkReference& chunk);
 
@@ -48,6 +55,7 @@ class RepairTracker {
   struct Fragment {
     MessagePosition position = 0;
     Instant latest_departure;
+    uint16_t size = 0;
     // Planned transmissions that are scheduled, queued or in flight.
     uint8_t pending_count = 1;
     // The copies among them that are queued.
