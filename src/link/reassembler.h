@@ -1,7 +1,8 @@
 #pragma once
 
-#include <vector>
+#include <unordered_map>
 
+#include "common/inline_vector.h"
 #include "link/frames.h"
 #include "link/link_types.h"
 #include "link/pooled_buffer.h"
@@ -18,30 +19,38 @@ class Reassembler {
   bool receive_chunks(Instant now, Bytes chunks, MessageHandler& handler);
   // Frees the messages whose missing fragments can no longer be expected.
   void remove_stale_messages(Instant now) {
-    if (partial_count_ > 0 && now >= next_sweep_time_) sweep_slots(now);
+    if (now >= next_sweep_time_) sweep_messages(now);
   }
 
  private:
-  struct PartialMessage;
+  struct ByteRange {
+    uint16_t begin;
+    uint16_t end;
+  };
+  struct PartialMessage {
+    PooledBuffer bytes;
+    Instant expiry_time;
+    // Disjoint and not adjacent. The largest message has 9 fragments at the smallest MTU, so at most 5 ranges.
+    InlineVector<ByteRange, 8> ranges;
+
+    // Returns whether the message is complete.
+    bool add_fragment(Instant now, const Chunk& chunk);
+  };
 
   bool receive_fragment(Instant now, uint64_t number, const Chunk& chunk, MessageHandler& handler);
-  // Returns the slot of number, empty if the message is new.
-  PooledBuffer& find_slot(Instant now, uint64_t number);
-  PooledBuffer& find_table_slot(Instant now, uint64_t number);
-  void sweep_slots(Instant now);
-  void grow_table();
-  void clear_slot(PooledBuffer& slot);
+  // Makes number the current message, whose bytes are empty if too many are incomplete.
+  void select_message(uint64_t number, size_t size);
+  void sweep_messages(Instant now);
 
   NumberFormat format_;
-  SequenceWindow delivered_;
-  // Indexed by the low bits of the message number. A slot holds a PartialMessage followed by the message's bytes.
-  std::vector<PooledBuffer> slots_;
-  // The slot of the message that began last. Without loss it is the only incomplete one, and slots_ is not touched.
-  PooledBuffer newest_slot_;
-  // No message in slots_ has this number or a higher one.
-  uint64_t table_end_number_ = 0;
-  uint32_t partial_count_ = 0;
   uint32_t max_partial_count_;
+  SequenceWindow delivered_;
+  // The message of the last fragment, unless its bytes are empty. Without loss it is the only incomplete one.
+  uint64_t current_number_ = 0;
+  PartialMessage current_;
+  std::unordered_map<uint64_t, PartialMessage> others_;
+  // No message in others_ has this number or a higher one.
+  uint64_t others_end_number_ = 0;
   Instant next_sweep_time_ = kDistantPast;
 };
 
