@@ -13,6 +13,15 @@ size_t choose_queue(QueueMask queues, const RateDecision& rate) {
   return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
 }
 
+// Each fragment can be lost, which is harmless only while the loss is low or time for several retransmissions remains.
+bool prefers_split(Instant now, const PackingRules& rules, const StoredMessage& message, TransmissionKind kind) {
+  const bool is_original = kind == TransmissionKind::kOriginal;
+  if (is_original && rules.splits_messages) return true;
+  const int round_count = 2 * std::max<int>(message.hops_ahead, 1) + (is_original ? 2 : 1);
+  return is_video(message.traffic_class) && kind != TransmissionKind::kCopy &&
+         message.latest_departure - now >= round_count * rules.round_trip_time;
+}
+
 }  // namespace
 
 std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, QueueMask queues) {
@@ -52,9 +61,7 @@ std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, Queu
       packed.is_full = true;
       const size_t capacity = writer.get_capacity(number, true);
       if (capacity < kMinFragmentSize) break;
-      // Repair is never split by choice: the fragments would keep multiplying, and each could be lost.
-      const bool splits_by_choice = rules.splits_messages && kind == TransmissionKind::kOriginal;
-      if (!splits_by_choice && chunk.size <= rules.max_unsplit_size) {
+      if (chunk.size <= rules.max_unsplit_size && !prefers_split(now, rules, *message, kind)) {
         queues &= ~(1 << queue_index);
         continue;
       }

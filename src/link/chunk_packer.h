@@ -13,6 +13,7 @@ struct PackingRules {
   bool allows_parity = false;
   // A chunk that does not fit into this many bytes fits into no datagram, and is split regardless.
   size_t max_unsplit_size = 0;
+  Duration round_trip_time{};
 };
 
 struct PackedChunks {

@@ -54,7 +54,8 @@ void DatagramBuilder::set_path(const NetworkPath& path) {
       .queues = is_audio_symbol ? queues & kControlAndAudioQueues : queues,
       .splits_messages = !is_audio_symbol && decision.repair.splits_messages,
       .allows_parity = is_audio_symbol || decision.repair.video_parity.is_enabled,
-      .max_unsplit_size = max_size - cipher_.get_overhead() - kTypicalAckSize - kParityReserve - kMaxChunkHeaderSize};
+      .max_unsplit_size = max_size - cipher_.get_overhead() - kTypicalAckSize - kParityReserve - kMaxChunkHeaderSize,
+      .round_trip_time = get_parts().detector.get_round_trip().get_upper_bound()};
   size_t space_size = datagram.writer.get_remaining_size();
   if (rules.allows_parity) space_size -= std::min(space_size, kParityReserve);
   if (is_audio_symbol)

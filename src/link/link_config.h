@@ -28,7 +28,7 @@ struct LinkTuning {
   double max_splitting_loss_fraction = 0.03;
   // Above this CPU load, a relay's worker lets video for a caller wait for the caller's next audio packet, about 10 ms,
   // so that both leave in one kernel message. 1 turns it off (journal/packet-path.md).
-  double video_deferral_cpu_load = 0.6;
+  double video_deferral_cpu_load = 0.15;
 };
 
 struct LinkConfig {
