@@ -16,9 +16,11 @@ inline void prefetch_bytes(const void* address, size_t size) {
   }
 }
 
+// It uses loads, because the CPU drops prefetch instructions that come in a long burst.
 template <typename Object>
 void prefetch_object(const Object& object) {
-  prefetch_bytes(&object, sizeof object);
+  const auto* bytes = reinterpret_cast<const volatile char*>(&object);
+  for (size_t offset = 0; offset < sizeof object; offset += kCacheLineSize) static_cast<void>(bytes[offset]);
 }
 
 }  // namespace wovenline

@@ -29,6 +29,8 @@ constexpr std::array<Duration, 2> kTailProbeDelays{5ms, 3ms};
 // The crash of an overloaded relay still interrupts audio for less than a second.
 constexpr Duration kOverloadTimeoutExtension = 500ms;
 
+// About the size of the largest policy.
+constexpr size_t kPolicyPrefetchSize = 1536;
 // Of a link's own store, which holds each message until it expires.
 constexpr size_t kAccessStoreCapacity = 8 << 20;
 constexpr size_t kTrunkStoreCapacity = 256 << 20;
@@ -182,6 +184,7 @@ LinkSummary LinkSender::make_summary(Instant now) const {
 }
 
 [[gnu::noinline]] void LinkSender::update_policy(Instant now) {
+  prefetch_bytes(policy_.get(), kPolicyPrefetchSize);
   if (rates_.update_rates(now, counters_)) tracker_.get_budget().expire_credit(now);
   offered_.report_sums(*policy_);
   const std::optional<LinkFeedback> feedback = detector_.take_feedback(now);
@@ -194,6 +197,7 @@ LinkSummary LinkSender::make_summary(Instant now) const {
                    "a link with a known capacity is paced");
 
   policy_update_time_ = now + decision_.update_interval;
+  has_policy_update_ = true;
   decision_.repair.retransmits_media = decision_.repair.retransmits_media && summary.is_repairable;
   liveness_.set_congested(decision_.rate.capacity || decision_.rate.queue_delay > 0us);
   liveness_.set_queue_delay(decision_.rate.queue_delay);

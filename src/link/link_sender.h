@@ -51,6 +51,8 @@ class LinkSender {
   // Passes the feedback and the offered bytes so far to the policy, and applies its decision. The policy's owner calls
   // it after changing an input that cannot wait for the next update.
   void update_policy(Instant now);
+  // Whether the policy has been updated since the last call.
+  bool take_policy_update() { return std::exchange(has_policy_update_, false); }
   // Loads the heap blocks that sending a datagram touches into the cache.
   void prefetch_send_storage() const {
     builder_.prefetch_key();
@@ -123,6 +125,7 @@ class LinkSender {
   uint32_t paced_backlog_bytes_ = 0;
   uint32_t max_queued_bytes_;
   uint8_t tail_probe_count_ = 0;
+  bool has_policy_update_ = false;
 
   std::unique_ptr<LinkPolicy> policy_;
   // Null if the session has a store.

@@ -2,8 +2,6 @@
 
 #include <netinet/udp.h>
 
-#include "common/prefetch.h"
-
 namespace wovenline {
 namespace {
 
@@ -70,8 +68,6 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(const UdpSocke
     reset_header(headers_[index].msg_hdr);
     do {
       const size_t size = std::min(segment_size, payload.size());
-      // A batch exceeds the first-level cache, and each header is read before the rest.
-      prefetch_bytes(payload.data(), 1);
       datagrams_.push_back({source, payload.first(size), kernel_time});
       payload = payload.subspan(size);
     } while (!payload.empty());

@@ -175,7 +175,8 @@ bool CallerSession::deliver_packet(Packet& packet) {
     worker_.increment_counter(send_compressed_packet(packet, *options) ? RelayCounter::kEgressPackets
                                                                        : RelayCounter::kShedPackets);
   }
-  if (!is_video(header.stream)) {
+  // Between its updates the policy is out of the cache, and its rate does not change.
+  if (!is_video(header.stream) && link_.take_policy_update()) {
     ServiceState service = service_;
     service.downlink_video_limit = encode_rate_limit(get_policy().get_video_payload_rate());
     update_service(service);

@@ -79,7 +79,7 @@ void CallerTable::prefetch_receivers(std::span<const Bytes> messages) const {
   for (const auto& [call_id, participant] : keys) {
     if (const CallerSession* session = find_session(call_id, participant)) receivers.push_back(session);
   }
-  for (const CallerSession* session : receivers) session->prefetch_fields();
+  for (const CallerSession* session : receivers) prefetch_object(*session);
 }
 
 InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) const {

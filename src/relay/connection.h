@@ -31,7 +31,10 @@ class Connection : protected MessageHandler {
   void prefetch_state() const {
     if (!marked_) prefetch_fields();
   }
-  void prefetch_fields() const { prefetch_bytes(this, sizeof(Connection) + kDerivedFieldsSize); }
+  void prefetch_fields() const {
+    prefetch_bytes(this + 1, kDerivedFieldsSize);
+    prefetch_object(*this);
+  }
 
   void request_probe();
   const Link& get_link() const { return link_; }
@@ -69,7 +72,7 @@ class Connection : protected MessageHandler {
   friend class ConnectionTable;
 
   // Covers the fields of a CallerSession.
-  static constexpr size_t kDerivedFieldsSize = 1216;
+  static constexpr size_t kDerivedFieldsSize = 1344;
 
   void handle_message(Bytes message) final;
   void open_connection();

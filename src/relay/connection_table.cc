@@ -13,7 +13,7 @@ constexpr size_t kSetupMessageCount = 12;
 // A delivery deadline of 5 Gbit/s, which is twice what a core forwards.
 constexpr size_t kStoreCapacity = 256 << 20;
 // The messages of one receive batch.
-constexpr size_t kMaxPrefetchedConnectionCount = 64;
+constexpr size_t kMaxPrefetchedConnectionCount = 16;
 
 }  // namespace
 

@@ -27,7 +27,7 @@ class TimerTree {
 
   void prefetch_slot(size_t slot_index) const {
     for (size_t index = slot_count_ + slot_index; index > 0; index /= kFanOut)
-      prefetch_object(groups_[index / kFanOut]);
+      prefetch_bytes(&groups_[index / kFanOut], 1);
   }
 
   // Clears the earliest timeout, and returns its slot.

@@ -148,7 +148,12 @@ class IpsecMbCipher final : public Aead::Cipher {
     std::array<uint8_t, kMaxTagSize> expected_tag{};
     functions_.decrypt(&key_, &context, output, input.data(), input.size(), nonce.data(), associated_data.data(),
                        associated_data.size(), expected_tag.data(), expected_tag.size());
-    return compare_in_constant_time(Bytes(expected_tag).first(tag.size()), tag);
+    // Two overlapping words cover every tag size in constant time. CRYPTO_memcmp goes byte by byte.
+    const auto compare_words = [&](size_t offset) {
+      return ByteReader(tag.subspan(offset, 8)).read<uint64_t>() ^
+             ByteReader(Bytes(expected_tag).subspan(offset, 8)).read<uint64_t>();
+    };
+    return (compare_words(0) | compare_words(tag.size() - 8)) == 0;
   }
 
  private:

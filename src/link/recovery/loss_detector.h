@@ -87,7 +87,7 @@ class LossDetector {
   void prefetch_unreported_records() const {
     sent_.prefetch_elements(unreported_begin_, std::min<size_t>(get_next_number() - unreported_begin_, 16));
     sent_chunks_.prefetch_elements(sent_chunks_.get_begin_index(), std::min<size_t>(sent_chunks_.size(), 20));
-    if (!gaps_.empty()) prefetch_object(gaps_.front());
+    if (!gaps_.empty()) prefetch_bytes(gaps_.data(), 1);
   }
   void prefetch_next_records(size_t chunk_count) const {
     sent_.prefetch_elements(get_next_number(), chunk_count + 1);

@@ -58,7 +58,8 @@ class RelayWorker final : DatagramSink {
   const size_t index_;
   const UdpSockets sockets_;
   TlsListener* const tls_listener_;
-  ReceiveBatch receive_batch_;
+  // Few enough messages that their buffers and connections stay in the cache until they are handled.
+  ReceiveBatch receive_batch_{16};
   SendBatch send_batch_;
   DatagramQueue tls_datagrams_;
   WakeEvent wake_event_;
