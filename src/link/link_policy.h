@@ -101,6 +101,8 @@ struct RateDecision {
 
   // In UDP payload bytes, at least 280. The path MTU applies too.
   size_t max_datagram_size = SIZE_MAX;
+  // Control and audio share no datagram with video, which would delay them. It costs a kernel message per frame.
+  bool separates_audio = false;
   // Batches leave at most once per batch_delay.
   Duration batch_delay{};
   // While media flows, control messages, acknowledgements and probes wait up to kDeferralLimit to share the datagram of
