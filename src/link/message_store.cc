@@ -23,17 +23,11 @@ bool MessageLog::add_segment(Instant now) {
   add_unacknowledged_bytes((segments_.get_end_index() - 1) << segment_shift_, -1);
   spare_segments_.resize(std::min(spare_segments_.size(), used_segment_count_ / 2 + 2));
   free_size_ = size_t{1} << segment_shift_;
-  segments_.push_back({next_bytes_ ? std::move(next_bytes_) : take_spare_segment(), now});
-  next_bytes_ = take_spare_segment();
+  if (spare_segments_.empty()) spare_segments_.push_back(std::make_unique_for_overwrite<uint8_t[]>(free_size_));
+  segments_.push_back({std::move(spare_segments_.back()), now});
+  spare_segments_.pop_back();
   ++used_segment_count_;
   return true;
-}
-
-std::unique_ptr<uint8_t[]> MessageLog::take_spare_segment() {
-  if (spare_segments_.empty()) return std::make_unique_for_overwrite<uint8_t[]>(size_t{1} << segment_shift_);
-  std::unique_ptr<uint8_t[]> bytes = std::move(spare_segments_.back());
-  spare_segments_.pop_back();
-  return bytes;
 }
 
 void MessageLog::release_segment(Segment& segment) {
@@ -54,7 +48,6 @@ void MessageLog::release_expired_segments(Instant now) {
   const size_t segment_count = used_segment_count_;
   remove_expired_segments(now - kReleaseDelay);
   if (used_segment_count_ < segment_count) spare_segments_.clear();
-  if (segments_.empty()) next_bytes_.reset();
 }
 
 MessageStore::MessageStore(size_t capacity)

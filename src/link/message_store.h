@@ -95,12 +95,10 @@ class MessageLog {
     const uint8_t* end = &segments_[segments_.get_end_index() - 1].bytes[0] +
                          std::min(segment_size - free_size_ + kPrefetchDistance, segment_size);
     prefetch_bytes(end - (size - next_part_size), size - next_part_size);
-    prefetch_bytes(&next_bytes_[next_size - next_part_size], next_part_size);
+    if (!spare_segments_.empty()) prefetch_bytes(&spare_segments_.back()[next_size - next_part_size], next_part_size);
   }
 
-  size_t get_allocated_size() const {
-    return (used_segment_count_ + spare_segments_.size() + (next_bytes_ ? 1 : 0)) << segment_shift_;
-  }
+  size_t get_allocated_size() const { return (used_segment_count_ + spare_segments_.size()) << segment_shift_; }
   void release_expired_segments(Instant now);
 
  private:
@@ -116,7 +114,6 @@ class MessageLog {
 
   bool is_nearly_full() const { return used_segment_count_ > max_segment_count_ / 4 * 3; }
   bool add_segment(Instant now);
-  std::unique_ptr<uint8_t[]> take_spare_segment();
   void release_segment(Segment& segment);
   void remove_expired_segments(Instant time);
 
@@ -126,8 +123,6 @@ class MessageLog {
   // Of the last segment.
   size_t free_size_ = 0;
   RingBuffer<Segment> segments_;
-  // For the next segment, unless segments_ is empty.
-  std::unique_ptr<uint8_t[]> next_bytes_;
   // Released memory, which absorbs the variation of the rate without the allocator.
   std::vector<std::unique_ptr<uint8_t[]>> spare_segments_;
 };

@@ -105,6 +105,34 @@ TEST_F(LinkDecisionTest, DeliveredCopyCancelsTheRetransmissionAndLaterCopies) {
   EXPECT_EQ(sender_.link.get_statistics().redundant_bytes, 100);
 }
 
+TEST_F(LinkDecisionTest, AudioSharesADatagramWithVideoOnlyIfTheMtuIsConfirmedAndThePolicyAllowsIt) {
+  const auto count_frame_datagrams = [this] {
+    send_media(1000, {.priority = kVideo});
+    send_media(100);
+    sender_.link.poll(now_, sender_);
+    const size_t datagram_count = sender_.outbox.size();
+    run_for(50ms);
+    return datagram_count;
+  };
+  EXPECT_EQ(count_frame_datagrams(), 2);
+  EXPECT_EQ(count_frame_datagrams(), 1);
+  policy_.decision.rate.separates_audio = true;
+  sender_.link.update_policy(now_);
+  EXPECT_EQ(count_frame_datagrams(), 2);
+}
+
+TEST_F(LinkDecisionTest, UnderLossOnlyVideoWithTimeForSeveralRetransmissionsIsSplit) {
+  policy_.decision.repair.splits_messages = false;
+  sender_.link.update_policy(now_);
+  for (const Duration slack : {3ms, 300ms}) {
+    for (int index = 0; index < 2; ++index) {
+      sender_.link.send_message(now_, {}, ByteVector(1000), {.priority = kVideo, .latest_departure = now_ + slack});
+    }
+    sender_.link.poll(now_, sender_);
+    EXPECT_EQ(std::exchange(sender_.outbox, {}).front().size() > 1400, slack == 300ms);
+  }
+}
+
 TEST_F(LinkDecisionTest, AudioBeyondTheBacklogBoundIsRefusedAndStillReported) {
   policy_.decision.rate = {.rate = DataRate::from_kbit_s(50), .max_audio_backlog_bytes = 250};
   sender_.link.update_policy(now_);

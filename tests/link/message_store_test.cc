@@ -44,6 +44,21 @@ TEST(MessageStoreTest, LongLivedMessagesDoNotPinMediaAndIdleMemoryIsFreed) {
   EXPECT_EQ(store.get_allocated_size(), 0);
 }
 
+TEST(MessageStoreTest, ReusesReleasedMemoryAndKeepsAMessageWithOneUnreleasedByte) {
+  MessageStore store(8 << 20);
+  const ByteVector expected(1000, 7);
+  const MessagePosition position = append_bytes(store, Instant(), 400ms, expected);
+  store.retain_bytes(position, 300);
+  store.release_bytes(position, 1299);
+  for (int index = 0; index < 5000; ++index)
+    store.release_bytes(append_bytes(store, Instant(), 400ms, ByteVector(1000)), 1000);
+  EXPECT_LT(store.get_allocated_size(), 50'000);
+  ASSERT_NE(store.find_message(position), nullptr);
+  EXPECT_TRUE(std::ranges::equal(store.find_message(position)->get_bytes(), expected));
+  store.release_bytes(position, 1);
+  EXPECT_EQ(store.find_message(position), nullptr);
+}
+
 TEST(MessageStoreTest, FullStoreRefusesVideoFirstAndRecovers) {
   constexpr size_t kCapacity = 1 << 20;
   MessageStore store(kCapacity);
