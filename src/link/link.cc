@@ -41,6 +41,8 @@ void Link::poll(Instant now, DatagramSink& sink) {
 }
 
 void Link::prefetch_receive_storage() const {
+  get_acks().prefetch_window();
+  reassembler_.prefetch_window();
   cipher_.prefetch_key();
   get_detector().prefetch_unreported_records();
 }

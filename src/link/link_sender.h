@@ -56,6 +56,7 @@ class LinkSender {
   // Loads the heap blocks that sending a datagram touches into the cache.
   void prefetch_send_storage() const {
     builder_.prefetch_key();
+    acks_.prefetch_window();
     detector_.prefetch_next_records(std::min<size_t>(queue_.get_chunk_count(), 64));
     tracker_.prefetch_oldest_fragment();
   }
@@ -70,6 +71,7 @@ class LinkSender {
   void set_path(Instant now, const NetworkPath& path);
   // The receiving direction's acknowledgements ride on this one.
   AckTracker& get_acks() { return acks_; }
+  const AckTracker& get_acks() const { return acks_; }
   const LossDetector& get_detector() const { return detector_; }
 
  private:

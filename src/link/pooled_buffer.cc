@@ -3,8 +3,8 @@
 namespace wovenline {
 namespace {
 
-// Block sizes are multiples of this. Usual messages and symbols share one size, and so reuse the same few blocks.
-constexpr size_t kBlockGranularity = 1536;
+// It holds any symbol and a usual message. Larger buffers are not pooled.
+constexpr size_t kBlockSize = 1600;
 #ifdef __SANITIZE_ADDRESS__
 // A cached block would hide a use after free.
 constexpr size_t kMaxCachedBytes = 0;
@@ -13,49 +13,31 @@ constexpr size_t kMaxCachedBytes = 0;
 constexpr size_t kMaxCachedBytes = 8 << 20;
 #endif
 
-// The lists are kept apart from the blocks, because a block that is returned has long left the cache.
-struct Pool {
-  ~Pool();
+// Objects that outlive their thread's pool may still return buffers.
+constinit thread_local bool is_pool_destroyed = false;
 
-  std::array<std::vector<uint8_t*>, PooledBuffer::kMaxSize / kBlockGranularity + 1> free_blocks;
-  size_t cached_bytes = 0;
-};
+thread_local struct Pool {
+  ~Pool() { is_pool_destroyed = true; }
+  std::vector<std::unique_ptr<uint8_t[]>> free_blocks;
+} pool;
 
-// Null before the thread's first allocation and after its exit, when other objects may still return buffers.
-constinit thread_local Pool* pool = nullptr;
-
-Pool::~Pool() {
-  pool = nullptr;
-  for (const std::vector<uint8_t*>& blocks : free_blocks) {
-    for (uint8_t* block : blocks) ::operator delete(block);
-  }
+uint8_t* allocate_block(size_t size) {
+  if (size > kBlockSize || is_pool_destroyed || pool.free_blocks.empty())
+    return new uint8_t[std::max(size, kBlockSize)];
+  uint8_t* block = pool.free_blocks.back().release();
+  pool.free_blocks.pop_back();
+  return block;
 }
-
-size_t get_size_class(size_t size) { return (size + kBlockGranularity - 1) / kBlockGranularity; }
 
 }  // namespace
 
-PooledBuffer::PooledBuffer(size_t size) : size_(size) {
-  const size_t size_class = get_size_class(size);
-  const size_t block_size = size_class * kBlockGranularity;
-  if (pool == nullptr || pool->free_blocks[size_class].empty()) {
-    thread_local Pool thread_pool;
-    [[maybe_unused]] thread_local const Pool* const is_registered = pool = &thread_pool;
-    data_ = static_cast<uint8_t*>(::operator new(block_size));
-    return;
-  }
-  std::vector<uint8_t*>& blocks = pool->free_blocks[size_class];
-  data_ = blocks.back();
-  blocks.pop_back();
-  pool->cached_bytes -= block_size;
-}
+PooledBuffer::PooledBuffer(size_t size) : bytes_(allocate_block(size), {size}) {}
 
-void PooledBuffer::return_to_pool() {
-  const size_t size_class = get_size_class(std::exchange(size_, 0));
-  uint8_t* block = std::exchange(data_, nullptr);
-  if (pool == nullptr || pool->cached_bytes >= kMaxCachedBytes) return ::operator delete(block);
-  pool->free_blocks[size_class].push_back(block);
-  pool->cached_bytes += size_class * kBlockGranularity;
+void PooledBuffer::Deleter::operator()(uint8_t* block) const {
+  std::unique_ptr<uint8_t[]> owner(block);
+  if (size <= kBlockSize && !is_pool_destroyed && (pool.free_blocks.size() + 1) * kBlockSize <= kMaxCachedBytes) {
+    pool.free_blocks.push_back(std::move(owner));
+  }
 }
 
 }  // namespace wovenline

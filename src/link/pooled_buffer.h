@@ -1,6 +1,6 @@
 #pragma once
 
-#include <utility>
+#include <memory>
 
 #include "common/bytes.h"
 
@@ -10,34 +10,22 @@ namespace wovenline {
 // buffer and a busy one reuses memory that is still in the cache. Any thread may destroy a buffer.
 class PooledBuffer {
  public:
-  static constexpr size_t kMaxSize = 4608;
-
   PooledBuffer() = default;
-  // size is 1 to kMaxSize.
   explicit PooledBuffer(size_t size);
-  PooledBuffer(PooledBuffer&& other) noexcept { *this = std::move(other); }
-  PooledBuffer& operator=(PooledBuffer&& other) noexcept {
-    reset();
-    data_ = std::exchange(other.data_, nullptr);
-    size_ = std::exchange(other.size_, 0);
-    return *this;
-  }
-  ~PooledBuffer() { reset(); }
 
-  void reset() {
-    if (data_ != nullptr) return_to_pool();
-  }
-
-  bool empty() const { return data_ == nullptr; }
-  uint8_t* data() const { return data_; }
-  size_t size() const { return size_; }
-  MutableBytes get_bytes() const { return {data_, size_}; }
+  void reset() { bytes_.reset(); }
+  bool empty() const { return bytes_ == nullptr; }
+  uint8_t* data() const { return bytes_.get(); }
+  size_t size() const { return empty() ? 0 : bytes_.get_deleter().size; }
+  MutableBytes get_bytes() const { return {data(), size()}; }
 
  private:
-  void return_to_pool();
+  struct Deleter {
+    void operator()(uint8_t* block) const;
+    size_t size;
+  };
 
-  uint8_t* data_ = nullptr;
-  size_t size_ = 0;
+  std::unique_ptr<uint8_t, Deleter> bytes_;
 };
 
 }  // namespace wovenline

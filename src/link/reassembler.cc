@@ -36,9 +36,7 @@ bool Reassembler::PartialMessage::add_fragment(Instant now, const Chunk& chunk) 
 Reassembler::Reassembler(LinkKind kind, uint64_t first_number)
     : format_(kind),
       max_partial_count_(kind == LinkKind::kTrunk ? kMaxTrunkPartialCount : kMaxAccessPartialCount),
-      delivered_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity) {
-  static_assert(kMaxMessageSize <= PooledBuffer::kMaxSize);
-}
+      delivered_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity) {}
 
 [[gnu::flatten]] bool Reassembler::receive_chunks(Instant now, Bytes chunks, MessageHandler& handler) {
   ChunkReader reader(chunks, format_);

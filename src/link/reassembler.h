@@ -21,6 +21,7 @@ class Reassembler {
   void remove_stale_messages(Instant now) {
     if (now >= next_sweep_time_) sweep_messages(now);
   }
+  void prefetch_window() const { delivered_.prefetch_newest_word(); }
 
  private:
   struct ByteRange {

@@ -17,6 +17,7 @@ class AckTracker {
   bool is_new(uint64_t number) const { return received_.is_new(number); }
   // One past the largest received number.
   uint64_t get_expected_number() const { return received_.get_end(); }
+  void prefetch_window() const { received_.prefetch_newest_word(); }
 
   void record_datagram(Instant now, uint64_t number, uint8_t flags);
   void record_recovered_datagram(Instant now, uint64_t number);
