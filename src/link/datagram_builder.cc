@@ -46,9 +46,7 @@ void DatagramBuilder::set_path(const NetworkPath& path) {
   const size_t max_size = get_paced_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
   append_ack(now, datagram);
-  // A datagram that video fills may exceed the path's MTU.
-  const bool separates_audio = decision.rate.separates_audio || decision.repair.audio_parity.is_enabled ||
-                               !get_parts().detector.get_path_mtu().is_confirmed();
+  const bool separates_audio = decision.rate.separates_audio || decision.repair.audio_parity.is_enabled;
   const size_t first_audio_size = separates_audio ? packer_.find_next_size(now, queues & kControlAndAudioQueues) : 0;
   const bool is_audio_symbol = first_audio_size > 0 && decision.repair.audio_parity.is_enabled;
   const PackingRules rules{

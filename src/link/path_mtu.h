@@ -12,12 +12,9 @@ class PathMtu {
   static constexpr size_t kMaxPacketSize = 1500;
 
   size_t get_packet_size() const { return packet_size_; }
-  // False until a large packet has arrived, and while large ones are missing although smaller ones arrive.
-  bool is_confirmed() const { return packet_size_ == kMinPacketSize || (has_large_delivery_ && episode_count_ == 0); }
 
   // Call these two in sending order for every packet but probes.
   void record_delivered_packet(Instant now, size_t size, double loss_fraction) {
-    has_large_delivery_ = has_large_delivery_ || size > kMinPacketSize;
     // It was in flight at a fall, which it corrects.
     if (size > packet_size_) record_delivered_probe(size);
     if (missing_count_ > 0) record_delivery_after_loss(now, size, loss_fraction);
@@ -39,7 +36,6 @@ class PathMtu {
   Duration search_interval_{};
   uint16_t packet_size_ = kMaxPacketSize;
   uint8_t candidate_index_ = 0;
-  bool has_large_delivery_ = false;
   // Evidence since a packet as large as a missing one was last delivered. An episode is a loss of large
   // packets followed by the delivery of a smaller one.
   uint16_t smallest_missing_size_ = UINT16_MAX;

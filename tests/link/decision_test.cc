@@ -105,7 +105,7 @@ TEST_F(LinkDecisionTest, DeliveredCopyCancelsTheRetransmissionAndLaterCopies) {
   EXPECT_EQ(sender_.link.get_statistics().redundant_bytes, 100);
 }
 
-TEST_F(LinkDecisionTest, AudioSharesADatagramWithVideoOnlyIfTheMtuIsConfirmedAndThePolicyAllowsIt) {
+TEST_F(LinkDecisionTest, AudioSharesADatagramWithVideoOnlyIfThePolicyAllowsIt) {
   const auto count_frame_datagrams = [this] {
     send_media(1000, {.priority = kVideo});
     send_media(100);
@@ -114,7 +114,6 @@ TEST_F(LinkDecisionTest, AudioSharesADatagramWithVideoOnlyIfTheMtuIsConfirmedAnd
     run_for(50ms);
     return datagram_count;
   };
-  EXPECT_EQ(count_frame_datagrams(), 2);
   EXPECT_EQ(count_frame_datagrams(), 1);
   policy_.decision.rate.separates_audio = true;
   sender_.link.update_policy(now_);
