@@ -18,7 +18,7 @@ bool prefers_split(Instant now, const PackingRules& rules, const StoredMessage& 
   const bool is_original = kind == TransmissionKind::kOriginal;
   if (is_original && rules.splits_messages) return true;
   const int round_count = 2 * std::max<int>(message.hops_ahead, 1) + (is_original ? 2 : 1);
-  return is_video(message.traffic_class) && kind != TransmissionKind::kCopy &&
+  return rules.is_busy && is_video(message.traffic_class) && kind != TransmissionKind::kCopy &&
          message.latest_departure - now >= round_count * rules.round_trip_time;
 }
 

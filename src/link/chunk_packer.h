@@ -13,6 +13,8 @@ struct PackingRules {
   bool allows_parity = false;
   // A chunk that does not fit into this many bytes fits into no datagram, and is split regardless.
   size_t max_unsplit_size = 0;
+  // Video with time for several retransmissions is split even without splits_messages.
+  bool is_busy = false;
   Duration round_trip_time{};
 };
 

@@ -13,6 +13,8 @@ constexpr size_t kMaxAlignmentPadding = 40;
 // Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
 constexpr size_t kMinAudioSymbolSize = 200;
 constexpr Duration kAudioSymbolDuration = 500us;
+// On a thinner link, splitting under loss saves few kernel messages and costs up to 5% more bytes.
+constexpr DataRate kMinBusyRate = DataRate::from_mbit_s(10);
 
 void append_zeros(ByteWriter& writer, size_t size) {
   const MutableBytes padding = writer.reserve_bytes(size);
@@ -55,6 +57,7 @@ void DatagramBuilder::set_path(const NetworkPath& path) {
       .splits_messages = !is_audio_symbol && decision.repair.splits_messages,
       .allows_parity = is_audio_symbol || decision.repair.video_parity.is_enabled,
       .max_unsplit_size = max_size - cipher_.get_overhead() - kTypicalAckSize - kParityReserve - kMaxChunkHeaderSize,
+      .is_busy = get_parts().rates.get_send_rate() >= kMinBusyRate,
       .round_trip_time = get_parts().detector.get_round_trip().get_upper_bound()};
   size_t space_size = datagram.writer.get_remaining_size();
   if (rules.allows_parity) space_size -= std::min(space_size, kParityReserve);

@@ -39,8 +39,6 @@ void Relay::receive_datagram(size_t worker_index, Instant now, const NetworkPath
   implementation_->workers[worker_index]->receive_datagram(now, source, datagram, socket_delay);
 }
 
-void Relay::prefetch_worker(size_t worker_index) const { prefetch_object(*implementation_->workers[worker_index]); }
-
 void Relay::prefetch_connections(size_t worker_index, std::span<const ReceivedDatagram> datagrams) const {
   implementation_->workers[worker_index]->connections.prefetch_connections(datagrams);
 }

@@ -23,8 +23,7 @@ class Relay {
   // The driver calls poll after each batch of datagrams. socket_delay is the time since the kernel received it.
   void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
                         Duration socket_delay = {});
-  // Optional, to overlap cache misses: call the first after a sleep, and the second before each batch of datagrams.
-  void prefetch_worker(size_t worker_index) const;
+  // Optional: call before each batch of datagrams, so that their cache misses overlap.
   void prefetch_connections(size_t worker_index, std::span<const ReceivedDatagram> datagrams) const;
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);

@@ -120,10 +120,11 @@ TEST_F(LinkDecisionTest, AudioSharesADatagramWithVideoOnlyIfThePolicyAllowsIt) {
   EXPECT_EQ(count_frame_datagrams(), 2);
 }
 
-TEST_F(LinkDecisionTest, UnderLossOnlyVideoWithTimeForSeveralRetransmissionsIsSplit) {
+TEST_F(LinkDecisionTest, UnderLossABusyLinkSplitsOnlyVideoWithTimeForSeveralRetransmissions) {
+  for (; now_ < Instant(300ms); run_for(1ms)) send_media(4000, {.priority = kVideo});
   policy_.decision.repair.splits_messages = false;
   sender_.link.update_policy(now_);
-  for (const Duration slack : {3ms, 300ms}) {
+  for (const Duration slack : {0ms, 300ms}) {
     for (int index = 0; index < 2; ++index) {
       sender_.link.send_message(now_, {}, ByteVector(1000), {.priority = kVideo, .latest_departure = now_ + slack});
     }

@@ -91,7 +91,6 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
     const LoadMeter::Wait wait = load_meter_.begin_wait(now, timeout);
     planned_time = wait.end_time;
     wait.is_batching ? std::this_thread::sleep_for(wait.end_time - now) : wait_for_work(wait.end_time - now);
-    relay.prefetch_worker(index_);
   }
 }
 
