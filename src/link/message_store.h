@@ -179,10 +179,6 @@ class MessageStore {
   }
   QueueNode& get_node(uint32_t index) { return nodes_[index]; }
 
-  void prefetch_nodes() const {
-    prefetch_bytes(nodes_.data(), std::min<size_t>(nodes_.size(), 128) * sizeof(QueueNode));
-  }
-
   size_t get_allocated_size() const { return logs_[0].get_allocated_size() + logs_[1].get_allocated_size(); }
   // Frees the memory of a store to which little is appended.
   void release_expired_segments(Instant now);

@@ -53,7 +53,11 @@ LoadSample LoadMeter::take_sample(Instant now, Duration total_cpu_time, uint64_t
 
 void LoadMeter::update_batching(double smoothed_load) {
   const double pressure = std::max((smoothed_load - kLowBatchingLoad) / (1 - kLowBatchingLoad), 0.0);
-  const double delay_seconds = to_seconds(receive_batch_delay_) * std::pow(kMaxDelayFactor, pressure);
+  // A datagram waits for half an interval, and then for about half of the pass. So at equal latency, a worker with
+  // shorter passes can wake less often.
+  const double light_load_factor = std::max((1 + kLowBatchingLoad) / (1 + smoothed_load), 1.0);
+  const double delay_seconds =
+      to_seconds(receive_batch_delay_) * light_load_factor * std::pow(kMaxDelayFactor, pressure);
   pass_interval_ = events_per_second_ * delay_seconds >= kMinEventsPerBatch ? from_seconds(delay_seconds) : 0us;
 }
 
