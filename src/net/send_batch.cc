@@ -13,8 +13,6 @@ constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMaxMessageSize = 65535 - 48;
 // Two full GSO messages. It stays within a core's L2 cache.
 constexpr size_t kBufferCapacity = 128 << 10;
-// From this size on, the end of a GSO message ends the batch, whose buffer then stays in the L1 cache.
-constexpr size_t kFlushSize = 16 << 10;
 constexpr size_t kPrefetchDistance = 2 * kMaxDatagramSize;
 // More messages per system call gain nothing: the cost is per message.
 constexpr size_t kMaxMessageCount = 64;
@@ -40,10 +38,7 @@ SendBatch::SendBatch(SendFunction send_function)
 }
 
 MutableBytes SendBatch::begin_datagram() {
-  if (buffer_size_ + kMaxDatagramSize > kBufferCapacity || messages_.size() == kMaxMessageCount ||
-      (buffer_size_ >= kFlushSize && !messages_.back().has_equal_segments())) {
-    flush_datagrams();
-  }
+  if (buffer_size_ + kMaxDatagramSize > kBufferCapacity || messages_.size() == kMaxMessageCount) flush_datagrams();
   return {&buffer_[buffer_size_], kMaxDatagramSize};
 }
 
@@ -58,8 +53,9 @@ void SendBatch::commit_datagram(const NetworkPath& path, size_t size) {
   prefetch_bytes(data + kPrefetchDistance, size);
   if (!messages_.empty() && socket_->has_gso()) {
     Message& last = messages_.back();
-    if (last.has_equal_segments() && size > 0 && size <= last.segment_size && last.path == path &&
-        last.socket == socket_ && last.segment_count < kMaxSegmentCount && last.size + size <= kMaxMessageSize) {
+    const bool has_equal_segments = last.size == last.segment_size * last.segment_count;
+    if (has_equal_segments && size > 0 && size <= last.segment_size && last.path == path && last.socket == socket_ &&
+        last.segment_count < kMaxSegmentCount && last.size + size <= kMaxMessageSize) {
       last.size += size;
       ++last.segment_count;
       return;

@@ -49,8 +49,6 @@ class SendBatch final : public DatagramSink {
     size_t size;
     size_t segment_size;
     size_t segment_count;
-
-    bool has_equal_segments() const { return size == segment_size * segment_count; }
   };
 
   void send_messages(std::span<const Message> messages);
