@@ -18,6 +18,7 @@ constexpr double kSaturatedLoad = 0.95;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
 
+constexpr Duration kLongStallTime = 100ms;
 // Calls are shed for a growing queue that reaches this delay within the horizon. Audio survives it on two relays.
 constexpr Duration kMaxGrowingQueueDelay = 150ms;
 constexpr Duration kGrowthHorizon = 100ms;
@@ -64,6 +65,10 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   samples_.front() = sample;
   const bool has_queue = sample.queue_delay >= kVideoQueueDelay || get_drop_share(sample) >= kMinDropShare;
   backlog_sample_count_ = has_queue && sample.load >= kSaturatedLoad ? backlog_sample_count_ + 1 : 0;
+  if (backlog_sample_count_ == 1) backlog_start_time_ = now;
+  // Peers send probes and copies during a long stall, so its datagrams do not tell the rate that follows it.
+  if (backlog_sample_count_ > 0 && now - sample.queue_delay < backlog_start_time_ - kLongStallTime)
+    backlog_sample_count_ = 1;
   const uint64_t media_count = update_packet_counts() + std::exchange(expired_count_, 0);
   if (backlog_sample_count_ == 0) {
     pending_count_ *= std::exp(-to_seconds(sample.interval) / to_seconds(kRestoreDelay));
@@ -117,7 +122,8 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
   }
   if (backlog_sample_count_ < (has_stalled ? samples_.size() : 2)) return std::nullopt;
   const Duration delay = samples_.front().queue_delay;
-  const double drain_share = to_seconds(min_delay) / to_seconds(kTargetDrainTime);
+  const double drain_share =
+      to_seconds(std::min<Duration>(min_delay, kDeliveryDeadline)) / to_seconds(kTargetDrainTime);
   if (drop_share >= kMinDropShare) return Excess{drop_share + std::max(growth, 0.0) + drain_share, true};
   if (growth > 0) {
     const auto predicted_delay = delay + growth * kGrowthHorizon;

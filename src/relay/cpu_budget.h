@@ -90,6 +90,7 @@ class CpuBudget {
   std::array<LoadSample, kGrowthSampleCount + 1> samples_;
   // The consecutive samples in which the worker had a queue and no idle time.
   size_t backlog_sample_count_ = 0;
+  Instant backlog_start_time_;
   Instant long_queue_time_ = kDistantPast;
 
   int limit_ = kLevelCount;

@@ -81,6 +81,14 @@ TEST_F(CpuBudgetTest, ShedsNothingForTheQueueOfAStall) {
   EXPECT_EQ(cut_count, 0);
 }
 
+TEST_F(CpuBudgetTest, ShedsNothingForTheExtraTrafficThatArrivedDuringALongStall) {
+  run_for(1s, 0.6);
+  queue_delay = 900ms;
+  run_for(500ms, 1.3);
+  run_for(2s, 0.4);
+  EXPECT_EQ(cut_count, 0);
+}
+
 TEST_F(CpuBudgetTest, ShedsWhenASmallSocketBufferOverflows) {
   for (int index = 0; index < 5; ++index, now += kInterval) {
     for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);
@@ -99,7 +107,7 @@ TEST_F(CpuBudgetTest, ShedsNoCallForAFloodOfOtherDatagrams) {
 
 TEST_F(CpuBudgetTest, ShedsCallsWhileAllTheirPacketsExpire) {
   run_for(1s, 0.5);
-  for (int index = 0; index < 10; ++index, now += kInterval) {
+  for (int index = 0; index < 20; ++index, now += kInterval) {
     for (int count = 0; count < kRankCount; ++count) budget.record_expired_packet();
     budget.record_load(now, {kInterval, kInterval, 1, 450ms, kRankCount});
   }

@@ -7,6 +7,8 @@ namespace {
 
 // What one recvmmsg call returns.
 constexpr size_t kBatchSize = 64;
+// The kernel doubles the 16 MiB that a relay asks for.
+constexpr size_t kSocketSize = 32 << 20;
 // On a shared host the cost of the same work varies this much in each direction, from one such interval to the next.
 constexpr double kCostVariation = 0.12;
 constexpr Duration kCostVariationInterval = 500ms;
@@ -39,7 +41,7 @@ void CpuModel::apply_event(Duration now, const Event& event, bool is_undo, doubl
 
 void CpuModel::queue_datagram(Duration now, size_t worker_index, const NetworkPath& source, Bytes datagram) {
   ModelledWorker& worker = workers_[worker_index];
-  if (worker.socket_size >= kSimulatedSocketSize) {
+  if (worker.socket_size >= kSocketSize) {
     ++worker.dropped_count;
     return;
   }
