@@ -8,9 +8,9 @@
 #include "lab/workload/media_source.h"
 #include "link/link.h"
 #include "link/pooled_buffer.h"
-#include "link/rate/link_policies.h"
 #include "link/ring_buffer.h"
 #include "net/clocks.h"
+#include "support/link_policies.h"
 
 namespace wovenline {
 namespace {

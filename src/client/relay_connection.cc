@@ -1,6 +1,6 @@
 #include "client/relay_connection.h"
 
-#include "link/rate/link_policies.h"
+#include "link/rate/access_policy.h"
 
 namespace wovenline {
 namespace {
@@ -62,7 +62,8 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
       keys.remote_id, keys.send_key, keys.receive_key, {path.remote, {}, path.transport}, acceptance.round_trip_time};
   const LinkConfig config{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning};
   const uint64_t seed = context_.random();
-  auto link = std::make_unique<Link>(config, session, make_link_policy(config, context_.now, seed), context_.now, seed);
+  auto link = std::make_unique<Link>(config, session, std::make_unique<AccessPolicy>(config, context_.now, seed),
+                                     context_.now, seed);
   if (link_) {
     hand_over_unacknowledged([&](const Packet& packet, const MessageOptions& options) {
       PacketHeaderBuffer buffer;

@@ -8,8 +8,8 @@ constexpr size_t kMinFragmentSize = 16;
 
 size_t choose_queue(QueueMask queues, const RateDecision& rate) {
   const size_t index = std::countr_zero(queues);
-  const bool prefers_retransmission = (index == kEstablishedAudioQueue && rate.repairs_established_audio_first) ||
-                                      (index == kNewAudioQueue && rate.repairs_new_audio_first);
+  const bool prefers_retransmission =
+      (index == kEstablishedAudioQueue || index == kNewAudioQueue) && rate.repairs_audio_first;
   return prefers_retransmission && (queues >> (index + 1) & 1) != 0 ? index + 1 : index;
 }
 

@@ -89,7 +89,7 @@ struct RateDecision {
   DataRate padding_rate;
 
   // The in-flight bound: video, its parity and padding wait while the oldest unacknowledged datagram is older than
-  // this.
+  // this, and always if it is negative.
   Duration max_unacknowledged_time = kUnlimitedDuration;
 
   // Media at or above this priority is refused, and dropped from the queues.
@@ -108,14 +108,17 @@ struct RateDecision {
   // While media flows, control messages, acknowledgements and probes wait up to kDeferralLimit to share the datagram of
   // the next audio packet.
   bool control_waits_for_audio = false;
-  // Retransmissions of audio precede its originals: those of established flows, and those of new flows.
-  bool repairs_established_audio_first = false;
-  bool repairs_new_audio_first = false;
+  // Retransmissions of audio precede its originals.
+  bool repairs_audio_first = false;
 
   // Reported in LinkStatistics. While it is set, a peer that is heard but acknowledges nothing is suspected later.
   std::optional<DataRate> capacity;
   // The queues of both directions. Any peer is suspected this much later.
   Duration queue_delay{};
+  // Bounds the probes that suspicion does not need.
+  Duration min_probe_interval{};
+  // Control messages and acknowledgements start a datagram at most this often.
+  Duration control_interval{};
 
   bool carries_media(Priority priority, bool is_duplicate) const {
     return priority < priority_limit && (accepts_duplicates || !(is_duplicate || is_duplicate_audio(priority)));

@@ -107,6 +107,8 @@ void LinkSender::schedule_flush(Instant now, const MessageOptions& options) {
   if (options.deferrable ? !is_video_message || expects_audio : !options.priority && can_wait_for_audio(now)) {
     flush_time_ =
         std::min({flush_time_, now + kDeferralLimit, std::max(now, options.latest_departure - kDeferralLimit)});
+  } else if (!options.priority && decision_.rate.control_interval > 0us) {
+    flush_time_ = std::min(flush_time_, std::max(now, last_flush_time_ + decision_.rate.control_interval));
   } else if (options.is_frame_part && options.latest_departure - now >= kMinFrameWaitSlack) {
     frame_start_time_ = std::min(frame_start_time_, now);
     frame_flush_time_ = std::min(now + kFramePartGap, frame_start_time_ + kMaxFrameWait);
@@ -201,6 +203,7 @@ LinkSummary LinkSender::make_summary(Instant now) const {
   decision_.repair.retransmits_media = decision_.repair.retransmits_media && summary.is_repairable;
   liveness_.set_congested(decision_.rate.capacity || decision_.rate.queue_delay > 0us);
   liveness_.set_queue_delay(decision_.rate.queue_delay);
+  liveness_.set_min_retry_interval(decision_.rate.min_probe_interval);
   pacers_.refill_pacers(now, decision_.rate, !is_window_full(now));
   if (!accepted_duplicates || decision_.rate.accepts_duplicates) return;
   // The policy would take the queued duplicates for a backlog.
@@ -252,6 +255,7 @@ void LinkSender::poll_sender(Instant now, DatagramSink& sink) {
     flush_queues(now, sink);
     if (builder_.is_probe_pending() || (is_ack_due && builder_.is_ack_pending())) {
       record_datagram(now, builder_.send_bare_datagram(now, sink));
+      if (decision_.rate.control_interval > 0us) last_flush_time_ = now;
     }
   }
   if (pacers_.get_padding_pacer().is_active()) send_padding(now, sink);
@@ -299,6 +303,7 @@ Instant LinkSender::get_ack_time() const {
   Instant ack_time = acks_.get_ack_time(decision_.acks.sends_redundant_acks);
   if (ack_time == kNever) return kNever;
   if (can_wait_for_audio(ack_time)) ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
+  ack_time = std::max(ack_time, last_flush_time_ + decision_.rate.control_interval);
   if (!decision_.acks.paces_acks) return ack_time;
   return std::clamp(pacers_.get_total_pacer().get_ready_time(), ack_time, ack_time + kMaxAckDelay);
 }

@@ -1,6 +1,6 @@
 #include "relay/caller_session.h"
 
-#include "link/rate/link_policies.h"
+#include "link/rate/access_policy.h"
 #include "relay/caller_table.h"
 #include "relay/connection_table.h"
 #include "relay/forwarder.h"
@@ -43,7 +43,8 @@ LinkConfig make_link_config(const WorkerContext& worker) {
 CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, KeyId grant_key_id,
                              const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
     : Connection(worker, parts.connections, make_link_config(worker),
-                 make_link_policy(make_link_config(worker), worker.now, worker.random()), keys, path, round_trip_time),
+                 std::make_unique<AccessPolicy>(make_link_config(worker), worker.now, worker.random()), keys, path,
+                 round_trip_time),
       parts_(parts),
       grant_(grant),
       grant_key_id_(grant_key_id),

@@ -7,6 +7,8 @@ namespace {
 
 // A capacity outlasts an outage of this length, in which no lane reports.
 constexpr Duration kControllerLifetime = 3s;
+// An overdue lane is suspected about 40 ms later, unless an allocation tells it of a queue.
+constexpr Duration kUrgentUpdateDelay = 10ms;
 
 LaneId make_lane_id(RelayId sender, LaneKey lane) { return LaneId{sender} << 32 | lane.to_integer(); }
 
@@ -33,7 +35,8 @@ void RegionPairExchange::receive_report(Instant now, const std::string& far_regi
   region.report_time = now;
   // A calm region pair is updated only at its renewals.
   if (!region.sent_messages.contains(sender) || message.report.may_be_congested()) {
-    region.update_time = std::min(region.update_time, now + kTrunkReportInterval);
+    const bool is_urgent = message.report.is_overdue || region.update_time > now + kTrunkReportInterval;
+    region.update_time = std::min(region.update_time, now + (is_urgent ? kUrgentUpdateDelay : kTrunkReportInterval));
     timeout_ = std::min(timeout_, region.update_time);
   }
 }

@@ -19,8 +19,6 @@ constexpr Duration kRedialDelay = 500ms;
 constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
-// Acknowledgements are rare behind a growing queue.
-constexpr Duration kGrowingQueueNoticeTime = 250ms;
 // Round trips show a queue for this long after it has grown. As the hop's delay, it would expire audio after it has
 // drained.
 constexpr Duration kQueueFeedbackTime = 2s;
@@ -53,7 +51,7 @@ TrunkConnection::TrunkConnection(WorkerContext& worker, const Parts& parts, cons
 
 void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOptions& options) {
   if (options.priority) {
-    overload_.record_media(worker_.now);
+    last_media_time_ = worker_.now;
     request_maintenance(worker_.now + 2 * kBusyReportInterval);
   }
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
@@ -62,12 +60,13 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
 void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
   policy_.set_allocation(worker_.now, allocation);
   if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;
+  if (allocation.ack_delay == AckDelayState::kGrowing) growing_queue_time_ = worker_.now;
   link_.update_policy(worker_.now);
   parts_.connections.mark_connection(*this);
 }
 
 std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
-  if (!policy_.get_allocation().is_paced() && worker_.now - policy_.get_growing_queue_time() < kGrowingQueueNoticeTime)
+  if (policy_.get_allocation().capacity == DataRate() && policy_.get_allocation().ack_delay == AckDelayState::kGrowing)
     return BottleneckLoad{.queue_delay = kLongQueueDelay};
   // Without an allocation, the lane does not know whether the bottleneck has ended or its flows have left.
   if (worker_.now - bottleneck_time_ > kBottleneckEndNoticeTime || !policy_.has_allocation(worker_.now))
@@ -124,10 +123,10 @@ void TrunkConnection::handle_suspicion_change() {
 }
 
 void TrunkConnection::check_overload() {
-  const bool is_onset = overload_.update_state(worker_.now, link_);
+  const bool was_overloaded = std::exchange(is_overloaded_, policy_.is_overloaded(worker_.now));
   const bool sheds_audio = link_.get_priority_limit() < kFirstCopyRank;
   if (std::exchange(sheds_audio_, sheds_audio) < sheds_audio) report_measurement();
-  if (is_onset && !link_.is_suspect()) parts_.forwarder.replay_unacknowledged(*this, link_);
+  if (is_overloaded_ && !was_overloaded && !link_.is_suspect()) parts_.forwarder.replay_unacknowledged(*this, link_);
 }
 
 Instant TrunkConnection::run_maintenance() {
@@ -142,7 +141,7 @@ Instant TrunkConnection::run_maintenance() {
   }
   link_.set_receives_media(std::exchange(has_received_media_, false));
   report_measurement();
-  const bool is_busy = worker_.now - overload_.get_last_media_time() < kIdleReportInterval;
+  const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 
@@ -158,13 +157,12 @@ double TrunkConnection::estimate_loss(const LinkStatistics& statistics) const {
 
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
-  overload_.record_statistics(statistics);
   if (link_.get_priority_limit() < kNoPriorityLimit) {
     worker_.trunk_congestion_time = worker_.now;
     parts_.callers.record_bottleneck(
         std::max(policy_.get_allocation().capacity, policy_.get_allocation().load.capacity));
   }
-  const bool had_long_queue = worker_.now - policy_.get_growing_queue_time() < kQueueFeedbackTime;
+  const bool had_long_queue = worker_.now - growing_queue_time_ < kQueueFeedbackTime;
   round_trip_time_ =
       had_long_queue ? std::min(round_trip_time_, statistics.min_round_trip_time) : statistics.min_round_trip_time;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,

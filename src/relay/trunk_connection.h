@@ -2,7 +2,6 @@
 
 #include "link/rate/trunk_policy.h"
 #include "relay/connection.h"
-#include "relay/overload_detector.h"
 #include "relay/sent_bytes.h"
 
 namespace wovenline {
@@ -58,7 +57,7 @@ class TrunkConnection final : public Connection {
   Instant get_open_time() const { return open_time_; }
   Duration get_suspect_duration() const;
   // True while the link sheds audio or loses too much to repair it, although acknowledgements arrive.
-  bool is_overloaded() const { return overload_.is_overloaded(); }
+  bool is_overloaded() const { return is_overloaded_; }
   bool has_audio_surge(Instant now) const { return policy_.has_audio_surge(now); }
 
  private:
@@ -81,10 +80,12 @@ class TrunkConnection final : public Connection {
   const Instant open_time_;
   SentByteMeter byte_meter_;
   Instant suspect_since_ = kNever;
-  OverloadDetector overload_;
-  // When the lane last had a bottleneck.
+  Instant last_media_time_ = kDistantPast;
   Duration round_trip_time_ = Duration::max();
+  Instant growing_queue_time_ = kDistantPast;
+  // When the lane last had a bottleneck.
   Instant bottleneck_time_ = kDistantPast;
+  bool is_overloaded_ = false;
   bool sheds_audio_ = false;
   // Since the last maintenance.
   bool has_received_media_ = false;

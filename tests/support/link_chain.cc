@@ -4,7 +4,7 @@
 #include <stdexcept>
 
 #include "lab/scenario/scenario_parser.h"
-#include "link/rate/link_policies.h"
+#include "support/link_policies.h"
 
 namespace wovenline {
 namespace {

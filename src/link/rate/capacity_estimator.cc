@@ -8,14 +8,11 @@ namespace {
 
 // One audio flow and control messages.
 constexpr DataRate kMinCapacity = DataRate::from_kbit_s(100);
-// The time over which a rate is measured, and the longer one for a path with random loss and few datagrams.
+// The time over which a rate is measured, and the longer one for a path with loss.
 constexpr Duration kRateWindow = 125ms;
 constexpr Duration kLongRateWindow = 300ms;
-constexpr double kMinRateDatagramCount = 100;
 constexpr Duration kQueueWindow = 50ms;
 
-// Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
-constexpr double kMaxUntestedLoss = 0.16;
 constexpr double kMaxCompensatedLoss = 0.6;
 // A sample counts with at most this much beyond the path's loss, since it may be the start of an overflow.
 constexpr double kMaxTrackedLossRise = 0.6;
@@ -29,6 +26,7 @@ constexpr int kPathDelaySmoothing = 16;  // Updates.
 
 // What may be added to the path's own loss and delay, and for how many periods, in each phase.
 constexpr double kUnlimitedLossMargin = 0.08;
+constexpr double kMinSevereLoss = kMaxUntestedLoss + kUnlimitedLossMargin;
 constexpr double kHoldLossMargin = 0.1;
 constexpr double kProbeLossMargin = 0.04;
 constexpr Duration kUnlimitedQueueMargin = 14ms;
@@ -47,24 +45,39 @@ constexpr Duration kDrainTime = 300ms;
 constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
 constexpr double kMinTestDatagramCount = 50;
-constexpr double kVerdictDeviationCount = 1.5;
-constexpr double kMaxEarlyLossShare = 0.5;
+constexpr double kVerdictDeviationCount = 1.4;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
 constexpr Duration kMinConclusiveQueueDelay = 60ms;
 constexpr Duration kMinQueueChange = 8ms;
-// So is a delay that comes with this much loss.
+// What arrives beside this much loss is all that the path delivers.
 constexpr double kMinOverflowLoss = 0.58;
 // A signal is refuted by a delivery of this multiple of its own, and of this share of what was sent before it.
 constexpr double kMinRefutingRatio = 1.3;
 constexpr double kMinRefutingShare = 0.8;
 constexpr double kMinRefutingDatagramCount = 20;
-// A backoff that found no bottleneck is revoked by a signal within this time, at this multiple of the throughput.
-constexpr Duration kVerdictTrialTime = 1500ms;
-constexpr double kMinRevokingRatio = 2.5;
+// A backoff that found no bottleneck is revoked by a signal within this time, if the send rate has risen by this much
+// and at most this share of the rise arrives.
+constexpr Duration kVerdictTrialTime = 3s;
+constexpr double kMinRevokingRise = 0.4;
+constexpr double kMaxRevokingYield = 0.45;
+// A test is doubtful with a larger standard error of its loss.
+constexpr double kMaxTestLossDeviation = 0.03;
 // A bottleneck whose delay stays below this is a policer.
 constexpr Duration kMaxPolicerDelay = 5ms;
+
+// On a narrower link, the callers' and the idle trunks' own datagrams are cross traffic.
+constexpr DataRate kMinCompetingRate = DataRate::from_mbit_s(5);
+// Beside cross traffic, the lanes take up to this share of the peak capacity, which decays over two minutes.
+constexpr double kCompetingShare = 0.8;
+constexpr double kPeakDecay = 0.9998;  // Per update.
+constexpr Duration kCompetitionTimeout = 3s;
+constexpr double kProtectedAudioCost = 1.5;
+// TCP's slow start overflows the queue for this long. More delay or loss than the others means a fall of the capacity.
+constexpr Duration kSlowStartTime = 1500ms;
+constexpr Duration kMaxCompetingDelay = 250ms;
+constexpr double kMaxCompetingLoss = 0.4;
 
 // Pacing below the capacity keeps bursts in the lanes' own queues, where audio overtakes them.
 constexpr double kHoldGain = 0.95;
@@ -97,27 +110,36 @@ bool has_overflow_loss(const Delivery& delivery) {
   return delivery.get_loss() - delivery.get_loss_deviation() / 2 > kMinOverflowLoss;
 }
 
-Duration add_delay_noise(Duration delay) { return delay + std::min(delay / 2, kMaxDelayNoise); }
-
-Delivery measure_recent_delivery(Instant now, const LanePool& pool, Instant sent_after = kDistantPast) {
-  const Delivery delivery = pool.sum_delivery({now - kRateWindow, sent_after});
-  const bool has_few_samples = delivery.lost_bytes > 0 && delivery.datagram_count < kMinRateDatagramCount;
-  return has_few_samples ? pool.sum_delivery({now - kLongRateWindow, sent_after}) : delivery;
+// A lossy path delivers more when it is sent more, and a bottleneck does not.
+bool is_saturating(const Delivery& before, const Delivery& after) {
+  const double send_rise = after.send_rate / std::max(before.send_rate, kMinCapacity) - 1;
+  return send_rise > kMinRevokingRise &&
+         after.delivered_rate < before.delivered_rate * (1 + send_rise * kMaxRevokingYield) &&
+         after.get_loss() - 2 * after.get_loss_deviation() > before.get_loss();
 }
+
+Duration add_delay_noise(Duration delay) { return delay + std::min(delay / 2, kMaxDelayNoise); }
 
 }  // namespace
 
 void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const RateNeeds& needs) {
   needs_ = needs;
+  peak_capacity_ = phase_ == Phase::kUnlimited ? DataRate() : std::max(capacity_, peak_capacity_ * kPeakDecay);
   track_path_delay(now, pool);
   track_path_loss(now, pool);
   if (phase_ == Phase::kBackoff) return continue_backoff(now, pool);
+  if (phase_ == Phase::kCompete) {
+    if (now - queue_change_time_ > kCompetitionTimeout) return enter_phase(now, Phase::kHold);
+    if (now - phase_start_time_ < kSlowStartTime) detector_.restart_detection(now);
+  }
   if (std::optional<SampleRange> range = detector_.detect_congestion(now, pool, get_thresholds())) {
     // The first period may have begun before the congestion.
     range->reported_after = std::max(range->reported_after + (now - range->reported_after) / 3, now - kLongRateWindow);
     const Delivery signal = pool.sum_delivery(*range);
     const bool is_fall = add_path_loss(signal.delivered_rate) < probe_start_capacity_ * kCapacityFallShare;
-    return phase_ == Phase::kProbe && !is_fall ? end_probe(now, signal) : start_backoff(now, pool, signal);
+    if (phase_ != Phase::kProbe || is_fall) return start_backoff(now, pool, signal);
+    return end_probe(
+        now, std::ranges::max(signal, pool.sum_delivery({now - kLongRateWindow}), {}, &Delivery::delivered_rate));
   }
   if (phase_ == Phase::kHold) continue_hold(now);
   if (phase_ == Phase::kProbe) continue_probe(now, pool);
@@ -144,7 +166,7 @@ CongestionThresholds CapacityEstimator::get_thresholds() const {
     return {path_loss_, path_loss_ + kProbeLossMargin, path_delay_ + kProbeQueueMargin, kProbeLossPeriodCount,
             kProbeQueuePeriodCount};
   }
-  if (phase_ == Phase::kHold) {
+  if (phase_ == Phase::kHold || phase_ == Phase::kCompete) {
     return {path_loss_, path_loss_ + kHoldLossMargin, path_delay_ + kHoldQueueMargin, kLossPeriodCount,
             kQueuePeriodCount};
   }
@@ -159,6 +181,12 @@ DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
 void CapacityEstimator::track_path_delay(Instant now, const LanePool& pool) {
   if (const Delivery recent = pool.sum_delivery({now - kQueueWindow}); recent.datagram_count > 0) {
     path_delay_ -= std::max(path_delay_ - add_delay_noise(recent.queue_delay), 0us) / kPathDelaySmoothing;
+    if (recent.queue_delay > kMinConclusiveQueueDelay &&
+        abs(recent.queue_delay - long_queue_delay_) > kMinQueueChange) {
+      long_queue_delay_ = recent.queue_delay;
+      queue_change_time_ = now;
+    }
+    if (is_competing()) path_delay_ = std::min(add_delay_noise(recent.queue_delay), kMaxCompetingDelay);
     queue_delay_ = std::max(recent.queue_delay - path_delay_, 0us);
   }
 }
@@ -175,20 +203,22 @@ void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
 }
 
 void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const Delivery& signal) {
-  // A lossy path delivers more when it is sent more. This one did not, so the last test met a full queue after all.
-  if (now - lossy_path_time_ < kVerdictTrialTime && has_overflow_loss(signal) &&
-      signal.send_rate > add_path_loss(signal.delivered_rate) * kMinRevokingRatio) {
+  // The last test met a bottleneck after all.
+  const bool is_confirmed = now - lossy_path_time_ < kVerdictTrialTime && is_saturating(lossy_path_test_, signal);
+  if (is_confirmed) {
     path_delay_ = 0us;
     path_loss_ = tested_loss_ = 0;
     track_path_delay(now, pool);
   }
+  peak_capacity_ = std::max(signal.get_loss() > kMaxCompetingLoss ? DataRate() : peak_capacity_, signal.delivered_rate);
   backoff_ = {.signal = signal,
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
               .start_queue_delay = queue_delay_,
               .max_queue_delay = queue_delay_,
               .test_queue_delay = queue_delay_,
-              .test_range = {now, now}};
+              .test_range = {now, now},
+              .is_confirmed = is_confirmed};
   enter_phase(now, Phase::kBackoff);
 }
 
@@ -202,22 +232,23 @@ bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) con
 }
 
 void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
-  if (backoff_.previous_capacity == DataRate() && !needs_.has_load_jumped && is_signal_refuted(now, pool)) {
+  if (!needs_.has_load_jumped && !backoff_.is_confirmed && is_signal_refuted(now, pool)) {
     const double lasting_loss = pool.sum_delivery({now - kQueueWindow}).get_loss();
     tested_loss_ = path_loss_ =
         std::max(path_loss_, std::min(lasting_loss, backoff_.signal.get_loss()) - kProbeLossMargin);
-    return enter_phase(now, Phase::kUnlimited);
+    if (lasting_loss > kMinSevereLoss) {
+      lossy_path_time_ = now;
+      lossy_path_test_ = backoff_.signal;
+    }
+    return adopt_capacity(now, backoff_.previous_capacity);
   }
   backoff_.max_queue_delay = std::max(backoff_.max_queue_delay, queue_delay_);
   // A known capacity signals so early that the signal includes deliveries from before its fall.
   const bool had_capacity = backoff_.previous_capacity > DataRate();
   const Instant window_start = phase_start_time_ - (had_capacity ? 0us : kQueueWindow);
   const Delivery recent = pool.sum_delivery({std::max(now - kLongRateWindow, window_start)});
-  if (had_capacity && recent.datagram_count >= kMinRateDatagramCount && has_overflow_loss(recent) &&
-      recent.get_loss() > backoff_.signal.get_loss()) {
-    backoff_.signal = recent;
-    backoff_.delivered_rate = recent.delivered_rate;
-  }
+  if (is_saturating(backoff_.signal, recent) && recent.duration >= kMinTestDuration && has_overflow_loss(recent))
+    backoff_.is_confirmed = true;
   const bool has_grown =
       queue_delay_ > std::max(kMinConclusiveQueueDelay, backoff_.start_queue_delay + 2 * kMinQueueChange);
   // Only a bottleneck that is sent more than it delivers can lower the measurement.
@@ -240,9 +271,26 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
   }
   const Duration queue_change = queue_delay_ - std::exchange(backoff_.test_queue_delay, queue_delay_);
   backoff_.test_range.reported_after = now;
-  if (has_queue() && queue_change < -kMinQueueChange) return;
+  if (!has_queue() || queue_change >= -kMinQueueChange)
+    judge_test(now, test, queue_change > kMinQueueChange, has_grown);
+}
 
-  finish_backoff(now, test, (has_grown && queue_change > kMinQueueChange) || is_bottleneck_confirmed(test));
+void CapacityEstimator::judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown) {
+  const bool is_bottleneck = backoff_.is_confirmed || (has_grown && is_growing) || is_bottleneck_confirmed(test);
+  // The lanes' own queue cannot grow while they send much less than arrived.
+  const bool is_long = test.queue_delay > kMinConclusiveQueueDelay;
+  const bool is_rate_low = std::max(test.send_rate, needs_.audio_rate * kProtectedAudioCost) <
+                           std::max(backoff_.delivered_rate, backoff_.signal.delivered_rate) * kCompetingShare;
+  const bool has_cross_traffic = (is_long && is_growing && is_rate_low) || (!is_bottleneck && capacity_ > DataRate());
+  if (has_cross_traffic && has_queue() && backoff_.delivered_rate > kMinCompetingRate && !is_policed_) {
+    // That traffic has taken what the earlier backoffs yielded.
+    capacity_ = backoff_.previous_capacity = std::max(backoff_.previous_capacity, peak_capacity_ * kCompetingShare);
+    if (is_long && capacity_ > needs_.audio_rate * kSufficientHeadroom) return enter_phase(now, Phase::kCompete);
+  }
+  // Audio may be shed on the verdict, so a small sample with only loss as evidence must give it twice.
+  const bool is_doubtful = is_bottleneck && capacity_ == DataRate() && !needs_.has_load_jumped &&
+                           test.get_loss() > kMinSevereLoss && test.get_loss_deviation() > kMaxTestLossDeviation;
+  if (!is_doubtful || std::exchange(backoff_.is_repeated, true)) finish_backoff(now, test, is_bottleneck);
 }
 
 bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
@@ -252,16 +300,12 @@ bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
                              test.get_loss() < std::max(path_loss_, kMaxUntestedLoss) + kHoldLossMargin;
     return has_drained || !is_loss_independent(test);
   }
-  // The delay stands, which a full queue does while audio or other traffic overloads it. Such a queue grows before it
-  // drops, and a worse path brings its delay and loss together.
+  // The delay stands, which a full queue does while audio or other traffic overloads it. A longer path never varies.
   const bool has_loss = test.get_loss() - test.get_loss_deviation() > path_loss_;
-  const bool has_loss_followed =
-      backoff_.signal.get_loss() < test.get_loss() * kMaxEarlyLossShare && test.delivered_rate < needs_.audio_rate;
   const bool has_varied =
       backoff_.max_queue_delay > std::min(backoff_.start_queue_delay, queue_delay_) + kMinConclusiveQueueDelay;
-  return has_varied ||
-         (has_loss && (has_loss_followed || needs_.has_load_jumped || backoff_.previous_capacity > DataRate())) ||
-         has_overflow_loss(test) || has_overflow_loss(backoff_.signal) || !is_loss_independent(test);
+  return has_varied || (has_loss && (needs_.has_load_jumped || capacity_ > DataRate())) || has_overflow_loss(test) ||
+         !is_loss_independent(test);
 }
 
 void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool is_bottleneck) {
@@ -274,19 +318,17 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
     if (was_test_below) path_loss_ = std::max(path_loss_, test.get_loss() - deviation / 2);
     path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxCompensatedLoss});
     capacity_ = add_path_loss(backoff_.delivered_rate);
-    is_policed_ = backoff_.max_queue_delay < kMaxPolicerDelay;
+    // A delay that never changed is a longer path, which ends no policer.
+    const Duration constant_delay = is_policed_ ? std::min(queue_delay_, backoff_.start_queue_delay) : 0us;
+    is_policed_ = backoff_.max_queue_delay - constant_delay < kMaxPolicerDelay;
     if (capacity_ < backoff_.previous_capacity * kCapacityFallShare || backoff_.previous_capacity == DataRate()) {
       failed_probe_count_ = 0;
     }
   } else {
     lossy_path_time_ = now;
-    path_loss_ = (test.get_loss() + backoff_.signal.get_loss()) / 2;
-    capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
-    // The delay may be the queue of other traffic, which has then taken a part of the capacity.
-    if (queue_delay_ > kMinConclusiveQueueDelay) {
-      capacity_ = std::min(capacity_,
-                           add_path_loss(std::max(backoff_.delivered_rate, needs_.audio_rate)) * kSufficientHeadroom);
-    }
+    lossy_path_test_ = test;
+    path_loss_ = std::min(test.get_loss(), (test.get_loss() + backoff_.signal.get_loss()) / 2);
+    capacity_ = path_loss_ > kMinSevereLoss ? DataRate() : backoff_.previous_capacity;
     path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
   }
   tested_loss_ = path_loss_ + kUnlimitedLossMargin;
@@ -299,8 +341,9 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
   if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
   // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
-  const double noise =
-      has_queue() || overflow > signal_loss ? kVerdictDeviationCount * std::sqrt(signal_loss / test.datagram_count) : 0;
+  const double deviation = std::hypot(test.get_loss_deviation(), backoff_.signal.get_loss_deviation());
+  const bool is_ambiguous = has_queue() || overflow > signal_loss - kHoldLossMargin;
+  const double noise = is_ambiguous && !has_overflow_loss(test) ? kVerdictDeviationCount * deviation : 0;
   if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3 + noise;
   const double remaining_loss = std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * kMaxRandomLossShare));
   return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;
@@ -322,7 +365,8 @@ void CapacityEstimator::continue_hold(Instant now) {
 }
 
 void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
-  const Delivery recent = measure_recent_delivery(now, pool, phase_start_time_);
+  Delivery recent = pool.sum_delivery({now - kRateWindow, phase_start_time_});
+  if (recent.lost_bytes > 0) recent = pool.sum_delivery({now - kLongRateWindow, phase_start_time_});
   const DataRate throughput = std::min(add_path_loss(recent.delivered_rate), recent.send_rate);
   if (recent.duration >= kMinTestDuration && throughput > probe_start_capacity_ * kMinCapacityRise) {
     capacity_ = std::max(capacity_, throughput);
@@ -356,6 +400,7 @@ DataRate CapacityEstimator::get_send_rate() const {
     case Phase::kBackoff:
       return add_path_loss(backoff_.delivered_rate) * std::max(kBackoffGain - drain_share, kMinBackoffGain);
     case Phase::kHold:
+    case Phase::kCompete:
       return capacity_ * std::clamp(1 - drain_share, kMinBackoffGain, kHoldGain);
     case Phase::kProbe:
       return probe_rate_;

@@ -4,6 +4,9 @@
 
 namespace wovenline {
 
+// Loss up to this is taken for random without a test. If it is a bottleneck's, its repair raises it further.
+inline constexpr double kMaxUntestedLoss = 0.16;
+
 struct RateNeeds {
   // The least that must arrive for the admitted audio.
   DataRate audio_rate;
@@ -31,6 +34,7 @@ class CapacityEstimator {
   // Beyond the path's own delay.
   Duration get_queue_delay() const { return queue_delay_; }
   bool is_policed() const { return is_policed_; }
+  bool is_competing() const { return phase_ == Phase::kCompete; }
   bool is_backing_off() const { return phase_ == Phase::kBackoff; }
   bool is_probing() const { return phase_ == Phase::kProbe; }
   bool needs_reports() const { return phase_ != Phase::kUnlimited || detector_.has_evidence(); }
@@ -43,6 +47,8 @@ class CapacityEstimator {
     kHold,
     // Padding raises the rate until a signal, or until all media fits.
     kProbe,
+    // Other traffic, such as TCP, keeps a long queue and takes what the trunks yield. So delay is no signal.
+    kCompete,
   };
   struct Backoff {
     Delivery signal;
@@ -54,6 +60,9 @@ class CapacityEstimator {
     // The queue delay at the start of the running test, which covers test_range.
     Duration test_queue_delay{};
     SampleRange test_range;
+    // The signal has disproved the previous verdict.
+    bool is_confirmed = false;
+    bool is_repeated = false;
   };
 
   bool has_queue() const;
@@ -65,6 +74,7 @@ class CapacityEstimator {
   void start_backoff(Instant now, const LanePool& pool, const Delivery& signal);
   bool is_signal_refuted(Instant now, const LanePool& pool) const;
   void continue_backoff(Instant now, const LanePool& pool);
+  void judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown);
   bool is_bottleneck_confirmed(const Delivery& test) const;
   void finish_backoff(Instant now, const Delivery& test, bool is_bottleneck);
   bool is_loss_independent(const Delivery& test) const;
@@ -79,6 +89,7 @@ class CapacityEstimator {
   RateNeeds needs_;
   DataRate capacity_;
   bool is_policed_ = false;
+  DataRate peak_capacity_;
   // The loss and the queue delay that sending less does not remove.
   double path_loss_ = 0;
   Duration path_delay_{};
@@ -86,7 +97,11 @@ class CapacityEstimator {
   double tested_loss_ = 0;
   // The last backoff that found no bottleneck.
   Instant lossy_path_time_ = kDistantPast;
+  Delivery lossy_path_test_;
   Duration queue_delay_{};
+  // The last change of a long delay. That of a longer path is constant.
+  Duration long_queue_delay_{};
+  Instant queue_change_time_ = kDistantPast;
   Backoff backoff_;
   DataRate probe_rate_;
   DataRate probe_start_capacity_;

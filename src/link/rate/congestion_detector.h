@@ -43,4 +43,15 @@ class CongestionDetector {
   Test queue_;
 };
 
+class AckDelayDetector {
+ public:
+  AckDelayState update_state(Instant now, const PoolLoad& load);
+
+ private:
+  // At the last step.
+  Duration round_trip_rise_{};
+  int step_count_ = 0;
+  Instant growth_time_ = kDistantPast;
+};
+
 }  // namespace wovenline

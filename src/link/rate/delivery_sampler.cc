@@ -28,7 +28,6 @@ void DeliverySampler::Interval::append_interval(const Interval& next) {
   datagram_count += next.datagram_count;
   delivered_bytes += next.delivered_bytes;
   lost_bytes += next.lost_bytes;
-  max_lost_bytes = std::max(max_lost_bytes, next.max_lost_bytes);
   queue_delay_sum += next.queue_delay_sum;
   feedback_count += next.feedback_count;
 }
@@ -40,7 +39,6 @@ DeliverySample DeliverySampler::Interval::to_sample(Instant now) const {
           datagram_count,
           delivered_bytes,
           lost_bytes,
-          lost_bytes - max_lost_bytes,
           queue_delay_sum / feedback_count};
 }
 
@@ -53,9 +51,8 @@ void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback,
 
   Interval interval{.last_send_time = feedback.send_time,
                     .datagram_count = feedback.delivered_datagrams + feedback.lost_datagrams,
-                    .delivered_bytes = feedback.delivered_bytes,
-                    .lost_bytes = feedback.lost_bytes,
-                    .max_lost_bytes = feedback.lost_bytes};
+                    .delivered_bytes = feedback.delivered_bytes + feedback.delivered_passive_bytes,
+                    .lost_bytes = feedback.lost_bytes + feedback.lost_passive_bytes};
   if (feedback.send_time > send_time_) {
     const Duration previous_delay = delay_;
     const Duration queue_delay = measure_queue_delay(feedback);

@@ -29,7 +29,6 @@ class DeliverySampler {
     uint32_t datagram_count = 0;
     uint32_t delivered_bytes = 0;
     uint32_t lost_bytes = 0;
-    uint32_t max_lost_bytes = 0;
     Duration queue_delay_sum{};
     int feedback_count = 0;
 

@@ -35,7 +35,6 @@ void add_delivery(Delivery& sum, const Delivery& lane) {
   sum.datagram_count += lane.datagram_count;
   sum.sent_bytes += lane.sent_bytes;
   sum.lost_bytes += lane.lost_bytes;
-  sum.dispersed_lost_bytes += lane.dispersed_lost_bytes;
   sum.duration = std::max(sum.duration, lane.duration);
   if (lane.datagram_count == 0) return;
   sum.queue_delay +=
@@ -49,6 +48,8 @@ void LanePool::add_report(Instant now, LaneId id, const TrunkReport& report) {
   Lane& lane = lanes_[id];
   lane.report_time = now;
   lane.report.round_trip_time = report.round_trip_time;
+  lane.report.is_overdue = report.is_overdue;
+  lane.report.round_trip_rise = report.round_trip_rise;
   lane.report.demand = report.demand;
   lane.report.overhead = report.overhead;
   if (!report.offered_rates.empty()) lane.report.offered_rates = report.offered_rates;
@@ -75,7 +76,6 @@ Delivery LanePool::sum_lane(const Lane& lane, const SampleRange& range, Duration
     add_delivery(sum, {.datagram_count = static_cast<double>(sample.datagram_count),
                        .sent_bytes = static_cast<double>(sample.delivered_bytes) + sample.lost_bytes,
                        .lost_bytes = static_cast<double>(sample.lost_bytes),
-                       .dispersed_lost_bytes = static_cast<double>(sample.dispersed_lost_bytes),
                        .queue_delay = sample.queue_delay});
     send_duration += sample_duration;
     sum.duration += Duration{sample.arrival_duration_us};
@@ -110,6 +110,9 @@ PoolLoad LanePool::sum_load() const {
   for (const auto& [id, lane] : lanes_) {
     if (lane.is_exempt) continue;
     load.offered.add_rates(lane.report.offered_rates);
+    load.max_round_trip_rise = std::max(load.max_round_trip_rise, lane.report.round_trip_rise);
+    const uint32_t far_relay = static_cast<uint32_t>(id) >> 8;
+    if (lane.report.is_overdue && !load.overdue_relays.contains(far_relay)) load.overdue_relays.push_back(far_relay);
     load.demand += lane.report.demand;
     load.overhead += lane.report.overhead;
     weighted_seconds += lane.report.demand.get_bytes_in(lane.report.round_trip_time);

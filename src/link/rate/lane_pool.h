@@ -9,7 +9,7 @@
 
 namespace wovenline {
 
-// Unique within a region pair. The lanes of one trunk differ only in the lowest byte.
+// sending relay << 32 | far relay << 8 | lane index.
 using LaneId = uint64_t;
 
 struct PooledLane {
@@ -25,7 +25,6 @@ struct Delivery {
   double datagram_count = 0;
   double sent_bytes = 0;
   double lost_bytes = 0;
-  double dispersed_lost_bytes = 0;
   // The mean, weighted by datagrams.
   Duration queue_delay{};
   // The longest arrival duration of a lane.
@@ -48,6 +47,9 @@ struct PoolLoad {
   DataRate overhead;
   // The mean, weighted by demand.
   Duration round_trip_time{};
+  Duration max_round_trip_rise{};
+  // Up to two of the far relays whose acknowledgements are overdue.
+  InlineVector<uint32_t, 2> overdue_relays;
 };
 
 class LanePool {

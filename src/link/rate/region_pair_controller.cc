@@ -12,9 +12,15 @@ constexpr double kVideoRestoreUtilization = 0.85;
 // The same for original audio, whose cost counts no redundancy and only the headers of full datagrams.
 constexpr double kAudioShedUtilization = 0.97;
 constexpr double kAudioRestoreUtilization = 0.9;
-// A deficit: less arrives than this multiple of the audio, and than this share of what is sent.
+// Both fall by what drains a queue in this time.
+constexpr Duration kDrainTime = 650ms;
+constexpr double kMaxDrainShare = 0.15;
+// A deficit: less arrives than this multiple of the audio, and kMinDeficit of what is sent overflows or is late.
+// Without a queue of kMinSaturatedDelay, more of the loss may be random than is known yet.
 constexpr double kMinAudioCost = 1.1;
-constexpr double kMaxDeficitShare = 0.92;
+constexpr double kMinDeficit = 0.08;
+constexpr Duration kMinSaturatedDelay = 40ms;
+constexpr Duration kLateQueueDelay = 210ms;
 constexpr Duration kDeficitWindow = 200ms;
 // Established audio is shed after a deficit of this length. New calls with this share of the capacity need none.
 constexpr Duration kMinDeficitDuration = 100ms;
@@ -36,6 +42,8 @@ constexpr Duration kMinShedDuration = 400ms;
 // A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
 constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
+// From this delay on, a queue may be one that TCP is about to overflow.
+constexpr Duration kMinFillingDelay = 25ms;
 // All lanes keep reporting for this long after the last evidence of congestion.
 constexpr Duration kReportingHoldTime = 200ms;
 
@@ -76,15 +84,20 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
                  .path_loss_percent = static_cast<uint8_t>(std::lround(100 * estimator_.get_path_loss())),
                  .is_probing = estimator_.is_probing(),
                  .is_policed = estimator_.is_policed(),
-                 .requests_reports = now - evidence_time_ < kReportingHoldTime};
+                 .requests_reports = now - evidence_time_ < kReportingHoldTime,
+                 .ack_delay = ack_delay_.update_state(now, load)};
   if (!allocation_.is_paced()) return allocation_;
   const DataRate deliverable_rate = estimator_.get_deliverable_rate();
   allocation_.total_demand = load.demand;
-  allocation_.allows_redundancy =
-      estimator_.get_queue_delay() < kStandingQueueDelay || audio_rate < deliverable_rate * kMaxRedundantAudioShare;
+  const Duration queue_delay = estimator_.get_queue_delay();
+  const bool is_audio_share_low = audio_rate < deliverable_rate * kMaxRedundantAudioShare;
+  const bool is_queue_filling =
+      estimator_.is_backing_off() && queue_delay > kMinFillingDelay && queue_delay < kLateQueueDelay;
+  allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
+  allocation_.expects_overflow = estimator_.is_competing() || (is_queue_filling && is_audio_share_low);
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
-  const Duration queue_delay = allocation_.capacity > DataRate() ? estimator_.get_queue_delay() : 0us;
-  allocation_.load = {deliverable_rate, audio_rate, media_rate, queue_delay, pool_.is_bottleneck_shared()};
+  allocation_.load = {deliverable_rate, audio_rate, media_rate, allocation_.capacity > DataRate() ? queue_delay : 0us,
+                      pool_.is_bottleneck_shared()};
   return allocation_;
 }
 
@@ -98,13 +111,18 @@ bool RegionPairController::has_call_burst(const PoolLoad& load) const {
 Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad& load) {
   const DataRate audio_rate = get_admitted_audio_rate(load);
   const Delivery paced = pool_.sum_delivery({now - kDeficitWindow, pacing_start_time_});
-  const bool has_deficit =
-      paced.delivered_rate < std::min(audio_rate * kMinAudioCost, paced.send_rate * kMaxDeficitShare);
+  const bool is_saturated = allocation_.priority_limit < kOriginalAudioLimit || paced.queue_delay > kMinSaturatedDelay;
+  const double random_loss = is_saturated ? std::min(estimator_.get_path_loss(), kMaxUntestedLoss) : kMaxUntestedLoss;
+  const bool is_late =
+      paced.queue_delay > kLateQueueDelay && paced.delivered_rate < paced.send_rate * (1 - kMinDeficit);
+  const bool has_deficit = !estimator_.is_competing() && paced.delivered_rate < audio_rate * kMinAudioCost &&
+                           (paced.get_loss() > random_loss + kMinDeficit || is_late);
   if (has_deficit) deficit_time_ = now;
   deficit_start_time_ = now - deficit_time_ < kMinDeficitDuration ? std::min(deficit_start_time_, now) : kNever;
+  const Duration round_trip_time = std::max(load.round_trip_time, 5 * paced.queue_delay / 2);
   // One stall of a relay shows as a deficit for as long as the window holds it.
-  const Duration transient_duration = std::max(kYieldRoundTripCount * (load.round_trip_time + 2 * paced.queue_delay),
-                                               kDeficitWindow + kMinDeficitDuration);
+  const Duration transient_duration =
+      std::max(kYieldRoundTripCount * round_trip_time, kDeficitWindow + kMinDeficitDuration);
   const bool may_be_transient = paced.delivered_rate > audio_rate * kMinTransientShare;
   const bool is_overload =
       has_deficit &&
@@ -126,14 +144,17 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
     return std::min(allocation_.priority_limit, kEstablishedAudioLimit);
   }
   const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
+  const double drain_share =
+      std::min(to_seconds(estimator_.get_queue_delay()) / to_seconds(kDrainTime), kMaxDrainShare);
   // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
   const auto find_limit = [&](double video_utilization, double audio_utilization) {
-    return std::max(
-        load.offered.find_limit((capacity * video_utilization - load.overhead) * media_share),
-        std::min(load.offered.find_limit(capacity * (audio_utilization * media_share)), kOriginalAudioLimit));
+    return std::max(load.offered.find_limit((capacity * video_utilization - load.overhead) * media_share),
+                    std::min(load.offered.find_limit(capacity * ((audio_utilization - drain_share) * media_share)),
+                             kOriginalAudioLimit));
   };
-  const Priority limit = allocation_.priority_limit;
-  const Priority restored_limit = find_limit(kVideoRestoreUtilization, kAudioRestoreUtilization);
+  const Priority max_limit = estimator_.is_competing() ? make_priority(Layer::kVideo1, 0) : kNoPriorityLimit;
+  const Priority limit = std::min(allocation_.priority_limit, max_limit);
+  const Priority restored_limit = std::min(find_limit(kVideoRestoreUtilization, kAudioRestoreUtilization), max_limit);
   if (const Priority shed_limit = std::max(find_limit(kVideoShedUtilization, kAudioShedUtilization), min_limit);
       shed_limit < limit) {
     shed_time_ = now;

@@ -25,6 +25,7 @@ class RegionPairController {
 
   LanePool pool_;
   CapacityEstimator estimator_;
+  AckDelayDetector ack_delay_;
   TrunkAllocation allocation_;
   DataRate smoothed_audio_rate_;
   Instant update_time_ = kDistantPast;

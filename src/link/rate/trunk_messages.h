@@ -26,14 +26,12 @@ struct DeliverySample {
   uint32_t datagram_count = 0;
   uint32_t delivered_bytes = 0;
   uint32_t lost_bytes = 0;
-  // Without the acknowledgement that reported the most loss. An outage is reported by one, and an overflow by many.
-  uint32_t dispersed_lost_bytes = 0;
   // The mean one-way delay above its minimum, without jitter.
   Duration queue_delay{};
 
   auto tie_fields() {
     return std::tie(age, send_duration_us, arrival_duration_us, datagram_count, delivered_bytes, lost_bytes,
-                    dispersed_lost_bytes, queue_delay);
+                    queue_delay);
   }
 
   // Both bounds are just below what makes a signal on an unlimited region pair.
@@ -59,10 +57,29 @@ struct TrunkReport {
   DataRate known_capacity;
   // Shed media included. Empty if the previous rates still apply.
   std::vector<BinRate> offered_rates;
+  // The lane's acknowledgements lag behind its round trip.
+  bool is_overdue = false;
+  // Of the newest acknowledgement, above round_trip_time.
+  Duration round_trip_rise{};
 
-  auto tie_fields() { return std::tie(samples, round_trip_time, demand, overhead, known_capacity, offered_rates); }
+  auto tie_fields() {
+    return std::tie(samples, round_trip_time, demand, overhead, known_capacity, offered_rates, is_overdue,
+                    round_trip_rise);
+  }
 
-  bool may_be_congested() const { return !samples.empty() && samples.back().may_be_congested(); }
+  bool may_be_congested() const { return is_overdue || (!samples.empty() && samples.back().may_be_congested()); }
+};
+
+// What the timing of acknowledgements shows about a region pair. Behind a long queue, that is known half a second
+// before the first DeliverySample.
+enum class AckDelayState : uint8_t {
+  kNone,
+  // The trunks to several relays are overdue at once: a cut or a queue, which the other trunks share.
+  kOverdue,
+  // Acknowledgements still arrive, but late: a queue or a longer path.
+  kLate,
+  // Their delay keeps rising: a queue.
+  kGrowing,
 };
 
 struct TrunkAllocation {
@@ -78,16 +95,19 @@ struct TrunkAllocation {
   bool is_probing = false;
   // The bottleneck drops without queueing.
   bool is_policed = false;
+  // A queue may overflow when it is too long for a retransmission, and there is room to protect audio in advance.
+  bool expects_overflow = false;
   // False while redundant audio would keep a queue from draining.
   bool allows_redundancy = true;
   // The lanes report every kTrunkReportInterval.
   bool requests_reports = false;
+  AckDelayState ack_delay = AckDelayState::kNone;
   BottleneckLoad load;
 
   bool operator==(const TrunkAllocation&) const = default;
   auto tie_fields() {
     return std::tie(send_rate, total_demand, capacity, priority_limit, path_loss_percent, is_probing, is_policed,
-                    allows_redundancy, requests_reports, load);
+                    expects_overflow, allows_redundancy, requests_reports, ack_delay, load);
   }
 
   bool is_paced() const { return send_rate > DataRate(); }

@@ -18,22 +18,43 @@ constexpr Duration kAckLagMemory = 3s;
 constexpr Duration kResumptionTime = 400ms;
 constexpr double kUnallocatedResumeShare = 0.1;
 constexpr Duration kAllocationDelay = 120ms;
+// The same pacer bounds the copies that a lossy path needs.
+constexpr double kResumeGainPerLoss = 6;
+
+// Acknowledgements are overdue at this lag, plus allowances for jitter and for each unit of loss.
+constexpr Duration kOverdueLag = 42ms;
+constexpr Duration kPacedOverdueLag = 80ms;
+constexpr Duration kOverdueLagPerLoss = 300ms;
+// An outage rarely lasts longer.
+constexpr Duration kMaxOutageLag = 200ms;
+// A stalled lane sends little but its audio, in full datagrams, so that a queue drains before it can be measured.
+constexpr Duration kStalledBatchDelay = 15ms;
+constexpr Duration kSlowProbeInterval = 100ms;
+constexpr Duration kStalledControlInterval = 250ms;
+
+// A lane is overloaded at this lag or loss. A thinner one has too few datagrams to tell that from a burst of loss.
+constexpr Duration kOverloadLag = 75ms;
+constexpr double kOverloadLoss = 0.5;
+constexpr DataRate kMinOverloadRate = DataRate::from_kbit_s(200);
+// The evidence comes and goes with each acknowledgement.
+constexpr Duration kOverloadHoldTime = 100ms;
+
+// Any gain above 1 sends the backlog of an outage in time if the oldest message goes first.
+constexpr double kRecoveryGain = 1.5;
+constexpr DataRate kMinRecoveryRate = DataRate::from_kbit_s(500);
 
 // Much longer than the interval between the probes of a bottleneck, each of which shows it to the lanes that cross it.
 constexpr Duration kEvidenceLifetime = 60s;
 
-// Redundancy would arrive late behind such queues, and keep them from draining.
-constexpr Duration kLongQueueRoundTripRise = 150ms;
-// A round trip that has risen so far in this many steps is a queue. A longer path adds one step for each direction.
-constexpr Duration kMinRisingStep = 20ms;
-constexpr int kMinRisingStepCount = 3;
 // Queues beyond this postpone suspicion, by a multiple that allows for their growth, and at most by kMaxQueueDelay.
 constexpr Duration kMinQueueDelay = 50ms;
 constexpr int kQueueGrowthFactor = 2;
-constexpr Duration kMaxQueueDelay = 400ms;
-// Admitted audio and its retransmissions may use these multiples of its rate, whatever the lane's share: usually, while
-// a queue drains, and while other audio is shed.
-constexpr double kAudioHeadroom = 2.2;
+constexpr Duration kMaxQueueDelay = 450ms;
+// Admitted audio and its repair may use these multiples of its rate, whatever the lane's share: usually, while a queue
+// drains, and while it exceeds the link. Parity comes in bursts, so the first follows the room for them.
+constexpr double kMinAudioHeadroom = 2.2;
+constexpr double kMaxAudioHeadroom = 4;
+constexpr double kAudioBurstGain = 1.3;
 constexpr double kDrainingAudioHeadroom = 1.5;
 constexpr double kShedAudioHeadroom = 1.05;
 constexpr DataRate kMinLaneRate = DataRate::from_kbit_s(150);
@@ -61,11 +82,14 @@ constexpr double kMaxUnverifiedLoss = 0.22;
 constexpr double kMaxPacedUnverifiedLoss = 0.08;
 // Parity of audio is sized for at most this loss, and then adds two thirds.
 constexpr double kMaxAudioParityLoss = 0.18;
-// It cannot repair more loss than this, which it may be causing, and then obeys the lane's share.
-constexpr double kMaxEssentialParityLoss = 0.33;
-// Audio with this share of a bottleneck has room for only the most valuable copies.
+// It may be the cause of a longer queue than this, and then obeys the lane's share.
+constexpr Duration kMaxEssentialParityDelay = 12ms;
+// What the repair of audio assumes before an expected overflow.
+constexpr double kExpectedOverflowLoss = 0.12;
+constexpr Duration kExpectedRoundTripRise = 150ms;
+// Audio with this share of a bottleneck has room for no duplicates, and for only the most valuable copies.
 constexpr double kMinConstrainedAudioShare = 0.2;
-// From about this loss on, suspicion is usually no outage, and audio needs its copies.
+// From about this loss on, late acknowledgements usually mean no queue, and repair needs its rate.
 constexpr double kMinLastingLoss = 0.06;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr int kMaxOutageRepeatCount = 12;
@@ -94,20 +118,14 @@ TrunkPolicy::TrunkPolicy(const LinkConfig& config, Instant now, ReportHandler ha
       peak_ack_lag_(kMaxAckLag) {}
 
 void TrunkPolicy::record_offered_bytes(Priority priority, size_t size, bool is_duplicate) {
+  if (is_duplicate && !has_room_for_duplicates()) return;
   reporter_.record_offered_bytes(priority, size, priority < allocation_.priority_limit);
-  if (!is_duplicate) offered_bytes_ += size;
 }
 
 void TrunkPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
-  const Duration rise = feedback.round_trip_time - summary.round_trip.get_minimum();
-  const Duration step = rise - std::exchange(round_trip_rise_, rise);
-  rising_step_count_ = rise < kMinRisingStep ? 0
-                                             : rising_step_count_ + (step >= kMinRisingStep    ? 1
-                                                                     : step <= -kMinRisingStep ? -1
-                                                                                               : 0);
-  if (step >= kMinRisingStep && rising_step_count_ >= kMinRisingStepCount && rise > kLongQueueRoundTripRise)
-    growing_queue_time_ = receive_time;
-  reporter_.record_feedback(receive_time, feedback, summary.send_rate);
+  reporter_.record_feedback(summary, receive_time, feedback);
+  feedback_time_ = receive_time;
+  if (reporter_.get_round_trip_rise() < kMinQueueDelay) timely_feedback_time_ = receive_time;
   if (feedback.send_time <= acknowledged_send_time_) return;
   const Instant previous_send_time = std::exchange(acknowledged_send_time_, feedback.send_time);
   const Duration elapsed = std::min(feedback.send_time - previous_send_time, kAckLagMemory);
@@ -129,25 +147,49 @@ void TrunkPolicy::set_allocation(Instant now, const TrunkAllocation& allocation)
 
 void TrunkPolicy::update_decision(const LinkSummary& summary, LinkDecision& decision) {
   const Instant now = summary.now;
-  if (const std::optional<TrunkReport> report = reporter_.take_due_report(summary, allocation_)) {
-    handle_report_(now, *report);
-  }
   if (!has_allocation(now)) allocation_ = {};
-  recovery_.record_offered_bytes(now, std::exchange(offered_bytes_, 0));
-  const bool has_outage_ended = std::exchange(was_suspect_, summary.is_suspect) && !summary.is_suspect;
-  if (has_outage_ended && allocation_.get_path_loss() < kMinLastingLoss) recovery_.start_recovery(now);
+  track_acknowledgements(summary);
   if (now - rate_interval_start_ >= kRateInterval) {
     repair_.finish_rate_interval(now - std::exchange(rate_interval_start_, now), summary.send_rate);
   }
-  if (now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time) lag_time_ = now;
+  const bool is_video_waiting = now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time;
+  if (allocation_.is_paced() || (is_video_waiting && allocation_.get_path_loss() < kMinLastingLoss)) lag_time_ = now;
   if (summary.partial_audio_rate > summary.audio_rate * 2 + kMinSurgeRate &&
       summary.loss.get_recent_loss_fraction() < kMinLastingLoss)
     surge_end_time_ = now + kSurgeDuration;
   decide_rate(summary, decision.rate);
+  if (decision.rate.priority_limit < kOriginalAudioLimit) overload_end_time_ = now + kOverloadHoldTime;
   update_repair_conditions(summary, decision.rate);
   decide_repair(summary, decision.repair);
   decide_acks(summary, decision.acks);
   decision.update_interval = allocation_.requests_reports ? kTrunkReportInterval / 2 : kTrunkReportInterval;
+}
+
+void TrunkPolicy::track_acknowledgements(const LinkSummary& summary) {
+  const Instant now = summary.now;
+  const Duration lag = now - summary.oldest_unacknowledged_time - summary.round_trip.get_minimum();
+  const Duration allowance = 4 * reporter_.get_sampler().get_jitter() +
+                             from_seconds(to_seconds(kOverdueLagPerLoss) * summary.loss.get_recent_loss_fraction());
+  const bool is_overdue = lag > (allocation_.is_paced() ? kPacedOverdueLag : kOverdueLag) + allowance;
+  if (const std::optional<TrunkReport> report = reporter_.take_due_report(summary, allocation_, is_overdue)) {
+    handle_report_(now, *report);
+  }
+  is_stalled_ = allocation_.ack_delay != AckDelayState::kNone &&
+                (is_overdue || now - timely_feedback_time_ > kMaxAckLag) &&
+                (!repair_.expects_outages() || lag > kMaxOutageLag);
+
+  if (std::exchange(was_suspect_, summary.is_suspect) && !summary.is_suspect &&
+      allocation_.get_path_loss() < kMinLastingLoss)
+    recovery_end_time_ = now + kDeliveryDeadline;
+  is_recovering_ = now < recovery_end_time_;
+
+  // Failover sends the same packets a moment later, unless a bottleneck or a queue postpones it.
+  const bool is_nearly_suspect = allocation_.capacity == DataRate() && allocation_.ack_delay < AckDelayState::kLate &&
+                                 !is_overloaded(now) && now - feedback_time_ > kMaxAckLag;
+  if (summary.send_rate >= kMinOverloadRate &&
+      ((lag > kOverloadLag && !is_nearly_suspect) || summary.loss.get_instant_loss_fraction() > kOverloadLoss)) {
+    overload_end_time_ = now + kOverloadHoldTime;
+  }
 }
 
 // The lane's present demand replaces the reported one, so a key frame or a failover raises its share at once.
@@ -158,41 +200,60 @@ DataRate TrunkPolicy::get_rate_share(const LinkSummary& summary) const {
 }
 
 void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision) const {
-  const bool is_recovering = recovery_.is_active(summary.now);
   const DeliverySampler& sampler = reporter_.get_sampler();
   decision = {};
   decision.batch_delay = tuning_.trunk_batch_delay;
   decision.max_unacknowledged_time =
       sampler.get_round_trip_time() + 4 * sampler.get_jitter() +
       (allocation_.is_paced() ? kMaxPacedAckLag : std::min(peak_ack_lag_ + kAckLagMargin, kMaxAckLag));
-  const Duration queue_delay = std::max(round_trip_rise_, 2 * allocation_.load.queue_delay);
+  const Duration queue_delay = std::max(reporter_.get_round_trip_rise(), 2 * allocation_.load.queue_delay);
   if (queue_delay > kMinQueueDelay) decision.queue_delay = std::min(kQueueGrowthFactor * queue_delay, kMaxQueueDelay);
   // A datagram of its own adds 60 bytes to a probe or an acknowledgement, which on a narrow link can exceed the audio.
   decision.control_waits_for_audio = allocation_.is_paced();
   if (allocation_.is_paced() && summary.now - summary.last_media_time < kSlowTrunkReportInterval) {
     decide_pacing(summary, decision);
-  } else if (summary.backlog_bytes > 0 && summary.now - lag_time_ < kResumptionTime &&
-             allocation_.get_path_loss() < kMinLastingLoss) {
-    const bool awaits_allocation = reporter_.has_new_evidence() && summary.now - lag_time_ < kAllocationDelay;
+  } else if (summary.backlog_bytes > 0 && summary.now - lag_time_ < kResumptionTime) {
+    const DataRate demand = reporter_.get_demand(summary.backlog_bytes);
+    const double path_loss = allocation_.get_path_loss();
+    const bool awaits_allocation =
+        reporter_.has_new_evidence() && path_loss < kMinLastingLoss && summary.now - lag_time_ < kAllocationDelay;
     decision.optional_traffic_rate =
-        reporter_.get_demand(summary.backlog_bytes) * (awaits_allocation ? kUnallocatedResumeShare : 1);
+        demand * (awaits_allocation ? kUnallocatedResumeShare : 1 + kResumeGainPerLoss * path_loss);
   }
-  decision.rate = recovery_.limit_rate(summary.now, decision.rate);
+  if (exceeds_audio_share(kMinConstrainedAudioShare)) decision.min_probe_interval = kSlowProbeInterval;
+  if (is_stalled_) decide_stall(decision);
+  if (is_recovering_ && decision.rate == DataRate())
+    decision.rate = std::max(reporter_.get_demand(0) * kRecoveryGain, kMinRecoveryRate);
   decision.burst_bytes = decision.rate.get_bytes_in(allocation_.is_policed ? kMaxPolicedBurst : kMaxBurst);
   decision.audio_lead_bytes =
       allocation_.is_policed ? 0 : PathMtu::kMaxPacketSize + decision.rate.get_bytes_in(kAudioPacingLead);
-  decision.accepts_duplicates = !is_recovering && allows_redundancy();
+  decision.accepts_duplicates = allows_redundancy() && has_room_for_duplicates();
   // While audio is shed, what remains fits the link, so a backlog is served oldest first and nothing expires in it.
-  decision.repairs_established_audio_first = is_recovering || decision.priority_limit < kOriginalAudioLimit;
-  decision.repairs_new_audio_first = is_recovering;
+  decision.repairs_audio_first = is_recovering_ || decision.priority_limit < kOriginalAudioLimit;
+}
+
+void TrunkPolicy::decide_stall(RateDecision& decision) const {
+  decision.max_unacknowledged_time = -1us;
+  if (!allocation_.is_policed) decision.batch_delay = kStalledBatchDelay;
+  decision.control_waits_for_audio = true;
+  decision.min_probe_interval = kSlowProbeInterval;
+  if (allocation_.ack_delay == AckDelayState::kOverdue) return;
+  // It is no cut. Failover would only send the audio again through the same queue.
+  decision.control_interval = kStalledControlInterval;
+  decision.queue_delay = kMaxQueueDelay;
+}
+
+double TrunkPolicy::get_audio_headroom() const {
+  if (allocation_.priority_limit < kOriginalAudioLimit || (!allocation_.allows_redundancy && exceeds_audio_share(1)))
+    return kShedAudioHeadroom;
+  if (!allows_redundancy()) return kDrainingAudioHeadroom;
+  const double spare_ratio = allocation_.send_rate / std::max(allocation_.load.audio_rate, kMinLaneRate);
+  return std::clamp(kAudioBurstGain * spare_ratio, kMinAudioHeadroom, kMaxAudioHeadroom);
 }
 
 void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decision) const {
   const DataRate share = get_rate_share(summary);
-  const double audio_headroom = allocation_.priority_limit < kOriginalAudioLimit ? kShedAudioHeadroom
-                                : allows_redundancy()                            ? kAudioHeadroom
-                                                                                 : kDrainingAudioHeadroom;
-  decision.rate = std::max({share, reporter_.get_audio_rate() * audio_headroom, kMinLaneRate});
+  decision.rate = std::max({share, reporter_.get_audio_rate() * get_audio_headroom(), kMinLaneRate});
   decision.optional_traffic_rate = share;
   decision.priority_limit = allocation_.priority_limit;
   if (allocation_.is_probing && !summary.is_suspect) {
@@ -203,7 +264,7 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   decision.capacity = share * (allocation_.capacity / allocation_.send_rate);
   const Duration datagram_duration = allocation_.is_policed ? kMaxPolicedDatagramDuration : kMaxDatagramDuration;
   decision.max_datagram_size = std::max<double>(allocation_.capacity.get_bytes_in(datagram_duration), kMinDatagramSize);
-  if (allocation_.load.audio_rate > allocation_.load.capacity * kMinBatchedAudioShare && !repair_.uses_audio_parity()) {
+  if (exceeds_audio_share(kMinBatchedAudioShare) && !repair_.uses_audio_parity()) {
     decision.batch_delay =
         std::max(decision.batch_delay, allocation_.is_policed ? kPolicedBatchDelay : kLimitedBatchDelay);
   }
@@ -215,9 +276,13 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   const Duration outage_wait = loss.get_burst_duration() / (detects_outage_losses() ? 5 : 1);
   const Duration detection_delay =
       summary.reorder_window + std::min(summary.send_gap, kMaxAckDelay) + outage_wait + 2 * rate.batch_delay;
+  // Redundancy that is planned for a queue would keep it from draining.
+  const Duration own_queue_delay = exceeds_audio_share(kMinBatchedAudioShare) ? 2 * allocation_.load.queue_delay : 0us;
+  const Duration round_trip_time =
+      std::max(summary.round_trip.get_smoothed() - own_queue_delay, summary.round_trip.get_minimum() / 2);
   RepairConditions conditions{
       .burst_duration = loss.get_burst_duration(),
-      .round_duration = summary.round_trip.get_smoothed() + summary.round_trip.get_variation() + detection_delay + 1us,
+      .round_duration = round_trip_time + summary.round_trip.get_variation() + detection_delay + 1us,
       .send_gap = summary.send_gap};
   const bool is_paced = allocation_.is_paced();
   const double path_loss = allocation_.get_path_loss();
@@ -225,24 +290,28 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   // Behind a bottleneck, part of the loss may be overflow. Copies of audio with a low share only displace video.
   conditions.loss_fraction = std::min(observed_loss, path_loss + (is_paced ? 0 : kMaxUnverifiedLoss));
   conditions.has_spare_rate_for_audio = is_audio_share_low(summary);
-  conditions.is_audio_constrained =
-      is_paced && allocation_.load.audio_rate > allocation_.load.capacity * kMinConstrainedAudioShare;
+  conditions.is_audio_constrained = exceeds_audio_share(kMinConstrainedAudioShare);
   const double unverified_loss = is_paced ? kMaxPacedUnverifiedLoss : kMaxUnverifiedLoss;
   conditions.audio_loss_fraction =
       conditions.has_spare_rate_for_audio ? observed_loss : std::min(observed_loss, path_loss + unverified_loss);
+  if (allocation_.expects_overflow) {
+    conditions.audio_loss_fraction = std::max(conditions.audio_loss_fraction, kExpectedOverflowLoss);
+    conditions.round_duration += kExpectedRoundTripRise;
+  }
   // Parity needs small datagrams, whose headers would displace a fifth of the calls on a link that sheds audio.
   if (is_paced && tuning_.parity_mode == ParityMode::kBlock && rate.priority_limit >= kOriginalAudioLimit &&
       allows_redundancy()) {
     conditions.audio_parity_loss_fraction = std::min(conditions.audio_loss_fraction, kMaxAudioParityLoss);
   }
   conditions.allows_control_copies = !is_paced;
-  conditions.allows_copies = rate.accepts_duplicates && !has_audio_surge(summary.now);
+  conditions.allows_copies = allows_redundancy() && !has_audio_surge(summary.now);
   repair_.set_conditions(conditions);
 }
 
 void TrunkPolicy::decide_repair(const LinkSummary& summary, RepairDecision& decision) const {
   repair_.fill_decision(decision);
-  decision.is_audio_parity_essential = summary.loss.get_instant_loss_fraction() < kMaxEssentialParityLoss;
+  decision.is_audio_parity_essential =
+      allocation_.expects_overflow || allocation_.load.queue_delay < kMaxEssentialParityDelay;
   decision.splits_messages = repair_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
                              summary.send_rate > kMinForcedSplittingRate ||
                              repair_.is_parity_dominant(summary.send_rate);
@@ -255,17 +324,22 @@ void TrunkPolicy::decide_repair(const LinkSummary& summary, RepairDecision& deci
 }
 
 void TrunkPolicy::decide_acks(const LinkSummary& summary, AckDecision& decision) const {
-  decision.sends_redundant_acks = !allocation_.is_paced();
+  decision.sends_redundant_acks = !allocation_.is_paced() && !is_stalled_;
   // A policer would drop an acknowledgement that closely follows a datagram, or the datagram that follows it.
   decision.paces_acks = allocation_.is_policed;
-  decision.sends_tail_probes = summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
+  decision.sends_tail_probes =
+      decision.sends_redundant_acks && summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
   // This shortens the timeout by the peer's acknowledgement delay.
   decision.requests_immediate_audio_ack = repair_.expects_outages() && is_outage_possible(summary);
   decision.detects_outage_losses = detects_outage_losses();
 }
 
+bool TrunkPolicy::has_room_for_duplicates() const {
+  return !allocation_.expects_overflow && !exceeds_audio_share(kMinConstrainedAudioShare);
+}
+
 bool TrunkPolicy::allows_redundancy() const {
-  return allocation_.allows_redundancy && round_trip_rise_ < kLongQueueRoundTripRise;
+  return allocation_.expects_overflow || (!is_stalled_ && !is_recovering_ && allocation_.allows_redundancy);
 }
 
 // A policer that has run out of tokens looks the same, and repeats would prolong that.

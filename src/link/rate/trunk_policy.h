@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "link/rate/outage_recovery.h"
 #include "link/rate/trunk_reporter.h"
 #include "link/repair/repair_policy.h"
 
@@ -25,19 +24,27 @@ class TrunkPolicy : public LinkPolicy {
   void set_allocation(Instant now, const TrunkAllocation& allocation);
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }
   const TrunkAllocation& get_allocation() const { return allocation_; }
-  // When a long queue was last seen to grow. In the reverse direction, it delays the controller's evidence too.
-  Instant get_growing_queue_time() const { return growing_queue_time_; }
+  // True while the lane sheds audio, or loses or delays too much to repair it although acknowledgements arrive. That is
+  // known round trips before the controller's verdict, for which the audio in flight has no time.
+  bool is_overloaded(Instant now) const { return now <= overload_end_time_; }
   // True just after a failover has multiplied the audio of a lane without loss. Loss that follows is probably overflow.
   bool has_audio_surge(Instant now) const { return now < surge_end_time_; }
 
  private:
+  void track_acknowledgements(const LinkSummary& summary);
   DataRate get_rate_share(const LinkSummary& summary) const;
+  double get_audio_headroom() const;
   void decide_rate(const LinkSummary& summary, RateDecision& decision) const;
+  void decide_stall(RateDecision& decision) const;
   void decide_pacing(const LinkSummary& summary, RateDecision& decision) const;
   void update_repair_conditions(const LinkSummary& summary, const RateDecision& rate);
   void decide_repair(const LinkSummary& summary, RepairDecision& decision) const;
   void decide_acks(const LinkSummary& summary, AckDecision& decision) const;
 
+  bool exceeds_audio_share(double share) const {
+    return allocation_.load.audio_rate > allocation_.load.capacity * share;
+  }
+  bool has_room_for_duplicates() const;
   bool allows_redundancy() const;
   // Behind a bottleneck, a silence can be the time that other traffic takes.
   bool detects_outage_losses() const { return repair_.expects_outages() && !allocation_.is_paced(); }
@@ -50,15 +57,16 @@ class TrunkPolicy : public LinkPolicy {
   Instant allocation_time_ = kDistantPast;
   RepairPolicy repair_;
   Instant rate_interval_start_;
-  OutageRecovery recovery_;
-  // Of the newest acknowledgement, above the minimum.
-  Duration round_trip_rise_{};
-  int rising_step_count_ = 0;
-  Instant growing_queue_time_ = kDistantPast;
   Instant surge_end_time_ = kDistantPast;
+  Instant feedback_time_ = kDistantPast;
+  Instant timely_feedback_time_ = kDistantPast;
+  Instant overload_end_time_ = kDistantPast;
+  // The region pair's acknowledgements are delayed, and this lane has no timely one either.
+  bool is_stalled_ = false;
+  // The lane sends the backlog of an outage, as do its siblings, with no measurement of the path.
+  bool is_recovering_ = false;
   bool was_suspect_ = false;
-  // Offered since the last update, without duplicates.
-  size_t offered_bytes_ = 0;
+  Instant recovery_end_time_ = kDistantPast;
   // The decaying peak of the time by which acknowledgements lag behind the round trip.
   Duration peak_ack_lag_;
   // When video last had to wait for them.

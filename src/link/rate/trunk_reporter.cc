@@ -25,18 +25,26 @@ void TrunkReporter::record_offered_bytes(Priority priority, size_t size, bool is
   if (priority < kOriginalAudioLimit) admitted_audio_bytes_ += size;
 }
 
-std::optional<TrunkReport> TrunkReporter::take_due_report(const LinkSummary& summary,
-                                                          const TrunkAllocation& allocation) {
+void TrunkReporter::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
+  sampler_.record_feedback(receive_time, feedback, summary.send_rate);
+  round_trip_rise_ =
+      std::max(feedback.round_trip_time - summary.round_trip.get_minimum() - 4 * sampler_.get_jitter(), 0us);
+}
+
+std::optional<TrunkReport> TrunkReporter::take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation,
+                                                          bool is_overdue) {
   const Instant now = summary.now;
-  if (now < next_interval_time_) return std::nullopt;
-  next_interval_time_ = std::max(next_interval_time_, now - kTrunkReportInterval / 2) + kTrunkReportInterval;
+  const bool has_changed = is_overdue != was_overdue_;
+  if (now < next_interval_time_ && !(has_changed && is_overdue)) return std::nullopt;
+  was_overdue_ = is_overdue;
+  next_interval_time_ = std::clamp(next_interval_time_, now - kTrunkReportInterval / 2, now) + kTrunkReportInterval;
   const Duration load_age = std::clamp(now - load_time_, 2 * kTrunkReportInterval, kLoadInterval);
   audio_rate_ = std::max(audio_rate_, DataRate::from_bytes(admitted_audio_bytes_, load_age));
   if (now - load_time_ >= kLoadInterval) update_load(summary, allocation);
   if (sampler_.finish_interval()) evidence_time_ = now;
 
-  const bool is_due =
-      allocation.requests_reports || evidence_time_ == now || now - report_time_ >= kSlowTrunkReportInterval;
+  const bool is_due = allocation.requests_reports || has_changed || evidence_time_ == now ||
+                      now - report_time_ >= kSlowTrunkReportInterval;
   if (!is_due || media_cost_ == DataRate()) return std::nullopt;
   report_time_ = now;
   reported_demand_ = get_demand(summary.backlog_bytes);
@@ -46,7 +54,9 @@ std::optional<TrunkReport> TrunkReporter::take_due_report(const LinkSummary& sum
       .demand = reported_demand_,
       .overhead = overhead_,
       .known_capacity = allocation.capacity,
-      .offered_rates = std::exchange(has_unreported_load_, false) ? offered_.list_rates() : std::vector<BinRate>()};
+      .offered_rates = std::exchange(has_unreported_load_, false) ? offered_.list_rates() : std::vector<BinRate>(),
+      .is_overdue = is_overdue,
+      .round_trip_rise = round_trip_rise_};
 }
 
 void TrunkReporter::update_load(const LinkSummary& summary, const TrunkAllocation& allocation) {

@@ -12,11 +12,10 @@ class TrunkReporter {
   explicit TrunkReporter(Instant now) : load_time_(now) {}
 
   void record_offered_bytes(Priority priority, size_t size, bool is_admitted);
-  void record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate) {
-    sampler_.record_feedback(now, feedback, send_rate);
-  }
+  void record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback);
   // allocation is the one in force. A lane without media has nothing to report.
-  std::optional<TrunkReport> take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation);
+  std::optional<TrunkReport> take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation,
+                                             bool is_overdue);
 
   // See TrunkReport::demand.
   DataRate get_demand(size_t backlog_bytes) const;
@@ -26,6 +25,7 @@ class TrunkReporter {
   // When the lane itself last had loss or a queue that may be congestion.
   Instant get_evidence_time() const { return evidence_time_; }
   bool has_new_evidence() const { return next_interval_time_ - evidence_time_ < 3 * kTrunkReportInterval / 2; }
+  Duration get_round_trip_rise() const { return round_trip_rise_; }
   const DeliverySampler& get_sampler() const { return sampler_; }
 
  private:
@@ -46,6 +46,8 @@ class TrunkReporter {
   Priority withheld_limit_ = kNoPriorityLimit;
   Instant withheld_time_ = kDistantPast;
   bool has_unreported_load_ = false;
+  Duration round_trip_rise_{};
+  bool was_overdue_ = false;
   Instant load_time_;
   Instant next_interval_time_ = kDistantPast;
   Instant report_time_ = kDistantPast;

@@ -99,6 +99,7 @@ bool LivenessMonitor::take_probe(Instant now) {
       interval = std::max({interval, kIdleRetryInterval, round_trip_bound_ + kTimeoutMargin});
     }
     interval = std::max({interval, queue_delay_ / 2, extension_ / 4});
+    if (has_enough_outstanding()) interval = std::max(interval, min_retry_interval_);
     if (is_background_) interval = std::max(interval, kBackgroundRetryInterval);
     timeout_time_ = now + random_.draw_duration(interval - kRetryJitter, interval + kRetryJitter);
   } else if (is_idle(now)) {

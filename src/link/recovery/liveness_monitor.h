@@ -44,6 +44,8 @@ class LivenessMonitor {
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
   // Suspicion waits this much longer, since queues delay all that the peer sends.
   void set_queue_delay(Duration delay) { queue_delay_ = delay; }
+  // Applies to the probes that suspicion does not need.
+  void set_min_retry_interval(Duration interval) { min_retry_interval_ = interval; }
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
   Instant get_next_timeout() const {
     return std::min(std::min(timeout_time_, requested_probe_time_),
@@ -80,6 +82,7 @@ class LivenessMonitor {
   Duration extension_{};
   Duration suspicion_delay_;
   Duration queue_delay_{};
+  Duration min_retry_interval_{};
   Duration idle_probe_interval_;
   Duration next_idle_interval_;
   Random random_;

@@ -4,7 +4,7 @@
 #include "fuzz/targets/editing_network.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "link/link.h"
-#include "link/rate/link_policies.h"
+#include "support/link_policies.h"
 
 namespace wovenline {
 namespace {

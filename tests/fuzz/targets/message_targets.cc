@@ -65,7 +65,6 @@ std::vector<ByteVector> make_trunk_reports() {
                                   .datagram_count = 30,
                                   .delivered_bytes = 30'000 - lost_bytes,
                                   .lost_bytes = lost_bytes,
-                                  .dispersed_lost_bytes = lost_bytes,
                                   .queue_delay = is_congested ? queue_delay : 0us};
       const TrunkReport report{.samples = {sample},
                                .round_trip_time = 60ms,

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "link/rate/access_policy.h"
 #include "link/rate/region_pair_controller.h"
 #include "link/rate/trunk_policy.h"
 
 namespace wovenline {
 
-// A trunk outside a relay, as in tests and benchmarks: the only lane of a controller of its own.
+// A trunk outside a relay: the only lane of a controller of its own.
 class StandaloneTrunkPolicy final : public TrunkPolicy {
  public:
   StandaloneTrunkPolicy(const LinkConfig& config, Instant start_time)
@@ -17,5 +18,11 @@ class StandaloneTrunkPolicy final : public TrunkPolicy {
  private:
   RegionPairController controller_;
 };
+
+// The policy for a link of config.kind that shares no state with other links.
+inline std::unique_ptr<LinkPolicy> make_link_policy(const LinkConfig& config, Instant now, uint64_t seed) {
+  if (config.kind == LinkKind::kAccess) return std::make_unique<AccessPolicy>(config, now, seed);
+  return std::make_unique<StandaloneTrunkPolicy>(config, now);
+}
 
 }  // namespace wovenline
