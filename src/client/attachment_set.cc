@@ -38,6 +38,10 @@ AttachmentSet::AttachmentSet(CallContext& context, RelayListener& listener)
 }
 
 bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes datagram) {
+  if (source.transport == Transport::kTls && datagram.empty()) {
+    for (const auto& connection : connections_) connection->record_stream_close(source);
+    return true;
+  }
   ByteReader reader(datagram);
   const std::optional<DatagramHeader> header = read_datagram_header(reader);
   if (!header || datagram.size() > kMaxDatagramSize) return false;
@@ -51,6 +55,8 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
 
 bool AttachmentSet::charge_recovery(size_t size) {
   const AccessPolicy& policy = get_first().get_policy();
+  // TCP would retransmit these bytes too, into the queue that delays the primary.
+  if (get_first().get_policy().get_stream_policy().is_congested() && get_first().is_answering()) return false;
   // The spare rate must first drain a queue.
   const bool has_queue = policy.is_narrow() && get_first().get_quality().has_queue();
   DataRate rate = (has_queue ? DataRate() : policy.get_spare_rate()) +

@@ -55,6 +55,10 @@ bool RelayConnection::receive_datagram(const DatagramHeader& header, const Netwo
   return !std::holds_alternative<std::monostate>(reply);
 }
 
+void RelayConnection::record_stream_close(const NetworkPath& path) {
+  if (link_ && link_->get_path() == path) get_policy().get_stream_policy().record_close(context_.now);
+}
+
 void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath& path) {
   const SessionKeys& keys = acceptance.keys;
   // The local address is left to the kernel, so that the link follows a change of network.

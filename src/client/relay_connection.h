@@ -34,6 +34,7 @@ class RelayConnection final : private MessageHandler {
   }
   // Returns false if datagram is not authentic.
   bool receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram);
+  void record_stream_close(const NetworkPath& path);
   // Updates the link's quality, and sends a heartbeat if one is due. The caller times this so that the heartbeat shares
   // a datagram with media. Returns the IP bytes that the connection has sent since the last call.
   size_t run_maintenance();

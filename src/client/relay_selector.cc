@@ -17,6 +17,8 @@ constexpr Duration kStandbyProbeInterval = 40ms;
 constexpr Duration kPromotionDelay = 45ms;
 // A primary that is still heard is behind a full queue, and one in its first handshake may have lost a few hellos.
 constexpr Duration kSlowPromotionDelay = 300ms;
+// Over TLS, a handshake takes three times as many round trips.
+constexpr int kTlsPromotionFactor = 3;
 // A standby disproves a black hole with an echo of at most this age.
 constexpr Duration kMaxEchoAge = 200ms;
 // The mesh's own probes have found a black hole after this long.
@@ -272,8 +274,9 @@ void RelaySelector::track_outage() {
   is_primary_down_ =
       is_silent || (is_silent_early && now - receive_time >= kEarlyCopyTime) || (is_suspect && has_answer);
   // Copies carry the audio meanwhile.
-  if (has_answer && !primary.is_answering())
-    promotion_time_ = std::min(promotion_time_, now + (is_silent ? kPromotionDelay : kSlowPromotionDelay));
+  if (!has_answer || primary.is_answering()) return;
+  const Duration slow_delay = kSlowPromotionDelay * (standbys.front()->uses_tls() ? kTlsPromotionFactor : 1);
+  promotion_time_ = std::min(promotion_time_, now + (is_silent ? kPromotionDelay : slow_delay));
 }
 
 bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) const {

@@ -12,14 +12,21 @@ namespace wovenline {
 // The UDP payload of a 1,500-byte IPv4 packet.
 inline constexpr size_t kMaxDatagramSize = 1472;
 
-enum class Transport : uint8_t { kUdp, kTls };
+enum class Transport : uint8_t {
+  kUdp,
+  // TLS over TCP, for callers whose network blocks UDP.
+  kTls,
+  // For sending only: further TCP connections of a kTls path, so that a loss on one does not delay the others. An empty
+  // datagram with kTlsVideo asks the driver to discard the video that TCP is failing to deliver.
+  kTlsCopies,
+  kTlsVideo,
+};
 
 // Where a datagram came from, and therefore where its reply goes.
 struct NetworkPath {
   SocketAddress remote;
   // The local address that the peer dialled. Unspecified lets the driver choose.
   IpAddress local;
-  // kTls carries datagrams in a TLS stream over TCP, for callers whose network blocks UDP.
   Transport transport = Transport::kUdp;
 
   bool operator==(const NetworkPath&) const = default;

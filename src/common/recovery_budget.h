@@ -24,7 +24,8 @@ class RecoveryBudget {
     update_time_ = now;
     return tokens_ > depth_ * get_reserved_share(work);
   }
-  void charge_work(CpuWork work, size_t count = 1) { tokens_ -= get_cpu_cost(work) * count; }
+  void charge_work(CpuWork work, size_t count = 1) { charge_time(get_cpu_cost(work) * count); }
+  void charge_time(CpuTime time) { tokens_ -= time; }
   bool try_spend(Instant now, CpuWork work) {
     if (!has_budget(now, work)) return false;
     charge_work(work);

@@ -13,6 +13,8 @@ constexpr size_t kMaxAlignmentPadding = 40;
 // Parity is as large as the largest source of its block, so sources of audio hold one packet and half a batch.
 constexpr size_t kMinAudioSymbolSize = 200;
 constexpr Duration kAudioSymbolDuration = 500us;
+// What TCP with timestamps, a TLS record and the length prefix take beyond a UDP header.
+constexpr uint8_t kStreamOverhead = 48;
 // On a thinner link, splitting under loss saves few kernel messages and costs up to 5% more bytes.
 constexpr DataRate kMinBusyRate = DataRate::from_mbit_s(10);
 
@@ -40,14 +42,15 @@ DatagramBuilder::DatagramBuilder(const LinkConfig& config, const LinkSession& se
 
 void DatagramBuilder::set_path(const NetworkPath& path) {
   path_ = path;
-  ip_header_size_ = path.remote.ip.get_header_size();
+  ip_header_size_ = path.remote.ip.get_header_size() + (is_repairable() ? 0 : kStreamOverhead);
 }
 
 [[gnu::flatten]] BuiltDatagram DatagramBuilder::send_chunks(Instant now, QueueMask queues, DatagramSink& sink) {
   const LinkDecision& decision = get_parts().decision;
   const size_t max_size = get_paced_datagram_size();
   OpenDatagram datagram = open_datagram(sink, max_size);
-  append_ack(now, datagram);
+  if (!is_repairable()) datagram.stream = select_stream(now, queues);
+  if (!datagram.stream) append_ack(now, datagram);
   const bool separates_audio = decision.rate.separates_audio || decision.repair.audio_parity.is_enabled;
   const size_t first_audio_size = separates_audio ? packer_.find_next_size(now, queues & kControlAndAudioQueues) : 0;
   const bool is_audio_symbol = first_audio_size > 0 && decision.repair.audio_parity.is_enabled;
@@ -77,6 +80,15 @@ void DatagramBuilder::set_path(const NetworkPath& path) {
   BuiltDatagram built = commit_datagram(now, datagram, sink);
   built.needs_tail_probe = packed.needs_tail_probe;
   return built;
+}
+
+// Narrows queues to those that share a TCP connection with the next chunk.
+[[gnu::noinline]] std::optional<Transport> DatagramBuilder::select_stream(Instant now, QueueMask& queues) {
+  if (packer_.find_next_size(now, queues & kControlAndAudioQueues) == 0) return Transport::kTlsVideo;
+  queues &= kControlAndAudioQueues;
+  if (packer_.find_next_size(now, queues & kEssentialQueues) == 0) return Transport::kTlsCopies;
+  queues &= kEssentialQueues;
+  return std::nullopt;
 }
 
 void DatagramBuilder::protect_chunks(Instant now, bool is_audio, Bytes chunks, const PackedChunks& packed,
@@ -115,6 +127,7 @@ BuiltDatagram DatagramBuilder::send_parity(Instant now, bool is_audio, DatagramS
 BuiltDatagram DatagramBuilder::send_padding(Instant now, size_t size, DatagramSink& sink) {
   OpenDatagram datagram = open_datagram(sink, get_paced_datagram_size());
   datagram.flags |= kAckEliciting;
+  if (!is_repairable()) datagram.stream = Transport::kTlsVideo;
   size = std::min(size, datagram.writer.get_remaining_size());
   append_zeros(datagram.writer, size);
   get_parts().counters.padding_bytes += size;
@@ -153,7 +166,7 @@ BuiltDatagram DatagramBuilder::commit_datagram(Instant now, OpenDatagram& datagr
   const size_t size = datagram.writer.get_size() + cipher_.get_overhead();
   const auto ip_size = static_cast<uint16_t>(size + ip_header_size_);
   // A probe must get through a path whose MTU has just fallen, so only a small datagram can stand in for it.
-  if ((is_probe_pending_ || is_probe_waiting_) && ip_size <= PathMtu::kMinPacketSize) {
+  if ((is_probe_pending_ || is_probe_waiting_) && ip_size <= PathMtu::kMinPacketSize && !datagram.stream) {
     datagram.flags |= kAckEliciting | kAckImmediately;
     is_probe_pending_ = is_probe_waiting_ = false;
   }
@@ -161,7 +174,8 @@ BuiltDatagram DatagramBuilder::commit_datagram(Instant now, OpenDatagram& datagr
   const uint64_t number = detector.get_next_number();
   datagram.buffer[cipher_.get_header_size()] = datagram.flags;
   cipher_.seal_datagram(remote_id_, number, datagram.buffer.first(size));
-  sink.commit_datagram(path_, size);
+  datagram.stream ? sink.commit_datagram({path_.remote, path_.local, *datagram.stream}, size)
+                  : sink.commit_datagram(path_, size);
 
   const uint64_t unsettled_count = number + 1 - std::min(parity_.get_settled_number(), number + 1);
   detector.record_datagram({.send_time = now,

@@ -59,10 +59,13 @@ class DatagramBuilder {
     ByteWriter writer;
     uint8_t flags = 0;
     bool is_mtu_probe = false;
+    // Set if it takes another TCP connection than the path's first.
+    std::optional<Transport> stream;
   };
 
   const ChunkPacker::Parts& get_parts() const { return packer_.get_parts(); }
   OpenDatagram open_datagram(DatagramSink& sink, size_t max_size) const;
+  std::optional<Transport> select_stream(Instant now, QueueMask& queues);
   void append_ack(Instant now, OpenDatagram& datagram);
   void protect_chunks(Instant now, bool is_audio, Bytes chunks, const PackedChunks& packed, OpenDatagram& datagram);
   BuiltDatagram commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink);

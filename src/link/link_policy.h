@@ -103,6 +103,8 @@ struct RateDecision {
   size_t max_datagram_size = SIZE_MAX;
   // Control and audio share no datagram with video, which would delay them. It costs a kernel message per frame.
   bool separates_audio = false;
+  // Over TLS: see Transport::kTlsVideo. The path resets it once it has asked the driver.
+  bool discards_stream_video = false;
   // Batches leave at most once per batch_delay.
   Duration batch_delay{};
   // While media flows, control messages, acknowledgements and probes wait up to kDeferralLimit to share the datagram of

@@ -243,6 +243,8 @@ void LinkSender::poll_sender(Instant now, DatagramSink& sink) {
   } else {
     pacers_.refill_pacers(now, decision_.rate, /*allows_padding=*/true);
   }
+  if (std::exchange(decision_.rate.discards_stream_video, false))
+    sink.send_datagram({builder_.get_path().remote, {}, Transport::kTlsVideo}, {});
   liveness_.set_idle_trunk(now - last_media_time_ > kMediaIdleTime);
   if (now >= std::min(liveness_.get_next_timeout(), tail_probe_time_)) run_probe_timers(now);
   tracker_.run_timers(now);
@@ -270,7 +272,9 @@ void LinkSender::run_probe_timers(Instant now) {
     detector_.release_idle_storage();
   }
   const uint32_t timeout_count = liveness_.get_timeout_count();
-  if (liveness_.take_probe(now)) builder_.request_probe(/*may_wait=*/can_wait_for_audio(now));
+  // TCP retransmits a probe itself, so it gets only the two that suspicion needs.
+  const bool is_redundant = !builder_.is_repairable() && timeout_count >= 2;
+  if (liveness_.take_probe(now)) builder_.request_probe(/*may_wait=*/is_redundant || can_wait_for_audio(now));
   const bool has_timed_out = liveness_.get_timeout_count() > timeout_count;
   if (has_timed_out || liveness_.is_suspect() != was_suspect) update_policy(now);
   if (const TimeoutRepeat repeat = decision_.repair.timeout_repeat; has_timed_out && builder_.is_repairable()) {

@@ -1,6 +1,6 @@
 #include "net/tls_stream.h"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -20,6 +20,22 @@ constexpr int kMaxKernelBacklogSize = 16 << 10;
 // The largest TLS record's plaintext.
 constexpr size_t kReadSize = 16 << 10;
 constexpr size_t kLengthSize = sizeof(uint16_t);
+constexpr int kLengthBitCount = 14;
+// TCP_RTO_MIN_US, since Linux 6.15. The default of 200 ms leaves no time for a retransmission after a timeout. The
+// value exceeds the usual delay of an acknowledgement.
+constexpr int kMinTimeoutOption = 45;
+constexpr int kMinTimeoutUs = 50'000;
+// A stream fails when a byte stays unacknowledged for this long, for example because a NAT has dropped an idle one.
+constexpr int kMaxUnacknowledgedTimeMs = 3000;
+// Fewer segments hardly delay audio, even on a thin link.
+constexpr uint32_t kMinAbortedSegmentCount = 3;
+// A sudden queue shows in the variation of the round trip, and a policer in a run of losses. Random loss causes
+// neither.
+constexpr uint32_t kMinAbortedVariationUs = 20'000;
+constexpr uint32_t kMinAbortedLossCount = 5;
+// BBR sizes its window for the round trip without queues, and so holds audio back behind the queue of other traffic.
+// The system's default stays if this one is not allowed.
+constexpr std::string_view kAudioCongestionControl = "cubic";
 
 void install_self_signed_certificate(SSL_CTX* context) {
   constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
@@ -60,27 +76,63 @@ SSL_CTX* get_context(TlsEndpoint endpoint) {
 }  // namespace
 
 // OpenSSL works on memory BIOs here, because its socket BIO would raise SIGPIPE in the application.
-TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint)
-    : socket_(std::move(socket)), session_(SSL_new(get_context(endpoint)), SSL_free) {
+TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller)
+    : socket_(std::move(socket)), poller_(poller), session_(SSL_new(get_context(endpoint)), SSL_free) {
   if (!session_) throw std::bad_alloc();
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   endpoint == TlsEndpoint::kServer ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
   set_socket_option(get_fd(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_socket_option(get_fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxKernelBacklogSize);
   set_socket_option(get_fd(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  poller_.add_fd(get_fd(), get_fd());
 }
 
-bool TlsStream::queue_datagram(Bytes datagram) {
+// Closing alone would leave it registered if the application has forked.
+TlsStream::~TlsStream() { poller_.remove_fd(get_fd()); }
+
+void TlsStream::configure_socket(Transport transport) const {
+  set_socket_option(get_fd(), IPPROTO_TCP, kMinTimeoutOption, kMinTimeoutUs);
+  if (transport == Transport::kTls) {
+    setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kAudioCongestionControl.data(), kAudioCongestionControl.size());
+  } else {
+    set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
+  }
+}
+
+bool TlsStream::abort_if_backlogged() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(get_fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const uint32_t unsent_count = (info.tcpi_notsent_bytes + kMaxDatagramSize / 2) / kMaxDatagramSize;
+  if (info.tcpi_unacked - info.tcpi_sacked + unsent_count < kMinAbortedSegmentCount) return false;
+  if (info.tcpi_rttvar < kMinAbortedVariationUs && info.tcpi_lost < kMinAbortedLossCount) return false;
+  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+  return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close) == 0;
+}
+
+bool TlsStream::has_begun_handshake() const { return SSL_in_before(session_.get()) == 0; }
+
+bool TlsStream::is_established() const { return SSL_is_init_finished(session_.get()) != 0; }
+
+bool TlsStream::queue_datagram(Bytes datagram, Transport transport) {
   if (plaintext_output_.size() + ciphertext_output_.size() > kMaxBacklogSize) return false;
   const size_t offset = plaintext_output_.size();
   plaintext_output_.resize(offset + kLengthSize + datagram.size());
   ByteWriter writer(MutableBytes(plaintext_output_).subspan(offset));
-  writer.write<uint16_t>(datagram.size());
+  writer.write<uint16_t>(datagram.size() | static_cast<size_t>(transport) << kLengthBitCount);
   writer.write_bytes(datagram);
   return true;
 }
 
-bool TlsStream::flush_output() {
+void TlsStream::flush_output() {
+  // The poller then reports the stream, and receive_datagrams its end.
+  if (!write_output()) shutdown(get_fd(), SHUT_RDWR);
+  const bool has_output = !ciphertext_output_.empty();
+  if (std::exchange(watches_output_, has_output) != has_output)
+    poller_.set_write_interest(get_fd(), get_fd(), has_output);
+}
+
+bool TlsStream::write_output() {
   ERR_clear_error();
   if (const int result = SSL_do_handshake(session_.get()); result != 1) {
     if (!is_waiting_for_input(result)) return false;
@@ -100,7 +152,7 @@ bool TlsStream::flush_output() {
   return true;
 }
 
-bool TlsStream::receive_datagrams(const std::function<void(MutableBytes)>& handle_datagram) {
+bool TlsStream::receive_datagrams(const DatagramHandler& handle_datagram) {
   std::array<uint8_t, kReadSize> buffer;
   const ssize_t received_size = recv(get_fd(), buffer.data(), buffer.size(), 0);
   if (received_size <= 0) return received_size < 0 && errno == EAGAIN;
@@ -114,13 +166,15 @@ bool TlsStream::receive_datagrams(const std::function<void(MutableBytes)>& handl
   }
 }
 
-bool TlsStream::split_datagrams(const std::function<void(MutableBytes)>& handle_datagram) {
+bool TlsStream::split_datagrams(const DatagramHandler& handle_datagram) {
   MutableBytes input = plaintext_input_;
   while (input.size() >= kLengthSize) {
-    const size_t size = ByteReader(input).read<uint16_t>();
-    if (size > kMaxDatagramSize) return false;
+    const auto prefix = ByteReader(input).read<uint16_t>();
+    const size_t size = prefix % (1 << kLengthBitCount);
+    const auto transport = static_cast<Transport>(prefix >> kLengthBitCount);
+    if (size > kMaxDatagramSize || transport == Transport::kUdp) return false;
     if (input.size() < kLengthSize + size) break;
-    handle_datagram(input.subspan(kLengthSize, size));
+    handle_datagram(input.subspan(kLengthSize, size), transport);
     input = input.subspan(kLengthSize + size);
   }
   plaintext_input_.erase(plaintext_input_.begin(), plaintext_input_.end() - input.size());

@@ -1,4 +1,5 @@
-// Datagrams in a TLS stream over TCP, for callers whose network blocks UDP. Each has a two-byte length in front.
+// Datagrams in a TLS stream over TCP, for callers whose network blocks UDP. Each has a two-byte prefix: its
+// Transport in the top two bits, and its length.
 //
 // TLS is only a carrier that firewalls let through. The link layer authenticates both ends and every datagram, as it
 // does over UDP, so the server's certificate is self-signed and the client does not verify it.
@@ -7,8 +8,8 @@
 #include <functional>
 #include <memory>
 
-#include "common/bytes.h"
-#include "net/file_descriptor.h"
+#include "common/datagram.h"
+#include "net/poller.h"
 
 struct ssl_st;
 
@@ -18,23 +19,34 @@ enum class TlsEndpoint { kClient, kServer };
 
 class TlsStream {
  public:
-  // socket is non-blocking, and connected or still connecting.
-  TlsStream(FileDescriptor socket, TlsEndpoint endpoint);
+  using DatagramHandler = std::function<void(MutableBytes datagram, Transport transport)>;
+
+  // socket is non-blocking, and connected or still connecting. It is in poller, with its file descriptor as the token,
+  // until the destructor.
+  TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller);
+  ~TlsStream();
 
   int get_fd() const { return socket_.get(); }
+  bool has_begun_handshake() const;
+  bool is_established() const;
+  // Sets the options of TCP for what the stream will carry.
+  void configure_socket(Transport transport) const;
+  // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
+  bool abort_if_backlogged() const;
   // Returns false if the datagram is dropped because the stream is backlogged.
-  bool queue_datagram(Bytes datagram);
-  // These two return false once the stream has failed or ended. receive_datagrams reads the socket once.
-  [[nodiscard]] bool flush_output();
-  [[nodiscard]] bool receive_datagrams(const std::function<void(MutableBytes)>& handle_datagram);
-  // Whether flush_output is waiting for the socket to become writable.
-  bool has_pending_output() const { return !ciphertext_output_.empty(); }
+  bool queue_datagram(Bytes datagram, Transport transport);
+  void flush_output();
+  // Reads the socket once. Returns false once the stream has failed or ended, in either direction.
+  [[nodiscard]] bool receive_datagrams(const DatagramHandler& handle_datagram);
 
  private:
-  bool split_datagrams(const std::function<void(MutableBytes)>& handle_datagram);
+  bool write_output();
+  bool split_datagrams(const DatagramHandler& handle_datagram);
   bool is_waiting_for_input(int result) const;
 
   FileDescriptor socket_;
+  Poller& poller_;
+  bool watches_output_ = false;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
   ByteVector plaintext_input_;
   ByteVector plaintext_output_;

@@ -1,14 +1,26 @@
 #include "net/tls_transport.h"
 
+#include <netinet/tcp.h>
+#include <openssl/rand.h>
+
 #include <map>
 
+#include "common/random.h"
+#include "net/clocks.h"
 #include "net/socket_calls.h"
 
 namespace wovenline {
 namespace {
 
-// How often idle and failed streams are removed, and so how often a client redials an address that refuses it.
+// How often idle and failed streams are removed.
 constexpr Duration kSweepInterval = 250ms;
+// A client redials an address that refuses it after half to all of an interval between these.
+constexpr Duration kMinDialInterval = 250ms;
+constexpr Duration kMaxDialInterval = 2s;
+// Bounds the handshakes on a network that allows no second connection, or at a relay that has no room for it.
+constexpr Duration kFurtherDialInterval = 3s;
+// TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
+constexpr int kMaxAudioSegmentSize = 536;
 
 // One IPv6 host can use all addresses of a /64.
 IpAddress get_source_prefix(IpAddress ip) {
@@ -28,25 +40,77 @@ void TlsTransport::handle_event(Instant now, uint64_t token, const DatagramHandl
   for (const FileDescriptor& listener : listeners_) {
     if (token == static_cast<uint64_t>(listener.get())) return accept_stream(now, listener.get());
   }
-  const auto remote = remotes_by_token_.find(token);
-  if (remote == remotes_by_token_.end()) return;
-  const NetworkPath source{.remote = remote->second, .transport = Transport::kTls};
-  Peer& peer = peers_.at(source.remote);
-  const bool is_open = peer.stream->receive_datagrams([&](MutableBytes datagram) {
-    peer.last_receive_time = now;
-    handle_datagram(source, datagram);
-  });
-  is_open ? flush_stream(peer) : close_stream(peer);
+  const auto entry = paths_by_token_.find(token);
+  if (entry == paths_by_token_.end()) return;
+  NetworkPath& path = entry->second;
+  Peer& peer = peers_.at(path.remote);
+  const TlsStream& stream = *peer.get_stream(path.transport).tls;
+  if (stream.is_established()) return receive_datagrams(now, path, handle_datagram);
+  if (!stream.has_begun_handshake() && !handshake_budget_.has_budget(now, CpuWork::kHandshake)) {
+    ++refused_handshake_count_;
+    return close_stream(peer);
+  }
+  const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  receive_datagrams(now, path, handle_datagram);
+  handshake_budget_.charge_time(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time);
 }
 
-bool TlsTransport::queue_datagram(Instant now, const SocketAddress& remote, Bytes datagram) {
-  if (config_.endpoint == TlsEndpoint::kClient && !peers_.contains(remote)) dial_stream(now, remote);
-  const auto entry = peers_.find(remote);
-  if (entry == peers_.end() || !entry->second.stream) return false;
+void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const DatagramHandler& handle_datagram) {
+  TlsStream& stream = *peers_.at(path.remote).get_stream(path.transport).tls;
+  bool is_valid = true;
+  const bool is_open = stream.receive_datagrams([&](MutableBytes datagram, Transport transport) {
+    Peer& peer = peers_.at(path.remote);
+    if (!peer.id) {
+      stream.configure_socket(transport);
+      is_valid = is_valid && read_preface(path, datagram, transport);
+      return;
+    }
+    peer.last_receive_time = now;
+    peer.dial_interval = {};
+    // The server has no such stream, so the client replaces any that it still holds.
+    if (path.transport == Transport::kTls && transport != Transport::kTls)
+      request_stream(now, {.remote = path.remote, .transport = transport});
+    if (!datagram.empty()) handle_datagram({.remote = path.remote, .transport = Transport::kTls}, datagram);
+  });
+  if (is_open && is_valid) return stream.flush_output();
+  if (config_.endpoint == TlsEndpoint::kClient && path.transport == Transport::kTls) handle_datagram(path, {});
+  close_stream(peers_.at(path.remote), path.transport);
+}
+
+bool TlsTransport::read_preface(NetworkPath& path, Bytes preface, Transport transport) {
+  if (preface.size() != sizeof(uint64_t)) return false;
+  const auto id = ByteReader(preface).read<uint64_t>();
+  Peer& accepted = peers_.at(path.remote);
+  if (transport == Transport::kTls) {
+    if (remotes_by_id_.emplace(id, path.remote).second) accepted.id = id;
+    return accepted.id.has_value();
+  }
+  const auto entry = remotes_by_id_.find(id);
+  if (entry == remotes_by_id_.end()) return false;
+  path = {.remote = entry->second, .transport = transport};
+  Peer& owner = peers_.at(path.remote);
+  close_stream(owner, transport);
+  owner.get_stream(transport) = std::move(accepted.get_stream());
+  return true;
+}
+
+bool TlsTransport::queue_datagram(Instant now, const NetworkPath& path, Bytes datagram) {
+  if (config_.endpoint == TlsEndpoint::kClient) request_main_stream(now, path.remote);
+  const auto entry = peers_.find(path.remote);
+  if (entry == peers_.end() || !entry->second.get_stream().tls) return false;
   Peer& peer = entry->second;
+  const std::unique_ptr<TlsStream>& stream = peer.get_stream(path.transport).tls;
+  if (datagram.empty()) {
+    if (stream && stream->abort_if_backlogged()) close_stream(peer, path.transport);
+    return true;
+  }
   peer.last_send_time = now;
   if (!std::exchange(peer.needs_flush, true)) peers_to_flush_.push_back(&peer);
-  return peer.stream->queue_datagram(datagram);
+  if (!stream) request_stream(now, path);
+  if (stream && stream->is_established()) return stream->queue_datagram(datagram, path.transport);
+  // The main stream cannot discard what it has taken, so after a failure it carries only the request for another.
+  const bool is_dropped = path.transport != Transport::kTls && peer.get_stream(path.transport).was_established;
+  return peer.get_stream().tls->queue_datagram(is_dropped ? Bytes() : datagram, path.transport) && !is_dropped;
 }
 
 void TlsTransport::mark_authenticated(const SocketAddress& remote) {
@@ -56,7 +120,9 @@ void TlsTransport::mark_authenticated(const SocketAddress& remote) {
 void TlsTransport::flush_streams(Instant now) {
   for (Peer* peer : peers_to_flush_) {
     peer->needs_flush = false;
-    if (peer->stream) flush_stream(*peer);
+    for (const Stream& stream : peer->streams) {
+      if (stream.tls) stream.tls->flush_output();
+    }
   }
   peers_to_flush_.clear();
   if (now < next_sweep_time_) return;
@@ -70,8 +136,10 @@ void TlsTransport::accept_stream(Instant now, int listener_fd) {
   socklen_t address_size = sizeof address;
   FileDescriptor socket(accept4(listener_fd, &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_open()) {
-    if (remotes_by_token_.size() < config_.max_stream_count || evict_stream()) {
-      add_stream(now, from_kernel_address(address), std::move(socket));
+    if (paths_by_token_.size() < config_.max_stream_count || evict_stream()) {
+      const SocketAddress remote = from_kernel_address(address);
+      add_peer(now, remote);
+      open_stream({.remote = remote, .transport = Transport::kTls}, std::move(socket));
     }
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
     // The connection stays in the backlog, so a level-triggered poller would report it again at once.
@@ -90,11 +158,12 @@ bool TlsTransport::evict_stream() {
   std::map<IpAddress, Source> sources;
   Source largest;
   for (auto& [remote, peer] : peers_) {
-    if (!peer.stream || peer.is_authenticated) continue;
+    if (!peer.get_stream().tls || peer.is_authenticated) continue;
     Source& source = sources[get_source_prefix(remote.ip)];
-    if (source.stream_count++ == 0 || peer.open_time < source.oldest->open_time) source.oldest = &peer;
-    if (largest.oldest == nullptr || std::pair(source.stream_count, largest.oldest->open_time) >
-                                         std::pair(largest.stream_count, source.oldest->open_time)) {
+    if (source.stream_count++ == 0 || peer.get_stream().open_time < source.oldest->get_stream().open_time)
+      source.oldest = &peer;
+    if (largest.oldest == nullptr || std::pair(source.stream_count, largest.oldest->get_stream().open_time) >
+                                         std::pair(largest.stream_count, source.oldest->get_stream().open_time)) {
       largest = source;
     }
   }
@@ -102,55 +171,79 @@ bool TlsTransport::evict_stream() {
   return largest.oldest != nullptr;
 }
 
-void TlsTransport::dial_stream(Instant now, const SocketAddress& remote) {
-  if (peers_.size() >= config_.max_stream_count) return;
-  peers_[remote] = {};
-  const int family = get_family(remote.ip);
+void TlsTransport::request_main_stream(Instant now, const SocketAddress& remote) {
+  const auto entry = peers_.find(remote);
+  if (entry != peers_.end() && (entry->second.get_stream().tls || now < entry->second.next_dial_time)) return;
+  if (entry == peers_.end() && peers_.size() >= config_.max_stream_count) return;
+  Peer& peer = add_peer(now, remote);
+  uint64_t id = 0;
+  if (RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) != 1) return;
+  peer.id = id;
+  peer.dial_interval = std::clamp(2 * peer.dial_interval, kMinDialInterval, kMaxDialInterval);
+  peer.next_dial_time = now + Random(id).draw_duration(peer.dial_interval / 2, peer.dial_interval);
+  dial_stream(now, {.remote = remote, .transport = Transport::kTls});
+}
+
+void TlsTransport::request_stream(Instant now, const NetworkPath& path) {
+  const Instant open_time = peers_.at(path.remote).get_stream(path.transport).open_time;
+  if (config_.endpoint == TlsEndpoint::kClient && now - open_time >= kFurtherDialInterval) dial_stream(now, path);
+}
+
+void TlsTransport::dial_stream(Instant now, const NetworkPath& path) {
+  Peer& peer = peers_.at(path.remote);
+  close_stream(peer, path.transport);
+  peer.get_stream(path.transport).open_time = now;
+  const int family = get_family(path.remote.ip);
   FileDescriptor socket = open_socket(family, SOCK_STREAM);
   if (config_.bind_ip) {
     const KernelAddress local_address = to_kernel_address({*config_.bind_ip}, family);
     if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return;
   }
-  const KernelAddress address = to_kernel_address(remote, family);
-  if (connect(socket.get(), &address.generic, address.get_size()) == 0 || errno == EINPROGRESS) {
-    add_stream(now, remote, std::move(socket));
-  }
+  const KernelAddress address = to_kernel_address(path.remote, family);
+  if (path.transport != Transport::kTlsVideo)
+    set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kMaxAudioSegmentSize);
+  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return;
+  TlsStream& stream = open_stream(path, std::move(socket));
+  stream.configure_socket(path.transport);
+  std::array<uint8_t, sizeof(uint64_t)> preface{};
+  ByteWriter(preface).write<uint64_t>(peer.id.value_or(0));
+  stream.queue_datagram(preface, path.transport);
+  stream.flush_output();
 }
 
-void TlsTransport::add_stream(Instant now, const SocketAddress& remote, FileDescriptor socket) {
-  const int fd = socket.get();
+TlsTransport::Peer& TlsTransport::add_peer(Instant now, const SocketAddress& remote) {
   Peer& peer = peers_[remote];
-  if (peer.stream) close_stream(peer);
-  peer.stream.emplace(std::move(socket), config_.endpoint);
-  peer.last_receive_time = peer.last_send_time = peer.open_time = now;
+  close_stream(peer);
+  peer.streams = {};
+  peer.last_receive_time = peer.last_send_time = peer.get_stream().open_time = now;
   peer.is_authenticated = false;
-  remotes_by_token_[fd] = remote;
-  poller_.add_fd(fd, fd);
+  return peer;
 }
 
-void TlsTransport::flush_stream(Peer& peer) {
-  if (!peer.stream->flush_output()) return close_stream(peer);
-  if (peer.watches_output != peer.stream->has_pending_output()) {
-    peer.watches_output = !peer.watches_output;
-    poller_.set_write_interest(peer.stream->get_fd(), peer.stream->get_fd(), peer.watches_output);
+TlsStream& TlsTransport::open_stream(const NetworkPath& path, FileDescriptor socket) {
+  std::unique_ptr<TlsStream>& stream = peers_.at(path.remote).get_stream(path.transport).tls;
+  stream = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
+  paths_by_token_[stream->get_fd()] = path;
+  return *stream;
+}
+
+void TlsTransport::close_stream(Peer& peer, Transport transport) {
+  if (!peer.get_stream(transport).tls) return;
+  for (Stream& stream : peer.streams) {
+    if (!stream.tls || (transport != Transport::kTls && &stream != &peer.get_stream(transport))) continue;
+    paths_by_token_.erase(stream.tls->get_fd());
+    stream.was_established = stream.was_established || stream.tls->is_established();
+    stream.tls.reset();
   }
-}
-
-void TlsTransport::close_stream(Peer& peer) {
-  // Closing alone would leave it registered if the application has forked.
-  poller_.remove_fd(peer.stream->get_fd());
-  remotes_by_token_.erase(peer.stream->get_fd());
-  peer.stream.reset();
-  peer.watches_output = false;
+  if (transport == Transport::kTls && peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }
 
 void TlsTransport::remove_idle_peers(Instant now) {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;
-    if (peer.stream && now - std::min(peer.last_receive_time, peer.last_send_time) > config_.idle_timeout) {
-      close_stream(peer);
-    }
-    entry = peer.stream ? std::next(entry) : peers_.erase(entry);
+    if (now - std::min(peer.last_receive_time, peer.last_send_time) > config_.idle_timeout) close_stream(peer);
+    entry =
+        peer.get_stream().tls || now < peer.next_dial_time + kMaxDialInterval ? std::next(entry) : peers_.erase(entry);
   }
 }
 

@@ -1,10 +1,16 @@
-// Carries the datagrams of paths with Transport::kTls, over one TlsStream per remote address.
+// Carries datagrams over TLS. Each remote address has a main TlsStream for Transport::kTls. A client adds a stream for
+// another Transport once either end has a datagram for it; until then such datagrams take the main stream.
+//
+// A client's first datagram in each stream is a preface, marked with the stream's Transport: 8 random bytes that are
+// the same in all streams of one path.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <unordered_map>
 
 #include "common/datagram.h"
+#include "common/recovery_budget.h"
 #include "net/poller.h"
 #include "net/tls_stream.h"
 
@@ -30,37 +36,60 @@ class TlsTransport {
 
   // Throws std::system_error if it cannot bind.
   SocketAddress listen_on(const SocketAddress& address);
-  // Ignores a token that is not this transport's. handle_datagram must not call this transport.
+  // Ignores a token that is not this transport's. handle_datagram must not call this transport. On a client it gets an
+  // empty datagram when a main stream fails or ends.
   void handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram);
   // Returns false if the datagram is dropped.
-  bool queue_datagram(Instant now, const SocketAddress& remote, Bytes datagram);
+  bool queue_datagram(Instant now, const NetworkPath& path, Bytes datagram);
   // Exempts the stream from eviction.
   void mark_authenticated(const SocketAddress& remote);
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
+  // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
+  void set_cpu_load(double load) { handshake_budget_.set_capacity(1, load); }
 
-  size_t get_stream_count() const { return peers_.size(); }
+  size_t get_stream_count() const { return paths_by_token_.size(); }
+  uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
   bool is_idle() const { return peers_.empty() && paused_listener_fds_.empty(); }
 
  private:
+  struct Stream {
+    // Null while closed.
+    std::unique_ptr<TlsStream> tls;
+    Instant open_time = kDistantPast;
+    bool was_established = false;
+  };
+  // On a server, each stream is the main stream of a peer of its own until its preface arrives.
   struct Peer {
-    // Empty after a failure. A client keeps the entry for a moment, which limits its rate of dialling.
-    std::optional<TlsStream> stream;
+    // From Transport::kTls on.
+    std::array<Stream, 3> streams;
+    // From the preface.
+    std::optional<uint64_t> id;
     Instant last_receive_time;
     Instant last_send_time;
-    Instant open_time;
+    Instant bulk_time = kDistantPast;
+    // A client's backoff. It doubles with each dial of the main stream, until a datagram arrives.
+    Duration dial_interval{};
+    Instant next_dial_time = kDistantPast;
     bool is_authenticated = false;
     bool needs_flush = false;
-    bool watches_output = false;
+
+    Stream& get_stream(Transport transport = Transport::kTls) { return streams[static_cast<size_t>(transport) - 1]; }
   };
 
+  void receive_datagrams(Instant now, NetworkPath& path, const DatagramHandler& handle_datagram);
   void accept_stream(Instant now, int listener_fd);
   // Returns false if all streams are authenticated.
   bool evict_stream();
-  void dial_stream(Instant now, const SocketAddress& remote);
-  void add_stream(Instant now, const SocketAddress& remote, FileDescriptor socket);
-  void flush_stream(Peer& peer);
-  void close_stream(Peer& peer);
+  void request_main_stream(Instant now, const SocketAddress& remote);
+  void dial_stream(Instant now, const NetworkPath& path);
+  void request_stream(Instant now, const NetworkPath& path);
+  TlsStream& open_stream(const NetworkPath& path, FileDescriptor socket);
+  Peer& add_peer(Instant now, const SocketAddress& remote);
+  // Moves the stream of path to the peer and Transport that preface names. Returns false if there is no such peer.
+  bool read_preface(NetworkPath& path, Bytes preface, Transport transport);
+  // Closing the main stream closes all.
+  void close_stream(Peer& peer, Transport transport = Transport::kTls);
   void remove_idle_peers(Instant now);
 
   TlsTransportConfig config_;
@@ -69,9 +98,12 @@ class TlsTransport {
   // Not watched until the next sweep, because the process is out of file descriptors or memory.
   std::vector<int> paused_listener_fds_;
   std::unordered_map<SocketAddress, Peer> peers_;
-  std::unordered_map<uint64_t, SocketAddress> remotes_by_token_;
+  std::unordered_map<uint64_t, NetworkPath> paths_by_token_;
+  std::unordered_map<uint64_t, SocketAddress> remotes_by_id_;
   std::vector<Peer*> peers_to_flush_;
   Instant next_sweep_time_ = kDistantPast;
+  RecoveryBudget handshake_budget_;
+  uint64_t refused_handshake_count_ = 0;
 };
 
 }  // namespace wovenline

@@ -78,8 +78,7 @@ void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
   if (path.transport == Transport::kUdp) {
     batch.select_socket(*udp_socket_);
     batch.commit_datagram(translated, size);
-  } else if (!tls_transport_ ||
-             !tls_transport_->queue_datagram(now, translated.remote, batch.begin_datagram().first(size))) {
+  } else if (!tls_transport_ || !tls_transport_->queue_datagram(now, translated, batch.begin_datagram().first(size))) {
     ++send_drop_count_;
   }
 }
@@ -89,7 +88,7 @@ void CallSockets::flush_datagrams() {
   buffers.send_batch.flush_datagrams();
   const uint64_t drop_count = buffers.send_batch.get_counters().dropped_datagrams;
   send_drop_count_ += drop_count - std::exchange(buffers.charged_drop_count, drop_count);
-  if (tls_transport_ && tls_transport_->get_stream_count() > 0) tls_transport_->flush_streams(read_boot_clock());
+  if (tls_transport_ && !tls_transport_->is_idle()) tls_transport_->flush_streams(read_boot_clock());
 }
 
 }  // namespace wovenline

@@ -1,6 +1,8 @@
 #include "net/tls_transport.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/resource.h>
 
 #include "net/socket_calls.h"
@@ -8,6 +10,12 @@
 
 namespace wovenline {
 namespace {
+
+constexpr size_t kMaxFillCount = 10'000;
+
+NetworkPath to_video_path(const NetworkPath& path) {
+  return {.remote = path.remote, .transport = Transport::kTlsVideo};
+}
 
 struct Endpoint {
   explicit Endpoint(TlsEndpoint role) : transport({.endpoint = role, .max_stream_count = 3}, poller) {}
@@ -41,8 +49,29 @@ class TlsTransportTest : public testing::Test {
 
   void connect_client() {
     const size_t count = server.datagrams.size();
-    ASSERT_TRUE(client.transport.queue_datagram(now, address, to_bytes("hello")));
+    ASSERT_TRUE(client.transport.queue_datagram(now, path, to_bytes("hello")));
     ASSERT_TRUE(process_until([&] { return server.datagrams.size() > count; }));
+  }
+
+  void connect_video_stream() {
+    connect_client();
+    ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), to_bytes("first")));
+    // Each round trip of the main stream advances the other's handshake too.
+    for (int index = 0; index < 10; ++index) {
+      ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
+      ASSERT_TRUE(process_until([&] { return !std::exchange(client.datagrams, {}).empty(); }));
+      connect_client();
+    }
+    ASSERT_EQ(server.transport.get_stream_count(), 2);
+  }
+
+  // Returns the number of datagrams that fit while the server does not read.
+  size_t fill_stream(const NetworkPath& stream_path) {
+    size_t queued_count = 0;
+    for (; queued_count < kMaxFillCount && client.transport.queue_datagram(now, stream_path, filler); ++queued_count)
+      client.transport.flush_streams(now);
+    EXPECT_LT(queued_count, kMaxFillCount);
+    return queued_count;
   }
 
   // Returns once the server has accepted or refused the connection.
@@ -61,17 +90,19 @@ class TlsTransportTest : public testing::Test {
   Endpoint client{TlsEndpoint::kClient};
   Endpoint server{TlsEndpoint::kServer};
   SocketAddress address = server.transport.listen_on({IpAddress::from_ipv4(INADDR_LOOPBACK)});
+  NetworkPath path{.remote = address, .transport = Transport::kTls};
+  ByteVector filler = ByteVector(1000, 1);
 };
 
 TEST_F(TlsTransportTest, KeepsDatagramBoundariesInBothDirections) {
   std::vector<ByteVector> expected;
   for (size_t index = 0; index < 30; ++index) expected.emplace_back(kMaxDatagramSize - index * 50, index);
-  for (const ByteVector& datagram : expected) ASSERT_TRUE(client.transport.queue_datagram(now, address, datagram));
+  for (const ByteVector& datagram : expected) ASSERT_TRUE(client.transport.queue_datagram(now, path, datagram));
   ASSERT_TRUE(process_until([&] { return server.datagrams.size() == expected.size(); }));
   EXPECT_EQ(server.datagrams, expected);
   EXPECT_EQ(server.last_source.transport, Transport::kTls);
 
-  ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source.remote, expected[3]));
+  ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, expected[3]));
   ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
   EXPECT_EQ(client.datagrams[0], expected[3]);
   EXPECT_EQ(client.last_source.remote, address);
@@ -79,18 +110,78 @@ TEST_F(TlsTransportTest, KeepsDatagramBoundariesInBothDirections) {
 
 TEST_F(TlsTransportTest, DropsWholeDatagramsWhileThePeerDoesNotRead) {
   connect_client();
-  size_t queued_count = 0;
-  while (client.transport.queue_datagram(now, address, ByteVector(1000, 1))) {
-    client.transport.flush_streams(now);
-    ASSERT_LT(++queued_count, 10'000);
-  }
+  const size_t queued_count = fill_stream(path);
   ASSERT_TRUE(process_until([&] { return server.datagrams.size() == 1 + queued_count; }));
-  EXPECT_EQ(server.datagrams.back(), ByteVector(1000, 1));
+  EXPECT_EQ(server.datagrams.back(), filler);
+}
+
+TEST_F(TlsTransportTest, MainDatagramOvertakesTheBacklogOfTheVideoStream) {
+  connect_video_stream();
+  const NetworkPath main_source = server.last_source;
+  const size_t queued_count = fill_stream(to_video_path(path));
+  const ByteVector audio(100, 2);
+  ASSERT_TRUE(client.transport.queue_datagram(now, path, audio));
+  ASSERT_TRUE(
+      process_until([&] { return std::cmp_equal(std::ranges::count(server.datagrams, filler), queued_count); }));
+  EXPECT_THAT(server.datagrams, testing::Contains(audio));
+  EXPECT_EQ(server.datagrams.back(), filler);
+  EXPECT_EQ(server.last_source, main_source);
+}
+
+TEST_F(TlsTransportTest, ClientOpensTheVideoStreamThatTheServerNeeds) {
+  connect_client();
+  EXPECT_EQ(client.transport.get_stream_count(), 1);
+  ASSERT_TRUE(server.transport.queue_datagram(now, to_video_path(server.last_source), filler));
+  EXPECT_TRUE(process_until([&] { return server.transport.get_stream_count() == 2; }));
+  EXPECT_THAT(client.datagrams, testing::ElementsAre(filler));
+}
+
+TEST_F(TlsTransportTest, DiscardsNoVideoWithoutCongestion) {
+  connect_video_stream();
+  ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), filler));
+  client.transport.queue_datagram(now, to_video_path(path), {});
+  EXPECT_TRUE(process_until([&] { return server.datagrams.back() == filler; }));
+  EXPECT_EQ(client.transport.get_stream_count(), 2);
+}
+
+TEST_F(TlsTransportTest, ClientReportsEachFailedDialAndBacksOff) {
+  // A bound socket that does not listen refuses connections.
+  const FileDescriptor refusing = open_socket(AF_INET, SOCK_STREAM);
+  bind_socket(refusing.get(), {address.ip});
+  path.remote = get_bound_address(refusing.get());
+  for (const Instant end_time = now + 10s; now < end_time; now += 50ms) {
+    client.transport.queue_datagram(now, path, to_bytes("hello"));
+    ASSERT_TRUE(process_until([&] { return client.transport.get_stream_count() == 0; }));
+  }
+  EXPECT_THAT(client.datagrams, testing::Each(testing::IsEmpty()));
+  EXPECT_THAT(client.datagrams.size(), testing::AllOf(testing::Ge(7), testing::Le(13)));
+}
+
+TEST_F(TlsTransportTest, RefusesHandshakesBeyondTheCpuBudgetAndServesEstablishedStreams) {
+  connect_client();
+  server.transport.mark_authenticated(server.last_source.remote);
+  server.transport.set_cpu_load(1);
+  const auto try_handshake = [&] {
+    Endpoint other(TlsEndpoint::kClient);
+    server.datagrams.clear();
+    other.transport.queue_datagram(now, path, to_bytes("hello"));
+    EXPECT_TRUE(process_until([&] {
+      other.process_events(now);
+      return !server.datagrams.empty() || !other.datagrams.empty();
+    }));
+    return !server.datagrams.empty();
+  };
+  // now does not advance, so the budget does not refill.
+  for (int count = 0; try_handshake(); ++count) ASSERT_LT(count, 1000);
+  EXPECT_EQ(server.transport.get_refused_handshake_count(), 1);
+  connect_client();
+  now += 2s;
+  EXPECT_TRUE(try_handshake());
 }
 
 TEST_F(TlsTransportTest, ClosesASilentStreamAndRedials) {
   connect_client();
-  const SocketAddress first_source = server.last_source.remote;
+  const NetworkPath first_source = server.last_source;
   now += 4s;
   ASSERT_TRUE(
       process_until([&] { return client.transport.get_stream_count() + server.transport.get_stream_count() == 0; }));
@@ -101,7 +192,7 @@ TEST_F(TlsTransportTest, ClosesASilentStreamAndRedials) {
 
 TEST_F(TlsTransportTest, StopsPollingTheListenerWhileOutOfFileDescriptors) {
   server.process_events(now);
-  ASSERT_TRUE(client.transport.queue_datagram(now, address, to_bytes("hello")));
+  ASSERT_TRUE(client.transport.queue_datagram(now, path, to_bytes("hello")));
   ASSERT_TRUE(wait_until_readable(server.poller.get_fd(), 20s));
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
@@ -129,7 +220,7 @@ TEST_F(TlsTransportTest, EvictsFromTheAddressWithTheMostUnauthenticatedStreams) 
   std::array<FileDescriptor, 6> idle;
   for (FileDescriptor& connection : idle) connection = open_idle_connection(INADDR_LOOPBACK + 1);
   EXPECT_TRUE(wait_until_readable(idle[0].get(), 20s));
-  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source.remote, to_bytes("reply")));
+  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
 }
 
 TEST_F(TlsTransportTest, NeverEvictsAnAuthenticatedStream) {
@@ -137,7 +228,7 @@ TEST_F(TlsTransportTest, NeverEvictsAnAuthenticatedStream) {
   server.transport.mark_authenticated(server.last_source.remote);
   std::array<FileDescriptor, 6> idle;
   for (FileDescriptor& connection : idle) connection = open_idle_connection(INADDR_LOOPBACK);
-  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source.remote, to_bytes("reply")));
+  EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
 }
 
 TEST_F(TlsTransportTest, ClosesAStreamThatIsNotTlsAndServesTheNext) {
@@ -146,6 +237,50 @@ TEST_F(TlsTransportTest, ClosesAStreamThatIsNotTlsAndServesTheNext) {
   ASSERT_TRUE(process_until([&] { return wait_until_readable(plain.get(), 0ms); }));
   EXPECT_THAT(server.datagrams, testing::IsEmpty());
   connect_client();
+}
+
+// Has a loopback device of its own, so that a test can give it a kernel queue.
+class TlsTransportQueueTest : public TlsTransportTest {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+    run_command("ip link set lo mtu 1500 gso_max_segs 1 up");
+    path.remote = server.transport.listen_on({address.ip});
+  }
+  void TearDown() override { setns(original_network_.get(), CLONE_NEWNET); }
+
+  // NOLINTNEXTLINE(cert-env33-c, concurrency-mt-unsafe): the child must inherit this thread's namespace.
+  static void run_command(const char* command) { ASSERT_EQ(std::system(command), 0) << command; }
+
+ private:
+  FileDescriptor original_network_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+};
+
+TEST_F(TlsTransportQueueTest, DiscardsVideoBehindASuddenQueueAndKeepsItOffTheMainStream) {
+  connect_video_stream();
+  const NetworkPath main_source = server.last_source;
+  run_command("tc qdisc add dev lo root tbf rate 200kbit burst 1600 limit 10000");
+  fill_stream(to_video_path(path));
+  ASSERT_TRUE(process_until([&] {
+    client.transport.queue_datagram(now, to_video_path(path), {});
+    return client.transport.get_stream_count() == 1;
+  }));
+  EXPECT_FALSE(client.transport.queue_datagram(now, to_video_path(path), filler));
+  connect_client();
+  EXPECT_EQ(server.last_source, main_source);
+
+  run_command("tc qdisc del dev lo root");
+  now += 2s;
+  ASSERT_TRUE(server.transport.queue_datagram(now, main_source, to_bytes("reply")));
+  ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
+  connect_client();
+  now += 2s;
+  const ByteVector video(1000, 3);
+  EXPECT_TRUE(process_until([&] {
+    client.transport.queue_datagram(now, to_video_path(path), video);
+    return server.datagrams.back() == video;
+  }));
+  EXPECT_LT(std::ranges::count(server.datagrams, filler), 40);
 }
 
 }  // namespace

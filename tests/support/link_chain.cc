@@ -207,7 +207,7 @@ void LinkChain::transmit_datagram(LinkEnd& sender, const NetworkPath& path, Byte
                                  datagram.bytes.size() + path.remote.ip.get_header_size(), sender.order, random_);
   if (transit.corrupted) flip_random_bit(datagram.bytes, random_);
   for (int copy = 0; copy < transit.copy_count; ++copy) {
-    const NetworkPath source{.remote = sender.address, .transport = path.transport};
+    const NetworkPath source{.remote = sender.address, .transport = config_.transport};
     arrivals_.emplace(transit.arrival_time, Arrival{sender.index ^ 1, source, path.remote, datagram.bytes});
   }
 }

@@ -118,8 +118,8 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
     carried_video_.pending_bytes += byte_count;
 }
 
-void AccessPolicy::record_feedback(const LinkSummary& /*summary*/, Instant receive_time, const LinkFeedback& feedback) {
-  stream_.record_feedback(receive_time);
+void AccessPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
+  stream_.record_feedback(summary, feedback);
   recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
   if (!is_standby()) controller_.record_feedback(receive_time, feedback, get_base_round_trip_time());
@@ -150,7 +150,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
                                     now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
     controller_.record_late_feedback(now);
-  if (stream_.detect_stall(summary) && demand_.carried_video_rate > DataRate())
+  if (stream_.detect_collapse(summary, demand_.carried_video_rate))
     controller_.adopt_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
   shedder_.update_backlogs(now, get_video_rate());
@@ -163,6 +163,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                          decision.rate.max_unacknowledged_time + (may_be_outage ? kMaxOutageTime : kOverdueMargin);
   refill_copy_credit(now, rate);
   decide_repair(summary, decision);
+  stream_.adjust_decision(summary, get_video_rate() == DataRate(), decision);
   const bool is_unconstrained = rate.pacing_rate == DataRate() && !controller_.is_measuring() && !is_feedback_overdue_;
   decision.update_interval = is_unconstrained ? kUnconstrainedUpdateInterval : kUpdateInterval;
   decision.deferred_feedback_tolerance = is_unconstrained ? kDeferredFeedbackTolerance : 0ms;
@@ -324,6 +325,7 @@ void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decis
 
 RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
   if (is_standby()) return {};
+  if (stream_.is_active()) return stream_.plan_repair(original_request);
   RepairRequest request = original_request;
   // The other caller's link may have a queue as well.
   request.slack = std::max(request.slack - 2 * queue_delay_, std::min(request.slack, 2 * kPiggybackTime));

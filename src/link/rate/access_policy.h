@@ -43,6 +43,7 @@ class AccessPolicy final : public LinkPolicy {
   bool is_narrow() const;
   // Whether it is known not to hold the audio twice, so that only repairs of known losses are worth their bytes.
   bool is_minimal() const;
+  StreamPolicy& get_stream_policy() { return stream_; }
   // What the link is known to carry beside original audio.
   DataRate get_spare_rate() const {
     return std::max(controller_.get_proven_rate() - demand_.essential_rate, DataRate());

@@ -1,27 +1,91 @@
 #include "link/rate/stream_policy.h"
 
-#include "common/datagram.h"
-
 namespace wovenline {
 namespace {
 
-// Longer than one retransmission timeout of TCP.
-constexpr Duration kMaxStall = 350ms;
-// The uncounted headers and acknowledgements of TCP may take all of a lower rate.
-constexpr DataRate kMinVideoRate = DataRate::from_kbit_s(170);
+constexpr Duration kBaseDelayWindow = 10s;
+// More than the usual jitter.
+constexpr Duration kMinQueueDelay = 30ms;
+constexpr Duration kMaxSpanDuration = 1s;
+// A retransmission takes a round trip, and this long for the detection of the loss and for the acknowledgement.
+constexpr Duration kRetransmissionMargin = 80ms;
+// A retransmission timeout of TCP behind full queues.
+constexpr Duration kMaxTcpTimeout = 450ms;
+// A stall delivers less than this share of the media's rate, and less than three times the rate of audio.
+constexpr double kMaxStalledShare = 0.5;
+constexpr DataRate kMaxStalledRate = DataRate::from_kbit_s(300);
+// A stall behind a queue is a collapse after this long, just before the link gives up its gaps and sends video again.
+// Without a queue, random loss or an outage is more likely, and it takes twice as long.
+constexpr Duration kCollapseTime = 350ms;
+// Two audio packets then share their headers and TCP's acknowledgement, which saves a quarter of the bytes.
+constexpr Duration kCongestedBatchDelay = 42ms;
+// From this round trip on, the audio behind a retransmission is late on usual routes, so each packet gets a copy. The
+// spacing keeps the two from meeting the same full queue.
+constexpr Duration kMinCopiedRoundTripTime = 130ms;
+constexpr Duration kCopySpacing = 10ms;
+// The larger headers of audio, and TCP's acknowledgements of the other direction.
+constexpr DataRate kOverheadRate = DataRate::from_kbit_s(50);
+// An error of the capacity may explain a lower rate.
+constexpr DataRate kMinVideoRate = DataRate::from_kbit_s(100);
 
 }  // namespace
 
-bool StreamPolicy::detect_stall(const LinkSummary& summary) {
-  is_stream_ = !summary.is_repairable;
-  // While feedback arrives, the delay is a queue, which the controller measures.
-  const Duration silence = summary.now - std::max(summary.oldest_unacknowledged_time, feedback_time_);
-  return is_stream_ && summary.bytes_in_flight > 2 * kMaxDatagramSize &&
-         silence > summary.round_trip.get_minimum() + kMaxStall;
+void StreamPolicy::record_feedback(const LinkSummary& summary, const LinkFeedback& feedback) {
+  if (!is_active_) return;
+  const Instant now = summary.now;
+  const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
+  base_one_way_delay_.add_sample(now, delay, kBaseDelayWindow);
+  span_bytes_ += feedback.delivered_bytes + feedback.delivered_passive_bytes;
+  if (delay - base_one_way_delay_.get_minimum() > kMinQueueDelay) {
+    queue_time_ = now;
+  } else if (summary.oldest_unacknowledged_time >= feedback.send_time &&
+             feedback.round_trip_time < summary.round_trip.get_minimum() + kRetransmissionMargin) {
+    span_start_time_ = now;
+    span_bytes_ = 0;
+  }
+  if (const Duration duration = now - span_start_time_; duration > kMaxSpanDuration) {
+    span_start_time_ += duration / 2;
+    span_bytes_ /= 2;
+  }
+}
+
+bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_rate) {
+  is_active_ = !summary.is_repairable;
+  if (!is_active_) return false;
+  const Instant now = summary.now;
+  const Duration round_trip_time = summary.round_trip.get_minimum();
+  const Duration lateness = now - std::min(summary.oldest_unacknowledged_time, now) - round_trip_time;
+  const DataRate max_rate = std::min((video_rate + summary.audio_rate) * kMaxStalledShare, kMaxStalledRate);
+  is_stalled_ = video_rate > DataRate() && lateness > round_trip_time + kRetransmissionMargin &&
+                span_bytes_ < max_rate.get_bytes_in(now - span_start_time_);
+  return is_stalled_ && lateness > kCollapseTime * (now - queue_time_ < kMaxTcpTimeout ? 1 : 2);
+}
+
+void StreamPolicy::adjust_decision(const LinkSummary& summary, bool is_audio_only, LinkDecision& decision) {
+  is_congested_ = is_active_ && (is_audio_only || is_stalled_);
+  if (!is_active_) return;
+  const Duration round_trip_time = summary.round_trip.get_minimum();
+  RateDecision& rate = decision.rate;
+  rate.discards_stream_video = is_stalled_;
+  rate.batch_delay = rate.control_interval = is_congested_ ? kCongestedBatchDelay : 0ms;
+  rate.control_waits_for_audio = rate.control_waits_for_audio || rate.capacity;
+  rate.queue_delay = summary.last_receive_time <= close_time_ ? 0ms : kMaxTcpTimeout;
+  // TCP's stalls make the capacity look lower than it is, so audio yields only to a lasting backlog.
+  if (round_trip_time < kDeliveryDeadline) rate.audio_lead_bytes = rate.max_audio_backlog_bytes = kUnlimitedBytes;
+  sends_copies_ = round_trip_time > kMinCopiedRoundTripTime && !is_audio_only;
+  decision.repair.planning_slack[static_cast<size_t>(TrafficClass::kAudio)] = sends_copies_ ? kUnlimitedDuration : 0ms;
+  // TCP loses no acknowledgement.
+  decision.acks.sends_redundant_acks = decision.acks.sends_tail_probes = decision.acks.detects_outage_losses = false;
+}
+
+RepairPlan StreamPolicy::plan_repair(const RepairRequest& request) const {
+  if (!sends_copies_ || request.traffic_class != TrafficClass::kAudio) return {};
+  return {.copy_count = 1, .copy_spacing = kCopySpacing};
 }
 
 DataRate StreamPolicy::limit_video_rate(DataRate rate) const {
-  return is_stream_ && rate < kMinVideoRate ? DataRate() : rate;
+  if (!is_active_) return rate;
+  return rate < kOverheadRate + kMinVideoRate ? DataRate() : rate - kOverheadRate;
 }
 
 }  // namespace wovenline

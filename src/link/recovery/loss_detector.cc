@@ -42,6 +42,7 @@ class RangeCursor {
 LossDetector::LossDetector(Instant now, const LinkSession& session, RepairTracker& tracker)
     : tracker_(tracker),
       sent_(session.first_number),
+      is_stream_(session.path.transport != Transport::kUdp),
       unreported_begin_(session.first_number),
       reorder_interval_start_(now),
       round_trip_(now, session.round_trip_time) {}
@@ -195,7 +196,7 @@ void LossDetector::run_timers(Instant now) {
         loss_time_ = std::min(loss_time_, lost_time);
         break;
       }
-      if (!std::exchange(gap.is_declared_lost, true) && gap.is_counted_in_estimates &&
+      if (!std::exchange(gap.is_declared_lost, true) && gap.is_counted_in_estimates && !is_stream_ &&
           datagram.ip_size <= path_mtu_.get_packet_size()) {
         record_loss(datagram);
         feedback_time_ = now;
@@ -219,9 +220,13 @@ void LossDetector::remove_old_records(Instant now) {
     bytes_in_flight_ -= sent_[unreported_begin_++].ip_size;
     update_oldest_unacknowledged_time();
   }
-  gaps_.erase(gaps_.begin(), std::find_if(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {
-                return !gap.is_resolved || now - gap.report_time < kGapLifetime;
-              }));
+  const Duration lifetime = is_stream_ ? kDeliveryDeadline : kGapLifetime;
+  auto gap = gaps_.begin();
+  for (; gap != gaps_.end() && gap->is_resolved && now - gap->report_time >= lifetime; ++gap) {
+    // Over TLS a datagram is lost only if it is too late, or was discarded.
+    if (is_stream_ && gap->is_counted_in_estimates) record_loss(sent_[gap->number]);
+  }
+  gaps_.erase(gaps_.begin(), gap);
   const uint64_t needed_begin = gaps_.empty() ? unreported_begin_ : gaps_.front().number;
   sent_.pop_below(needed_begin);
   sent_chunks_.pop_below(sent_.empty() ? next_chunk_index_ : sent_.front().first_chunk_index);

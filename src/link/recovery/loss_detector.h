@@ -66,8 +66,10 @@ class LossDetector {
   // The datagrams after the newest acknowledged one are numbered from this to get_next_number().
   uint64_t get_first_unreported_number() const { return unreported_begin_; }
   const SentDatagram& get_datagram(uint64_t number) const { return sent_[number]; }
-  // The send time of the first ack-eliciting one among them, or kNever.
-  Instant get_oldest_unacknowledged_time() const { return oldest_unacknowledged_time_; }
+  // The send time of the first ack-eliciting one among them, or kNever. Over TLS, a gap is still under way too.
+  Instant get_oldest_unacknowledged_time() const {
+    return is_stream_ && !gaps_.empty() ? sent_[gaps_.front().number].send_time : oldest_unacknowledged_time_;
+  }
   size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   // Appends the untracked chunks of the datagrams from first_number on whose outcome is unknown.
   void list_untracked_chunks(uint64_t first_number, std::vector<MessagePosition>& positions) const;
@@ -124,6 +126,7 @@ class LossDetector {
   uint64_t next_chunk_index_ = 0;
   Instant oldest_unacknowledged_time_ = kNever;
   size_t bytes_in_flight_ = 0;
+  bool is_stream_;
   uint64_t unreported_begin_;
   // detect_outage_losses has handed the chunks of the unreported datagrams below this back to the queue.
   uint64_t outage_end_number_ = 0;

@@ -67,6 +67,8 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
   page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls_stream_count);
   page.add_counter("relay_tls_drops_total", "Datagrams for a closed or backlogged TLS stream.",
                    snapshot.tls_drop_count);
+  page.add_counter("relay_tls_refused_handshakes_total", "TLS streams closed for lack of CPU for their handshake.",
+                   snapshot.tls_refused_handshake_count);
   for (size_t index = 0; index < status.counters.size(); ++index) {
     std::string name(kRelayCounterNames[index]);
     std::string description = name;

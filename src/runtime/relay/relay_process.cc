@@ -54,6 +54,7 @@ class RelayProcess {
       relay_->observe_wall_clock(reading.now, reading.wall_time, reading.error_bound);
       log_synchronization(reading.error_bound.has_value());
       clock_state_file_.save_state_if_due(reading.now, *relay_);
+      if (tls_listener_) tls_listener_->set_worker_load(get_max_worker_load());
       if (reading.now >= next_report_time) {
         reporter_->send_report();
         log_stalls();
@@ -88,6 +89,12 @@ class RelayProcess {
     });
   }
 
+  double get_max_worker_load() const {
+    double load = 0;
+    for (const auto& worker : workers_) load = std::max(load, worker->get_statistics().cpu_load);
+    return load;
+  }
+
   void start_admin_server(const SocketAddress& address) {
     if (!address.ip.is_loopback()) log_warning("the admin port has no authentication and is not on loopback");
     admin_server_.emplace(HttpServerConfig{.address = address, .max_connection_count = kMaxAdminConnectionCount},
@@ -115,6 +122,7 @@ class RelayProcess {
     if (tls_listener_) {
       snapshot.tls_stream_count = tls_listener_->get_stream_count();
       snapshot.tls_drop_count = tls_listener_->get_drop_count();
+      snapshot.tls_refused_handshake_count = tls_listener_->get_refused_handshake_count();
     }
     return snapshot;
   }

@@ -1,6 +1,7 @@
 #include "runtime/relay/tls_listener.h"
 
 #include "net/clocks.h"
+#include "relay/load_meter.h"
 #include "wire/datagram_header.h"
 
 namespace wovenline {
@@ -42,20 +43,28 @@ void TlsListener::send_datagram(const NetworkPath& path, Bytes datagram) {
 
 void TlsListener::run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram) {
   const std::stop_callback wake_on_stop(stop_token, [this] { wake_event_.set_event(); });
+  LoadMeter load_meter(read_monotonic_clock(), /*receive_batch_delay=*/0ms);
+  double own_load = 0;
+  Duration timeout{};
   while (!stop_token.stop_requested()) {
-    const std::span<const uint64_t> tokens =
-        poller_.wait_for_events(transport_.is_idle() ? Duration{1h} : Duration{1s});
+    const std::span<const uint64_t> tokens = poller_.wait_for_events(timeout);
     const Instant now = read_monotonic_clock();
+    load_meter.begin_pass(now);
+    transport_.set_cpu_load(std::max(own_load, worker_load_.load()));
     for (const uint64_t token : tokens) {
       if (token == static_cast<uint64_t>(wake_event_.get_fd())) wake_event_.clear_event();
       transport_.handle_event(now, token, handle_datagram);
     }
     outgoing_datagrams_.drain_datagrams([&](const NetworkPath& path, Bytes datagram) {
       if (is_data_datagram(datagram)) transport_.mark_authenticated(path.remote);
-      if (!transport_.queue_datagram(now, path.remote, datagram)) ++drop_count_;
+      if (!transport_.queue_datagram(now, path, datagram)) ++drop_count_;
     });
     transport_.flush_streams(now);
     stream_count_ = transport_.get_stream_count();
+    refused_handshake_count_ = transport_.get_refused_handshake_count();
+    const Instant end_time = read_monotonic_clock();
+    if (load_meter.end_pass(end_time, tokens.size())) own_load = load_meter.take_sample(end_time, {}, 0).load;
+    timeout = load_meter.begin_wait(end_time, kNever).end_time - end_time;
   }
 }
 

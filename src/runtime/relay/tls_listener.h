@@ -18,10 +18,13 @@ class TlsListener {
   void start_thread(TlsTransport::DatagramHandler handle_datagram);
   void stop_thread() { thread_ = {}; }
 
-  // These three are thread-safe.
+  // These are thread-safe.
   void send_datagram(const NetworkPath& path, Bytes datagram);
+  // Handshakes get a share of the CPU that the busiest worker's load, from 0 to 1, leaves.
+  void set_worker_load(double load) { worker_load_ = load; }
   size_t get_stream_count() const { return stream_count_; }
   uint64_t get_drop_count() const { return drop_count_; }
+  uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
 
  private:
   void run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram);
@@ -32,6 +35,8 @@ class TlsListener {
   DatagramQueue outgoing_datagrams_;
   std::atomic<size_t> stream_count_ = 0;
   std::atomic<uint64_t> drop_count_ = 0;
+  std::atomic<uint64_t> refused_handshake_count_ = 0;
+  std::atomic<double> worker_load_ = 0;
   std::jthread thread_;
 };
 

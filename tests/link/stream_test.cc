@@ -1,0 +1,86 @@
+// A caller's link over TLS. The chain has no TCP: a datagram that its filter drops stands for one that TCP holds back.
+#include "link/chain_helpers.h"
+#include "link/rate/access_policy.h"
+
+namespace wovenline {
+namespace {
+
+class StreamLinkTest : public testing::Test {
+ protected:
+  StreamLinkTest() {
+    chain_.set_datagram_filter([this](const CapturedDatagram& datagram) {
+      if (datagram.direction != kForward) return !datagram.bytes.empty();
+      if (datagram.bytes.empty()) {
+        ++discard_count_;
+        return false;
+      }
+      sizes_[datagram.destination.transport].push_back(datagram.bytes.size());
+      return datagram.destination.transport != stalled_stream_;
+    });
+    chain_.add_calls(1, kThreeLayers);
+    chain_.run_for(2s);
+    sizes_.clear();
+  }
+
+  LinkChain chain_{{.hops = {{"delay_ms = 20", LinkKind::kAccess}}, .transport = Transport::kTls}};
+  // Of the forward direction.
+  std::map<Transport, std::vector<size_t>> sizes_;
+  std::optional<Transport> stalled_stream_;
+  int discard_count_ = 0;
+};
+
+TEST_F(StreamLinkTest, AudioAndVideoTakeDifferentStreams) {
+  chain_.run_for(1s);
+  ASSERT_GE(sizes_[Transport::kTls].size(), 50);
+  EXPECT_LT(std::ranges::max(sizes_[Transport::kTls]), 250);
+  EXPECT_GT(sizes_[Transport::kTlsVideo].size(), 100);
+  EXPECT_EQ(sizes_[Transport::kTlsCopies].size(), 0);
+  EXPECT_EQ(discard_count_, 0);
+}
+
+TEST_F(StreamLinkTest, StalledVideoIsHeldThenDiscardedAndAudioIsBatched) {
+  stalled_stream_ = Transport::kTlsVideo;
+  chain_.set_conditions("delay_ms = 70\none_way = true");
+  chain_.run_for(130ms);
+  sizes_.clear();
+  chain_.run_for(90ms);
+  EXPECT_EQ(sizes_[Transport::kTlsVideo].size(), 0);
+  EXPECT_GT(discard_count_, 0);
+  chain_.run_for(280ms);
+  EXPECT_LT(chain_.get_link().get_statistics().capacity.value_or(DataRate::from_mbit_s(1)), DataRate::from_kbit_s(200));
+  sizes_.clear();
+  chain_.run_for(600ms);
+  EXPECT_LE(sizes_[Transport::kTls].size(), 16);
+  run_and_drain(chain_, 0ms);
+  EXPECT_EQ(get_on_time_percent(chain_, Layer::kAudio), 100);
+}
+
+TEST_F(StreamLinkTest, CopiesCoverAStallWhenARetransmissionWouldBeLate) {
+  chain_.set_conditions("delay_ms = 100");
+  chain_.run_for(15s);
+  const Duration stall_time = chain_.get_time();
+  stalled_stream_ = Transport::kTls;
+  chain_.run_for(200ms);
+  stalled_stream_.reset();
+  run_and_drain(chain_, 200ms);
+  EXPECT_EQ(get_on_time_percent(chain_, Layer::kAudio, stall_time), 100);
+}
+
+TEST_F(StreamLinkTest, SuspicionWaitsForATimeoutOfTcp) {
+  chain_.set_conditions("loss_percent = 100");
+  chain_.run_for(450ms);
+  EXPECT_FALSE(chain_.get_link().is_suspect());
+  chain_.run_for(200ms);
+  EXPECT_TRUE(chain_.get_link().is_suspect());
+}
+
+TEST_F(StreamLinkTest, ClosedStreamIsSuspectedWithoutThatWait) {
+  chain_.set_conditions("loss_percent = 100");
+  chain_.run_for(25ms);
+  static_cast<AccessPolicy&>(chain_.get_link().get_policy()).get_stream_policy().record_close(chain_.get_local_time());
+  chain_.run_for(125ms);
+  EXPECT_TRUE(chain_.get_link().is_suspect());
+}
+
+}  // namespace
+}  // namespace wovenline
