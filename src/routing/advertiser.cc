@@ -52,22 +52,22 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
     }
   }
   LinkQuantizer& link = links_[measurement.neighbour];
+  const bool was_usable = link.get_state().usable;
   const Urgency urgency = link.record_measurement(now, measurement, is_trial);
-  if (urgency != Urgency::kNone) review_link(now, measurement.neighbour, link);
+  // An outage that ended before it was advertised leaves at most changed metrics.
+  if (urgency != Urgency::kNone)
+    review_link(now, measurement.neighbour, link, was_usable ? urgency : Urgency::kRoutine);
   return urgency;
 }
 
-void Advertiser::review_link(Instant now, RelayId neighbour, LinkQuantizer& link) {
+void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer& link, Urgency metrics_urgency) {
   if (now < link.get_confirmation_time()) {
     next_confirmation_time_ = std::min(next_confirmation_time_, link.get_confirmation_time());
     return;
   }
-  // An outage that ended before it was advertised leaves at most changed metrics.
   const LinkAdvert* advertised = published_->find_link(neighbour);
-  const bool is_outage_over = advertised != nullptr && advertised->usable && link.has_just_recovered(now);
-  if (is_outage_over) link.clear_pending_urgency();
-  if (advertised != nullptr && *advertised == link.get_state()) return;
-  record_change(now, std::max(link.get_pending_urgency(), Urgency::kRoutine));
+  const bool is_usability_new = advertised == nullptr || advertised->usable != link.get_state().usable;
+  record_change(now, is_usability_new ? link.get_usability_urgency() : metrics_urgency);
 }
 
 void Advertiser::begin_drain(Instant now) {
@@ -119,24 +119,10 @@ Instant Advertiser::get_publication_time() const {
   return links_.empty() ? kNever : std::max(next_full_advert_time_, bucket_full_time_);
 }
 
-bool Advertiser::copy_links(Instant now, Advert& advert, Version version) {
-  bool is_changed = false;
-  for (auto& [neighbour, link] : links_) {
-    const LinkAdvert* advertised = advert.find_link(neighbour);
-    if (advertised != nullptr && now < link.get_confirmation_time()) continue;
-    if (advertised == nullptr || *advertised != link.get_state()) {
-      advert.set_link(link.get_state(), version);
-      is_changed = true;
-    }
-    link.clear_pending_urgency();
-  }
-  return is_changed;
-}
-
 std::optional<Publication> Advertiser::publish_advert(Instant now) {
   if (now >= next_confirmation_time_) {
     next_confirmation_time_ = kNever;
-    for (auto& [neighbour, link] : links_) review_link(now, neighbour, link);
+    for (auto& [neighbour, link] : links_) review_link(now, neighbour, link, Urgency::kNone);
   }
   if (now < get_publication_time()) return std::nullopt;
   const Urgency urgency = std::exchange(urgency_, Urgency::kNone);
@@ -150,7 +136,14 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     advert->oldest_delta_base = version;
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
-  if (!copy_links(now, *advert, version) && header_ == advert->header && !is_full) return std::nullopt;
+  bool is_changed = is_full || header_ != advert->header;
+  for (const auto& [neighbour, link] : links_) {
+    const LinkAdvert* advertised = advert->find_link(neighbour);
+    if (advertised != nullptr && (now < link.get_confirmation_time() || *advertised == link.get_state())) continue;
+    advert->set_link(link.get_state(), version);
+    is_changed = true;
+  }
+  if (!is_changed) return std::nullopt;
 
   const Version base = is_full ? kNoVersion : published_->header.version;
   header_.version = version;

@@ -45,9 +45,7 @@ class Advertiser {
   Duration get_routine_interval() const;
   Instant get_publication_time() const;
   // Schedules the publication of link's state, or the confirmation of its outage.
-  void review_link(Instant now, RelayId neighbour, LinkQuantizer& link);
-  // Returns true if any link of advert changed.
-  bool copy_links(Instant now, Advert& advert, Version version);
+  void review_link(Instant now, RelayId neighbour, const LinkQuantizer& link, Urgency metrics_urgency);
 
   Random random_;
   std::map<RelayId, LinkQuantizer> links_;

@@ -50,15 +50,12 @@ Urgency LinkQuantizer::record_measurement(Instant now, const LinkMeasurement& me
     // One outage alone decays below 1 at once, so only repeated outages raise the cost.
     state_.flap_level = static_cast<uint8_t>(std::clamp<double>(get_flap_score(now) - 0.1, 0, kMaxFlapLevel));
   }
-  urgency = state_ == previous ? Urgency::kNone : std::max(urgency, Urgency::kRoutine);
-  pending_urgency_ = std::max(pending_urgency_, urgency);
-  return urgency;
+  return state_ == previous ? Urgency::kNone : std::max(urgency, Urgency::kRoutine);
 }
 
 Urgency LinkQuantizer::update_usability(Instant now, bool usable, bool is_trial) {
   if (usable == state_.usable) return Urgency::kNone;
   state_.usable = usable;
-  recovery_time_ = usable ? now : kDistantPast;
   if (!usable) {
     outage_start_ = now;
   } else if (outage_start_ != kDistantPast && now - outage_start_ >= kMinFlapOutage) {
@@ -70,7 +67,7 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable, bool is_trial)
       usable && last_media_time_ + kMediaHoldTime > outage_start_ && last_media_time_ != kDistantPast;
   const bool is_urgent = state_.carries_media || resumes_media || is_trial;
   confirmation_time_ = now + (is_urgent ? get_min_urgent_outage(state_) : kMinIdleOutage);
-  return is_urgent ? Urgency::kUrgent : Urgency::kStructural;
+  return usability_urgency_ = is_urgent ? Urgency::kUrgent : Urgency::kStructural;
 }
 
 Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
@@ -88,11 +85,13 @@ Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
     state_.limit_code = limit_code;
   }
 
-  // These steps change a path's cost by more than the gain for which flows move.
-  const bool is_worse = state_.limit_code < previous.limit_code ||
-                        state_.loss_percent >= previous.loss_percent * 3 / 2 + 5 ||
-                        decode_delay_ms(state_.delay_code) >= decode_delay_ms(previous.delay_code) + 20;
-  return is_worse && state_.carries_media ? Urgency::kUrgent : Urgency::kNone;
+  if (!state_.carries_media) return Urgency::kNone;
+  // These steps change a path's cost by more than the gain for which flows move. Repair covers a rise of loss
+  // meanwhile.
+  if (state_.limit_code < previous.limit_code ||
+      decode_delay_ms(state_.delay_code) >= decode_delay_ms(previous.delay_code) + 50)
+    return Urgency::kUrgent;
+  return state_.loss_percent >= previous.loss_percent * 3 / 2 + 5 ? Urgency::kStructural : Urgency::kNone;
 }
 
 }  // namespace wovenline

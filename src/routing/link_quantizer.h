@@ -11,7 +11,7 @@ enum class Urgency : uint8_t {
   kNone,
   // The metrics of an idle link, or an improvement.
   kRoutine,
-  // An idle link came up or went down.
+  // An idle link came up or went down, or a link with media has become lossy.
   kStructural,
   // Media is failing or can resume.
   kUrgent,
@@ -20,14 +20,12 @@ enum class Urgency : uint8_t {
 class LinkQuantizer {
  public:
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
-  void clear_pending_urgency() { pending_urgency_ = Urgency::kNone; }
 
   const LinkAdvert& get_state() const { return state_; }
-  // The highest urgency since clear_pending_urgency.
-  Urgency get_pending_urgency() const { return pending_urgency_; }
+  // Of the last change of usability.
+  Urgency get_usability_urgency() const { return usability_urgency_; }
   // Before this time an outage may be just a few lost datagrams, and is not advertised.
   Instant get_confirmation_time() const { return state_.usable ? kDistantPast : confirmation_time_; }
-  bool has_just_recovered(Instant now) const { return recovery_time_ == now; }
   // kNever while the link is usable.
   Instant get_outage_start() const { return state_.usable ? kNever : outage_start_; }
 
@@ -37,10 +35,9 @@ class LinkQuantizer {
   double get_flap_score(Instant now) const;
 
   LinkAdvert state_;
-  Urgency pending_urgency_ = Urgency::kNone;
+  Urgency usability_urgency_ = Urgency::kNone;
   Instant outage_start_ = kDistantPast;
   Instant confirmation_time_ = kDistantPast;
-  Instant recovery_time_ = kDistantPast;
   Instant last_media_time_ = kDistantPast;
   double flap_score_ = 0;
   Instant flap_time_;

@@ -37,23 +37,13 @@ void PathFinder::set_topology(std::shared_ptr<const Topology> topology) {
   distances_.clear();
 }
 
-bool PathFinder::is_neighbour_usable(RelayId neighbour) const {
-  return std::find(unusable_neighbours_.begin(), unusable_neighbours_.end(), neighbour) == unusable_neighbours_.end();
-}
-
 bool PathFinder::set_neighbour_usable(RelayId neighbour, bool usable) {
-  if (usable == is_neighbour_usable(neighbour)) return false;
-  if (usable) {
-    std::erase(unusable_neighbours_, neighbour);
-  } else {
-    unusable_neighbours_.push_back(neighbour);
-  }
-  return true;
+  return usable ? unusable_neighbours_.erase(neighbour) != 0 : unusable_neighbours_.insert(neighbour).second;
 }
 
 PathMetrics PathFinder::evaluate_route(const Route& route) const {
   PathMetrics metrics = evaluate_path(*topology_, route);
-  metrics.usable = metrics.usable && (route.size() < 2 || is_neighbour_usable(route[1]));
+  metrics.usable = metrics.usable && (route.size() < 2 || !unusable_neighbours_.contains(route[1]));
   return metrics;
 }
 
@@ -111,7 +101,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     const float min_cost =
         start_cost + regions.get_link(region, next_region).remove_noise(decode_delay_ms(link.delay_code)) + kHopCost;
     if (min_cost >= scratch.best_costs[route_length] || min_cost + remainder >= cost_bound_) continue;
-    if (label_index == 0 && (link.neighbour == penalties.excluded_next_hop || !is_neighbour_usable(link.neighbour))) {
+    if (label_index == 0 &&
+        (link.neighbour == penalties.excluded_next_hop || unusable_neighbours_.contains(link.neighbour))) {
       continue;
     }
 

@@ -1,6 +1,8 @@
 // Hop-limited search for the cheapest route in one topology.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -74,14 +76,13 @@ class PathFinder {
     float penalty = 0;
   };
 
-  bool is_neighbour_usable(RelayId neighbour) const;
   const std::vector<float>& get_distances(RegionSlot destination);
   void prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   // Returns the work done, in links.
   size_t expand_label(uint32_t label_index, NodeIndex destination, const SearchPenalties& penalties);
 
   std::shared_ptr<const Topology> topology_;
-  std::vector<RelayId> unusable_neighbours_;
+  absl::flat_hash_set<RelayId> unusable_neighbours_;
   // By destination region; empty until needed.
   std::vector<std::vector<float>> distances_;
   // Kept between searches to avoid allocation.

@@ -79,10 +79,6 @@ void Router::request_path(Instant now, RelayId destination) {
   }
 }
 
-void Router::set_cpu_load(Instant now, double load, bool is_saturated) {
-  advertiser_.set_cpu_load(now, load, is_saturated);
-}
-
 void Router::begin_drain(Instant now) {
   advertiser_.begin_drain(now);
   invalidate_topology(now, Urgency::kUrgent);
@@ -101,10 +97,9 @@ Instant Router::poll(Instant now, RouterOutput& output) {
 RegionSlot Router::get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
 
 void Router::invalidate_topology(Instant now, Urgency urgency) {
+  const int batch_count = urgency == Urgency::kStructural ? 2 : kRoutineTopologyBatchCount;
   const Duration gap =
-      urgency == Urgency::kUrgent
-          ? kMinUrgentTopologyGap
-          : flooding_queue_.get_batch_delay() * (urgency == Urgency::kStructural ? 2 : kRoutineTopologyBatchCount);
+      urgency == Urgency::kUrgent ? kMinUrgentTopologyGap : batch_count * flooding_queue_.get_batch_delay();
   next_topology_time_ = std::min(next_topology_time_, std::max(now, last_topology_time_ + gap));
 }
 

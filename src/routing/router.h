@@ -36,7 +36,7 @@ class Router {
   // Tells the mesh to move transit traffic and callers away from this relay.
   void begin_drain(Instant now);
   // Called on a change. Other relays prefer routes that do not transit a saturated one.
-  void set_cpu_load(Instant now, double load, bool is_saturated);
+  void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }
 
   // Returns the next timeout. Any other call can bring it forward, so poll follows each batch of calls.
   Instant poll(Instant now, RouterOutput& output);
