@@ -39,7 +39,8 @@ std::optional<Detour> find_detour(const PacketHeader& header, RelayId destinatio
   if (is_video(header.stream) && avoided_next_hop != kNoRelay) {
     return view.paths.find_video_detour(view.now, header.route, header.hop_index, destination, header.call_id);
   }
-  return view.paths.find_detour(view.now, crossed, destination, avoided_next_hop, header.call_id);
+  // Audio is spread by packet, so a detour that overflows costs many flows a packet instead of a few flows a gap.
+  return view.paths.find_detour(view.now, crossed, destination, avoided_next_hop, header.call_id + header.sequence);
 }
 
 PacketSend apply_detour(const PacketHeader& header, const Detour& detour, const ForwardingView& view) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/random.h"
-
 namespace wovenline {
 namespace {
 
@@ -80,7 +78,7 @@ std::optional<Detour> DetourCache::find_detour(Instant now, const DetourRequest&
   Entry& entry = entries_[request];
   if (entry.search_generation != generation_) refresh_entry(now, request, entry);
   if (entry.detours.empty()) return std::nullopt;
-  return entry.detours[mix_bits(flow_hash) % entry.detours.size()];
+  return entry.detours[flow_hash % entry.detours.size()];
 }
 
 }  // namespace wovenline
