@@ -62,6 +62,13 @@ TEST_F(ForwardingTest, ProtectionRouteCrossesTheRemoteStandbyAndEndsThereWhileTh
   EXPECT_TRUE(get_duplicate_route({.time_left = 100ms}).contains(kHomeStandby));
 }
 
+TEST_F(ForwardingTest, CopyForLossDoesNotDisplaceADisjointProtectionRoute) {
+  const PathChoice lossy_path{
+      .route = header_.route, .audio_copy_route = {kSelf, kHomeStandby, kEgress}, .failover_time = 1s};
+  EXPECT_EQ(decide_at_ingress(header_, lossy_path, {.time_left = 300ms}, view_).back().header.route,
+            (Route{kSelf, kRemoteStandby, kEgress}));
+}
+
 TEST_F(ForwardingTest, OnlyAnOriginalIsDuplicatedAndOnlyWithSpareResources) {
   for (const bool is_duplicate : {false, true}) {
     for (const bool allows_duplicates : {false, true}) {

@@ -48,7 +48,7 @@ INSTANTIATE_TEST_SUITE_P(CapacityEstimation, BundledScenario,
                                          "extra/policed_mobile_access", "extra/tiny_cell"));
 
 INSTANTIATE_TEST_SUITE_P(Routing, BundledScenario,
-                         testing::Values("extra/narrow_detour", "extra/relay_pair_policer",
+                         testing::Values("extra/herd_onto_policer", "extra/narrow_detour", "extra/relay_pair_policer",
                                          "../tests/independent/reproductions/thin_link_many_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
