@@ -57,6 +57,9 @@ SSL_CTX* create_context(TlsEndpoint endpoint) {
   SSL_CTX* context = SSL_CTX_new(endpoint == TlsEndpoint::kServer ? TLS_server_method() : TLS_client_method());
   if (context == nullptr) throw std::bad_alloc();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  // A host's default may prefer P-384, which takes seven times the CPU, or a hybrid group with kilobytes of key shares.
+  // The call fails, and that default stays, if the host lacks one of these.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_num_tickets(context, 0);
   if (endpoint == TlsEndpoint::kServer) install_self_signed_certificate(context);
