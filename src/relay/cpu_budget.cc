@@ -19,9 +19,14 @@ constexpr double kSaturatedLoad = 0.95;
 constexpr double kMinDropShare = 0.01;
 
 constexpr Duration kLongStallTime = 100ms;
+// A burst is read at this multiple of the usual rate or faster, and is gone within this time.
+constexpr double kMinBurstRatio = 1.15;
+constexpr Duration kMaxBurstTime = 600ms;
 // Calls are shed for a growing queue that reaches this delay within the horizon. Audio survives it on two relays.
 constexpr Duration kMaxGrowingQueueDelay = 150ms;
 constexpr Duration kGrowthHorizon = 100ms;
+// A shortage is settled after this time. The delay for a growing queue then doubles.
+constexpr Duration kOnsetTime = 1s;
 // A queue is standing if it has lasted this many samples and will not be gone within kMaxDrainTime.
 constexpr size_t kStandingSampleCount = 8;
 constexpr Duration kMaxDrainTime = 2s;
@@ -31,13 +36,13 @@ constexpr double kMaxShedShare = 0.75;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
 // The senders of a shed flow stop after this time and a wait in the queue.
-constexpr Duration kStopTime = 200ms;
+constexpr Duration kStopTime = 350ms;
 
 // Restored flows take about this long to show in the recent usage.
 constexpr Duration kRestoreDelay = 500ms;
 // The share of the packets that may be restored and not yet show is kRestoreGain times the distance to kTargetLoad.
-constexpr double kTargetLoad = 0.9;
-constexpr double kRestoreGain = 0.9;
+constexpr double kTargetLoad = 0.85;
+constexpr double kRestoreGain = 0.7;
 // On a shared core a worker is never idle, yet may have room.
 constexpr double kMinRestoreShare = 0.003;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
@@ -52,6 +57,10 @@ constexpr Duration kResumeTimeout = 15s;
 double get_drop_share(const LoadSample& sample) {
   return static_cast<double>(sample.dropped_count) /
          std::max<uint64_t>(sample.dropped_count + sample.received_count, 1);
+}
+
+double get_receive_rate(const LoadSample& sample) {
+  return sample.received_count / to_seconds(std::max(sample.interval, 1us));
 }
 
 }  // namespace
@@ -71,11 +80,14 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
     backlog_sample_count_ = 1;
   const uint64_t media_count = update_packet_counts() + std::exchange(expired_count_, 0);
   if (backlog_sample_count_ == 0) {
+    usual_receive_rate_ += kLoadSmoothing * (get_receive_rate(sample) - usual_receive_rate_);
     pending_count_ *= std::exp(-to_seconds(sample.interval) / to_seconds(kRestoreDelay));
     if (limit_ < kLevelCount) restore_flows();
-  } else if (std::optional<Excess> excess = measure_excess()) {
-    excess->threatens_audio &= media_count >= kMinMediaShare * sample.received_count;
-    shed_excess(now, *excess);
+  } else if (const std::optional<Excess> excess = measure_excess(now)) {
+    const bool is_burst = may_be_burst(now);
+    const bool may_shed_calls =
+        excess->threatens_audio && !is_burst && media_count >= kMinMediaShare * sample.received_count;
+    if (excess->threatens_audio || !is_burst) shed_excess(now, excess->share, may_shed_calls);
   }
   update_shortage(now);
   return std::pair(limit_, has_audio_shortage_) != previous_state;
@@ -106,7 +118,7 @@ uint64_t CpuBudget::update_packet_counts() {
   return admitted_count;
 }
 
-std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
+std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   // A worker that handles a share s of what arrives falls behind by 1 - s seconds each second.
   double growth = 1;
   double drop_share = 1;
@@ -125,34 +137,42 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess() const {
   const double drain_share =
       to_seconds(std::min<Duration>(min_delay, kDeliveryDeadline)) / to_seconds(kTargetDrainTime);
   if (drop_share >= kMinDropShare) return Excess{drop_share + std::max(growth, 0.0) + drain_share, true};
-  if (growth > 0) {
-    const auto predicted_delay = delay + growth * kGrowthHorizon;
-    if (predicted_delay >= kMaxGrowingQueueDelay) return Excess{growth + drain_share, true};
-    // Near its capacity, a worker also falls behind in each slow moment of the host.
-    if (limit_ < kAudioLevelCount) return Excess{growth / 2 + drain_share, predicted_delay >= kLongQueueDelay};
+  // Near its capacity a worker falls behind in each slow moment of the host, so the queue's length then decides alone.
+  const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
+  if (growth > 0 && delay + growth * kGrowthHorizon >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
+    return Excess{growth + drain_share, true};
   }
   const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
   const bool is_standing =
       backlog_sample_count_ >= kStandingSampleCount && delay > samples_.back().queue_delay * (1 - drained_share);
   if (!is_standing && growth <= 0) return std::nullopt;
+  if (is_settled) return Excess{drain_share, min_delay >= kLongQueueDelay};
   return Excess{std::max(growth, 0.0) + drain_share, is_standing && min_delay >= kLongQueueDelay};
 }
 
-void CpuBudget::shed_excess(Instant now, const Excess& excess) {
-  const int lowest_level = excess.threatens_audio ? kLevelsPerPriority : kAudioLevelCount;
+// A worker that has lost CPU reads fewer datagrams than usual. One that reads more may only be receiving what a stall
+// of the network has held back.
+bool CpuBudget::may_be_burst(Instant now) const {
+  const double rate_sum = std::transform_reduce(samples_.begin(), samples_.end(), 0.0, std::plus(), get_receive_rate);
+  return limit_ >= kAudioLevelCount && now - backlog_start_time_ < kMaxBurstTime && usual_receive_rate_ > 0 &&
+         rate_sum / samples_.size() > kMinBurstRatio * usual_receive_rate_;
+}
+
+void CpuBudget::shed_excess(Instant now, double share, bool may_shed_calls) {
+  const int lowest_level = may_shed_calls ? kLevelsPerPriority : kAudioLevelCount;
   // Until the senders have stopped, the queue still shows the excess that is shed already.
   if (now >= cut_end_time_ || cut_count_ == 0) {
     cut_count_ = 0;
     cut_end_time_ = now + kStopTime + samples_.front().queue_delay;
   }
-  const double excess_count = (count_packets_below(limit_) + cut_count_) * std::min(excess.share, kMaxShedShare);
+  const double excess_count = (count_packets_below(limit_) + cut_count_) * std::min(share, kMaxShedShare);
   for (int level = limit_ - 1; level >= lowest_level && cut_count_ < excess_count; --level) {
     if (packet_counts_[level] == 0) continue;
     cut_count_ += packet_counts_[level];
     limit_ = level;
   }
   if (cut_count_ < excess_count || limit_ < kAudioLevelCount) {
-    has_audio_shortage_ = true;
+    if (!std::exchange(has_audio_shortage_, true)) shortage_start_time_ = now;
     audio_excess_time_ = now;
   }
   load_ = 1;

@@ -76,10 +76,11 @@ class CpuBudget {
 
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double count_packets_below(int level) const;
-  std::optional<Excess> measure_excess() const;
+  std::optional<Excess> measure_excess(Instant now) const;
+  bool may_be_burst(Instant now) const;
   // Returns the number of packets admitted in the last sample.
   uint64_t update_packet_counts();
-  void shed_excess(Instant now, const Excess& excess);
+  void shed_excess(Instant now, double share, bool may_shed_calls);
   void restore_flows();
   void update_shortage(Instant now);
 
@@ -91,6 +92,8 @@ class CpuBudget {
   // The consecutive samples in which the worker had a queue and no idle time.
   size_t backlog_sample_count_ = 0;
   Instant backlog_start_time_;
+  // Datagrams per second, without a backlog.
+  double usual_receive_rate_ = 0;
   Instant long_queue_time_ = kDistantPast;
 
   int limit_ = kLevelCount;
@@ -101,6 +104,7 @@ class CpuBudget {
   Instant cut_end_time_ = kDistantPast;
 
   bool has_audio_shortage_ = false;
+  Instant shortage_start_time_;
   Instant audio_excess_time_ = kDistantPast;
   // The audio in packet_counts_ before the shortage.
   double usual_audio_count_ = 0;

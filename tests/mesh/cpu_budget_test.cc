@@ -89,6 +89,15 @@ TEST_F(CpuBudgetTest, ShedsNothingForTheExtraTrafficThatArrivedDuringALongStall)
   EXPECT_EQ(cut_count, 0);
 }
 
+TEST_F(CpuBudgetTest, ShedsCallsForExtraTrafficOnlyIfItOutlastsABurst) {
+  run_for(2s, 0.7);
+  sending_count = 3 * kRankCount;
+  run_for(400ms, 0.7);
+  EXPECT_EQ(cut_count, 0);
+  run_for(400ms, 0.7);
+  EXPECT_GT(cut_count, 0);
+}
+
 TEST_F(CpuBudgetTest, ShedsWhenASmallSocketBufferOverflows) {
   for (int index = 0; index < 5; ++index, now += kInterval) {
     for (Priority rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);

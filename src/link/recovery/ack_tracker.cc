@@ -75,7 +75,8 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
   const bool is_urgent = number != expected_number || (flags & kAckImmediately) != 0;
   if (is_deferring_) {
     const bool is_sparse = !is_urgent && unreported_count_ <= kSparseDatagramCount;
-    ack_time_ = std::min(ack_time_, now + (is_sparse ? kSparseAckDelay : kDeferredAckDelay));
+    ack_time_ =
+        std::min(ack_time_, now + std::max(socket_backlog_ + kDeferredAckDelay, is_sparse ? kSparseAckDelay : 0us));
     return;
   }
   if (is_urgent) schedule_prompt_ack(now);

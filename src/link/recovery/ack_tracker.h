@@ -25,7 +25,11 @@ class AckTracker {
   void set_receives_media(bool receives_media) { receives_media_ = receives_media; }
 
   // Makes acknowledgements wait much longer for a datagram that is sent anyway.
-  void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
+  // That wait starts after socket_backlog, or a worker that is far behind would acknowledge each datagram at once.
+  void set_deferring(bool is_deferring, Duration socket_backlog) {
+    is_deferring_ = is_deferring;
+    socket_backlog_ = socket_backlog;
+  }
   bool is_deferring() const { return is_deferring_; }
 
   // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
@@ -73,6 +77,7 @@ class AckTracker {
   uint8_t repeat_count_ = 0;
   bool receives_media_ = true;
   bool is_deferring_ = false;
+  Duration socket_backlog_{};
 };
 
 }  // namespace wovenline
