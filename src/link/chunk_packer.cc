@@ -99,8 +99,7 @@ void ChunkPacker::arrange_repair(Instant now, const StoredMessage& message, Tran
   if (is_retransmission) {
     parts_.counters.retransmitted_bytes += chunk.size;
   } else if (!message.is_duplicate) {
-    const double ratio = is_video(traffic_class) ? decision.video_repair_ratio : decision.audio_repair_ratio;
-    parts_.tracker.get_budget().add_credit(traffic_class, ratio * chunk.size);
+    parts_.tracker.get_budget().add_credit(traffic_class, chunk.size);
   }
 
   const Duration slack = message.latest_departure - now;

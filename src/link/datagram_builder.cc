@@ -106,7 +106,7 @@ void DatagramBuilder::protect_chunks(Instant now, bool is_audio, Bytes chunks, c
 }
 
 BuiltDatagram DatagramBuilder::send_parity(Instant now, bool is_audio, DatagramSink& sink) {
-  ParityEncoder& encoder = is_audio ? *parity_.find_audio_encoder() : *parity_.find_video_encoder();
+  ParityEncoder& encoder = parity_.get_encoder(is_audio);
   OpenDatagram datagram = open_datagram(sink, get_max_datagram_size());
   const size_t size = encoder.get_parity_size();
   if (size > datagram.writer.get_remaining_size()) {
@@ -186,7 +186,6 @@ BuiltDatagram DatagramBuilder::commit_datagram(Instant now, OpenDatagram& datagr
   LinkCounters& counters = get_parts().counters;
   ++counters.sent_datagrams;
   counters.sent_bytes += ip_size;
-  if ((datagram.flags & kAckEliciting) != 0) counters.eliciting_bytes += ip_size;
   return {ip_size, datagram.flags};
 }
 

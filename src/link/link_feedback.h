@@ -12,9 +12,7 @@ struct LinkFeedback {
   uint32_t lost_datagrams = 0;
   uint32_t lost_bytes = 0;
   // The others: bare acknowledgements and MTU probes.
-  uint32_t delivered_passive_datagrams = 0;
   uint32_t delivered_passive_bytes = 0;
-  uint32_t lost_passive_datagrams = 0;
   uint32_t lost_passive_bytes = 0;
   // The size of the newest acknowledged datagram.
   uint32_t datagram_size = 0;

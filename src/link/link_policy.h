@@ -25,8 +25,6 @@ struct LinkCounters {
   // All datagrams, bare acknowledgements included.
   uint64_t sent_datagrams = 0;
   uint64_t sent_bytes = 0;
-  // Of the ack-eliciting datagrams, which are those that LinkFeedback reports; and the padding among them.
-  uint64_t eliciting_bytes = 0;
   uint64_t padding_bytes = 0;
   // In message bytes, all transmissions of audio and its parity.
   uint64_t audio_bytes = 0;
@@ -53,9 +51,8 @@ struct LinkSummary {
   size_t backlog_bytes = 0;
   // Of all datagrams after the newest acknowledged one.
   size_t bytes_in_flight = 0;
-  // The send times of the oldest ack-eliciting datagram without a report (kNever if none), and of the newest one sent.
+  // The send time of the oldest ack-eliciting datagram without a report, or kNever.
   Instant oldest_unacknowledged_time;
-  Instant last_eliciting_time;
   // When media was last offered, and when an authentic datagram last arrived.
   Instant last_media_time;
   Instant last_receive_time;
@@ -150,10 +147,6 @@ struct RepairDecision {
   // By TrafficClass: LinkPolicy::plan_repair is called for an original with less time left than this, and for every
   // retransmission. Other originals get no copies or parity, and cost no call.
   std::array<Duration, kTrafficClassCount> planning_slack{};
-  // Repair bytes that each original byte earns: for control and audio, which may need six copies, and for video,
-  // which needs 0.43 at 30% loss before any redundancy.
-  double audio_repair_ratio = 8;
-  double video_repair_ratio = 1;
   // Beyond this many message bytes of queued copies of audio, the oldest are dropped.
   double max_copy_backlog_bytes = kUnlimitedBytes;
   ParityDecision video_parity;

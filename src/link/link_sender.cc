@@ -174,7 +174,6 @@ LinkSummary LinkSender::make_summary(Instant now) const {
           .backlog_bytes = paced_backlog_bytes_,
           .bytes_in_flight = detector_.get_bytes_in_flight(),
           .oldest_unacknowledged_time = detector_.get_oldest_unacknowledged_time(),
-          .last_eliciting_time = last_eliciting_time_,
           .last_media_time = last_media_time_,
           .last_receive_time = liveness_.get_last_arrival_time(),
           .reorder_window = detector_.get_reorder_window(),
@@ -399,7 +398,6 @@ void LinkSender::send_padding(Instant now, DatagramSink& sink) {
 void LinkSender::record_datagram(Instant now, BuiltDatagram datagram) {
   pacers_.record_sent_bytes(datagram.ip_size);
   if ((datagram.flags & kAckEliciting) == 0) return;
-  last_eliciting_time_ = now;
   liveness_.record_eliciting_send(now);
   if (!liveness_.has_enough_outstanding())
     liveness_.record_outstanding_datagram(now, (datagram.flags & kAckImmediately) != 0);

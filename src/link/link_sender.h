@@ -113,7 +113,6 @@ class LinkSender {
   // When audio that does not wait was last offered, and when more is expected.
   Instant last_audio_time_ = kDistantPast;
   Instant next_audio_time_ = kNever;
-  Instant last_eliciting_time_ = kDistantPast;
   Instant last_flush_time_ = kDistantPast;
   Instant last_poll_time_ = kDistantPast;
   Instant flush_time_ = kNever;

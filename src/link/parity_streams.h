@@ -28,8 +28,7 @@ class ParityStreams {
     if (audio_) schedule_encoder(now, audio_, decision.audio_parity);
   }
 
-  ParityEncoder* find_video_encoder() const { return video_.get(); }
-  ParityEncoder* find_audio_encoder() const { return audio_.get(); }
+  ParityEncoder& get_encoder(bool is_audio) const { return is_audio ? *audio_ : *video_; }
   bool has_video_parity() const { return video_ && video_->has_parity(); }
   bool has_audio_parity() const { return audio_ && audio_->has_parity(); }
   bool has_parity() const { return has_video_parity() || has_audio_parity(); }

@@ -30,7 +30,7 @@ uint8_t RepairBudget::charge_copies(TrafficClass traffic_class, size_t size, uin
 }
 
 bool RepairBudget::charge_bytes(TrafficClass traffic_class, size_t size, double reserve_fraction) {
-  Account& account = accounts_[is_video(traffic_class) ? 1 : 0];
+  Account& account = get_account(traffic_class);
   if (account.spent >= (account.earned + kBaseBudgetBytes) * (1 - reserve_fraction)) return false;
   account.spent += static_cast<double>(size);
   return true;

@@ -8,8 +8,9 @@ namespace wovenline {
 // Bounds repair in proportion to the original traffic, so that loss cannot multiply a link's rate.
 class RepairBudget {
  public:
-  void add_credit(TrafficClass traffic_class, double size) {
-    accounts_[is_video(traffic_class) ? 1 : 0].earned += size;
+  // Control and audio may need six copies. Video needs 0.43 of its bytes at 30% loss, before any redundancy.
+  void add_credit(TrafficClass traffic_class, size_t original_size) {
+    get_account(traffic_class).earned += static_cast<double>(original_size * (is_video(traffic_class) ? 1 : 8));
   }
   // These return false, and charge nothing, if the budget is exhausted.
   bool charge_retransmission(TrafficClass traffic_class, size_t size) { return charge_bytes(traffic_class, size, 0); }
@@ -27,7 +28,8 @@ class RepairBudget {
     double earned = 0;
     double spent = 0;
   };
-  // Control and audio, then video.
+  Account& get_account(TrafficClass traffic_class) { return accounts_[is_video(traffic_class) ? 1 : 0]; }
+
   std::array<Account, 2> accounts_;
   Instant last_expiry_time_ = kDistantPast;
 };

@@ -54,7 +54,7 @@ class CallerSession final : public Connection {
   void handle_open() override;
   void handle_close() override;
   bool handle_packet_message(Bytes message) override;
-  void handle_packet(Packet& packet) override;
+  void handle_packet(Packet& packet);
   bool handle_control_message(Bytes message) override;
   Instant run_maintenance() override;
 

@@ -65,10 +65,4 @@ void Connection::handle_message(Bytes message) {
   }
 }
 
-bool Connection::handle_packet_message(Bytes message) {
-  std::optional<Packet> packet = parse_packet(message);
-  if (packet) handle_packet(*packet);
-  return packet.has_value();
-}
-
 }  // namespace wovenline

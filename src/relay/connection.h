@@ -43,9 +43,8 @@ class Connection : protected MessageHandler {
   // Called once, when the peer has proven that it holds the session's keys.
   virtual void handle_open() = 0;
   virtual void handle_close() = 0;
-  virtual void handle_packet(Packet& packet) = 0;
   // Both return false if message is malformed.
-  virtual bool handle_packet_message(Bytes message);
+  virtual bool handle_packet_message(Bytes message) = 0;
   virtual bool handle_control_message(Bytes message) = 0;
   virtual void handle_suspicion_change() {}
   // Called before the link is polled, which discards the messages that it sheds.

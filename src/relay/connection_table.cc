@@ -48,20 +48,18 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> connection) {
 bool ConnectionTable::insert_connection(std::unique_ptr<Connection> connection) {
   Connection& inserted = *connection;
   if (!connections_.try_emplace(inserted.id_, std::move(connection)).second) return false;
-  if (free_slot_indices_.empty()) {
-    free_slot_indices_.push_back(slots_.size());
-    slots_.push_back(nullptr);
-  }
-  inserted.slot_index_ = free_slot_indices_.back();
-  free_slot_indices_.pop_back();
-  slots_[inserted.slot_index_] = &inserted;
+  inserted.slot_index_ = slots_.size();
+  slots_.push_back(&inserted);
   return true;
 }
 
+// The last connection moves into its slot.
 void ConnectionTable::erase_connection(Connection& connection) {
-  timers_.set_timeout(connection.slot_index_, kNever);
-  slots_[connection.slot_index_] = nullptr;
-  free_slot_indices_.push_back(connection.slot_index_);
+  Connection& last = *slots_.back();
+  timers_.set_timeout(connection.slot_index_, last.get_next_timeout());
+  timers_.set_timeout(std::exchange(last.slot_index_, connection.slot_index_), kNever);
+  slots_[last.slot_index_] = &last;
+  slots_.pop_back();
   connections_.erase(ConnectionId{connection.id_});
 }
 
@@ -112,20 +110,12 @@ void ConnectionTable::receive_first_data(ConnectionId id, const NetworkPath& sou
 // Returns whether the connection has seen an authentic datagram.
 bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& source, MutableBytes datagram,
                                     Duration socket_delay) {
-  switch (connection.link_.receive_datagram(worker_.now, source, datagram, connection, socket_delay)) {
-    case ReceiveResult::kAccepted:
-      connection.open_connection();
-      break;
-    case ReceiveResult::kDuplicate:
-      worker_.increment_counter(RelayCounter::kDuplicateDatagrams);
-      break;
-    case ReceiveResult::kUnauthentic:
-      worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
-      break;
-    case ReceiveResult::kMalformed:
-      worker_.increment_counter(RelayCounter::kMalformedDatagrams);
-      break;
-  }
+  const ReceiveResult result =
+      connection.link_.receive_datagram(worker_.now, source, datagram, connection, socket_delay);
+  if (result == ReceiveResult::kAccepted) connection.open_connection();
+  if (result == ReceiveResult::kDuplicate) worker_.increment_counter(RelayCounter::kDuplicateDatagrams);
+  if (result == ReceiveResult::kUnauthentic) worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
+  if (result == ReceiveResult::kMalformed) worker_.increment_counter(RelayCounter::kMalformedDatagrams);
   if (connection.opened_) mark_connection(connection);
   return connection.opened_;
 }

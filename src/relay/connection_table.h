@@ -54,9 +54,8 @@ class ConnectionTable {
   ExpiringTable<ConnectionId, PendingConnection> pending_;
   std::vector<Connection*> marked_;
   TimerTree timers_;
-  // By slot of timers_; null for a free slot.
+  // By slot of timers_.
   std::vector<Connection*> slots_;
-  std::vector<uint32_t> free_slot_indices_;
   std::vector<std::pair<NetworkPath, ByteVector>> queued_datagrams_;
 };
 

@@ -97,13 +97,14 @@ void TrunkConnection::prefetch_for_messages(std::span<const Bytes> messages) {
   parts_.callers.prefetch_receivers(messages);
 }
 
-void TrunkConnection::handle_packet(Packet& packet) {
-  const PacketHeader& header = packet.header;
-  if (!is_valid_route(header.route) || header.route[header.hop_index] != worker_.shared.config.self.id) {
-    return worker_.increment_counter(RelayCounter::kMalformedMessages);
-  }
+bool TrunkConnection::handle_packet_message(Bytes message) {
+  std::optional<Packet> packet = parse_packet(message);
+  if (!packet) return false;
+  const PacketHeader& header = packet->header;
+  if (!is_valid_route(header.route) || header.route[header.hop_index] != worker_.shared.config.self.id) return false;
   if (header.stream != Stream::kRelay && !std::exchange(has_received_media_, true)) link_.set_receives_media(true);
-  parts_.forwarder.route_from_trunk(packet);
+  parts_.forwarder.route_from_trunk(*packet);
+  return true;
 }
 
 bool TrunkConnection::handle_control_message(Bytes message) {

@@ -64,7 +64,7 @@ class TrunkConnection final : public Connection {
   void handle_open() override;
   void handle_close() override;
   void prefetch_for_messages(std::span<const Bytes> messages) override;
-  void handle_packet(Packet& packet) override;
+  bool handle_packet_message(Bytes message) override;
   bool handle_control_message(Bytes message) override;
   void handle_suspicion_change() override;
   void check_overload() override;

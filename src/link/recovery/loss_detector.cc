@@ -146,7 +146,6 @@ void LossDetector::record_delivery(SentDatagram& datagram) {
     ++feedback_.delivered_datagrams;
     feedback_.delivered_bytes += datagram.ip_size;
   } else {
-    ++feedback_.delivered_passive_datagrams;
     feedback_.delivered_passive_bytes += datagram.ip_size;
   }
   if (datagram.is_mtu_probe) path_mtu_.record_delivered_probe(datagram.ip_size);
@@ -159,7 +158,6 @@ void LossDetector::record_loss(const SentDatagram& datagram) {
     ++feedback_.lost_datagrams;
     feedback_.lost_bytes += datagram.ip_size;
   } else {
-    ++feedback_.lost_passive_datagrams;
     feedback_.lost_passive_bytes += datagram.ip_size;
   }
 }
