@@ -17,6 +17,7 @@ constexpr float kMinPacketCount = 0.1;
 constexpr double kSaturatedLoad = 0.95;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
+constexpr double kMinExpiredShare = 0.05;
 
 constexpr Duration kLongStallTime = 100ms;
 // A burst is read at this multiple of the usual rate or faster, and is gone within this time.
@@ -78,7 +79,11 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   // Peers send probes and copies during a long stall, so its datagrams do not tell the rate that follows it.
   if (backlog_sample_count_ > 0 && now - sample.queue_delay < backlog_start_time_ - kLongStallTime)
     backlog_sample_count_ = 1;
-  const uint64_t media_count = update_packet_counts() + std::exchange(expired_count_, 0);
+  const uint64_t media_count = update_packet_counts() + expired_count_;
+  // The packets that expire at the start of a backlog are those of a stall.
+  const double expired_share = std::exchange(expired_count_, 0) / std::max<double>(media_count, 1);
+  expired_share_ =
+      backlog_sample_count_ > kGrowthSampleCount ? std::lerp(expired_share_, expired_share, kCountSmoothing) : 0;
   if (backlog_sample_count_ == 0) {
     usual_receive_rate_ += kLoadSmoothing * (get_receive_rate(sample) - usual_receive_rate_);
     pending_count_ *= std::exp(-to_seconds(sample.interval) / to_seconds(kRestoreDelay));
@@ -97,7 +102,10 @@ void CpuBudget::update_shortage(Instant now) {
   if (limit_ < kAudioLevelCount || load_ >= kLowBatchingLoad) audio_excess_time_ = now;
   const double audio_count = count_packets_below(kAudioLevelCount);
   const bool has_resumed = audio_count >= kResumedShare * usual_audio_count_;
-  has_audio_shortage_ &= now - audio_excess_time_ < (has_resumed ? kSettlingTime : kResumeTimeout);
+  // Near a quota, the smoothed load can be low while single samples are saturated.
+  if (samples_.front().load >= kSaturatedLoad) saturation_time_ = now;
+  const bool has_recovered = has_resumed && now - saturation_time_ >= kSettlingTime;
+  has_audio_shortage_ &= now - audio_excess_time_ < (has_recovered ? kSettlingTime : kResumeTimeout);
   if (!has_audio_shortage_ && backlog_sample_count_ == 0)
     usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
 }
@@ -106,13 +114,14 @@ double CpuBudget::count_packets_below(int level) const {
   return std::accumulate(packet_counts_.begin(), packet_counts_.begin() + level, 0.0);
 }
 
-// A worker that is behind reads fewer packets than arrive, and some have expired, so no count falls meanwhile.
+// A worker that is behind reads fewer packets than arrive, so only the counts of flows that have left fall meanwhile.
 uint64_t CpuBudget::update_packet_counts() {
   uint64_t admitted_count = 0;
   for (int level = 0; level < limit_; ++level) {
     float& count = packet_counts_[level];
     const float smoothed = (count < kMinPacketCount ? 0 : count * (1 - kCountSmoothing)) + new_packet_counts_[level];
-    count = backlog_sample_count_ > 0 ? std::max(count, smoothed) : smoothed;
+    const bool has_left = new_packet_counts_[level] == 0 && expired_count_ == 0;
+    count = backlog_sample_count_ > 0 && !has_left ? std::max(count, smoothed) : smoothed;
     admitted_count += std::exchange(new_packet_counts_[level], 0);
   }
   return admitted_count;
@@ -141,6 +150,11 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
   if (growth > 0 && delay + growth * kGrowthHorizon >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
     return Excess{growth + drain_share, true};
+  }
+  // Expired packets cost little, so the queue stops growing at the deadline although the excess remains.
+  if (expired_share_ >= kMinExpiredShare && backlog_sample_count_ >= kStandingSampleCount &&
+      min_delay >= kLongStallTime) {
+    return Excess{std::max(expired_share_, drain_share), true};
   }
   const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
   const bool is_standing =

@@ -105,6 +105,7 @@ class CpuBudget {
 
   bool has_audio_shortage_ = false;
   Instant shortage_start_time_;
+  Instant saturation_time_ = kDistantPast;
   Instant audio_excess_time_ = kDistantPast;
   // The audio in packet_counts_ before the shortage.
   double usual_audio_count_ = 0;
@@ -113,6 +114,8 @@ class CpuBudget {
   std::array<float, kLevelCount> packet_counts_{};
   std::array<uint32_t, kLevelCount> new_packet_counts_{};
   uint64_t expired_count_ = 0;
+  // Smoothed over the backlog.
+  double expired_share_ = 0;
 };
 
 }  // namespace wovenline

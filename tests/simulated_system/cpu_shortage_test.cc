@@ -18,7 +18,7 @@ links = [{ between = ["a", "b"], delay_ms = 30 }]
 calls = [{ name = "old", count = 30, from = "a", to = "b" },
          { name = "new", count = 70, from = "a", to = "b", start_s = 1 },
          { name = "late", count = 10, from = "a", to = "b", start_s = 7, ramp_s = 4 }]
-events = [{ at_s = 5, until_s = 12, action = "limit_cpu", target = "*", load_percent = 550 }]
+events = [{ at_s = 5, until_s = 12, action = "limit_cpu", target = "*", load_percent = 460 }]
 windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", from_s = 15, until_s = 20 }]
 [expect]
 "groups.late.calls.refused" = { min = 10 }
