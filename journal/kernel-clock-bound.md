@@ -53,3 +53,35 @@ wrong wall clock when its sibling died, and its baseline, which is relative to t
 | Only a relay with an interval sends them | 566 to 684 | Passes |
 | An unchecked relay holds its estimate, or shifts its baselines with every change | 0 | 307 ms wide against 270: the local clock's drift enters the baselines |
 | It shifts them only for a change that drift cannot explain (chosen) | 0 | Passes |
+
+## Four tests that this design had weakened
+
+The [review](test-review.md) found them. All use kernels that claim 2 ms whatever their error.
+
+| Test of bedd0f7 | Now |
+|---|---|
+| `OneProbeThatMatchesTheBaselineByChanceConfirmsNothing` | Restored. `BootCheck` had lost the rule that two exchanges in a row must have the same delays. |
+| `OpposingLocalMajoritiesConverge` | Restored, and it also checks the estimates and the recovery. A relay that a neighbour contradicts for 7 s, although that neighbour won its own vote, floods a dispute, and no relay claims a proof while it lasts. |
+| `TieWidensThenResolves` | Its first half is restored: a tie gives the hull, and no longer nothing. The second half cannot be. |
+| `TwoWrongRebootsEndWithOnePreciseRelay` | Cannot be restored. |
+
+A dispute travels as a remaining duration that falls on each hop. Two other forms were rejected on paper. "Lose the proof beside a later estimate" needs no
+field, but two relays then keep each other unproven after the cause has gone. Widening by the disputed distance needs that distance on the wire, and leaves no proof
+for most errors anyway.
+
+**A tie cannot resolve.** The old test starts two relays with errors of 0 and +80 ms, and after a minute expects 13 ms around true time. Errors of -80 and 0 ms
+give both relays the same reports and timestamps, with true time 80 ms later. So any rule that passes the old test is 80 ms wrong in the mirror case, while
+claiming 13 ms. It passed because its tie-break happened to favour the correct relay. The design says that a clock which stays disputed widens its bound.
+`TieWidensUntilAWallClockIsCorrected` plays both signs, and expects true time within 95 ms throughout.
+
+**Two wrong reboots cannot end precise.** The old test ends with errors of +60 and -60 ms, a round trip of 160 ms, and widths that sum to under 195 ms. It checked only that the two
+intervals overlap: one relay declared its wrong clock a new time scale, and the seal kept the scales apart. In it no kernel vouched for anything, and such a clock now proves
+nothing. With kernels that vouch falsely, the only correct clock is gone after the second reboot, and its time has crossed the link once to the first relay and twice to the second.
+Causality alone thus leaves 170 and 330 ms. Anything narrower assumes that the routes are unchanged, and
+`RebootDuringRouteChangeKeepsTrueTime` forbids relying on that beyond the present factor of two. `TwoWrongRebootsKeepTrueTime` stays: it is stricter on promise 1.
+
+## The split of a round trip
+
+Routing gets each direction's delay as a share of the trunk's round trip. That share came from the fastest of the last four probes in each direction. When both
+directions lengthened, one exchange had the old delay one way and the new delay the other, and for a second the share was near 5% or 95%. Relays then took a route of 330 ms
+for 443 ms, and dropped its audio as expired (seed 11101708). The share now comes from the one exchange whose round trip is nearest to the trunk's.

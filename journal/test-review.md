@@ -35,9 +35,9 @@ The two `CongestionRegression` tests that accept 10% and 12% of bad windows are 
 | Change | Verdict |
 |---|---|
 | Three reboot scenarios, `search-faults --clock-faults` and the `MeshClockTest` reboots were given truthful kernels | **Weakened, then restored.** The old scenarios had 1,497 and 4,017 late packets on the new clock. The defence and the tests came back, the search as `--unreported-clock-faults`. |
-| `OneProbeThatMatchesTheBaselineByChanceConfirmsNothing` has a truthful kernel | **Weaker.** With the old, false kernel the relay's interval misses true time by 30 ms. `docs/clocks.md` states the limit. |
-| `OpposingLocalMajoritiesConverge` deleted | **Weaker.** It fails: two regions whose kernels vouch for an error of an hour hold intervals disjoint from those of two others. |
-| `TieWidensThenResolves` became `TieProvesNothingUntilAWallClockIsCorrected` | Stricter on safety, **weaker** on liveness: a tie no longer ends by itself. |
+| `OneProbeThatMatchesTheBaselineByChanceConfirmsNothing` has a truthful kernel | **Weakened, then [restored](kernel-clock-bound.md#four-tests-that-this-design-had-weakened).** With the old, false kernel the relay's interval missed true time by 30 ms. |
+| `OpposingLocalMajoritiesConverge` deleted | **Weakened, then restored.** It failed: two regions whose kernels vouch for an error of an hour held intervals disjoint from those of two others. |
+| `TieWidensThenResolves` became `TieProvesNothingUntilAWallClockIsCorrected` | Stricter on safety, **weaker** on liveness: a tie no longer ends by itself. It has since become `TieWidensUntilAWallClockIsCorrected`, which keeps a proof during the tie. |
 | `TwoWrongReboots...` | Stricter on safety (true time, was common time), **weaker** on width (270 ms each, was 195 ms together). |
 | Tests of time-scale IDs and of peers of the first release | Deleted mechanism. |
 | `BusyPeriod`, `CollapseDetector`, `LoadShedder`, `QueueLengthEstimator`, `SignalMonitor`, `SizeBias` and the two exchanges | Deleted mechanism. `RegionPairExchangeTest` tests the successor, and the single-link tests of behaviour are unchanged. |

@@ -125,9 +125,10 @@ std::optional<MeshClockReading> MeshClock::get_reading(Instant now) const {
   return MeshClockReading{interval, true, std::min(estimate_, interval.min + kMaxSchedulingLead), interval.min};
 }
 
-double MeshClock::get_forward_delay_share(RelayId neighbour) const {
+Duration MeshClock::estimate_forward_delay(RelayId neighbour, Duration round_trip_time) const {
   const auto entry = neighbours_.find(neighbour);
-  return entry == neighbours_.end() ? 0.5 : entry->second.get_forward_delay_share(estimate_);
+  if (entry == neighbours_.end()) return round_trip_time / 2;
+  return from_seconds(to_seconds(round_trip_time) * entry->second.get_forward_delay_share(estimate_, round_trip_time));
 }
 
 ByteVector MeshClock::save_state() const {

@@ -60,8 +60,8 @@ class MeshClock {
   // nullopt until the neighbours have had time to answer; the relay accepts no caller until then.
   std::optional<MeshClockReading> get_reading(Instant now) const;
   bool is_proven() const { return interval_.has_value(); }
-  // The share of the round trip to neighbour that its outgoing direction takes; 0.5 while unknown.
-  double get_forward_delay_share(RelayId neighbour) const;
+  // The part of round_trip_time that the way to neighbour takes; half while unknown.
+  Duration estimate_forward_delay(RelayId neighbour, Duration round_trip_time) const;
   // Empty until the kernel has reported an error bound and the boot check has passed.
   ByteVector save_state() const;
 

@@ -74,20 +74,18 @@ std::optional<BaselineComparison> NeighbourClock::compare_with_baseline(Instant 
                             .is_stable = receive_time_ - stable_start_time_ >= kMinStableDuration};
 }
 
-double NeighbourClock::get_forward_delay_share(Duration local_estimate) const {
-  const OffsetInterval offset = get_recent_offset();
-  if (!claim_ || offset.get_width() <= 0us) return 0.5;
-  const Duration forward_delay = offset.max + claim_->estimate - local_estimate;
-  const double share = to_seconds(forward_delay) / to_seconds(offset.get_width());
+double NeighbourClock::get_forward_delay_share(Duration local_estimate, Duration round_trip_time) const {
+  // An exchange with another round trip was queued, or partly took an earlier route.
+  const OffsetInterval offset = std::ranges::min(recent_offsets_, {}, [&](const OffsetInterval& exchange) {
+    return std::chrono::abs(exchange.get_width() - round_trip_time);
+  });
+  if (!claim_ || round_trip_time <= 0us) return 0.5;
+  const Duration forward_delay =
+      offset.max + claim_->estimate - local_estimate + (round_trip_time - offset.get_width()) / 2;
+  const double share = to_seconds(forward_delay) / to_seconds(round_trip_time);
   // Far outside 0 to 1, the two relays disagree about mesh time.
   if (share < -0.5 || share > 1.5) return 0.5;
   return std::clamp(share, kMinDelayShare, 1 - kMinDelayShare);
-}
-
-OffsetInterval NeighbourClock::get_recent_offset() const {
-  OffsetInterval offset = recent_offsets_.front();
-  for (const OffsetInterval& other : recent_offsets_) offset = offset.intersect_with(other);
-  return offset;
 }
 
 bool NeighbourClock::has_recent_exchange(Instant now) const { return now - exchange_time_ < kClaimLifetime; }

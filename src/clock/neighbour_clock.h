@@ -22,11 +22,9 @@ class NeighbourClock {
   // nullopt unless the neighbour's newest probe has a baseline. wall_offset is the local wall clock minus the local
   // clock.
   std::optional<BaselineComparison> compare_with_baseline(Instant now, Duration wall_offset) const;
-  double get_forward_delay_share(Duration local_estimate) const;
+  double get_forward_delay_share(Duration local_estimate, Duration round_trip_time) const;
 
  private:
-  // From the fastest recent probe in each direction, since one that was queued says nothing of the path.
-  OffsetInterval get_recent_offset() const;
   bool has_recent_exchange(Instant now) const;
 
   Instant first_send_time_ = kNever;

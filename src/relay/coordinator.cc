@@ -111,7 +111,7 @@ LinkMeasurement Coordinator::merge_lanes(RelayId id, const Neighbour& neighbour)
     has_capacity = has_capacity || lane.capacity.has_value();
   }
   if (has_capacity) total.capacity = capacity;
-  total.delay = from_seconds(to_seconds(total.round_trip_time) * clock_.get_forward_delay_share(id));
+  total.delay = clock_.estimate_forward_delay(id, total.round_trip_time);
   return total;
 }
 

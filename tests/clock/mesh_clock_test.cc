@@ -8,8 +8,8 @@ TEST_F(MeshClockTest, HealthyMeshIsTightAndMeasuresAsymmetry) {
   run_for(1s);
   loss_fraction_ = 0.3;
   run_for(60s, [&] { expect_bounds(11ms); });
-  EXPECT_NEAR(nodes_[0].clock->get_forward_delay_share(4), 0.75, 0.03);
-  EXPECT_NEAR(nodes_[3].clock->get_forward_delay_share(1), 0.25, 0.03);
+  EXPECT_NEAR(to_milliseconds(nodes_[0].clock->estimate_forward_delay(4, 165ms)) / 165, 0.75, 0.03);
+  EXPECT_NEAR(to_milliseconds(nodes_[3].clock->estimate_forward_delay(1, 165ms)) / 165, 0.25, 0.03);
 }
 
 TEST_F(MeshClockTest, WallClocksAtTheirErrorLimitStayCorrect) {
