@@ -97,22 +97,27 @@ class Placer {
     return {near, find_least_loaded(second, 1, near)};
   }
 
-  // Appends a live relay of region that is not listed yet. Both callers use the same hash, so in regions of equal size
-  // their standbys share a plane as their primaries do.
-  void add_live_relay(RelayList& relays, const MeshRegion& region) const {
-    const auto is_unlisted = [&](RelayId relay) { return !relays.contains(relay); };
-    const size_t count = std::count_if(region.live_relays.begin(), region.live_relays.end(), is_unlisted);
-    if (count == 0) return;
-    size_t skip_count = combine_hashes(hash_, relays.size()) % count;
-    for (RelayId relay : region.live_relays) {
-      if (is_unlisted(relay) && skip_count-- == 0) return relays.push_back(relay);
+  // Appends a live relay of region that is not listed yet, if possible one with a trunk to the primary. A standby
+  // without one delivers each duplicate of a protected flow itself, which doubles the audio on the caller's link. Both
+  // callers use the same hash, so in regions of equal size their standbys share a plane as their primaries do.
+  void add_live_relay(RelayList& relays, RegionIndex serving, RegionIndex region) const {
+    std::vector<RelayId> candidates;
+    for (const auto& [near_index, far_index] : map_.get_link(serving, region).trunks) {
+      const RelayId relay = regions_[region].relays[far_index].id;
+      if (regions_[serving].relays[near_index].id == relays.front() && !relays.contains(relay))
+        candidates.push_back(relay);
     }
+    if (candidates.empty()) {
+      std::ranges::copy_if(regions_[region].live_relays, std::back_inserter(candidates),
+                           [&](RelayId relay) { return !relays.contains(relay); });
+    }
+    if (!candidates.empty()) relays.push_back(candidates[combine_hashes(hash_, relays.size()) % candidates.size()]);
   }
 
   RelayList list_relays(RegionIndex home_index, RegionIndex serving, RelayId primary) const {
     const MeshRegion& home = regions_[home_index];
     RelayList relays{primary};
-    add_live_relay(relays, regions_[serving]);
+    add_live_relay(relays, serving, serving);
     // The two nearest regions other than the primary's, which start with the caller's own after a spill.
     InlineVector<RegionIndex, 2> others;
     if (serving != home_index && !home.live_relays.empty()) others.push_back(home_index);
@@ -120,12 +125,12 @@ class Placer {
       if (others.size() == decltype(others)::kCapacity) break;
       if (neighbour != serving) others.push_back(neighbour);
     }
-    if (!others.empty()) add_live_relay(relays, regions_[others.front()]);
+    if (!others.empty()) add_live_relay(relays, serving, others.front());
     // A region that looks dead may only be cut off, and then its callers reach nothing else.
     if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(home.relays[hash_ % home.relays.size()].id);
-    add_live_relay(relays, regions_[serving]);
-    if (!others.empty()) add_live_relay(relays, regions_[others.back()]);
-    if (!others.empty()) add_live_relay(relays, regions_[others.front()]);
+    add_live_relay(relays, serving, serving);
+    if (!others.empty()) add_live_relay(relays, serving, others.back());
+    if (!others.empty()) add_live_relay(relays, serving, others.front());
     fill_spares(relays, home);
     return relays;
   }
