@@ -124,9 +124,6 @@ AttachmentList AttachmentSet::list_relays() const {
 
 void AttachmentSet::run_maintenance() {
   remove_failed_connections();
-  for (RelayConnection* standby : list_standbys()) {
-    if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
-  }
   dialler_.add_connections();
   RelayConnection* primary = get_primary();
   for (const auto& connection : connections_) {
@@ -163,7 +160,10 @@ void AttachmentSet::remove_failed_connections() {
 }
 
 void AttachmentSet::leave_surplus_standby() {
-  if (is_searching() || connections_.size() <= kAttachmentCount) return;
+  if (is_searching()) return;
+  for (RelayConnection* standby : list_standbys()) {
+    if (standby->get_state().service.draining) standby->close_time = context_.now + kLeaveDelay;
+  }
   const ConnectionList standbys = list_standbys();
   if (standbys.size() < kAttachmentCount) return;
   // The last standby is kept if it is the only relay outside the home region.
@@ -174,8 +174,7 @@ void AttachmentSet::leave_surplus_standby() {
 void AttachmentSet::restore_standbys() {
   dialler_.retry_failed_relays();
   for (const auto& connection : connections_) {
-    if (connection->close_time > context_.now && !connection->get_state().service.draining)
-      connection->close_time = kNever;
+    if (connection->close_time > context_.now) connection->close_time = kNever;
   }
 }
 
@@ -213,23 +212,20 @@ bool AttachmentSet::is_trunk_congested() const {
   return primary != nullptr && primary->get_state().service.trunk_congested;
 }
 
+bool AttachmentSet::is_own_link_clear() const {
+  return get_first().is_remote() && std::ranges::any_of(connections_, [](const auto& connection) {
+           return connection->is_healthy() && !connection->is_remote() && !connection->get_quality().is_congested();
+         });
+}
+
 bool AttachmentSet::is_own_link_congested() const {
-  const RelayConnection* congested = nullptr;
-  bool spans_regions = false;
-
+  const std::string* region = nullptr;
   for (const auto& connection : connections_) {
-    if (!connection->is_answering()) continue;
-    if (!connection->get_quality().is_congested()) {
-      // The links to all other regions share the home region's uplink as well.
-      if (connection->is_healthy() && !connection->is_remote() && get_first().is_remote()) return false;
-      continue;
-    }
-
-    spans_regions =
-        spans_regions || (congested != nullptr && congested->get_contact().region != connection->get_contact().region);
-    congested = connection.get();
+    if (!connection->is_answering() || !connection->get_quality().is_congested()) continue;
+    if (region != nullptr && *region != connection->get_contact().region) return !is_own_link_clear();
+    region = &connection->get_contact().region;
   }
-  return spans_regions;
+  return false;
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {

@@ -34,6 +34,8 @@ void InterruptionMonitor::run_maintenance() {
     // The replay of a failover fills a narrow link before any round trip can show it.
     if (primary->get_link()->is_suspect() && is_access_limited_ && primary->get_policy().is_narrow())
       access_congestion_time_ = now;
+    if (attachments_.is_own_link_clear() && !primary->get_state().has_policed_audio)
+      access_congestion_time_ = kDistantPast;
   }
   const AudioLoss* reported_loss = peer_.get_reported_loss();
   if (has_access_congestion() || attachments_.is_trunk_congested() ||

@@ -20,7 +20,8 @@ class LinkQuality {
   double get_loss_fraction() const { return loss_fraction_; }
   Duration get_lowest_round_trip_time() const { return lowest_round_trip_time_; }
   // The part of the deadline that the link uses: its round trip, and the time to repair its loss.
-  Duration get_cost() const { return round_trip_time_ + from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
+  Duration get_cost() const { return round_trip_time_ + get_repair_time(); }
+  Duration get_repair_time() const { return from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
   bool exceeds_max_cost() const { return get_cost() > kMaxCost; }
   // Whether the link loses or queues packets, so that further traffic on its path would probably harm the call.
   bool is_congested() const { return loss_fraction_ > kCongestedLossFraction || has_queue(); }

@@ -273,10 +273,11 @@ void RelaySelector::track_outage() {
       std::ranges::any_of(standbys, [this](const auto* standby) { return has_answered_since_outage(*standby); });
   is_primary_down_ =
       is_silent || (is_silent_early && now - receive_time >= kEarlyCopyTime) || (is_suspect && has_answer);
-  // Copies carry the audio meanwhile.
+  // Copies carry the audio meanwhile. On a lossy link, more probes must go unanswered.
   if (!has_answer || primary.is_answering()) return;
   const Duration slow_delay = kSlowPromotionDelay * (standbys.front()->uses_tls() ? kTlsPromotionFactor : 1);
-  promotion_time_ = std::min(promotion_time_, now + (is_silent ? kPromotionDelay : slow_delay));
+  const Duration delay = std::min(kPromotionDelay + primary.get_quality().get_repair_time(), slow_delay);
+  promotion_time_ = std::min(promotion_time_, now + (is_silent ? delay : slow_delay));
 }
 
 bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) const {

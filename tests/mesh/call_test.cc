@@ -146,6 +146,20 @@ TEST(CallTest, LossyAccessLinkOfACallerWhosePeerIsAbsentIsNotTakenForABlackHole)
   EXPECT_EQ(caller.client->get_statistics().failover_count, 0U);
 }
 
+TEST(CallTest, NoCallerLeavesAHealthyRelayAt15PercentLoss) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    MemoryMesh mesh({{}, {}, {}, {}});
+    MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}));
+    mesh.run_for(3s);
+    Random random(seed);
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return (datagram.source != caller.address && datagram.destination != caller.address) || !random.draw_chance(0.15);
+    };
+    mesh.run_for(30s);
+    EXPECT_EQ(caller.client->get_statistics().failover_count, 0U) << "seed " << seed;
+  }
+}
+
 TEST(CallTest, SenderLearnsOfAOneWayTrunkCutWithinASecond) {
   MemoryMesh mesh({{}, {}});
   auto [first, second] = mesh.add_call(5);
