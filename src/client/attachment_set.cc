@@ -1,5 +1,6 @@
 #include "client/attachment_set.h"
 
+#include "common/assertion.h"
 #include "common/prefetch.h"
 
 namespace wovenline {
@@ -57,10 +58,7 @@ bool AttachmentSet::charge_recovery(size_t size) {
   const AccessPolicy& policy = get_first().get_policy();
   // TCP would retransmit these bytes too, into the queue that delays the primary.
   if (get_first().get_policy().get_stream_policy().is_congested() && get_first().is_answering()) return false;
-  // The spare rate must first drain a queue.
-  const bool has_queue = policy.is_narrow() && get_first().get_quality().has_queue();
-  DataRate rate = (has_queue ? DataRate() : policy.get_spare_rate()) +
-                  (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
+  DataRate rate = policy.get_spare_rate() + (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
   // Copies then take the place of the primary's own audio.
   if (!get_first().is_answering()) rate = std::max(rate, policy.get_capacity().value_or(DataRate()));
   const double refill_bytes = rate.get_bytes_in(context_.now - std::exchange(recovery_charge_time_, context_.now));
@@ -77,18 +75,12 @@ void AttachmentSet::send_to_all(const UplinkMessage& message) {
 
 ConnectionList AttachmentSet::list_standbys() const {
   ConnectionList standbys;
-  const auto get_rank = [this](const RelayConnection* connection) {
-    const bool is_proven = is_searching() && connection->is_delivering();
-    const RelayScore faults = connection->get_known_faults();
-    return std::tuple(faults & ~kPlacementFaults, !is_proven, faults);
-  };
   for (size_t index = 1; index < connections_.size(); ++index) {
     if (!connections_[index]->is_healthy() || connections_[index]->close_time != kNever) continue;
+    auto* position = std::ranges::upper_bound(standbys, connections_[index]->get_known_faults(), {},
+                                              &RelayConnection::get_known_faults);
     standbys.push_back(connections_[index].get());
-    for (auto* entry = standbys.end() - 1; entry != standbys.begin() && get_rank(entry[0]) < get_rank(entry[-1]);
-         --entry) {
-      std::swap(entry[0], entry[-1]);
-    }
+    std::rotate(position, standbys.end() - 1, standbys.end());
   }
   return standbys;
 }
@@ -153,7 +145,7 @@ void AttachmentSet::remove_failed_connections() {
       connection->send_message(Detach{context_.heartbeat.quality});
     }
     if (!has_failed && !has_left) return false;
-    dialler_.record_failure(contact, is_searching());
+    dialler_.record_failure(contact);
     return true;
   });
   if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
@@ -179,11 +171,11 @@ void AttachmentSet::restore_standbys() {
 }
 
 void AttachmentSet::search_relays(const AttachmentList& peer_relays) {
+  WOVENLINE_ASSERT(empty() || !get_first().is_healthy() || !get_first().get_state().service.relay_overloaded,
+                   "a relay that is short of CPU starts no search");
   if (!is_searching()) dialler_.retry_failed_relays();
   search_end_time_ = context_.now + kSearchHoldTime;
-  if (dialler_.add_search_connections(peer_relays)) return;
-  const ConnectionList standbys = list_standbys();
-  if (!standbys.empty() && !standbys.back()->get_state().service.has_route) standbys.back()->close_time = context_.now;
+  dialler_.add_search_connections(peer_relays);
 }
 
 void AttachmentSet::prefetch_links() const {
@@ -212,20 +204,10 @@ bool AttachmentSet::is_trunk_congested() const {
   return primary != nullptr && primary->get_state().service.trunk_congested;
 }
 
-bool AttachmentSet::is_own_link_clear() const {
-  return get_first().is_remote() && std::ranges::any_of(connections_, [](const auto& connection) {
-           return connection->is_healthy() && !connection->is_remote() && !connection->get_quality().is_congested();
+bool AttachmentSet::is_queue_beyond_last_mile() const {
+  return get_first().is_remote() && std::ranges::any_of(list_standbys(), [this](const RelayConnection* standby) {
+           return standby->get_quality().avoids_queue_of(get_first().get_quality());
          });
-}
-
-bool AttachmentSet::is_own_link_congested() const {
-  const std::string* region = nullptr;
-  for (const auto& connection : connections_) {
-    if (!connection->is_answering() || !connection->get_quality().is_congested()) continue;
-    if (region != nullptr && *region != connection->get_contact().region) return !is_own_link_clear();
-    region = &connection->get_contact().region;
-  }
-  return false;
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {

@@ -49,10 +49,8 @@ class AttachmentSet {
   ConnectionList list_linked_standbys() const;
   const RelayConnection* find_connection(RelayId relay) const;
   bool is_narrow() const { return get_primary() != nullptr && get_first().get_policy().is_narrow(); }
-  // Whether a standby in the caller's region shows that the congestion of a remote primary lies beyond the last mile.
-  bool is_own_link_clear() const;
-  // Whether the links to relays of two regions are congested, which points to the caller's own access link.
-  bool is_own_link_congested() const;
+  // Whether a standby's link lacks the queue on the way to a remote primary.
+  bool is_queue_beyond_last_mile() const;
   // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
   bool is_trunk_congested() const;
   AttachmentList list_relays() const;

@@ -133,10 +133,7 @@ class Client::Implementation final : private RelayListener {
   void handle_packet(RelayConnection& connection, const Packet& packet) override {
     const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
     if (!arrival) return;
-    if (context.now - arrival->local_send_time <= kDeliveryDeadline) {
-      connection.last_delivery_time = context.now;
-      connection.last_ingress = packet.header.route.empty() ? connection.get_contact().id : packet.header.route.front();
-    }
+    if (context.now - arrival->local_send_time <= kDeliveryDeadline) connection.last_delivery_time = context.now;
     // A peer that has just joined or restarted cannot decode the video that is already running.
     if (arrival->report && std::exchange(peer_epoch_, packet.header.epoch) != packet.header.epoch) {
       for (size_t index = 1; index < kLayerCount; ++index) {
@@ -171,7 +168,7 @@ class Client::Implementation final : private RelayListener {
   void run_maintenance() {
     maintenance_time_ = context.now + kMaintenanceInterval;
     interruption.run_maintenance();
-    selector.run_maintenance(status.get_status() >= CallStatus::kDegraded);
+    selector.run_maintenance();
     router.run_maintenance();
     location_publisher.run_maintenance();
     sender.run_maintenance();
@@ -240,7 +237,7 @@ class Client::Implementation final : private RelayListener {
   PeerReport build_report() const {
     std::optional<AudioLoss> audio_loss;
     if (const std::optional<AudioWindow> window = peer.find_audio_loss())
-      audio_loss = {*window, selector.get_black_hole(), attachments.is_trunk_congested()};
+      audio_loss = {*window, selector.get_black_hole()};
     return {.relays = attachments.list_relays(),
             .delivering_ingress_relays = peer.list_delivering_ingress_relays(),
             .reception = status.get_reception(),

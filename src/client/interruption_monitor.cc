@@ -19,28 +19,16 @@ constexpr Duration kLossRecoveryDelay = 500ms;
 void InterruptionMonitor::run_maintenance() {
   const Instant now = context_.now;
   if (const RelayConnection* primary = attachments_.get_primary()) {
-    const ServiceState& service = primary->get_state().service;
-    if (service.route_overloaded) overload_time_ = now;
-    if (!primary->is_remote() && primary->is_answering() &&
-        now - attachments_.get_primary_change_time() > kCongestionHoldTime)
-      is_access_limited_ = primary->get_policy().get_capacity() || service.downlink_video_limit != kNoRateLimit;
-    // The queue on the way to a remote relay may lie beyond the last mile.
-    const LinkQuality& quality = primary->get_quality();
-    if (is_access_limited_ ? quality.is_congested()
-                           : quality.has_queue() && (!primary->is_remote() || attachments_.is_own_link_congested()))
+    if (primary->get_state().service.route_layer_count == 0) shed_time_ = now;
+    if (primary->get_quality().has_queue())
+      access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
+    // Any other relay would police the same audio. The replay of a failover fills a narrow link before any round trip
+    // can show it.
+    if ((primary->is_answering() && primary->get_state().has_policed_audio) ||
+        (primary->get_link()->is_suspect() && !primary->is_remote() && primary->get_policy().is_narrow()))
       access_congestion_time_ = now;
-    // Any other relay would drop the same audio.
-    if (primary->is_answering() && primary->get_state().has_policed_audio) access_congestion_time_ = now;
-    // The replay of a failover fills a narrow link before any round trip can show it.
-    if (primary->get_link()->is_suspect() && is_access_limited_ && primary->get_policy().is_narrow())
-      access_congestion_time_ = now;
-    if (attachments_.is_own_link_clear() && !primary->get_state().has_policed_audio)
-      access_congestion_time_ = kDistantPast;
   }
-  const AudioLoss* reported_loss = peer_.get_reported_loss();
-  if (has_access_congestion() || attachments_.is_trunk_congested() ||
-      (reported_loss != nullptr && reported_loss->congested))
-    congestion_time_ = now;
+  if (has_access_congestion() || attachments_.is_trunk_congested()) congestion_time_ = now;
 
   if (is_interrupted_) duration_ += now - update_time_;
   update_time_ = now;
@@ -55,7 +43,7 @@ void InterruptionMonitor::run_maintenance() {
   if (!needs_recovery_ && !is_silent) delay = kLossRecoveryDelay;
   needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
   // Every relay lies behind an access link's queue. While reports still arrive, nothing else has failed.
-  if (has_access_congestion() && peer_.get_silence_duration() < kCongestedSilenceTime &&
+  if (has_access_congestion() && !is_primary_bypassed() && peer_.get_silence_duration() < kCongestedSilenceTime &&
       (!peer_.get_report().peer_silent || peer_.get_report().path_too_slow ||
        peer_.get_peer_reception() != Reception::kUnreachable))
     needs_recovery_ = false;
@@ -73,8 +61,7 @@ bool InterruptionMonitor::is_overloaded() const {
   // A relay also announces overload after one stall, which explains a silence only briefly.
   return primary->get_state().service.relay_overloaded ||
          context_.now - primary->get_overload_time() < kRecoveryHoldTime ||
-         get_time_since_overload() < kCongestionHoldTime ||
-         (!primary->is_remote() && primary->get_quality().is_overloaded());
+         context_.now - shed_time_ < kCongestionHoldTime;
 }
 
 bool InterruptionMonitor::has_own_access_congestion() const {

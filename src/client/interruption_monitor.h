@@ -22,9 +22,8 @@ class InterruptionMonitor {
   bool is_lasting() const;
   // Whether other relays should be tried. This outlasts an interruption, until the primaries carry the call again.
   bool needs_recovery() const { return needs_recovery_; }
-  // Whether a relay, its route or the caller's own link has reported an overload, to which any recovery would add.
+  // Whether the primary is short of CPU or its route sheds this call's audio. Any recovery would add to that overload.
   bool is_overloaded() const;
-  Duration get_time_since_overload() const { return context_.now - overload_time_; }
   // Whether this caller's own link has recently had a queue in either direction.
   bool has_own_access_congestion() const;
   // The same for the link of either caller.
@@ -40,15 +39,13 @@ class InterruptionMonitor {
   const PeerTracker& peer_;
   bool is_interrupted_ = false;
   bool needs_recovery_ = false;
-  // The last primary in the caller's own region has shown a limit of the last mile.
-  bool is_access_limited_ = false;
   Duration duration_{};
   Instant update_time_;
   // When the call was last interrupted, or depended on copies.
   Instant failure_time_ = kDistantPast;
   Instant congestion_time_ = kDistantPast;
   Instant access_congestion_time_ = kDistantPast;
-  Instant overload_time_ = kDistantPast;
+  Instant shed_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

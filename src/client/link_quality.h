@@ -18,7 +18,6 @@ class LinkQuality {
 
   Duration get_round_trip_time() const { return round_trip_time_; }
   double get_loss_fraction() const { return loss_fraction_; }
-  Duration get_lowest_round_trip_time() const { return lowest_round_trip_time_; }
   // The part of the deadline that the link uses: its round trip, and the time to repair its loss.
   Duration get_cost() const { return round_trip_time_ + get_repair_time(); }
   Duration get_repair_time() const { return from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
@@ -26,8 +25,11 @@ class LinkQuality {
   // Whether the link loses or queues packets, so that further traffic on its path would probably harm the call.
   bool is_congested() const { return loss_fraction_ > kCongestedLossFraction || has_queue(); }
   bool has_queue() const { return get_queue_delay() > kCongestedQueueDelay; }
-  // Whether the link's queue alone makes most audio late.
-  bool is_overloaded() const { return get_queue_delay() > kOverloadedQueueDelay && round_trip_time_ > kMaxCost; }
+  // Whether this link lacks the queue of other. One that was dialled through that queue has no lower round trip to
+  // compare with.
+  bool avoids_queue_of(const LinkQuality& other) const {
+    return !has_queue() && round_trip_time_ + kCongestedQueueDelay < other.round_trip_time_;
+  }
 
  private:
   // The time that repair takes, per unit of loss: 15% costs 150 ms.
@@ -37,8 +39,6 @@ class LinkQuality {
   // Both are above the usual loss and jitter of a mobile link.
   static constexpr double kCongestedLossFraction = 0.12;
   static constexpr Duration kCongestedQueueDelay = 60ms;
-  // Half of the deadline.
-  static constexpr Duration kOverloadedQueueDelay = 200ms;
 
   Duration get_queue_delay() const { return round_trip_time_ - std::min(lowest_round_trip_time_, round_trip_time_); }
 

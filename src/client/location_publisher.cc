@@ -29,9 +29,7 @@ void LocationPublisher::run_maintenance() {
   const std::optional<TimeBounds> time = context_.clock.estimate_time(now);
   if (!time || !attachments_.has_healthy_relay()) return;
   const ConnectionList standbys = attachments_.list_standbys();
-  const bool has_found_relay =
-      std::exchange(standby_count_, standbys.size()) < standbys.size() && attachments_.is_searching();
-  if (now < next_request_time_ && relays == published_relays_ && !has_found_relay) return;
+  if (now < next_request_time_ && relays == published_relays_) return;
   const CallerLocation location{time->earliest, relays};
   if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
   // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.

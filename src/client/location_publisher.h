@@ -20,7 +20,6 @@ class LocationPublisher {
   const PeerTracker& peer_;
   Instant next_request_time_ = kDistantPast;
   size_t request_count_ = 0;
-  size_t standby_count_ = 0;
   AttachmentList published_relays_;
   Instant change_time_ = kDistantPast;
 };

@@ -43,23 +43,14 @@ bool PacketRouter::send_packet(Packet packet, const MessageOptions& options) {
   if (is_video(header.stream) || (is_audio && context_.now - excess_time_ < kExcessHoldTime))
     return primary.send_packet(packet, options);
   if (is_audio) history_.add_packet(context_.now, packet, options);
-  const bool is_copied =
-      send_copies(is_audio ? list_audio_standbys() : list_report_standbys(header.sequence), packet, options);
+  bool is_copied = false;
+  for (const RelayConnection* standby : is_audio ? list_audio_standbys() : list_report_standbys(header.sequence))
+    is_copied = send_copy(*standby, packet, options) || is_copied;
   // A primary that is down gets what the budget leaves, like any other speculative route.
   if (is_copied && selector_.is_primary_down() &&
       (attachments_.is_narrow() || !attachments_.charge_recovery(packet.body.size())))
     return true;
   return primary.send_packet(packet, options) || is_copied;
-}
-
-// If the budget does not cover all connections, they take turns.
-bool PacketRouter::send_copies(const ConnectionList& connections, const Packet& packet, const MessageOptions& options) {
-  bool is_sent = false;
-  for (size_t offset = 0; offset < connections.size(); ++offset) {
-    const size_t first_index = selector_.is_primary_down() ? 0 : packet.header.sequence;
-    is_sent = send_copy(*connections[(first_index + offset) % connections.size()], packet, options) || is_sent;
-  }
-  return is_sent;
 }
 
 bool PacketRouter::send_copy(const RelayConnection& connection, Packet packet, const MessageOptions& options) {
@@ -150,49 +141,40 @@ std::optional<Duration> PacketRouter::get_probe_interval() const {
 
 // The relays of a remote region are reached over one path, which copies to all of them could fill.
 ConnectionList PacketRouter::list_probed_standbys() const {
-  RelayConnection* primary = attachments_.get_primary();
-  const bool is_primary_healthy = primary != nullptr && primary->is_healthy();
-  const bool is_primary_congested = is_primary_healthy && primary->get_quality().is_congested();
   ConnectionList probed;
   for (RelayConnection* standby : attachments_.list_linked_standbys()) {
     const auto shares_path = [&](const RelayConnection* other) {
       return standby->is_remote() && other->get_contact().region == standby->get_contact().region;
     };
-    if (!standby->get_state().service.relay_overloaded && !(is_primary_congested && shares_path(primary)) &&
-        std::ranges::none_of(probed, shares_path)) {
+    if (!standby->get_state().service.relay_overloaded && std::ranges::none_of(probed, shares_path)) {
       probed.push_back(standby);
     }
   }
-  // Without a standby, a copy can still avoid the peer's primary.
-  if (probed.empty() && is_primary_healthy && !is_primary_congested && peer_.get_relays().size() >= 2)
-    probed.push_back(primary);
   return probed;
 }
 
 ConnectionList PacketRouter::list_failover_standbys() const {
   ConnectionList standbys = attachments_.list_standbys();
-  // The link to a remote standby may cross the bottleneck that sheds audio.
-  const bool is_overloaded = attachments_.get_first().get_state().service.route_overloaded;
-  if (standbys.empty() || (!is_overloaded && !attachments_.is_narrow())) return standbys;
+  if (standbys.empty() || !attachments_.is_narrow()) return standbys;
   // A near standby in another region is the best choice: it survives the loss of the region too.
   const Duration max_round_trip_time = standbys.front()->get_policy().get_base_round_trip_time() + kMaxFailoverDetour;
   return {std::ranges::max(standbys, {}, [&](const RelayConnection* standby) {
     const bool is_near = standby->get_policy().get_base_round_trip_time() <= max_round_trip_time &&
                          standby->get_quality().get_loss_fraction() < kMaxFailoverLossFraction;
-    return std::pair(!is_overloaded && !standby->is_home() && is_near, selector_.has_answered_since_outage(*standby));
+    return std::pair(!standby->is_home() && is_near, selector_.has_answered_since_outage(*standby));
   })};
 }
 
 // Audio takes one standby that the peer has confirmed, or else those that may work.
 ConnectionList PacketRouter::list_audio_standbys() const {
   if (selector_.is_primary_down()) return list_failover_standbys();
-  const RelayConnection* primary = attachments_.get_primary();
-  if (!interruption_.needs_recovery() || primary == nullptr) return {};
+  if (!interruption_.needs_recovery() || attachments_.get_primary() == nullptr) return {};
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
-  if (interruption_.is_congested() && confirmed_relays.contains(primary->get_contact().id)) return {};
-  // While the primaries deliver some audio, copies could overflow a detour that the mesh has just taken.
+  // While the primaries deliver some audio, copies could add to the congestion that loses the rest.
   const bool is_silent = peer_.is_either_caller_silent() && !interruption_.is_lasting();
-  if (!is_silent && !interruption_.is_primary_bypassed()) return {};
+  if (!is_silent && !interruption_.is_primary_bypassed() &&
+      (!interruption_.is_interrupted() || interruption_.is_congested()))
+    return {};
 
   const ConnectionList standbys = list_probed_standbys();
   ConnectionList routing_standbys;
@@ -200,29 +182,24 @@ ConnectionList PacketRouter::list_audio_standbys() const {
   for (RelayConnection* standby : standbys) {
     const RelayId relay = standby->get_contact().id;
     if (standby->get_state().service.has_route) routing_standbys.push_back(standby);
-    if (standby != primary && confirmed_relays.contains(relay) && (confirmed == nullptr || relay == audio_relay_))
-      confirmed = standby;
+    if (confirmed_relays.contains(relay) && (confirmed == nullptr || relay == audio_relay_)) confirmed = standby;
   }
   if (confirmed != nullptr) return {confirmed};
   if (!allows_speculative_copies() || standbys.empty()) return {};
   if (attachments_.is_searching()) return routing_standbys;
-  const auto* delivering = std::ranges::find_if(standbys, &RelayConnection::is_delivering);
-  if (delivering != standbys.end()) return {*delivering};
   return {standbys[interruption_.get_duration() / kAttemptTime % standbys.size()]};
 }
 
 ConnectionList PacketRouter::list_report_standbys(uint16_t sequence) const {
   if (selector_.is_primary_down()) return list_audio_standbys();
-  if (interruption_.is_overloaded() || attachments_.get_first().get_state().service.route_layer_count == 0) return {};
-  if (attachments_.is_searching()) return list_probed_standbys();
-  if (!interruption_.needs_recovery() || (interruption_.is_lasting() && sequence % kLastingReportDivisor != 0)) {
-    ConnectionList standbys = attachments_.list_standbys();
-    standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);
-    return standbys;
-  }
-  const ConnectionList standbys = list_probed_standbys();
-  if (standbys.empty() || (peer_.is_call_settled() && !interruption_.is_congested())) return standbys;
-  return {standbys[interruption_.get_duration() / kAttemptTime % standbys.size()]};
+  if (interruption_.is_overloaded()) return {};
+  const bool is_probe =
+      interruption_.needs_recovery() && (!interruption_.is_lasting() || sequence % kLastingReportDivisor == 0);
+  if (is_probe || (attachments_.is_searching() && !interruption_.has_own_access_congestion()))
+    return list_probed_standbys();
+  ConnectionList standbys = attachments_.list_standbys();
+  standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);
+  return standbys;
 }
 
 // The peer's primary first, unless only another relay of the peer delivers, or that primary is this caller's failed
@@ -245,7 +222,7 @@ AttachmentList PacketRouter::list_targets() const {
 }
 
 // A standby sends a copy to the first two targets. So that the copy avoids both callers' primaries, it names a standby
-// of the peer first, unless the peer's packets have shown a pair of relays that works.
+// of the peer first.
 AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection, size_t attempt) const {
   AttachmentList targets = list_targets();
   const RelayId relay = connection.get_contact().id;
@@ -253,16 +230,11 @@ AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection
     if (context_.now - failure_time_ < kAttemptTime && targets.contains(relay)) move_to_front(targets, relay);
     return targets;
   }
-  const RelayConnection* first_target = targets.empty() ? nullptr : attachments_.find_connection(targets.front());
-  const bool has_peer_moved =
-      first_target != nullptr && (first_target->get_known_faults() & (kFaultBlackHole | kFaultSlowLink)) != 0;
   // The peer's own search may have found this relay, although its last report does not list it.
   const bool may_meet_peer = targets.contains(relay) || (!connection.is_delivering() && attempt % 2 == 0);
-  if (has_peer_moved || (attachments_.is_searching() && may_meet_peer)) {
+  if (attachments_.is_searching() && may_meet_peer) {
     // A relay that both callers are attached to needs no route. If the peer is not there, it tries the next target.
     move_to_front(targets, relay);
-  } else if (connection.is_delivering() && &connection != attachments_.get_primary()) {
-    move_to_front(targets, connection.last_ingress);
   } else if (targets.size() >= 2) {
     std::rotate(targets.begin(), targets.begin() + 1 + attempt % (targets.size() - 1), targets.end());
   }

@@ -34,7 +34,6 @@ class PacketRouter {
   AttachmentList list_targets() const;
   AttachmentList list_copy_targets(const RelayConnection& connection, size_t attempt) const;
   bool send_copy(const RelayConnection& connection, Packet packet, const MessageOptions& options);
-  bool send_copies(const ConnectionList& connections, const Packet& packet, const MessageOptions& options);
   void replay_missing_audio(const RelayConnection& connection, Instant sent_after);
 
   const CallContext& context_;

@@ -133,14 +133,8 @@ size_t RelayConnection::run_maintenance() {
   const size_t hello_bytes = std::exchange(unreported_hello_bytes_, 0);
   if (!link_) return hello_bytes;
   const LinkStatistics statistics = link_->get_statistics();
-  double loss_fraction = std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0);
-  // Audio that a paced link drops before sending is lost as well. Only a primary's capacities are current.
-  for (const DataRate capacity :
-       {statistics.capacity.value_or(DataRate()), DataRate::from_kbit_s(state_.downlink_kbit_s)}) {
-    if (primary_ && capacity > DataRate())
-      loss_fraction = std::max(loss_fraction, get_policy().get_audio_shortfall(capacity));
-  }
-  quality_.record_measurement(statistics.round_trip_time, loss_fraction);
+  quality_.record_measurement(statistics.round_trip_time,
+                              std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0));
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   if (state_.service.relay_overloaded) overload_time_ = context_.now;
   link_->set_overload({}, state_.service.relay_overloaded);

@@ -86,10 +86,8 @@ class RelayConnection final : private MessageHandler {
   const RelayNotice& get_state() const { return state_; }
   std::optional<RejectReason> get_rejection() const { return rejection_; }
 
-  // When a packet of the peer last arrived on time through this relay, and the peer's relay at which it entered the
-  // mesh.
+  // When a packet of the peer last arrived on time through this relay.
   Instant last_delivery_time = kDistantPast;
-  RelayId last_ingress = kNoRelay;
   // When the relay last stopped being the primary.
   Instant demotion_time = kDistantPast;
   // Set when the connection is being left; it carries what is under way until then.

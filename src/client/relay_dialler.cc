@@ -23,7 +23,6 @@ RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedC
     : context_(context),
       listener_(listener),
       connections_(connections),
-
       next_list_request_time_(context.now + kFirstListRequestDelay) {
   candidates_.add_contacts(context.ticket.relays);
 }
@@ -31,7 +30,8 @@ RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedC
 bool RelayDialler::dial_relay(const RelayContact& contact, bool is_search) {
   const bool is_narrow = !connections_.empty() && connections_.front()->get_link() != nullptr &&
                          connections_.front()->get_policy().is_narrow();
-  if (!dial_bucket_.take_tokens(context_.now, is_search && is_narrow ? kNarrowSearchDialCost : 1, kMaxDialsPerSecond,
+  if (connections_.size() >= kMaxConnectionCount ||
+      !dial_bucket_.take_tokens(context_.now, is_search && is_narrow ? kNarrowSearchDialCost : 1, kMaxDialsPerSecond,
                                 kMaxDialBurst))
     return false;
   connections_.push_back(std::make_unique<RelayConnection>(context_, contact, listener_));
@@ -45,30 +45,27 @@ void RelayDialler::add_connections() {
   const RelayContact* assigned = candidates_.choose_contact(context_.now, [this](const RelayContact& contact) {
     return contact.id == context_.get_assigned_relay() && !is_attached_to(contact);
   });
-  if (assigned != nullptr && connections_.size() < kMaxConnectionCount) dial_relay(*assigned);
+  if (assigned != nullptr) dial_relay(*assigned);
 }
 
 // Returns false if the known relays are too few.
 bool RelayDialler::add_missing_connections() {
   size_t home_count = 0;
   size_t outside_count = 0;
-  // A caller whose region is down needs a standby outside it as well as a primary.
-  size_t min_outside_count = connections_.empty() || is_home(connections_.front()->get_contact()) ? 1 : 2;
   for (const auto& connection : connections_) {
     if (connection->close_time != kNever || connection->get_state().service.draining) continue;
     ++(is_home(connection->get_contact()) ? home_count : outside_count);
-    if (is_home(connection->get_contact()) && connection->is_healthy()) min_outside_count = 1;
   }
   const bool is_attached = has_healthy_relay();
   while (connections_.size() < kMaxConnectionCount) {
     const bool lacks_any = home_count + outside_count < kAttachmentCount;
-    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count >= min_outside_count) return true;
+    if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return true;
     const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
       return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
         return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
       });
     };
-    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count < min_outside_count);
+    const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
     if (contact == nullptr && lacks_any) contact = choose_contact(true, true);
     if (contact == nullptr) break;
     ++(is_home(*contact) ? home_count : outside_count);
@@ -77,13 +74,11 @@ bool RelayDialler::add_missing_connections() {
   return false;
 }
 
-bool RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
+void RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
   request_relay_list(peer_relays);
   while (const RelayContact* contact = choose_search_contact(peer_relays)) {
-    if (connections_.size() >= kMaxConnectionCount) return false;
     if (!dial_relay(*contact, /*is_search=*/true)) break;
   }
-  return true;
 }
 
 const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& peer_relays) const {
@@ -125,9 +120,8 @@ void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
   }
 }
 
-void RelayDialler::record_failure(const RelayContact& contact, bool is_searching) {
-  candidates_.record_failure(context_.now, contact.id,
-                             is_home(contact) || is_searching ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
+void RelayDialler::record_failure(const RelayContact& contact) {
+  candidates_.record_failure(context_.now, contact.id, is_home(contact) ? kMaxHomeRetryDelay : kMaxOutsideRetryDelay);
 }
 
 void RelayDialler::retry_failed_relays() {

@@ -21,14 +21,12 @@ class RelayDialler {
 
   // Dials the assigned relay, and others until there are two in the home region and one outside it.
   void add_connections();
-  // Dials peer_relays, a second home relay and one relay in each other known region. Returns false if
-  // kMaxConnectionCount prevented a dial.
-  bool add_search_connections(const AttachmentList& peer_relays);
+  // Dials peer_relays, a second home relay and one relay in each other known region.
+  void add_search_connections(const AttachmentList& peer_relays);
 
   void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
   void record_success(const RelayContact& contact) { candidates_.record_success(contact.id); }
-  // A relay in another region is tried again as soon as a home relay if is_searching is set.
-  void record_failure(const RelayContact& contact, bool is_searching);
+  void record_failure(const RelayContact& contact);
   // Lets failed relays be dialled, and a new list of relays be requested, at once.
   void retry_failed_relays();
 
@@ -36,7 +34,7 @@ class RelayDialler {
   bool has_healthy_relay() const;
 
  private:
-  // Returns false if the budget of dials is exhausted.
+  // Returns false if kMaxConnectionCount or the budget of dials is exhausted.
   bool dial_relay(const RelayContact& contact, bool is_search = false);
   bool add_missing_connections();
   const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;

@@ -11,22 +11,20 @@ enum RelayFault : uint16_t {
   kFaultUnassigned = 1 << 0,
   // It is outside that relay's region.
   kFaultOutsideHomeRegion = 1 << 1,
-  // Its link and its route together leave too little of the deadline.
-  kFaultDistant = 1 << 2,
   // Its route sheds or loses the audio, and the peer's own relay would need no route.
-  kFaultLossyRoute = 1 << 3,
+  kFaultLossyRoute = 1 << 2,
   // The way to it is slow or lossy beyond the caller's last mile.
-  kFaultSlowLink = 1 << 4,
+  kFaultSlowLink = 1 << 3,
   // The callers receive each other through other relays, but not through it.
-  kFaultNotCarrying = 1 << 5,
+  kFaultNotCarrying = 1 << 4,
   // It is short of CPU. This keeps callers from coming, and only one whose call it sheds leaves.
-  kFaultOverloaded = 1 << 6,
-  kFaultDraining = 1 << 7,
-  kFaultNoRoute = 1 << 8,
+  kFaultOverloaded = 1 << 5,
+  kFaultDraining = 1 << 6,
+  kFaultNoRoute = 1 << 7,
   // It acknowledges packets but does not echo them.
-  kFaultBlackHole = 1 << 9,
+  kFaultBlackHole = 1 << 8,
   // It does not acknowledge.
-  kFaultSilent = 1 << 10,
+  kFaultSilent = 1 << 9,
 };
 
 using RelayScore = uint16_t;

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
@@ -33,9 +35,10 @@ constexpr Duration kAudioEchoTime = 500ms;
 constexpr Duration kMinNotCarryingTime = 350ms;
 // Reports and measurements from this long after a move describe the new primary.
 constexpr Duration kMoveSettlingTime = 600ms;
-// The savings for which a distant primary and a slow link are left. Both exceed the noise of their estimates.
-constexpr Duration kMinPathCostGain = 50ms;
+// The saving for which a slow link is left. It exceeds the noise of the estimates.
 constexpr Duration kMinLinkCostGain = 100ms;
+// What two access links must leave of the deadline for jitter and the clock bounds.
+constexpr Duration kDeadlineMargin = 50ms;
 // A relay that the caller has left may have a good link and no route, so its link alone does not bring the caller back.
 constexpr Duration kDemotionHoldTime = 5s;
 
@@ -48,8 +51,6 @@ constexpr Duration kSecondParticipantDelay = 400ms;
 // The link to the peer's relay may share the route's bottleneck, so the interval between such moves doubles.
 constexpr Duration kMinBypassInterval = 500ms;
 constexpr Duration kMaxBypassInterval = 16s;
-// A shared bottleneck shows on a remote standby's link only until the trunks have backed off.
-constexpr Duration kSharedCongestionMemory = 30s;
 
 // A relay must have been healthy for a time in this range before a caller returns to it.
 constexpr Duration kMinReturnDelay = 2s;
@@ -64,17 +65,10 @@ constexpr Duration kSilenceSearchDelay = 250ms;
 constexpr Duration kSlowSearchDelay = 600ms;
 // The first handshake has time for a long round trip and a lost hello.
 constexpr Duration kFirstSearchDelay = 550ms;
-// A collapsing link hides its overload for seconds at a time, and one search per call would keep it collapsed.
-constexpr Duration kOverloadSearchHoldTime = 10s;
 // While an interruption lasts, searches dial for kSearchDialTime, at an interval that grows with its duration.
 constexpr Duration kSearchDialTime = 350ms;
 constexpr Duration kMinSearchInterval = 3s;
 constexpr Duration kMaxSearchInterval = 30s;
-
-// The part of the deadline that packets through a relay use up to the peer's relay, with the bound on this clock.
-Duration get_path_cost(const RelayConnection& connection) {
-  return connection.get_quality().get_cost() + connection.get_state().route_delay;
-}
 
 }  // namespace
 
@@ -86,19 +80,16 @@ RelaySelector::RelaySelector(CallContext& context, AttachmentSet& attachments, c
       interruption_(interruption),
       return_delay_(context.random.draw_duration(kMinReturnDelay, kMaxReturnDelay)) {}
 
-void RelaySelector::run_maintenance(bool is_degraded) {
+void RelaySelector::run_maintenance() {
   const Instant now = context_.now;
   if (now >= avoidance_end_time_) context_.heartbeat.avoided_relay.reset();
   if (RelayConnection* primary = attachments_.get_primary()) {
-    const bool expects_audio = (peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime) ||
-                               peer_.get_reported_loss() != nullptr;
     if (!primary->get_state().service.relay_overloaded)
-      primary->check_forwarding(expects_audio && !interruption_.has_access_congestion() ? kAudioEchoDelay
-                                                                                        : kReportEchoDelay);
-    const bool is_not_carrying =
-        !interruption_.is_overloaded() && (interruption_.needs_recovery() || !interruption_.is_congested()) &&
-        std::ranges::any_of(attachments_.list_standbys(),
-                            [this](const auto* standby) { return carries_call_alone(*standby); });
+      primary->check_forwarding(expects_audio() ? kAudioEchoDelay : kReportEchoDelay);
+    const bool is_not_carrying = !interruption_.is_overloaded() &&
+                                 std::ranges::any_of(attachments_.list_standbys(), [this](const auto* standby) {
+                                   return carries_call_alone(*standby);
+                                 });
     not_carrying_start_time_ = is_not_carrying ? std::min(not_carrying_start_time_, now) : kNever;
     track_route_loss(*primary);
     const bool is_shed = is_call_starved_of_cpu() && context_.heartbeat.audio_shed;
@@ -112,7 +103,7 @@ void RelaySelector::run_maintenance(bool is_degraded) {
   }
   if (!interruption_.is_lasting() || now >= next_search_time_ + kSearchDialTime)
     next_search_time_ = now + std::clamp(interruption_.get_duration() / 4, kMinSearchInterval, kMaxSearchInterval);
-  if (is_search_due(is_degraded)) attachments_.search_relays(peer_.get_relays());
+  if (is_search_due()) attachments_.search_relays(peer_.get_relays());
   if (!interruption_.needs_recovery() || interruption_.is_lasting()) attachments_.leave_surplus_standby();
 }
 
@@ -139,13 +130,12 @@ bool RelaySelector::is_call_starved_of_cpu() const {
 }
 
 RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
-  RelayScore score = primary.get_known_faults() & ~(kFaultOverloaded | kFaultSlowLink);
+  RelayScore score = primary.get_known_faults() & ~kFaultOverloaded;
   if (primary.get_link() == nullptr) return score;
   if (context_.now - not_carrying_start_time_ >= kMinNotCarryingTime) score |= kFaultNotCarrying;
   if (is_call_starved_of_cpu()) score |= kFaultOverloaded;
-  if (has_slow_link(primary)) score |= kFaultSlowLink;
+  if (interruption_.has_own_access_congestion()) score &= ~kFaultSlowLink;
   if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
-  if (is_too_distant(primary)) score |= kFaultDistant;
   return score;
 }
 
@@ -161,7 +151,7 @@ RelayScore RelaySelector::score_standby(const RelayConnection& standby, RelaySco
 bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault fault) const {
   const RelayConnection& primary = attachments_.get_first();
   const Instant now = context_.now;
-  const bool is_confirmed = peer_.list_confirmed_relays().contains(standby.get_contact().id);
+  const bool is_peer_relay = standby.get_contact().id == peer_.get_primary_relay();
   switch (fault) {
     case kFaultSilent:
       return now >= promotion_time_ && has_answered_since_outage(standby);
@@ -170,25 +160,21 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
     case kFaultNoRoute:
       return standby.is_delivering();
     case kFaultNotCarrying:
-      return carries_call_alone(standby);
+      return carries_call_alone(standby) &&
+             (context_.ticket.participant == 0 || !is_peer_relay ||
+              now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
       // The relays of one region are reached over the same path.
       return standby.get_contact().region != primary.get_contact().region &&
              get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary) &&
              now - standby.demotion_time >= kDemotionHoldTime;
     case kFaultLossyRoute:
-      return standby.get_contact().id == peer_.get_primary_relay() && !standby.get_quality().is_congested() &&
-             standby.get_quality().get_cost() + peer_.get_report().access_round_trip_time + kMinPathCostGain <=
-                 kDeliveryDeadline &&
-             !attachments_.is_own_link_congested();
-    case kFaultDistant:
-      // Only a standby that has carried a packet knows its route.
-      return is_confirmed && standby.get_state().route_length > 0 &&
-             get_path_cost(standby) + kMinPathCostGain < get_path_cost(primary) &&
-             now - attachments_.get_primary_change_time() >= kMoveSettlingTime;
+      return is_peer_relay && !standby.get_quality().is_congested() &&
+             standby.get_quality().get_cost() + peer_.get_report().access_round_trip_time + kDeadlineMargin <=
+                 kDeliveryDeadline;
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
-      return is_confirmed && is_return_due(standby);
+      return peer_.list_confirmed_relays().contains(standby.get_contact().id) && is_return_due(standby);
     case kFaultOverloaded:
       return standby.get_state().invites_caller;
     case kFaultDraining:
@@ -210,16 +196,16 @@ void RelaySelector::select_primary() {
     }
   }
   if (best == nullptr) return;
-  // Even a black hole is no worse than a primary through which nothing can arrive in time.
   const RelayScore avoided_faults = primary_score & ~best_score;
-  const bool needs_echo = (avoided_faults & (kFaultSilent | kFaultNotCarrying)) == 0 &&
-                          primary.get_quality().get_round_trip_time() <= kDeliveryDeadline;
+  const bool needs_echo = (avoided_faults & (kFaultSilent | kFaultNotCarrying)) == 0;
   if (!needs_echo || best->verify_forwarding()) move_call(*best, avoided_faults);
 }
 
 void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_faults) {
   const Instant now = context_.now;
   const RelayScore fault = std::bit_floor(avoided_faults);
+  WOVENLINE_ASSERT((fault & (kFaultSlowLink | kFaultLossyRoute)) == 0 || !interruption_.has_own_access_congestion(),
+                   "a queue on the caller's own link starts no failover");
   if (fault == kFaultBlackHole) {
     black_hole_ = attachments_.get_first().get_contact().id;
     black_hole_time_ = now;
@@ -244,9 +230,7 @@ void RelaySelector::track_outage() {
   const Instant receive_time = link != nullptr ? link->get_last_receive_time() : kDistantPast;
   // A narrow link has room for copies to one standby only, so it finds out early which of them answer.
   const bool expects_datagrams = link != nullptr && primary.get_policy().is_narrow() &&
-                                 !primary.get_policy().is_minimal() && peer_.was_peer_sending_audio() &&
-                                 peer_.get_silence_duration() < kAudioEchoTime &&
-                                 !interruption_.has_access_congestion() && now >= early_detection_time_;
+                                 !primary.get_policy().is_minimal() && expects_audio() && now >= early_detection_time_;
   const bool is_silent_early = expects_datagrams && now - receive_time >= kRecentReceiveTime;
   if (primary.is_answering() && !is_silent_early) {
     if (is_primary_down_) early_detection_time_ = now + kFalseAlarmHoldTime;
@@ -284,24 +268,15 @@ bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) co
   return standby.get_link()->get_last_acknowledged_send_time() >= outage_start_time_;
 }
 
-// A link that is merely long is no fault: its relay may be the only one with a route.
-bool RelaySelector::has_slow_link(const RelayConnection& primary) const {
-  const LinkQuality& quality = primary.get_quality();
-  if (interruption_.has_own_access_congestion()) return false;
-  return primary.is_impaired() || (primary.is_remote() && quality.is_congested() &&
-                                   get_link_cost(primary) - quality.get_lowest_round_trip_time() >= kMinLinkCostGain);
-}
-
 // An idle standby shows a loss on the caller's own link late, so loss counts only while it interrupts the call.
 Duration RelaySelector::get_link_cost(const RelayConnection& connection) const {
-  const bool counts_loss =
-      peer_.has_received_from_peer() && interruption_.is_interrupted() && !attachments_.is_own_link_congested();
-  return counts_loss ? connection.get_quality().get_cost() : connection.get_quality().get_round_trip_time();
+  const LinkQuality& quality = connection.get_quality();
+  return interruption_.is_interrupted() ? quality.get_cost() : quality.get_round_trip_time();
 }
 
-bool RelaySelector::is_too_distant(const RelayConnection& primary) const {
-  return primary.is_remote() && !interruption_.has_access_congestion() &&
-         get_path_cost(primary) + peer_.get_report().access_round_trip_time + kMinPathCostGain > kDeliveryDeadline;
+bool RelaySelector::expects_audio() const {
+  return peer_.was_peer_sending_audio() && peer_.get_silence_duration() < kAudioEchoTime &&
+         !interruption_.has_access_congestion();
 }
 
 // Whether either direction passes through standby and not through the primary.
@@ -319,28 +294,21 @@ bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
 void RelaySelector::track_route_loss(const RelayConnection& primary) {
   const Instant now = context_.now;
   const RelayNotice& notice = primary.get_state();
-  for (const RelayConnection* standby : attachments_.list_standbys()) {
-    if (standby->is_remote() && standby->get_quality().is_congested()) shared_congestion_time_ = now;
-  }
   const bool loses_sent_audio = notice.service.route_layer_count == 0 || peer_.is_sent_audio_lossy() ||
                                 (peer_.is_report_fresh() && peer_.get_report().peer_silent);
   const bool loses_received_audio = peer_.is_peer_silent() || peer_.is_audio_lossy();
   const bool has_loss =
       loses_sent_audio || (primary.is_remote() && notice.service.trunk_congested && loses_received_audio) ||
       (notice.allows_bypass && (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded));
-  if (interruption_.has_access_congestion()) next_bypass_time_ = std::max(next_bypass_time_, now + kDemotionHoldTime);
   if (has_loss && now - std::exchange(last_route_loss_time_, now) >= kRouteLossHoldTime) route_loss_start_time_ = now;
 
   const RelayId peer_relay = peer_.get_primary_relay();
   const bool is_lasting = now - route_loss_start_time_ >= kRerouteTime;
-  const bool is_allowed =
-      primary.is_remote()
-          ? notice.allows_bypass || is_lasting || (notice.service.route_overloaded && !primary.is_home())
-          : (notice.allows_bypass && now - shared_congestion_time_ >= kSharedCongestionMemory) ||
-                (is_lasting && !notice.service.trunk_congested && peer_.is_call_settled() &&
-                 peer_.list_confirmed_relays().contains(peer_relay));
+  const bool has_direct_link =
+      !notice.service.trunk_congested && peer_.is_call_settled() && peer_.list_confirmed_relays().contains(peer_relay);
+  const bool is_allowed = notice.allows_bypass || (is_lasting && (primary.is_remote() || has_direct_link));
   if (!has_loss || !is_allowed || now < next_bypass_time_ || peer_relay == primary.get_contact().id ||
-      peer_.get_report().closed || notice.service.relay_overloaded) {
+      peer_.get_report().closed || notice.service.relay_overloaded || interruption_.has_access_congestion()) {
     bypass_time_ = kNever;
     return;
   }
@@ -360,16 +328,16 @@ bool RelaySelector::awaits_confirmation(const RelayConnection& standby) const {
          is_return_due(standby);
 }
 
-bool RelaySelector::is_search_due(bool is_degraded) const {
+bool RelaySelector::is_search_due() const {
   if (peer_.get_report().closed) return false;
   if (bypass_time_ != kNever && attachments_.find_connection(peer_.get_primary_relay()) == nullptr) return true;
   const RelayConnection* primary = attachments_.get_primary();
-  if (primary != nullptr && !(primary->is_answering() && attachments_.is_own_link_congested())) {
+  if (interruption_.is_overloaded()) return false;
+  if (primary != nullptr && !interruption_.has_own_access_congestion()) {
     // A caller that has left its home region has met one fault already, and its standbys often share the next one.
-    if (!primary->is_home() && !primary->is_answering() && !interruption_.has_own_access_congestion()) return true;
-    if (is_degraded && !interruption_.is_overloaded() && is_too_distant(*primary)) return true;
-    if (primary->is_impaired() && !interruption_.has_own_access_congestion() && peer_.has_received_from_peer() &&
-        interruption_.is_interrupted() && !interruption_.is_lasting())
+    if (!primary->is_home() && !primary->is_answering()) return true;
+    if (primary->is_impaired() && peer_.has_received_from_peer() && interruption_.is_interrupted() &&
+        !interruption_.is_lasting())
       return true;
   }
   if (!interruption_.needs_recovery() || !interruption_.is_interrupted()) return false;
@@ -379,12 +347,8 @@ bool RelaySelector::is_search_due(bool is_degraded) const {
 
 Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
-  if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
-  if (interruption_.has_own_access_congestion()) return kSlowSearchDelay;
-  if (primary == nullptr || !primary->is_healthy()) return kFaultSearchDelay;
-  if (interruption_.get_time_since_overload() < kOverloadSearchHoldTime) return Duration::max();
+  if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
   const ServiceState& service = primary->get_state().service;
-  if (!service.has_route) return kFaultSearchDelay;
   const Duration primary_age =
       context_.now - std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
   // A peer that has not joined yet is silent too, so only a fault of the route counts.
@@ -398,8 +362,7 @@ Duration RelaySelector::choose_search_delay() const {
   if (has_moved && service.route_suspect) return kFaultSearchDelay;
   if (!peer_.is_call_settled() || interruption_.is_congested())
     return peer_.is_either_caller_silent() ? kSlowSearchDelay : Duration::max();
-  if (!peer_.is_either_caller_silent()) return kSlowSearchDelay;
-  return service.route_suspect || (has_moved && !primary->is_home()) ? kFaultSearchDelay : kSilenceSearchDelay;
+  return peer_.is_either_caller_silent() ? kSilenceSearchDelay : kSlowSearchDelay;
 }
 
 void RelaySelector::avoid_relay(RelayId relay) {

@@ -13,7 +13,7 @@ class RelaySelector {
                 const InterruptionMonitor& interruption);
 
   // Called every few tens of milliseconds.
-  void run_maintenance(bool is_degraded);
+  void run_maintenance();
   // Handles the faults that cannot wait for the maintenance, and returns when it must run again.
   Instant poll();
 
@@ -37,14 +37,13 @@ class RelaySelector {
 
   void track_outage();
 
-  bool has_slow_link(const RelayConnection& primary) const;
   Duration get_link_cost(const RelayConnection& connection) const;
-  bool is_too_distant(const RelayConnection& primary) const;
+  bool expects_audio() const;
   bool carries_call_alone(const RelayConnection& standby) const;
   void track_route_loss(const RelayConnection& primary);
   bool is_return_due(const RelayConnection& standby) const;
 
-  bool is_search_due(bool is_degraded) const;
+  bool is_search_due() const;
   Duration choose_search_delay() const;
 
   CallContext& context_;
@@ -65,8 +64,6 @@ class RelaySelector {
   Instant early_detection_time_ = kDistantPast;
   bool is_shed_ = false;
   bool is_primary_down_ = false;
-  // When the link to a remote standby last showed the congestion of the trunks.
-  Instant shared_congestion_time_ = kDistantPast;
 
   Instant next_search_time_ = kDistantPast;
   Instant next_bypass_time_ = kDistantPast;

@@ -289,8 +289,11 @@ Duration Forwarder::get_time_left(const PacketHeader& header) const {
 }
 
 bool Forwarder::drop_if_expired(const PacketHeader& header) {
+  // The estimate of the trunks ahead can be far too high after a route has changed. Audio is not lost to that.
+  const Duration ignored_delay =
+      !is_video(header.stream) && header.hop_index + 1U < header.route.size() ? header.delay_ahead : 0us;
   // A late report tells its receiver that the path is too slow.
-  if (get_time_left(header) >= -kExpiryTolerance || header.stream == Stream::kReport) return false;
+  if (get_time_left(header) + ignored_delay >= -kExpiryTolerance || header.stream == Stream::kReport) return false;
   worker_.increment_counter(RelayCounter::kExpiredPackets);
   worker_.cpu.record_expired_packet();
   return true;

@@ -47,10 +47,8 @@ struct AudioLoss {
   AudioWindow window;
   // A relay of the reporting caller that has just stopped echoing its probes, or kNoRelay.
   RelayId black_hole = kNoRelay;
-  // The reporting caller's relay or access link sheds, which may be the cause.
-  bool congested = false;
 
-  auto tie_fields() { return std::tie(window, black_hole, congested); }
+  auto tie_fields() { return std::tie(window, black_hole); }
 };
 
 // What one caller tells the other, sealed end to end, four times a second and after each change.

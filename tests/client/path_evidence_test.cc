@@ -74,9 +74,17 @@ TEST(LinkQualityTest, LongPathIsNotCongestedButAQueueOrLossIs) {
   EXPECT_TRUE(quality.exceeds_max_cost());
   quality.record_measurement(350ms, 0);
   EXPECT_TRUE(quality.is_congested());
-  EXPECT_FALSE(quality.is_overloaded());
-  quality.record_measurement(500ms, 0);
-  EXPECT_TRUE(quality.is_overloaded());
+}
+
+TEST(LinkQualityTest, LinkThatWasDialledThroughAQueueDoesNotDisproveIt) {
+  LinkQuality primary;
+  primary.record_measurement(100ms, 0);
+  primary.record_measurement(300ms, 0);
+  LinkQuality standby;
+  standby.record_measurement(290ms, 0);
+  EXPECT_FALSE(standby.avoids_queue_of(primary));
+  standby.record_measurement(110ms, 0);
+  EXPECT_TRUE(standby.avoids_queue_of(primary));
 }
 
 TEST(AudioWindowTest, TracksMissingPacketsAcrossTheWrapOfSequenceNumbers) {

@@ -33,10 +33,6 @@ class AccessPolicy final : public LinkPolicy {
   std::optional<DataRate> get_video_payload_rate() const { return video_payload_rate_; }
   // Without queues, over about the time for which a caller keeps its best clock sample.
   Duration get_base_round_trip_time() const { return base_round_trip_time_.get_minimum(); }
-  // The share of the audio that a link of capacity has to drop.
-  double get_audio_shortfall(DataRate capacity) const {
-    return capacity < demand_.essential_rate ? 1 - capacity / demand_.essential_rate : 0;
-  }
   // A safe estimate for a link whose measurements have failed.
   DataRate get_audio_only_capacity() const;
   // Whether the link is known to have little room beside original audio.
