@@ -215,7 +215,8 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
   const RelayConnection& primary = *connections_.front();
   // A narrow link has no room for fast hellos and probes.
   if (&connection != &primary && !connection.is_answering() && is_narrow() && has_healthy_relay()) return true;
-  if (connection.is_retry && connection.get_link() == nullptr && primary.is_healthy() && !list_standbys().empty())
+  if (connection.is_retry && connection.get_link() == nullptr && primary.is_healthy() && !primary.is_impaired() &&
+      !list_standbys().empty())
     return true;
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstDialTime;

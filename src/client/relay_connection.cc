@@ -280,7 +280,8 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }
   hello_count_ = std::min(hello_count_ + 1, INT16_MAX);
-  Duration interval = kFastHelloInterval;
+  // In phase with the audio, every hello would find the bucket of a policer empty.
+  Duration interval = context_.random.draw_duration(kFastHelloInterval * 7 / 8, kFastHelloInterval * 9 / 8);
   if (const int slow_count = hello_count_ - kFastHelloCount; slow_count > 0) {
     interval = std::min(kSlowHelloInterval * (1 << std::min(slow_count - 1, 8)), kMaxHelloInterval);
     interval = context_.random.draw_duration(interval / 2, interval);

@@ -107,14 +107,13 @@ void RegionMap::list_neighbours(RegionIndex index) {
   for (size_t other = 0; other < regions_.size(); ++other) {
     const MeshLink& outgoing = get_link(index, other);
     const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : get_link(other, index).delay;
-    if (other != index) by_delay.emplace_back(delay.value_or(Duration::max()), other);
+    if (other != index && delay) by_delay.emplace_back(*delay, other);
   }
   std::sort(by_delay.begin(), by_delay.end());
   for (const auto& [delay, other] : by_delay) {
     region.known_neighbours.push_back(other);
     // Without a live relay nothing measures the region's links, so the last measurement stands.
-    const bool is_reachable =
-        region.live_relays.empty() ? delay != Duration::max() : get_link(index, other).measurement.usable;
+    const bool is_reachable = region.live_relays.empty() || get_link(index, other).measurement.usable;
     if (is_reachable && !regions_[other].live_relays.empty()) region.neighbours.push_back(other);
   }
 }

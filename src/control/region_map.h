@@ -28,7 +28,7 @@ struct MeshRegion {
   std::vector<RelayId> live_relays;
   // The regions with live relays that callers of this one can reach, nearest first.
   std::vector<RegionIndex> neighbours;
-  // All other regions. Callers may reach one that no trunk reaches, so those without a known delay come last.
+  // Also those that callers could reach earlier, or whose relays are all down.
   std::vector<RegionIndex> known_neighbours;
 };
 

@@ -85,6 +85,8 @@ std::vector<BrokenPromise> find_broken_promises(const Scenario& scenario, const 
   for (const auto& [kind, count] : report.at("violations").items()) {
     if (count != 0) breaches.push_back({kind, fmt::format("violations.{} is {}", kind, count.dump())});
   }
+  if (breaches.empty() && report.at("passed") == false)
+    breaches.push_back({"expect", "a bound of [expect] does not hold"});
   PathOracle oracle(scenario, plan);
   const NetworkTimeline timeline(scenario, scenario.events);
   NetworkCursor network(timeline);
