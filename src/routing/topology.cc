@@ -80,10 +80,16 @@ std::vector<float> Topology::measure_region_delays(const std::string& region) co
 std::vector<RelayContact> Topology::list_attachment_candidates(const std::string& region, uint64_t hash,
                                                                size_t count) const {
   const std::vector<float> delays = measure_region_delays(region);
+  std::vector<bool> is_region_reachable(delays.size());
+  for (size_t node = 0; node < adverts_.size(); ++node) {
+    if (reachable_[node]) is_region_reachable[directory_->nodes[node].region] = true;
+  }
   std::vector<std::tuple<float, uint64_t, NodeIndex>> ranking;
   for (size_t node = 0; node < adverts_.size(); ++node) {
-    if (!reachable_[node] || !adverts_[node]->contact || adverts_[node]->header.draining) continue;
+    if (!adverts_[node]->contact || adverts_[node]->header.draining) continue;
     const DirectoryEntry& entry = directory_->nodes[node];
+    // A caller may reach a region that no trunk reaches.
+    if (!reachable_[node] && is_region_reachable[entry.region]) continue;
     ranking.emplace_back(delays[entry.region], combine_hashes(hash, entry.id), node);
   }
   std::sort(ranking.begin(), ranking.end());
