@@ -39,7 +39,7 @@ int run_search(SearchArguments& arguments) {
   if (!arguments.scenario_path.empty()) {
     if (options.clock_faults != ClockFaultKind::kNone || options.adds_cpu_faults)
       throw InputError("--scenario excludes --clock-faults, --unreported-clock-faults and --cpu-faults");
-    options.scenario = load_scenario(arguments.scenario_path);
+    options.scenario_path = arguments.scenario_path;
   }
   options.thread_count = arguments.thread_count;
   options.output_directory = arguments.output_directory;

@@ -20,9 +20,6 @@ class AudioHistory {
   }
 
   void record_copy(uint16_t sequence, RelayId relay) { get_entry(sequence).copy_relays.push_back(relay); }
-  void clear_copies() {
-    for (Entry& entry : entries_) entry.copy_relays = {};
-  }
 
   // Calls send_packet, oldest first, for the packets after sent_after that can still arrive in time and of which relay
   // has no copy. It returns whether it has sent one.

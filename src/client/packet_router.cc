@@ -88,7 +88,6 @@ bool PacketRouter::replay_audio() {
     const AudioLoss* loss = peer_.get_reported_loss();
     const bool was_dropped = selector_.get_black_hole() != kNoRelay ||
                              (loss != nullptr && (loss->black_hole != kNoRelay || !interruption_.is_congested()));
-    if (was_dropped && previous.second != primaries.second) history_.clear_copies();
     replay_missing_audio(*primary, was_dropped ? kDistantPast : acknowledged_time_);
   }
   if (!is_down) acknowledged_time_ = kNever;

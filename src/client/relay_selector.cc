@@ -152,6 +152,11 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
   const RelayConnection& primary = attachments_.get_first();
   const Instant now = context_.now;
   const bool is_peer_relay = standby.get_contact().id == peer_.get_primary_relay();
+  // The relays of one region are reached over the same path.
+  const bool is_other_region = standby.get_contact().region != primary.get_contact().region;
+  const bool fits_deadline =
+      standby.get_quality().get_round_trip_time() + peer_.get_report().access_round_trip_time + kDeadlineMargin <=
+      kDeliveryDeadline;
   switch (fault) {
     case kFaultSilent:
       return now >= promotion_time_ && has_answered_since_outage(standby);
@@ -160,18 +165,16 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
     case kFaultNoRoute:
       return standby.is_delivering();
     case kFaultNotCarrying:
-      return carries_call_alone(standby) &&
+      return fits_deadline && carries_call_alone(standby) &&
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
-      // The relays of one region are reached over the same path.
-      return standby.get_contact().region != primary.get_contact().region &&
-             get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary) &&
+      return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary) &&
              now - standby.demotion_time >= kDemotionHoldTime;
     case kFaultLossyRoute:
-      return is_peer_relay && !standby.get_quality().is_congested() &&
-             standby.get_quality().get_cost() + peer_.get_report().access_round_trip_time + kDeadlineMargin <=
-                 kDeliveryDeadline;
+      // The peer's relay needs no route, and has time to be dialled before another one is taken.
+      return fits_deadline && !standby.get_quality().is_congested() &&
+             (is_peer_relay || (is_other_region && standby.is_delivering() && now - bypass_time_ > kRerouteTime));
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
       return peer_.list_confirmed_relays().contains(standby.get_contact().id) && is_return_due(standby);
@@ -180,7 +183,7 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
     case kFaultDraining:
       break;
   }
-  return true;
+  return fits_deadline;
 }
 
 void RelaySelector::select_primary() {
@@ -362,7 +365,8 @@ Duration RelaySelector::choose_search_delay() const {
   if (has_moved && service.route_suspect) return kFaultSearchDelay;
   if (!peer_.is_call_settled() || interruption_.is_congested())
     return peer_.is_either_caller_silent() ? kSlowSearchDelay : Duration::max();
-  return peer_.is_either_caller_silent() ? kSilenceSearchDelay : kSlowSearchDelay;
+  if (!peer_.is_either_caller_silent()) return kSlowSearchDelay;
+  return service.route_suspect ? kFaultSearchDelay : kSilenceSearchDelay;
 }
 
 void RelaySelector::avoid_relay(RelayId relay) {

@@ -38,8 +38,8 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
       const uint64_t seed = options.first_seed + index;
       const std::filesystem::path path = options.output_directory / fmt::format("seed-{}.toml", seed);
       const std::string text = generate_scenario(seed, options.clock_faults, options.adds_cpu_faults);
-      Scenario scenario = options.scenario ? *options.scenario : parse_scenario(text, path);
-      scenario.seed = seed;
+      const Scenario scenario =
+          options.scenario_path.empty() ? parse_scenario(text, path) : load_scenario(options.scenario_path, seed);
       const std::vector<BrokenPromise> breaches = check_scenario(scenario);
       const std::lock_guard lock(mutex);
       std::string comments;
@@ -50,7 +50,7 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
       }
       if (!breaches.empty()) {
         ++failed_count;
-        if (!options.scenario) write_file_atomically(path, comments + text);
+        if (options.scenario_path.empty()) write_file_atomically(path, comments + text);
       }
       if (++finished_count % kSeedsPerProgressLine == 0) output << finished_count << " seeds played" << std::endl;
     }

@@ -14,8 +14,8 @@ struct FaultSearchOptions {
   std::filesystem::path output_directory;
   ClockFaultKind clock_faults = ClockFaultKind::kNone;
   bool adds_cpu_faults = false;
-  // If set, each seed plays it in place of a generated scenario, and no file is written.
-  std::optional<Scenario> scenario;
+  // If not empty, each seed plays this file in place of a generated scenario, and no file is written.
+  std::filesystem::path scenario_path;
 };
 
 // Plays one scenario on one thread.
