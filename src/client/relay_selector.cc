@@ -350,6 +350,7 @@ bool RelaySelector::is_search_due() const {
 
 Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
+  if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
   if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
   const ServiceState& service = primary->get_state().service;
   const Duration primary_age =
