@@ -52,6 +52,16 @@ TEST_F(PlacementTest, StandbysAreSpreadInTheRegionAndInTheNearestReachableOne) {
   EXPECT_THAT(std::set(relays.begin(), relays.end()), SizeIs(kMaxTicketRelayCount));
 }
 
+TEST_F(PlacementTest, StandbyInAnotherRegionHasATrunkToThePrimary) {
+  mesh_.add_region("a", 4);
+  mesh_.add_region("b", 4);
+  mesh_.link_regions("a", "b", 30ms, /*only_planes=*/true);
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(50);
+  ASSERT_THAT(records, SizeIs(50));
+  for (const CallRecord& record : records) EXPECT_EQ(record.placement[0][2], record.placement[0].front() + 4);
+}
+
 TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
   add_two_regions(5);
   start_leader();
