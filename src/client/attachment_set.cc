@@ -55,18 +55,15 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
 }
 
 bool AttachmentSet::charge_recovery(size_t size) {
-  const AccessPolicy& policy = get_first().get_policy();
+  AccessPolicy& policy = get_first().get_policy();
   // TCP would retransmit these bytes too, into the queue that delays the primary.
-  if (get_first().get_policy().get_stream_policy().is_congested() && get_first().is_answering()) return false;
+  if (policy.get_stream_policy().is_congested() && get_first().is_answering()) return false;
   DataRate rate = policy.get_spare_rate() + (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
   // Copies then take the place of the primary's own audio.
   if (!get_first().is_answering()) rate = std::max(rate, policy.get_capacity().value_or(DataRate()));
-  const double refill_bytes = rate.get_bytes_in(context_.now - std::exchange(recovery_charge_time_, context_.now));
-  recovery_credit_bytes_ = std::min(recovery_credit_bytes_ + refill_bytes,
-                                    std::max(rate.get_bytes_in(kRecoveryBurstTime), kMinRecoveryBurstBytes));
-  if (recovery_credit_bytes_ < static_cast<double>(size)) return false;
-  recovery_credit_bytes_ -= static_cast<double>(size);
-  return true;
+  return recovery_bucket_.take_tokens_with_depth(
+      context_.now, static_cast<double>(size), rate.get_bytes_in(1s),
+      std::max(rate.get_bytes_in(kRecoveryBurstTime), kMinRecoveryBurstBytes));
 }
 
 void AttachmentSet::send_to_all(const UplinkMessage& message) {
@@ -93,13 +90,6 @@ ConnectionList AttachmentSet::list_linked_standbys() const {
       standbys.push_back(connections_[index].get());
   }
   return standbys;
-}
-
-const RelayConnection* AttachmentSet::find_connection(RelayId relay) const {
-  for (const auto& connection : connections_) {
-    if (connection->get_contact().id == relay) return connection.get();
-  }
-  return nullptr;
 }
 
 AttachmentList AttachmentSet::list_relays() const {

@@ -47,7 +47,7 @@ class AttachmentSet {
   ConnectionList list_standbys() const;
   // The healthy standbys, then those that have a link and wait for the answer to their first heartbeat.
   ConnectionList list_linked_standbys() const;
-  const RelayConnection* find_connection(RelayId relay) const;
+  bool is_attached_to(RelayId relay) const { return dialler_.is_attached_to(relay); }
   bool is_narrow() const { return get_primary() != nullptr && get_first().get_policy().is_narrow(); }
   // Whether a standby's link lacks the queue on the way to a remote primary.
   bool is_queue_beyond_last_mile() const;
@@ -73,9 +73,8 @@ class AttachmentSet {
   Instant search_end_time_ = kDistantPast;
   // When a link over UDP was last healthy.
   Instant udp_time_ = kDistantPast;
-  // A token bucket.
-  double recovery_credit_bytes_ = 0;
-  Instant recovery_charge_time_ = kDistantPast;
+  // In bytes.
+  TokenBucket recovery_bucket_;
 };
 
 }  // namespace wovenline

@@ -28,7 +28,7 @@ class InterruptionMonitor {
   bool has_own_access_congestion() const;
   // The same for the link of either caller.
   bool has_access_congestion() const;
-  // Whether that is so, or a trunk of either primary has recently shed.
+  // Whether that is so, or a trunk of the primary has recently shed.
   bool is_congested() const;
   // Whether either caller receives the other only through a standby.
   bool is_primary_bypassed() const;

@@ -11,8 +11,6 @@ constexpr Duration kDialTimeout = 300ms;
 // Each dial costs a relay a handshake, and the last mile about 1 KB. A burst covers the regions of one relay list.
 constexpr double kMaxDialsPerSecond = 4;
 constexpr double kMaxDialBurst = 8;
-// A search over a narrow link is charged this many times for each dial.
-constexpr double kNarrowSearchDialCost = 3;
 // The first list of relays is requested after the call's set-up, so that a search can start without any relay.
 constexpr Duration kFirstListRequestDelay = 1s;
 constexpr Duration kListRequestInterval = 10s;
@@ -27,12 +25,9 @@ RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedC
   candidates_.add_contacts(context.ticket.relays);
 }
 
-bool RelayDialler::dial_relay(const RelayContact& contact, bool is_search) {
-  const bool is_narrow = !connections_.empty() && connections_.front()->get_link() != nullptr &&
-                         connections_.front()->get_policy().is_narrow();
+bool RelayDialler::dial_relay(const RelayContact& contact) {
   if (connections_.size() >= kMaxConnectionCount ||
-      !dial_bucket_.take_tokens(context_.now, is_search && is_narrow ? kNarrowSearchDialCost : 1, kMaxDialsPerSecond,
-                                kMaxDialBurst))
+      !dial_bucket_.take_tokens(context_.now, 1, kMaxDialsPerSecond, kMaxDialBurst))
     return false;
   connections_.push_back(std::make_unique<RelayConnection>(context_, contact, listener_));
   connections_.back()->is_retry = candidates_.has_failed(contact.id);
@@ -43,7 +38,7 @@ bool RelayDialler::dial_relay(const RelayContact& contact, bool is_search) {
 void RelayDialler::add_connections() {
   if (!add_missing_connections() || !has_requested_list_) request_relay_list(context_.ticket.peer_relays);
   const RelayContact* assigned = candidates_.choose_contact(context_.now, [this](const RelayContact& contact) {
-    return contact.id == context_.get_assigned_relay() && !is_attached_to(contact);
+    return contact.id == context_.get_assigned_relay() && !is_attached_to(contact.id);
   });
   if (assigned != nullptr) dial_relay(*assigned);
 }
@@ -62,7 +57,7 @@ bool RelayDialler::add_missing_connections() {
     if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return true;
     const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
       return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
-        return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact);
+        return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact.id);
       });
     };
     const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
@@ -77,13 +72,13 @@ bool RelayDialler::add_missing_connections() {
 void RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
   request_relay_list(peer_relays);
   while (const RelayContact* contact = choose_search_contact(peer_relays)) {
-    if (!dial_relay(*contact, /*is_search=*/true)) break;
+    if (!dial_relay(*contact)) break;
   }
 }
 
 const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& peer_relays) const {
   const RelayContact* peer_relay = candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
-    return peer_relays.contains(contact.id) && !is_attached_to(contact);
+    return peer_relays.contains(contact.id) && !is_attached_to(contact.id);
   });
   if (peer_relay != nullptr) return peer_relay;
   return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
@@ -93,18 +88,12 @@ const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& pe
       return connection->get_contact().region == contact.region && !has_failed && connection->close_time == kNever;
     };
     const size_t covering_count = std::count_if(connections_.begin(), connections_.end(), covers_region);
-    return !is_attached_to(contact) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);
+    return !is_attached_to(contact.id) && covering_count < (is_home(contact) ? kHomeAttachmentCount : 1);
   });
 }
 
-bool RelayDialler::is_attached_to(const RelayContact& contact) const {
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [&](const auto& connection) { return connection->get_contact().id == contact.id; });
-}
-
-bool RelayDialler::has_healthy_relay() const {
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [](const auto& connection) { return connection->is_healthy(); });
+bool RelayDialler::is_attached_to(RelayId relay) const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) { return entry->get_contact().id == relay; });
 }
 
 void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {

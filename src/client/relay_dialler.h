@@ -30,15 +30,15 @@ class RelayDialler {
   // Lets failed relays be dialled, and a new list of relays be requested, at once.
   void retry_failed_relays();
 
-  bool is_home(const RelayContact& contact) const { return contact.region == context_.get_home_region(); }
-  bool has_healthy_relay() const;
+  bool is_attached_to(RelayId relay) const;
+  bool has_healthy_relay() const { return std::ranges::any_of(connections_, &RelayConnection::is_healthy); }
 
  private:
   // Returns false if kMaxConnectionCount or the budget of dials is exhausted.
-  bool dial_relay(const RelayContact& contact, bool is_search = false);
+  bool dial_relay(const RelayContact& contact);
   bool add_missing_connections();
   const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
-  bool is_attached_to(const RelayContact& contact) const;
+  bool is_home(const RelayContact& contact) const { return contact.region == context_.get_home_region(); }
   void request_relay_list(const AttachmentList& peer_relays);
 
   CallContext& context_;

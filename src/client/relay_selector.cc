@@ -333,7 +333,7 @@ bool RelaySelector::awaits_confirmation(const RelayConnection& standby) const {
 
 bool RelaySelector::is_search_due() const {
   if (peer_.get_report().closed) return false;
-  if (bypass_time_ != kNever && attachments_.find_connection(peer_.get_primary_relay()) == nullptr) return true;
+  if (bypass_time_ != kNever && !attachments_.is_attached_to(peer_.get_primary_relay())) return true;
   const RelayConnection* primary = attachments_.get_primary();
   if (interruption_.is_overloaded()) return false;
   if (primary != nullptr && !interruption_.has_own_access_congestion()) {
