@@ -41,3 +41,64 @@ On narrow links, in smaller scenarios:
 - Callers above their admitted rate took the policer's drops for a lossy route, and on real processes moved to the peer's region, where their
   excess crossed a capped link. The relay now tells a caller that it polices its audio.
 
+
+## Causes of the remaining gaps
+
+`search-faults` had 7 gaps over 1 s in 10,000 seeds, and 54 in 10,080 with `--clock-faults`. Each failing scenario was replayed on several
+seeds with `--scenario`, and those that recurred were traced. The scenarios of the last column are in `tests/simulated_system/failover_scenarios/`.
+
+| Seeds | Cause | Fix | Scenario, and its failing seeds of 10 before and after |
+|---|---|---|---|
+| 9204514, 9206092, 9306946 | Any long queue on the route counted as an overload, and stopped all recovery, although this call was not shed | Only the shedding of this call stops it | `narrow_later_hop...`: 10, 0 |
+| 9300592, 9302701, 9305501 and 6 more | Once the access link had shown any limit, every queue or loss on the way to a remote primary counted as the caller's own | A queue is the caller's own until a standby lacks it. Loss alone is not congestion. | `home_standby_disproves...`: 4, 0 |
+| 11101708, 9304630, 9307042 | Relays dropped audio by an [inflated estimate](kernel-clock-bound.md#the-split-of-a-round-trip) of the trunks ahead | Audio expires by its age, and by an estimate only before the access link | `audio_does_not_expire...`: 10, 0 |
+| 9200291 | The only useful standby was left because it drained. Hellos came every 80 ms, in phase with the audio, and a policer dropped them all. | It is kept during a recovery, and hellos have jitter | `draining_standby...`: 10, 0 |
+| 11095023 | Tickets and relay lists named only relays that a trunk reached | Lists also name regions without a reachable relay | `relay_list_names...`: 10, 0 |
+| 8103348 | Both callers moved to the other's relay | Participant 1 waits | |
+| 15281035, 15305671 | A move that helped one direction, or avoided a drain, went to a relay too distant for the deadline | Such a standby disproves nothing | |
+| 20 of 58 with clock faults | No protocol could have proven the deadline | The oracle knows that | `ProofOracle` test |
+
+The oracle's argument: a receiver's clock could be behind by the shortest chain of messages from it back to the sender, or through two kernels' error bounds, with
+every timestamp unchanged. If that sum plus the packet's delay exceeds 400 ms, a run exists in which the packet is late, and promise 1 forbids delivering it. The oracle
+assumes no jitter, no drift, and that every node has exchanged timestamps with all that it ever reached, so it excuses less than the product misses. It still reports:
+
+- Calls whose proof needs a rebooted kernel after all routes changed. The relay cannot tell that from a false report, and keeps promise 1.
+- Calls that a chain of unsynchronized clocks could prove from exchanges made before the routes lengthened. Relays hold over only UTC.
+
+## Removing each rule
+
+88 conditions were switched off or changed in turn. The sets: 102 scenarios that had failed or nearly failed, on 3 seeds (*hard*); the 24 worst of 120 `mobile_failover`
+cases; 24 cases of the access families; 5 overload scenarios; 4 mixed meshes. Differences of under about 5 failing hard runs are noise.
+
+| Change, by itself | Failing hard runs, of 306 | Other effect | Kept |
+|---|---|---|---|
+| None | 63 | Overload sets: 27.1% bad windows. Mixed: 1.59% missed. | |
+| Only a shed call stops recovery | 52 | Overload 26.5% | Yes |
+| No overload of a route stops it | 52 | Overload 32.1% | No |
+| Audio expires by its age | 56 | `mobile_failover` 2.06% to 1.87% bad windows | Yes, on trunks. At the egress too, it doubled the bad windows of 0.21 Mbit/s links. |
+| Loss on a limited link is not congestion | 59 | Mixed 1.13% | Yes |
+| A bypassed primary overrides access congestion | 61 | Mixed 1.00% | Yes |
+| "Not carrying" counts under congestion too | 60 | Mixed 1.29% | Yes |
+| Audio is copied on uncongested loss, not only on silence | 65 | 5% less missed audio in the hard set | Yes |
+| Without the slow-link fault | 70 | | No |
+| Without the bypass of a lossy route | 72 | | No |
+| Without targeting the peer's delivering relay | 71 | | No |
+| Without removing a shared, failed primary from the targets | 64 | 0.21 Mbit/s links: 2% to 30% bad windows | No |
+| Without treating a suspect narrow link as congested | 63 | The same links: 2% to 11% | No |
+| Without routing around a black hole | 64 | A black hole behind a full link: 4.7% to 14.3% | No |
+| Without the replay to a newly chosen standby | 63 | A quarter more missed audio in 92 other near-failures | No |
+
+About 25 conditions changed nothing and went, among them the fault "distant", the memory of a shared bottleneck, three search triggers, the primary as its own standby, two ways
+to choose a copy's target, the second outside standby, and two fields on the wire.
+
+**What failed.** The hard set was selected with all rules on, so it cannot show the cases that a rule cures. Five deleted rules came back when the named scenarios or
+new seeds failed: the early relay list, the bypass of a suspect narrow trunk, and the searches on an impaired primary, on a suspect route and without a healthy relay. One deleted null check
+crashed the search within 1,000 seeds, and no test. Speculative copies for new calls raised the missed audio of new calls on narrow links from 2.8% to 4.9%. Spares from
+never-linked regions in the ticket kept abandoned calls from being released.
+
+## Moves
+
+| Problem | Cause | Result |
+|---|---|---|
+| `world_mobile.toml` had over 1 move per flow | Callers made 0.25 moves each. The rest were long calls with up to 100: the outside standby was in another plane, had no trunk to the egress, and so delivered each protection copy itself, in a race with the original. | Placement prefers a standby with a trunk to the primary: 1.65 to 0.88 on seed 11 |
+| At 15% loss, 27 of 400 idle callers left a healthy relay within 30 s | The promotion waited for two more probes whatever the loss | It also waits for the link's repair time: 1 of 400 |
