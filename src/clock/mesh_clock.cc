@@ -109,7 +109,7 @@ bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes bytes, bool 
   if (!clock.receive_probe(now, *probe)) return false;
   dispute_end_time_ = std::max(dispute_end_time_, now + probe->dispute_duration);
   if (probe->baseline) boot_check_.record_baseline();
-  const std::optional<OffsetInterval> estimate = clock.get_estimate_interval(now);
+  const std::optional<OffsetInterval> estimate = clock.get_baseline_interval(now);
   const ClockClaim& claim = probe->claim;
   if (is_from_other_region && claim.step_distance != 0us) remote_step_time_ = std::max(remote_step_time_, now);
   if (estimate && (is_from_other_region || claim.is_from_own_kernel())) boot_check_.record_join(claim.is_ready);

@@ -9,6 +9,8 @@ constexpr Duration kMaxReordering = 2s;
 // With more jitter, or while a route changes, a few probes can match a baseline by chance.
 constexpr Duration kMaxStableJitter = 12ms;
 constexpr Duration kMinStableDuration = 2500ms;
+// Jitter does not lengthen two round trips in a row by this much.
+constexpr Duration kMinRouteChange = 150ms;
 // The error of the wall clocks can exceed a short round trip; neither direction is ever reported as free.
 constexpr double kMinDelayShare = 0.05;
 
@@ -63,6 +65,13 @@ std::optional<OffsetInterval> NeighbourClock::get_estimate_interval(Instant now)
   const std::optional<OffsetInterval> offset = offset_filter_.get_interval(now);
   if (!claim_ || !offset || !has_recent_exchange(now)) return std::nullopt;
   return offset->shift_by(claim_->estimate);
+}
+
+std::optional<OffsetInterval> NeighbourClock::get_baseline_interval(Instant now) const {
+  const std::optional<OffsetInterval> filtered = get_estimate_interval(now);
+  if (!filtered || !claim_) return std::nullopt;
+  const OffsetInterval recent = recent_offsets_[0].intersect_with(recent_offsets_[1]).shift_by(claim_->estimate);
+  return recent.get_width() > filtered->get_width() + kMinRouteChange ? recent : filtered;
 }
 
 std::optional<BaselineComparison> NeighbourClock::compare_with_baseline(Instant now, Duration wall_offset) const {

@@ -19,6 +19,8 @@ class NeighbourClock {
   std::optional<ClockClaim> get_claim(Instant now) const;
   // From the neighbour's estimate minus the incoming delay to that estimate plus the outgoing delay.
   std::optional<OffsetInterval> get_estimate_interval(Instant now) const;
+  // The same from the last two exchanges if they show a much longer route, which the filter follows only later.
+  std::optional<OffsetInterval> get_baseline_interval(Instant now) const;
   // nullopt unless the neighbour's newest probe has a baseline. wall_offset is the local wall clock minus the local
   // clock.
   std::optional<BaselineComparison> compare_with_baseline(Instant now, Duration wall_offset) const;

@@ -79,6 +79,20 @@ TEST_F(MeshClockTest, RouteChangeShortlyBeforeRebootCostsNoPrecision) {
   expect_bounds(11ms);
 }
 
+TEST_F(MeshClockTest, BaselineFromBeforeARouteChangeDoesNotConfirmAnErrorOfTheSameSize) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(12s);
+  eastward_delay_ += 180ms;
+  westward_delay_ += 180ms;
+  run_for(4s);
+  nodes_[1].wall_error = -180ms;
+  reboot_node(1);
+  run_for(20s, [&] { expect_true_time(); });
+  nodes_[1].wall_error = 0ms;
+  run_for(3s);
+  expect_bounds(11ms);
+}
+
 TEST_F(MeshClockTest, WidthsDoNotAddUpOverRebootsOfDistantRelays) {
   start_mesh({{0ms}, {0ms}});
   for (size_t count = 0; count < 10; ++count) {
