@@ -300,9 +300,10 @@ void RelaySelector::track_route_loss(const RelayConnection& primary) {
   const bool loses_sent_audio = notice.service.route_layer_count == 0 || peer_.is_sent_audio_lossy() ||
                                 (peer_.is_report_fresh() && peer_.get_report().peer_silent);
   const bool loses_received_audio = peer_.is_peer_silent() || peer_.is_audio_lossy();
-  const bool has_loss =
-      loses_sent_audio || (primary.is_remote() && notice.service.trunk_congested && loses_received_audio) ||
-      (notice.allows_bypass && (notice.service.route_suspect || peer_.get_peer_reception() == Reception::kDegraded));
+  // A trunk so narrow that it may be bypassed loses audio at each probe of its rate.
+  const bool has_loss = loses_sent_audio ||
+                        (primary.is_remote() && notice.service.trunk_congested && loses_received_audio) ||
+                        notice.allows_bypass;
   if (has_loss && now - std::exchange(last_route_loss_time_, now) >= kRouteLossHoldTime) route_loss_start_time_ = now;
 
   const RelayId peer_relay = peer_.get_primary_relay();
