@@ -11,8 +11,6 @@ constexpr Duration kCongestionHoldTime = 2s;
 constexpr Duration kCongestedRecoveryDelay = 250ms;
 // Relays drop late audio but no report, so only the absence of two reports is silence behind a queue.
 constexpr Duration kCongestedSilenceTime = 560ms;
-// The mesh moves a flow off a lossy path within this time.
-constexpr Duration kLossRecoveryDelay = 500ms;
 
 }  // namespace
 
@@ -40,7 +38,7 @@ void InterruptionMonitor::run_maintenance() {
   if (!has_failed) duration_ = {};
 
   Duration delay = is_congested() && attachments_.has_healthy_relay() ? kCongestedRecoveryDelay : 0ms;
-  if (!needs_recovery_ && !is_silent) delay = kLossRecoveryDelay;
+  if (!needs_recovery_ && !is_silent) delay = kRerouteTime;
   needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
   // Every relay lies behind an access link's queue. While reports still arrive, nothing else has failed.
   if (has_access_congestion() && !is_primary_bypassed() && peer_.get_silence_duration() < kCongestedSilenceTime &&

@@ -6,6 +6,9 @@
 
 namespace wovenline {
 
+// The mesh moves a flow off a lossy path within about this time after the peer has reported the loss.
+inline constexpr Duration kRerouteTime = 300ms;
+
 class InterruptionMonitor {
  public:
   InterruptionMonitor(const CallContext& context, const AttachmentSet& attachments, const PeerTracker& peer)

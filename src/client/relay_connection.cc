@@ -111,6 +111,7 @@ void RelayConnection::handle_state(const RelayNotice& state) {
     record_clock_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()], state);
   }
   if (state.sequence > state_.sequence) state_ = state;
+  if (state.service.relay_overloaded) overload_time_ = context_.now;
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
 }
 
@@ -136,7 +137,8 @@ size_t RelayConnection::run_maintenance() {
   quality_.record_measurement(statistics.round_trip_time,
                               std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0));
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
-  if (state_.service.relay_overloaded) overload_time_ = context_.now;
+  // The state of a standby can be seconds old.
+  if (primary_ && state_.service.relay_overloaded) overload_time_ = context_.now;
   link_->set_overload({}, state_.service.relay_overloaded);
   return hello_bytes + statistics.sent_bytes - std::exchange(reported_link_bytes_, statistics.sent_bytes);
 }

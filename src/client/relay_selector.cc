@@ -44,8 +44,6 @@ constexpr Duration kDemotionHoldTime = 5s;
 
 // A route's loss has ended after two report intervals without any.
 constexpr Duration kRouteLossHoldTime = 500ms;
-// The mesh moves a flow off a lossy path within about this time after the peer has reported the loss.
-constexpr Duration kRerouteTime = 300ms;
 // If both callers moved to the other's relay, they would swap. So participant 1 waits for the news of its peer's move.
 constexpr Duration kSecondParticipantDelay = 400ms;
 // The link to the peer's relay may share the route's bottleneck, so the interval between such moves doubles.
