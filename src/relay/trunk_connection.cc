@@ -61,6 +61,8 @@ void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
   policy_.set_allocation(worker_.now, allocation);
   if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;
   if (allocation.ack_delay == AckDelayState::kGrowing) growing_queue_time_ = worker_.now;
+  // Callers would take the silence for a failure, and search across the queue.
+  if (allocation.ack_delay >= AckDelayState::kLate) worker_.trunk_congestion_time = worker_.now;
   link_.update_policy(worker_.now);
   parts_.connections.mark_connection(*this);
 }

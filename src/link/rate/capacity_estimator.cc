@@ -14,6 +14,8 @@ constexpr Duration kLongRateWindow = 300ms;
 constexpr Duration kQueueWindow = 50ms;
 
 constexpr double kMaxCompensatedLoss = 0.6;
+// More loss behind a bottleneck is taken for overflow, which redundancy against it would sustain.
+constexpr double kMaxBottleneckPathLoss = 0.2;
 // A sample counts with at most this much beyond the path's loss, since it may be the start of an overflow.
 constexpr double kMaxTrackedLossRise = 0.6;
 // The path's loss is averaged over whichever is longer.
@@ -25,17 +27,10 @@ constexpr Duration kMaxDelayNoise = 16ms;
 constexpr int kPathDelaySmoothing = 16;  // Updates.
 
 // What may be added to the path's own loss and delay, and for how many periods, in each phase.
-constexpr double kUnlimitedLossMargin = 0.08;
-constexpr double kMinSevereLoss = kMaxUntestedLoss + kUnlimitedLossMargin;
-constexpr double kHoldLossMargin = 0.1;
-constexpr double kProbeLossMargin = 0.04;
-constexpr Duration kUnlimitedQueueMargin = 14ms;
-constexpr Duration kHoldQueueMargin = 12ms;
-constexpr Duration kProbeQueueMargin = 6ms;
-constexpr double kLossPeriodCount = 5;
-constexpr double kProbeLossPeriodCount = 2.5;
-constexpr double kQueuePeriodCount = 3;
-constexpr double kProbeQueuePeriodCount = 1.5;
+constexpr CongestionThresholds kUnlimitedMargin{.loss = 0.08, .queue_delay = 14ms, .loss_period_count = 5};
+constexpr CongestionThresholds kHoldMargin{.loss = 0.1, .queue_delay = 12ms, .loss_period_count = 5};
+constexpr CongestionThresholds kProbeMargin{.loss = 0.04, .queue_delay = 6ms, .loss_period_count = 2.5};
+constexpr double kMinSevereLoss = kMaxUntestedLoss + kUnlimitedMargin.loss;
 
 // A backoff sends at this share of what arrived, less what drains the queue in kDrainTime.
 constexpr double kBackoffGain = 0.85;
@@ -45,6 +40,7 @@ constexpr Duration kDrainTime = 300ms;
 constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
 constexpr double kMinTestDatagramCount = 50;
+constexpr double kMinPreciseDatagramCount = 150;
 constexpr double kVerdictDeviationCount = 1.4;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
@@ -69,8 +65,8 @@ constexpr Duration kMaxPolicerDelay = 5ms;
 
 // On a narrower link, the callers' and the idle trunks' own datagrams are cross traffic.
 constexpr DataRate kMinCompetingRate = DataRate::from_mbit_s(5);
-// Beside cross traffic, the lanes take up to this share of the peak capacity, which decays over two minutes.
-constexpr double kCompetingShare = 0.8;
+constexpr double kMaxLowRateShare = 0.8;
+// Beside cross traffic, the lanes may return to their peak capacity, which decays over two minutes.
 constexpr double kPeakDecay = 0.9998;  // Per update.
 constexpr Duration kCompetitionTimeout = 3s;
 constexpr double kProtectedAudioCost = 1.5;
@@ -97,6 +93,7 @@ constexpr Duration kCapacityLifetime = 20s;
 // most. In between, it grows by kGrowthPerRise times the share by which the capacity has risen.
 constexpr Duration kDetectionDelay = 100ms;
 constexpr double kMinProbeGrowth = 0.06;
+constexpr double kMinPolicedProbeGrowth = 0.036;
 constexpr double kMaxProbeGrowth = 0.5;
 constexpr double kGrowthPerRise = 1.2;
 // A probe's measurement counts from this multiple of the known capacity on; less may be noise.
@@ -150,7 +147,7 @@ void CapacityEstimator::adopt_capacity(Instant now, DataRate capacity) {
   enter_phase(now, capacity > DataRate() ? Phase::kHold : Phase::kUnlimited);
 }
 
-bool CapacityEstimator::has_queue() const { return queue_delay_ > kHoldQueueMargin; }
+bool CapacityEstimator::has_queue() const { return queue_delay_ > kHoldMargin.queue_delay; }
 
 void CapacityEstimator::enter_phase(Instant now, Phase phase) {
   phase_ = phase;
@@ -162,16 +159,10 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
 }
 
 CongestionThresholds CapacityEstimator::get_thresholds() const {
-  if (phase_ == Phase::kProbe) {
-    return {path_loss_, path_loss_ + kProbeLossMargin, path_delay_ + kProbeQueueMargin, kProbeLossPeriodCount,
-            kProbeQueuePeriodCount};
-  }
-  if (phase_ == Phase::kHold || phase_ == Phase::kCompete) {
-    return {path_loss_, path_loss_ + kHoldLossMargin, path_delay_ + kHoldQueueMargin, kLossPeriodCount,
-            kQueuePeriodCount};
-  }
-  return {path_loss_, std::max(path_loss_, kMaxUntestedLoss) + kUnlimitedLossMargin,
-          path_delay_ + kUnlimitedQueueMargin, kLossPeriodCount, kQueuePeriodCount};
+  const bool is_unlimited = phase_ == Phase::kUnlimited;
+  const CongestionThresholds& margin = is_unlimited ? kUnlimitedMargin : is_probing() ? kProbeMargin : kHoldMargin;
+  return {path_loss_, std::max(path_loss_, is_unlimited ? kMaxUntestedLoss : 0) + margin.loss,
+          path_delay_ + margin.queue_delay, margin.loss_period_count};
 }
 
 DataRate CapacityEstimator::add_path_loss(DataRate delivered_rate) const {
@@ -194,12 +185,16 @@ void CapacityEstimator::track_path_delay(Instant now, const LanePool& pool) {
 void CapacityEstimator::track_path_loss(Instant now, const LanePool& pool) {
   const Delivery latest = pool.sum_delivery({std::exchange(update_time_, now), phase_start_time_});
   if (phase_ == Phase::kBackoff || detector_.has_queue() || detector_.has_lasting_loss()) return;
+  // A queue of a few packets overflows below the detector's margin. Parity for that loss would keep it full.
+  if (phase_ == Phase::kHold &&
+      pool.sum_delivery({now - kLongRateWindow}).queue_delay > path_delay_ + kProbeMargin.queue_delay)
+    return;
   const double weight = std::min(
       {to_seconds(latest.duration) / to_seconds(kLossAveragingTime), latest.datagram_count / kLossAveragingCount, 1.0});
   const double change = std::min(latest.get_loss() - path_loss_, kMaxTrackedLossRise);
   const double max_loss = phase_ == Phase::kProbe ? probe_start_loss_ : std::max(tested_loss_, kMaxUntestedLoss);
   path_loss_ = std::min(path_loss_ + change * weight, max_loss);
-  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldLossMargin);
+  tested_loss_ = std::min(tested_loss_, path_loss_ + kHoldMargin.loss);
 }
 
 void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const Delivery& signal) {
@@ -232,10 +227,10 @@ bool CapacityEstimator::is_signal_refuted(Instant now, const LanePool& pool) con
 }
 
 void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
-  if (!needs_.has_load_jumped && !backoff_.is_confirmed && is_signal_refuted(now, pool)) {
+  if (!backoff_.is_confirmed && is_signal_refuted(now, pool)) {
     const double lasting_loss = pool.sum_delivery({now - kQueueWindow}).get_loss();
     tested_loss_ = path_loss_ =
-        std::max(path_loss_, std::min(lasting_loss, backoff_.signal.get_loss()) - kProbeLossMargin);
+        std::max(path_loss_, std::min(lasting_loss, backoff_.signal.get_loss()) - kProbeMargin.loss);
     if (lasting_loss > kMinSevereLoss) {
       lossy_path_time_ = now;
       lossy_path_test_ = backoff_.signal;
@@ -278,18 +273,19 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
 void CapacityEstimator::judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown) {
   const bool is_bottleneck = backoff_.is_confirmed || (has_grown && is_growing) || is_bottleneck_confirmed(test);
   // The lanes' own queue cannot grow while they send much less than arrived.
-  const bool is_long = test.queue_delay > kMinConclusiveQueueDelay;
+  const bool is_long = std::max(test.queue_delay, queue_delay_) > kMinConclusiveQueueDelay;
   const bool is_rate_low = std::max(test.send_rate, needs_.audio_rate * kProtectedAudioCost) <
-                           std::max(backoff_.delivered_rate, backoff_.signal.delivered_rate) * kCompetingShare;
+                           std::max(backoff_.delivered_rate, backoff_.signal.delivered_rate) * kMaxLowRateShare;
   const bool has_cross_traffic = (is_long && is_growing && is_rate_low) || (!is_bottleneck && capacity_ > DataRate());
   if (has_cross_traffic && has_queue() && backoff_.delivered_rate > kMinCompetingRate && !is_policed_) {
     // That traffic has taken what the earlier backoffs yielded.
-    capacity_ = backoff_.previous_capacity = std::max(backoff_.previous_capacity, peak_capacity_ * kCompetingShare);
+    capacity_ = backoff_.previous_capacity = std::max(backoff_.previous_capacity, peak_capacity_ * kHoldGain);
+    queue_change_time_ = now;
     if (is_long && capacity_ > needs_.audio_rate * kSufficientHeadroom) return enter_phase(now, Phase::kCompete);
   }
   // Audio may be shed on the verdict, so a small sample with only loss as evidence must give it twice.
-  const bool is_doubtful = is_bottleneck && capacity_ == DataRate() && !needs_.has_load_jumped &&
-                           test.get_loss() > kMinSevereLoss && test.get_loss_deviation() > kMaxTestLossDeviation;
+  const bool is_doubtful = is_bottleneck && capacity_ == DataRate() && test.get_loss() > kMinSevereLoss &&
+                           test.get_loss_deviation() > kMaxTestLossDeviation;
   if (!is_doubtful || std::exchange(backoff_.is_repeated, true)) finish_backoff(now, test, is_bottleneck);
 }
 
@@ -297,15 +293,16 @@ bool CapacityEstimator::is_bottleneck_confirmed(const Delivery& test) const {
   if (!has_queue()) {
     // The delay also falls while the lanes learn a new jitter, but the loss then stays.
     const bool has_drained = backoff_.max_queue_delay > queue_delay_ + kMinQueueChange &&
-                             test.get_loss() < std::max(path_loss_, kMaxUntestedLoss) + kHoldLossMargin;
+                             test.get_loss() < std::max(path_loss_, kMaxUntestedLoss) + kHoldMargin.loss;
     return has_drained || !is_loss_independent(test);
   }
   // The delay stands, which a full queue does while audio or other traffic overloads it. A longer path never varies.
   const bool has_loss = test.get_loss() - test.get_loss_deviation() > path_loss_;
   const bool has_varied =
       backoff_.max_queue_delay > std::min(backoff_.start_queue_delay, queue_delay_) + kMinConclusiveQueueDelay;
-  return has_varied || (has_loss && (needs_.has_load_jumped || capacity_ > DataRate())) || has_overflow_loss(test) ||
-         !is_loss_independent(test);
+  const bool is_known = backoff_.previous_capacity > DataRate() ||
+                        (capacity_ > DataRate() && test.queue_delay > kMinConclusiveQueueDelay);
+  return has_varied || (has_loss && is_known) || has_overflow_loss(test) || !is_loss_independent(test);
 }
 
 void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool is_bottleneck) {
@@ -316,7 +313,7 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
                                 !has_queue();
     const double deviation = test.get_loss_deviation();
     if (was_test_below) path_loss_ = std::max(path_loss_, test.get_loss() - deviation / 2);
-    path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxCompensatedLoss});
+    path_loss_ = std::min({path_loss_, test.get_loss() + 2 * deviation, kMaxBottleneckPathLoss});
     capacity_ = add_path_loss(backoff_.delivered_rate);
     // A delay that never changed is a longer path, which ends no policer.
     const Duration constant_delay = is_policed_ ? std::min(queue_delay_, backoff_.start_queue_delay) : 0us;
@@ -328,10 +325,10 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
     lossy_path_time_ = now;
     lossy_path_test_ = test;
     path_loss_ = std::min(test.get_loss(), (test.get_loss() + backoff_.signal.get_loss()) / 2);
-    capacity_ = path_loss_ > kMinSevereLoss ? DataRate() : backoff_.previous_capacity;
+    capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
     path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
   }
-  tested_loss_ = path_loss_ + kUnlimitedLossMargin;
+  tested_loss_ = path_loss_ + kUnlimitedMargin.loss;
   adopt_capacity(now, capacity_);
 }
 
@@ -339,11 +336,13 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
 bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   const double signal_loss = backoff_.signal.get_loss();
   const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
-  if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeLossMargin) return true;
+  if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeMargin.loss) return true;
   // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
   const double deviation = std::hypot(test.get_loss_deviation(), backoff_.signal.get_loss_deviation());
-  const bool is_ambiguous = has_queue() || overflow > signal_loss - kHoldLossMargin;
-  const double noise = is_ambiguous && !has_overflow_loss(test) ? kVerdictDeviationCount * deviation : 0;
+  const bool is_ambiguous = has_queue() || overflow > signal_loss - kHoldMargin.loss;
+  const double noise = is_ambiguous && !(has_overflow_loss(test) && test.datagram_count > kMinPreciseDatagramCount)
+                           ? kVerdictDeviationCount * deviation
+                           : 0;
   if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3 + noise;
   const double remaining_loss = std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * kMaxRandomLossShare));
   return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;
@@ -376,7 +375,8 @@ void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
     return enter_phase(now, Phase::kUnlimited);
   }
   if (capacity_ >= needs_.media_cost * kUnprobedHeadroom) return enter_phase(now, Phase::kHold);
-  const double growth = std::min(kMinProbeGrowth + kGrowthPerRise * (rise - 1), kMaxProbeGrowth);
+  const double growth =
+      std::min((is_policed_ ? kMinPolicedProbeGrowth : kMinProbeGrowth) + kGrowthPerRise * (rise - 1), kMaxProbeGrowth);
   const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(needs_.round_trip_time + kDetectionDelay);
   probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_ * kHoldGain, capacity_ * kMaxProbeLead);
 }

@@ -13,8 +13,6 @@ struct RateNeeds {
   // What all offered media would cost.
   DataRate media_cost;
   Duration round_trip_time{};
-  // A burst of calls or a failover has just multiplied the audio, which explains a signal.
-  bool has_load_jumped = false;
 };
 
 // Finds the capacity of a region pair, and the rate at which its lanes may send together. See docs/congestion.md.

@@ -58,7 +58,7 @@ std::optional<SampleRange> CongestionDetector::detect_congestion(Instant now, co
   loss_.add_period(now, is_overflow ? kOverflowPeriodCount : std::min(excess_loss / kLossUnit, max_excess));
   queue_.add_period(now,
                     std::min(to_seconds(period.queue_delay - thresholds.queue_delay) / to_seconds(kQueueUnit), 1.0));
-  if (queue_.score >= thresholds.queue_period_count) return SampleRange{queue_.start_time, period_.sent_after};
+  if (queue_.score >= thresholds.loss_period_count * 3 / 5) return SampleRange{queue_.start_time, period_.sent_after};
   if (loss_.score >= thresholds.loss_period_count) return SampleRange{loss_.start_time, period_.sent_after};
   return std::nullopt;
 }

@@ -11,9 +11,8 @@ struct CongestionThresholds {
   double path_loss = 0;
   double loss = 0;
   Duration queue_delay{};
-  // For how many consecutive periods each must be clearly exceeded.
+  // For how many consecutive periods the loss must be clearly exceeded. The delay needs fewer.
   double loss_period_count = 0;
-  double queue_period_count = 0;
 };
 
 // A cumulative-sum test each for loss and for queue delay. One period adds a bounded amount, so an outage or a host's

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <array>
-
 #include "link/link_feedback.h"
+#include "link/rate/recent_minimum.h"
 #include "link/rate/trunk_messages.h"
 
 namespace wovenline {
@@ -17,31 +16,19 @@ class DeliverySampler {
   InlineVector<DeliverySample, 2> take_samples(Instant now);
 
   // Without queues, unless they stand for 300 ms.
-  Duration get_round_trip_time() const { return std::min(min_round_trip_times_[0], min_round_trip_times_[1]); }
+  Duration get_round_trip_time() const { return std::min(min_round_trip_time_.get_minimum(), Duration(1s)); }
   // The mean change of the one-way delay between two acknowledgements.
   Duration get_jitter() const { return jitter_; }
 
  private:
-  struct Interval {
-    Instant last_send_time;
-    Duration send_duration{};
-    Duration arrival_duration{};
-    uint32_t datagram_count = 0;
-    uint32_t delivered_bytes = 0;
-    uint32_t lost_bytes = 0;
-    Duration queue_delay_sum{};
-    int feedback_count = 0;
+  void track_delay(const LinkFeedback& feedback);
+  void update_stall_delay(const DeliverySample& sample, Duration previous_queue_delay, DataRate send_rate);
 
-    void append_interval(const Interval& next);
-    DeliverySample to_sample(Instant now) const;
-  };
-
-  Duration measure_queue_delay(const LinkFeedback& feedback);
-  void update_stall_delay(const Interval& interval, Duration previous_queue_delay, DataRate send_rate);
-
-  Interval running_;
-  Interval newest_;
-  Interval earlier_;
+  DeliverySample running_;
+  DeliverySample newest_;
+  DeliverySample earlier_;
+  // Of the last datagrams of newest_ and of running_.
+  Instant newest_send_time_;
   Instant send_time_ = kDistantPast;
   // One-way delays, with the unknown offset of the peer's clock.
   Duration delay_{};
@@ -49,8 +36,7 @@ class DeliverySampler {
   Duration jitter_{};
   Duration stall_delay_{};
   DataRate peak_send_rate_;
-  std::array<Duration, 2> min_round_trip_times_{kDeliveryDeadline, kDeliveryDeadline};
-  Instant window_start_time_ = kDistantPast;
+  RecentMinimum min_round_trip_time_;
 };
 
 }  // namespace wovenline

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "common/assertion.h"
+
 namespace wovenline {
 namespace {
 
@@ -31,12 +33,10 @@ constexpr DataRate kMinBurstRate = DataRate::from_mbit_s(1);
 constexpr double kMinHeldOverload = 2;
 constexpr Duration kBurstHoldTime = 500ms;
 // TCP on the same link causes a deficit until it yields, and would take what is shed. So while this share of the audio
-// arrives, the deficit must last this many round trips.
+// arrives with less than this loss, the deficit must last this many round trips, and one more behind a long queue.
 constexpr double kMinTransientShare = 0.55;
+constexpr double kMaxTransientLoss = 0.55;
 constexpr int kYieldRoundTripCount = 2;
-// Audio beyond this multiple of its average, plus kMinBurstRate, is a jump of the load.
-constexpr double kMinLoadJump = 1.5;
-constexpr Duration kAudioSmoothingTime = 2s;
 // A limit takes about this long to reach the senders, and their traffic to arrive.
 constexpr Duration kMinShedDuration = 400ms;
 // A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
@@ -50,10 +50,7 @@ constexpr Duration kReportingHoldTime = 200ms;
 }  // namespace
 
 void RegionPairController::add_report(Instant now, LaneId lane, const TrunkReport& report) {
-  if (update_time_ == kDistantPast) {
-    update_time_ = now;
-    estimator_.adopt_capacity(now, report.known_capacity);
-  }
+  if (!std::exchange(has_report_, true)) estimator_.adopt_capacity(now, report.known_capacity);
   if (report.may_be_congested()) evidence_time_ = now;
   pool_.add_report(now, lane, report);
 }
@@ -71,11 +68,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const DataRate media_rate =
       audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
   const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
-  estimator_.update_estimate(now, pool_,
-                             {get_admitted_audio_rate(load), media_cost, load.round_trip_time,
-                              audio_rate > smoothed_audio_rate_ * kMinLoadJump + kMinBurstRate});
-  const double weight = to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kAudioSmoothingTime);
-  smoothed_audio_rate_ += (audio_rate - smoothed_audio_rate_) * std::min(weight, 1.0);
+  estimator_.update_estimate(now, pool_, {get_admitted_audio_rate(load), media_cost, load.round_trip_time});
   if (estimator_.needs_reports()) evidence_time_ = now;
 
   allocation_ = {.send_rate = estimator_.get_send_rate(),
@@ -86,6 +79,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
                  .is_policed = estimator_.is_policed(),
                  .requests_reports = now - evidence_time_ < kReportingHoldTime,
                  .ack_delay = ack_delay_.update_state(now, load)};
+  WOVENLINE_ASSERT(allocation_.priority_limit > 0, "overload never sheds the oldest calls");
   if (!allocation_.is_paced()) return allocation_;
   const DataRate deliverable_rate = estimator_.get_deliverable_rate();
   allocation_.total_demand = load.demand;
@@ -96,7 +90,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
   allocation_.expects_overflow = estimator_.is_competing() || (is_queue_filling && is_audio_share_low);
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
-  allocation_.load = {deliverable_rate, audio_rate, media_rate, allocation_.capacity > DataRate() ? queue_delay : 0us,
+  allocation_.load = {deliverable_rate, audio_rate, media_rate, allocation_.has_capacity() ? queue_delay : 0us,
                       pool_.is_bottleneck_shared()};
   return allocation_;
 }
@@ -122,8 +116,10 @@ Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad&
   const Duration round_trip_time = std::max(load.round_trip_time, 5 * paced.queue_delay / 2);
   // One stall of a relay shows as a deficit for as long as the window holds it.
   const Duration transient_duration =
-      std::max(kYieldRoundTripCount * round_trip_time, kDeficitWindow + kMinDeficitDuration);
-  const bool may_be_transient = paced.delivered_rate > audio_rate * kMinTransientShare;
+      std::max((kYieldRoundTripCount + (paced.queue_delay > kLongQueueDelay ? 1 : 0)) * round_trip_time,
+               kDeficitWindow + kMinDeficitDuration);
+  const bool may_be_transient =
+      paced.delivered_rate > audio_rate * kMinTransientShare && paced.get_loss() < kMaxTransientLoss;
   const bool is_overload =
       has_deficit &&
       deficit_time_ - deficit_start_time_ >= (may_be_transient ? transient_duration : kMinDeficitDuration) &&

@@ -27,8 +27,7 @@ class RegionPairController {
   CapacityEstimator estimator_;
   AckDelayDetector ack_delay_;
   TrunkAllocation allocation_;
-  DataRate smoothed_audio_rate_;
-  Instant update_time_ = kDistantPast;
+  bool has_report_ = false;
   Instant shed_time_ = kDistantPast;
   Instant evidence_time_ = kDistantPast;
   Instant deficit_time_ = kDistantPast;

@@ -111,6 +111,7 @@ struct TrunkAllocation {
   }
 
   bool is_paced() const { return send_rate > DataRate(); }
+  bool has_capacity() const { return capacity > DataRate(); }
   double get_path_loss() const { return path_loss_percent / 100.0; }
 };
 

@@ -31,6 +31,8 @@ constexpr Duration kMaxOutageLag = 200ms;
 constexpr Duration kStalledBatchDelay = 15ms;
 constexpr Duration kSlowProbeInterval = 100ms;
 constexpr Duration kStalledControlInterval = 250ms;
+// One late acknowledgement may precede a cut by chance. A queue is seen to grow within this time.
+constexpr Duration kLateSuspicionDelay = 180ms;
 
 // A lane is overloaded at this lag or loss. A thinner one has too few datagrams to tell that from a burst of loss.
 constexpr Duration kOverloadLag = 75ms;
@@ -79,7 +81,7 @@ constexpr Duration kPolicedBatchDelay = 3ms;
 constexpr double kMaxLowAudioShare = 0.35;
 // Repair covers this much loss beyond the path's own, without and behind a bottleneck. More is likely overload.
 constexpr double kMaxUnverifiedLoss = 0.22;
-constexpr double kMaxPacedUnverifiedLoss = 0.08;
+constexpr double kMaxPacedUnverifiedLoss = 0.04;
 // Parity of audio is sized for at most this loss, and then adds two thirds.
 constexpr double kMaxAudioParityLoss = 0.18;
 // It may be the cause of a longer queue than this, and then obeys the lane's share.
@@ -174,17 +176,17 @@ void TrunkPolicy::track_acknowledgements(const LinkSummary& summary) {
   if (const std::optional<TrunkReport> report = reporter_.take_due_report(summary, allocation_, is_overdue)) {
     handle_report_(now, *report);
   }
+  const bool loses_acks = repair_.expects_outages() ||
+                          (summary.loss.get_recent_loss_fraction() > kMaxUnverifiedLoss && !allocation_.has_capacity());
   is_stalled_ = allocation_.ack_delay != AckDelayState::kNone &&
-                (is_overdue || now - timely_feedback_time_ > kMaxAckLag) &&
-                (!repair_.expects_outages() || lag > kMaxOutageLag);
-
+                (is_overdue || now - timely_feedback_time_ > kMaxAckLag) && (!loses_acks || lag > kMaxOutageLag);
   if (std::exchange(was_suspect_, summary.is_suspect) && !summary.is_suspect &&
       allocation_.get_path_loss() < kMinLastingLoss)
     recovery_end_time_ = now + kDeliveryDeadline;
   is_recovering_ = now < recovery_end_time_;
 
   // Failover sends the same packets a moment later, unless a bottleneck or a queue postpones it.
-  const bool is_nearly_suspect = allocation_.capacity == DataRate() && allocation_.ack_delay < AckDelayState::kLate &&
+  const bool is_nearly_suspect = !allocation_.has_capacity() && allocation_.ack_delay < AckDelayState::kLate &&
                                  !is_overloaded(now) && now - feedback_time_ > kMaxAckLag;
   if (summary.send_rate >= kMinOverloadRate &&
       ((lag > kOverloadLag && !is_nearly_suspect) || summary.loss.get_instant_loss_fraction() > kOverloadLoss)) {
@@ -240,7 +242,8 @@ void TrunkPolicy::decide_stall(RateDecision& decision) const {
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
   // It is no cut. Failover would only send the audio again through the same queue.
   decision.control_interval = kStalledControlInterval;
-  decision.queue_delay = kMaxQueueDelay;
+  decision.queue_delay = std::max(
+      decision.queue_delay, allocation_.ack_delay == AckDelayState::kGrowing ? kMaxQueueDelay : kLateSuspicionDelay);
 }
 
 double TrunkPolicy::get_audio_headroom() const {
@@ -259,7 +262,7 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   if (allocation_.is_probing && !summary.is_suspect) {
     decision.padding_rate = std::min(share, reporter_.get_demand(0) * kMaxPaddingRatio);
   }
-  if (allocation_.capacity == DataRate()) return;
+  if (!allocation_.has_capacity()) return;
 
   decision.capacity = share * (allocation_.capacity / allocation_.send_rate);
   const Duration datagram_duration = allocation_.is_policed ? kMaxPolicedDatagramDuration : kMaxDatagramDuration;
@@ -291,7 +294,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   conditions.loss_fraction = std::min(observed_loss, path_loss + (is_paced ? 0 : kMaxUnverifiedLoss));
   conditions.has_spare_rate_for_audio = is_audio_share_low(summary);
   conditions.is_audio_constrained = exceeds_audio_share(kMinConstrainedAudioShare);
-  const double unverified_loss = is_paced ? kMaxPacedUnverifiedLoss : kMaxUnverifiedLoss;
+  const double unverified_loss = allocation_.has_capacity() ? kMaxPacedUnverifiedLoss : kMaxUnverifiedLoss;
   conditions.audio_loss_fraction =
       conditions.has_spare_rate_for_audio ? observed_loss : std::min(observed_loss, path_loss + unverified_loss);
   if (allocation_.expects_overflow) {
