@@ -240,9 +240,12 @@ bool Forwarder::defer_send(const PacketSend& send, Bytes body, Duration replay_d
   return true;
 }
 
-// Each audio packet waits for its distance to the oldest, so all arrive equally old and at their original rate.
+// Each audio packet waits in proportion to its distance to the oldest, so the replay is no burst.
 void Forwarder::replay_unacknowledged(const TrunkConnection& lane, Link& link) {
   std::optional<uint16_t> first_send_time_ms;
+  // A slower replay overflows fewer detours. After a failure, the first detour may be dead too, and a second needs the
+  // time.
+  const Duration spacing = link.is_suspect() ? 1ms : 3ms;
   const auto replay_message = [&](Bytes message, const MessageOptions& /*options*/) {
     std::optional<Packet> packet = parse_packet(message);
     if (!packet || packet->header.hop_index == 0) return;
@@ -253,7 +256,7 @@ void Forwarder::replay_unacknowledged(const TrunkConnection& lane, Link& link) {
     header.delay_ahead += trunks_.get_neighbour(header.route[header.hop_index + 1]).delay;
     first_send_time_ms = first_send_time_ms.value_or(header.send_time_ms);
     const Duration delay =
-        is_video(header.stream) ? 0ms : 1ms * static_cast<int16_t>(header.send_time_ms - *first_send_time_ms);
+        is_video(header.stream) ? 0ms : spacing * static_cast<int16_t>(header.send_time_ms - *first_send_time_ms);
     const SendList detours = link.is_suspect()
                                  ? decide_at_failed_hop(header, has_recent_receive(link, worker_.now), make_view())
                                  : decide_at_overloaded_hop(header, make_view()).get_suffix(1);
