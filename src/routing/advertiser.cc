@@ -53,6 +53,11 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
   }
   LinkQuantizer& link = links_[measurement.neighbour];
   const bool was_usable = link.get_state().usable;
+  if (was_usable && !measurement.usable) {
+    expects_loss_ = std::ranges::count_if(links_, [](const auto& entry) {
+                      return entry.second.get_state().usable && entry.second.is_lossy();
+                    }) >= 2;
+  }
   const Urgency urgency = link.record_measurement(now, measurement, is_trial);
   // An outage that ended before it was advertised leaves at most changed metrics.
   if (urgency != Urgency::kNone)
@@ -61,8 +66,8 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
 }
 
 void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer& link, Urgency metrics_urgency) {
-  if (now < link.get_confirmation_time()) {
-    next_confirmation_time_ = std::min(next_confirmation_time_, link.get_confirmation_time());
+  if (now < link.get_confirmation_time(expects_loss_)) {
+    next_confirmation_time_ = std::min(next_confirmation_time_, link.get_confirmation_time(expects_loss_));
     return;
   }
   const LinkAdvert* advertised = published_->find_link(neighbour);
@@ -139,7 +144,8 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
   bool is_changed = is_full || header_ != advert->header;
   for (const auto& [neighbour, link] : links_) {
     const LinkAdvert* advertised = advert->find_link(neighbour);
-    if (advertised != nullptr && (now < link.get_confirmation_time() || *advertised == link.get_state())) continue;
+    if (advertised != nullptr && (now < link.get_confirmation_time(expects_loss_) || *advertised == link.get_state()))
+      continue;
     advert->set_link(link.get_state(), version);
     is_changed = true;
   }

@@ -53,6 +53,8 @@ class Advertiser {
   AdvertHeader header_;
   std::shared_ptr<const Advert> published_;
   size_t member_count_ = 1;
+  // Several links were lossy at the last outage, so the others probably are too, before their estimates show it.
+  bool expects_loss_ = false;
   Urgency urgency_ = Urgency::kNone;
   // When urgency_ was last raised.
   Instant change_time_;

@@ -13,9 +13,8 @@ constexpr Duration kMinFlapOutage = 200ms;
 // An idle link on a lossy path is often suspect for a few probes. Nothing depends on it, so the mesh is not told.
 constexpr Duration kMinIdleOutage = 400ms;
 constexpr Duration kFlapHalfLife = 10s;
-
 // Loss bursts make a lossy link suspect every few seconds. Its own relay detours packets meanwhile.
-Duration get_min_urgent_outage(const LinkAdvert& state) { return state.loss_percent >= 5 ? 150ms : 0ms; }
+constexpr Duration kMinLossyOutage = 250ms;
 
 // A delay is advertised again once it is off by 1.5 ms and 5%, or twice that on an idle link.
 bool is_delay_changed(const LinkAdvert& state, Duration delay) {
@@ -33,6 +32,12 @@ bool is_loss_changed(const LinkAdvert& state, int loss_percent) {
 }
 
 }  // namespace
+
+Instant LinkQuantizer::get_confirmation_time(bool expects_loss) const {
+  if (state_.usable) return kDistantPast;
+  if (usability_urgency_ != Urgency::kUrgent) return outage_start_ + kMinIdleOutage;
+  return outage_start_ + (expects_loss || is_lossy() ? kMinLossyOutage : 0ms);
+}
 
 double LinkQuantizer::get_flap_score(Instant now) const {
   return flap_score_ == 0 ? 0 : flap_score_ * std::exp2(-to_seconds(now - flap_time_) / to_seconds(kFlapHalfLife));
@@ -66,7 +71,6 @@ Urgency LinkQuantizer::update_usability(Instant now, bool usable, bool is_trial)
   const bool resumes_media =
       usable && last_media_time_ + kMediaHoldTime > outage_start_ && last_media_time_ != kDistantPast;
   const bool is_urgent = state_.carries_media || resumes_media || is_trial;
-  confirmation_time_ = now + (is_urgent ? get_min_urgent_outage(state_) : kMinIdleOutage);
   return usability_urgency_ = is_urgent ? Urgency::kUrgent : Urgency::kStructural;
 }
 
@@ -85,13 +89,11 @@ Urgency LinkQuantizer::update_metrics(const LinkMeasurement& measurement) {
     state_.limit_code = limit_code;
   }
 
-  if (!state_.carries_media) return Urgency::kNone;
-  // These steps change a path's cost by more than the gain for which flows move. Repair covers a rise of loss
-  // meanwhile.
-  if (state_.limit_code < previous.limit_code ||
-      decode_delay_ms(state_.delay_code) >= decode_delay_ms(previous.delay_code) + 50)
-    return Urgency::kUrgent;
-  return state_.loss_percent >= previous.loss_percent * 3 / 2 + 5 ? Urgency::kStructural : Urgency::kNone;
+  // Repair covers a smaller loss until the next routine update.
+  const bool is_worse = state_.limit_code < previous.limit_code ||
+                        state_.loss_percent >= std::max(previous.loss_percent * 3 / 2 + 5, 25) ||
+                        decode_delay_ms(state_.delay_code) >= decode_delay_ms(previous.delay_code) + 50;
+  return is_worse && state_.carries_media ? Urgency::kUrgent : Urgency::kNone;
 }
 
 }  // namespace wovenline
