@@ -64,8 +64,9 @@ constexpr Duration kConfirmationAge = 2s;
 // After flows have left a path for an overload, it attracts none for this long.
 constexpr Duration kHoldDown = 20s;
 
-// Probes cannot show that a path holds the audio. Under that load, a narrow or lossy link shows within this time.
-constexpr Duration kTrialDuration = 600ms;
+// Probes cannot show that a path holds the audio. Under that load, a narrow or lossy link shows within half this
+// time. The rest covers the flows that follow in the next intervals.
+constexpr Duration kTrialDuration = 1200ms;
 constexpr Duration kTrialRetryDelay = 10s;
 
 // Ranks the paths for every kind of move, in milliseconds of latency or their equivalent.
