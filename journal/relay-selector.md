@@ -49,7 +49,7 @@ seeds with `--scenario`, and those that recurred were traced. The scenarios of t
 
 | Seeds | Cause | Fix | Scenario, and its failing seeds of 10 before and after |
 |---|---|---|---|
-| 9204514, 9206092, 9306946 | Any long queue on the route counted as an overload, and stopped all recovery, although this call was not shed | Only the shedding of this call stops it | `narrow_later_hop...`: 10, 0 |
+| 9204514, 9206092, 9306946 | Any long queue on the route counted as an overload, and stopped all recovery, although no audio was shed | Only the shedding of audio stops it | `narrow_later_hop...`: 10, 0 |
 | 9300592, 9302701, 9305501 and 6 more | Once the access link had shown any limit, every queue or loss on the way to a remote primary counted as the caller's own | A queue is the caller's own until a standby lacks it. Loss alone is not congestion. | `home_standby_disproves...`: 4, 0 |
 | 11101708, 9304630, 9307042 | Relays dropped audio by an [inflated estimate](kernel-clock-bound.md#the-split-of-a-round-trip) of the trunks ahead | Audio expires by its age, and by an estimate only before the access link | `audio_does_not_expire...`: 10, 0 |
 | 9200291 | The only useful standby was left because it drained. Hellos came every 80 ms, in phase with the audio, and a policer dropped them all. | It is kept during a recovery, and hellos have jitter | `draining_standby...`: 10, 0 |
@@ -73,7 +73,7 @@ cases; 24 cases of the access families; 5 overload scenarios; 4 mixed meshes. Di
 | Change, by itself | Failing hard runs, of 306 | Other effect | Kept |
 |---|---|---|---|
 | None | 63 | Overload sets: 27.1% bad windows. Mixed: 1.59% missed. | |
-| Only a shed call stops recovery | 52 | Overload 26.5% | Yes |
+| Only a shed call stops recovery | 52 | Overload 26.5% | In part: see below |
 | No overload of a route stops it | 52 | Overload 32.1% | No |
 | Audio expires by its age | 56 | `mobile_failover` 2.06% to 1.87% bad windows | Yes, on trunks. At the egress too, it doubled the bad windows of 0.21 Mbit/s links. |
 | Loss on a limited link is not congestion | 59 | Mixed 1.13% | Yes |
@@ -88,11 +88,13 @@ cases; 24 cases of the access families; 5 overload scenarios; 4 mixed meshes. Di
 | Without routing around a black hole | 64 | A black hole behind a full link: 4.7% to 14.3% | No |
 | Without the replay to a newly chosen standby | 63 | A quarter more missed audio in 92 other near-failures | No |
 
-About 25 conditions changed nothing and went, among them the fault "distant", the memory of a shared bottleneck, three search triggers, the primary as its own standby, two ways
-to choose a copy's target, the second outside standby, and two fields on the wire.
+About 25 conditions changed nothing and went, among them the fault "distant", the memory of a shared bottleneck, two search delays, the primary as its own standby, two ways
+to choose a copy's target, the second outside standby, and a field on the wire.
 
 **What failed.** The hard set was selected with all rules on, so it cannot show the cases that a rule cures. Five deleted rules came back when the named scenarios or
-new seeds failed: the early relay list, the bypass of a suspect narrow trunk, and the searches on an impaired primary, on a suspect route and without a healthy relay. One deleted null check
+new seeds failed: the early relay list, the bypass of a suspect narrow trunk, and the searches on an impaired primary, on a suspect route and without a healthy relay. The mean of the overload sets also hid a collapse. When only a shed call stopped its recovery, the calls that
+were kept recovered across the full link, and `oldest_calls_stay_whole` failed on 4 of 8 seeds. Probing one standby at a time and pausing searches after shedding did not cure that. Stopping
+recovery while the route sheds any call's audio did (0 of 12), and all three are back. One deleted null check
 crashed the search within 1,000 seeds, and no test. Speculative copies for new calls raised the missed audio of new calls on narrow links from 2.8% to 4.9%. Spares from
 never-linked regions in the ticket kept abandoned calls from being released.
 

@@ -17,7 +17,7 @@ constexpr Duration kCongestedSilenceTime = 560ms;
 void InterruptionMonitor::run_maintenance() {
   const Instant now = context_.now;
   if (const RelayConnection* primary = attachments_.get_primary()) {
-    if (primary->get_state().service.route_layer_count == 0) shed_time_ = now;
+    if (primary->get_state().service.route_overloaded) shed_time_ = now;
     if (primary->get_quality().has_queue())
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
     // Any other relay would police the same audio. The replay of a failover fills a narrow link before any round trip

@@ -25,8 +25,9 @@ class InterruptionMonitor {
   bool is_lasting() const;
   // Whether other relays should be tried. This outlasts an interruption, until the primaries carry the call again.
   bool needs_recovery() const { return needs_recovery_; }
-  // Whether the primary is short of CPU or its route sheds this call's audio. Any recovery would add to that overload.
+  // Whether the primary is short of CPU or its route sheds some calls' audio. Any recovery would add to that overload.
   bool is_overloaded() const;
+  Instant get_shed_time() const { return shed_time_; }
   // Whether this caller's own link has recently had a queue in either direction.
   bool has_own_access_congestion() const;
   // The same for the link of either caller.

@@ -192,13 +192,16 @@ ConnectionList PacketRouter::list_audio_standbys() const {
 ConnectionList PacketRouter::list_report_standbys(uint16_t sequence) const {
   if (selector_.is_primary_down()) return list_audio_standbys();
   if (interruption_.is_overloaded()) return {};
-  const bool is_probe =
-      interruption_.needs_recovery() && (!interruption_.is_lasting() || sequence % kLastingReportDivisor == 0);
-  if (is_probe || (attachments_.is_searching() && !interruption_.has_own_access_congestion()))
-    return list_probed_standbys();
-  ConnectionList standbys = attachments_.list_standbys();
-  standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);
-  return standbys;
+  if (attachments_.is_searching() && !interruption_.has_own_access_congestion()) return list_probed_standbys();
+  if (!interruption_.needs_recovery() || (interruption_.is_lasting() && sequence % kLastingReportDivisor != 0)) {
+    ConnectionList standbys = attachments_.list_standbys();
+    standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);
+    return standbys;
+  }
+  // The link to a remote standby may cross the congested link, where nothing sheds it, so the standbys take turns.
+  const ConnectionList standbys = list_probed_standbys();
+  if (standbys.empty() || (peer_.is_call_settled() && !interruption_.is_congested())) return standbys;
+  return {standbys[interruption_.get_duration() / kAttemptTime % standbys.size()]};
 }
 
 // The peer's primary first, unless only another relay of the peer delivers, or that primary is this caller's failed

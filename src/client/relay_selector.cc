@@ -63,6 +63,8 @@ constexpr Duration kSilenceSearchDelay = 250ms;
 constexpr Duration kSlowSearchDelay = 600ms;
 // The first handshake has time for a long round trip and a lost hello.
 constexpr Duration kFirstSearchDelay = 550ms;
+// A collapsing link hides its overload for seconds at a time, and one search per call would keep it collapsed.
+constexpr Duration kOverloadSearchHoldTime = 10s;
 // While an interruption lasts, searches dial for kSearchDialTime, at an interval that grows with its duration.
 constexpr Duration kSearchDialTime = 350ms;
 constexpr Duration kMinSearchInterval = 3s;
@@ -351,6 +353,7 @@ Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
   if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
+  if (context_.now - interruption_.get_shed_time() < kOverloadSearchHoldTime) return Duration::max();
   const ServiceState& service = primary->get_state().service;
   const Duration primary_age =
       context_.now - std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());

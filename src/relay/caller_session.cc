@@ -115,6 +115,7 @@ void CallerSession::handle_packet(Packet& packet) {
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
   const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
+  service.route_overloaded = limit < kFirstCopyRank;
   service.trunk_congested = worker_.has_congested_trunk() || limit < kNoPriorityLimit;
   update_service(apply_cpu_state(service));
 }
@@ -326,8 +327,8 @@ void CallerSession::send_grant() {
 }
 
 void CallerSession::update_service(const ServiceState& service) {
-  const bool allows_bypass = parts_.callers.has_only_bottlenecks_below(
-      route_limit_ < kFirstCopyRank ? kMaxOverloadedBypassRate : kMaxBypassRate);
+  const bool allows_bypass =
+      parts_.callers.has_only_bottlenecks_below(service.route_overloaded ? kMaxOverloadedBypassRate : kMaxBypassRate);
   if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);

@@ -46,6 +46,8 @@ struct ServiceState {
   bool has_route = true;
   // Every route has stopped answering probes. This comes a few hundred milliseconds before has_route falls.
   bool route_suspect = false;
+  // The route sheds some flows' audio, so silence is no reason to try other relays.
+  bool route_overloaded = false;
   // A trunk of the relay is shedding. The path to a relay in another region may cross the same bottleneck.
   bool trunk_congested = false;
   // The relay is short of CPU.
@@ -59,8 +61,8 @@ struct ServiceState {
   bool is_call_shed() const { return relay_overloaded && route_layer_count == 0; }
   bool operator==(const ServiceState&) const = default;
   auto tie_fields() {
-    return std::tie(draining, has_route, route_suspect, trunk_congested, relay_overloaded, route_layer_count,
-                    downlink_video_limit);
+    return std::tie(draining, has_route, route_suspect, route_overloaded, trunk_congested, relay_overloaded,
+                    route_layer_count, downlink_video_limit);
   }
 };
 
