@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "lab/emulator/process_tree.h"
 #include "lab/report/report_sections.h"
@@ -27,6 +28,20 @@ void read_system_times(MachineUsage& usage) {
   usage.busy_seconds =
       (ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq]) / sysconf(_SC_CLK_TCK);
   usage.steal_seconds = ticks[kSteal] / sysconf(_SC_CLK_TCK);
+}
+
+// The file has a line of names and a line of values for each protocol.
+uint64_t read_socket_drop_count() {
+  std::ifstream statistics("/proc/net/snmp");
+  for (std::string names, values; std::getline(statistics, names) && std::getline(statistics, values);) {
+    if (!names.starts_with("Udp:")) continue;
+    std::istringstream name_stream(names);
+    std::istringstream value_stream(values);
+    for (std::string name, value; name_stream >> name && value_stream >> value;) {
+      if (name == "RcvbufErrors") return std::stoull(value);
+    }
+  }
+  return 0;
 }
 
 // Kernel messages are the largest cost of a relay, so this tells slow machines from fast ones. It takes about 20 ms.
@@ -69,6 +84,7 @@ MachineUsage read_machine_usage(Cluster& cluster) {
     }
   }
   read_system_times(usage);
+  usage.socket_drop_count = read_socket_drop_count();
   cluster.get_emulator().post_request("/tunnels").get_to(usage.tunnel_counters);
   usage.kernel_message_us = measure_kernel_message_us();
   return usage;
@@ -89,6 +105,7 @@ json describe_machine(Cluster& cluster, const MachineUsage& start, const Machine
            {{"busy_percent", 100 * (end.busy_seconds - start.busy_seconds) / core_seconds},
             {"steal_percent", 100 * (end.steal_seconds - start.steal_seconds) / core_seconds},
             {"kernel_message_us", (start.kernel_message_us + end.kernel_message_us) / 2},
+            {"socket_drops", end.socket_drop_count - start.socket_drop_count},
             {"tunnels", tunnels},
             {"relay_cores", relay_seconds / seconds},
             {"emulator_cores", (end.emulator_seconds - start.emulator_seconds) / seconds},

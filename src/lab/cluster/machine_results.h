@@ -15,6 +15,8 @@ struct MachineUsage {
   // Of all cores: the time that they ran anything, and the time that the hypervisor withheld.
   double busy_seconds = 0;
   double steal_seconds = 0;
+  // The messages that did not fit in the receive buffer of any UDP socket.
+  uint64_t socket_drop_count = 0;
   // The CPU time of sending and receiving one loopback datagram.
   double kernel_message_us = 0;
   std::map<std::string, double> tunnel_counters;
