@@ -39,9 +39,10 @@ class Placer {
     return relay.caller_limit - std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
   }
 
-  // The share of its capacity that relay would use with added_callers more.
+  // The load that relay would have with added_callers more.
   double get_load(const RegionRelay& relay, uint32_t added_callers) const {
-    return static_cast<double>(relay.capacity_callers - get_headroom(relay) + added_callers) / relay.capacity_callers;
+    const uint32_t caller_count = relay.capacity_callers - get_headroom(relay) + added_callers;
+    return relay.load_offset + relay.load_scale * caller_count / relay.capacity_callers;
   }
 
   // peer_region already serves the other caller, whose reservation does not exist yet.

@@ -5,7 +5,35 @@
 #include "control/trunk_totals.h"
 
 namespace wovenline {
-namespace {}  // namespace
+namespace {
+
+// A lower CPU load is mostly wake-ups, and says little about a relay's speed.
+constexpr double kMinBusyCpuLoad = 0.5;
+
+// By reservations alone, a slow relay would get all new calls of its region whenever it is not saturated.
+void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
+  const auto get_used_share = [](const LoadReport& report) {
+    return static_cast<double>(report.primary_caller_count) / std::max(report.capacity_callers, 1U);
+  };
+  double max_load = 0;
+  double total_load = 0;
+  double total_share = 0;
+  for (const RelayId id : region.live_relays) {
+    const LoadReport& report = registry.find_relay(id)->report;
+    max_load = std::max(max_load, report.cpu_load);
+    total_load += report.cpu_load;
+    total_share += get_used_share(report);
+  }
+  if (max_load < kMinBusyCpuLoad || total_share == 0) return;
+  for (RegionRelay& relay : region.relays) {
+    if (!relay.live) continue;
+    const LoadReport& report = registry.find_relay(relay.id)->report;
+    relay.load_scale = total_load / total_share;
+    relay.load_offset = report.cpu_load - relay.load_scale * get_used_share(report);
+  }
+}
+
+}  // namespace
 
 RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
                      const std::vector<ConfiguredLink>& configured_links) {
@@ -66,6 +94,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
       if (has_connected_relay && !is_connected(relay)) relay = {.id = relay.id};
       if (relay.live) region.live_relays.push_back(relay.id);
     }
+    estimate_cpu_loads(region, registry);
   }
 }
 

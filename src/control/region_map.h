@@ -19,6 +19,10 @@ struct RegionRelay {
   // The reservations that it can hold in all: its capacity less unreserved callers, or 0 if its CPU is saturated.
   uint32_t caller_limit = 0;
   uint32_t capacity_callers = 0;
+  // Placement evens out load_offset + load_scale * the used share of the capacity. In a region with a busy relay that
+  // is the expected CPU load.
+  double load_offset = 0;
+  double load_scale = 1;
 };
 
 struct MeshRegion {

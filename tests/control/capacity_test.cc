@@ -76,6 +76,19 @@ TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
     EXPECT_THAT(std::vector(record.placement[0].begin(), record.placement[0].begin() + 3), Each(Ge(4)));
 }
 
+TEST_F(PlacementTest, BusyRegionEvensOutCpuLoadInsteadOfCallers) {
+  add_two_regions(2);
+  start_leader();
+  offer_calls(400);
+  for (const RelayId relay : {1, 2}) mesh_.get_report(relay).primary_caller_count = 200;
+  mesh_.get_report(1).cpu_load = 0.7;
+  mesh_.get_report(2).cpu_load = 0.3;
+  run_for(1s);
+  // A caller costs 0.0025 on average, so relay 2 reaches the load of relay 1 after 160 more.
+  EXPECT_THAT(count_relays(offer_calls(100), 0), testing::ElementsAre(Pair(2, 100)));
+  EXPECT_THAT(count_relays(offer_calls(300), 0), Each(Pair(testing::_, AllOf(Ge(100), Le(200)))));
+}
+
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
   add_two_regions();
   mesh_.add_region("cut", 1);
