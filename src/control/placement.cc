@@ -35,14 +35,20 @@ class Placer {
   }
 
  private:
+  // Reserved and unreserved ones, up to the capacity.
+  uint32_t count_callers(const RegionRelay& relay) const {
+    return relay.capacity_callers - relay.caller_limit +
+           std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
+  }
+
   uint32_t get_headroom(const RegionRelay& relay) const {
-    return relay.caller_limit - std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
+    const uint32_t limit = std::min(relay.caller_limit, relay.cpu_caller_limit);
+    return limit - std::min(limit, reservations_.get_caller_count(relay.id));
   }
 
   // The load that relay would have with added_callers more.
   double get_load(const RegionRelay& relay, uint32_t added_callers) const {
-    const uint32_t caller_count = relay.capacity_callers - get_headroom(relay) + added_callers;
-    return relay.load_offset + relay.load_scale * caller_count / relay.capacity_callers;
+    return relay.load_offset + relay.load_scale * (count_callers(relay) + added_callers) / relay.capacity_callers;
   }
 
   // peer_region already serves the other caller, whose reservation does not exist yet.

@@ -9,6 +9,8 @@ namespace {
 
 // A lower CPU load is mostly wake-ups, and says little about a relay's speed.
 constexpr double kMinBusyCpuLoad = 0.5;
+// With few callers, load is mostly transit or a stall, so a relay that is not saturated takes this many in any case.
+constexpr double kMinCpuHeadroomCallers = 40;
 
 // By reservations alone, a slow relay would get all new calls of its region whenever it is not saturated.
 void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
@@ -30,6 +32,10 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
     const LoadReport& report = registry.find_relay(relay.id)->report;
     relay.load_scale = total_load / total_share;
     relay.load_offset = report.cpu_load - relay.load_scale * get_used_share(report);
+    if (report.cpu_load < kMinBusyCpuLoad) continue;
+    const double headroom = report.primary_caller_count * (kSaturatedCpuLoad / report.cpu_load - 1);
+    relay.cpu_caller_limit = registry.find_relay(relay.id)->reserved_caller_count +
+                             static_cast<uint32_t>(std::max(headroom, kMinCpuHeadroomCallers));
   }
 }
 

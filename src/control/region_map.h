@@ -23,6 +23,8 @@ struct RegionRelay {
   // is the expected CPU load.
   double load_offset = 0;
   double load_scale = 1;
+  // The reservations that would saturate a busy relay, by its last report.
+  uint32_t cpu_caller_limit = UINT32_MAX;
 };
 
 struct MeshRegion {

@@ -36,6 +36,7 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   state.report.ended_calls = {};
   state.report_time = now;
   state.slice_report_times[report.slice_index % kCallSliceCount] = now;
+  state.reserved_caller_count = reserved_caller_count;
   state.unreserved_caller_count =
       report.primary_caller_count - std::min(report.primary_caller_count, reserved_caller_count);
   for (const LinkMeasurement& link : report.links) {

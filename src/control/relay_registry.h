@@ -18,7 +18,8 @@ struct RelayState {
   // Without its lists of calls.
   LoadReport report;
   Instant report_time;
-  // Callers beyond the relay's reservations when it reported, such as those of a failed relay.
+  // The relay's reservations when it reported, and its callers beyond them, such as those of a failed relay.
+  uint32_t reserved_caller_count = 0;
   uint32_t unreserved_caller_count = 0;
   // Since when the same process has reported without a long gap.
   Instant continuous_since;

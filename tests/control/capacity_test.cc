@@ -86,7 +86,19 @@ TEST_F(PlacementTest, BusyRegionEvensOutCpuLoadInsteadOfCallers) {
   run_for(1s);
   // A caller costs 0.0025 on average, so relay 2 reaches the load of relay 1 after 160 more.
   EXPECT_THAT(count_relays(offer_calls(100), 0), testing::ElementsAre(Pair(2, 100)));
-  EXPECT_THAT(count_relays(offer_calls(300), 0), Each(Pair(testing::_, AllOf(Ge(100), Le(200)))));
+  EXPECT_THAT(count_relays(offer_calls(100), 0), testing::Contains(Pair(1, AllOf(Ge(15), Le(30)))));
+}
+
+TEST_F(PlacementTest, BusyRelayGetsOnlyTheCallersThatItsSpareCpuHolds) {
+  add_two_regions(2);
+  start_leader();
+  offer_calls(400);
+  for (const RelayId relay : {1, 2}) mesh_.get_report(relay).primary_caller_count = 200;
+  mesh_.get_report(1).cpu_load = 0.6;
+  mesh_.get_report(2).cpu_load = 0.9;
+  run_for(1s);
+  // 200 * (0.85 / 0.6 - 1). The others spill to the other region.
+  EXPECT_THAT(count_relays(offer_calls(300), 0), testing::Contains(Pair(1, 83)));
 }
 
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
