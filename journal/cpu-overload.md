@@ -57,7 +57,7 @@ The first row alone took the 40-relay simulation from 1% to 100%. In `cpu_faults
 until a handshake was charged for the messages that follow it and the bucket's depth followed its rate: callers had opened
 ten sessions each.
 
-## Where it stands on real processes
+## The first design on real processes
 
 - `cpu_overload` misses its target, and sometimes its expectation. With all relays on one machine: 34 and 44% in valid runs, and
   41, 42, 49 and 50% with a late emulator. The full-size runs in the table had a machine per relay. The same calls cost 0.33 to
@@ -85,6 +85,90 @@ ten sessions each.
   not the whole calls (0 to 66%). It was removed.
 - Dropping old datagrams before decryption was not built. The sender would take them for loss and add repair, and most of
   the cost is in sending.
+
+## Second design
+
+A trace of each worker's 50 ms samples on real processes showed that the steady capacity at 170% was about 60% of the calls.
+The figure was lost in transients: three cuts at the onset, restores that overshot, and deep cuts in slow moments of the host.
+With `--multiplex-callers`, one machine of 8 cores plays `cpu_overload` validly in 50 s, which is faster than simulating it, so most
+steps were measured on real processes.
+
+Whole calls in %, real unless marked, one run per figure. Rows are cumulative. The packet path became cheaper meanwhile,
+so the same percentage is a smaller quota in later rows.
+
+| Change | At 170% | At 240% | At 300% |
+|---|---|---|---|
+| None | 45 (simulated 66) | | |
+| Audio in pairs; the lowest queue delay of a sample; restores bounded by the CPU that the worker got | 53 (simulated 93) | | 0 |
+| Batches follow the measured load, and the memory of that CPU goes; expired packets count as media | 73 | 42 | 2 |
+| A cut deepens until it takes effect; faster restores | 62 | | 0 |
+| Standbys are told; running timeouts are extended; 16 MiB buffers | 57 | 44 | 0, 0, 14 |
+| Slower probes to an overloaded relay | | | 17 |
+| A long stall's traffic is no evidence | 62 | | |
+| Acknowledgements are deferred from the read, not from the arrival | 42, 57, 70 | 31 | 35 |
+| Growth does not count after the first second, nor in a burst | 51, 57, 67 | 41, 46 | |
+| Restores aim at a load of 0.85, not 0.9, with less gain; 350 ms between cuts | 63, 64, 65, 70, 81 | | |
+| A shortage ends only without saturated samples; expiry counts as excess | 55, 67, 72, 73 | | |
+
+- **Pairs** raise the steady capacity at 170% from about 60 to 80%, because most of the cost is per datagram. Parity of the sequence number
+  picks the packet that waits, so the second access link adds no further wait.
+- **Elastic batches expose a quota.** The first design forced full batches while shedding, so the load read 0.2 at 70% of the quota, and
+  only a remembered CPU use and periodic probes could find the limit. A worker that spends spare CPU on small batches has a load
+  above 0.7 near its quota, and needs neither.
+- **The cliff at a queue of 150 ms.** A deferred acknowledgement was due 150 ms after the datagram's arrival, so behind a longer queue
+  each datagram got its own. At 300% the queue then reached 1 to 2 s and lasted 4 to 5 s. It now peaks at 0.7 s and lasts 2 s.
+- **Expiry hides an excess**, because expired packets are cheap. With 100 simulated calls at 550%, 3 of 12 seeds had 5% or fewer whole calls.
+  Counting expiry left 1, and letting the counts of abandoned ranks fall left none.
+- **A shortage that ends early** costs a second onset: one run refused only 89 of the 100 late calls, and another kept 47% whole.
+
+The simulator lacked a socket as deep as the real one and the variation of costs (a standard deviation of 6% over 250 ms). Both were
+added. It still lacks the cost of `run`'s signals, 0.02 to 0.03 cores, and longer slow periods of the host.
+
+### What failed
+
+- Ending the pairs every few seconds to test the quota: each test built a queue of 160 ms and shed calls.
+- Draining the queue in 2 s instead of 1 s: 33% at 240%, and no whole call in 5 of 6 small simulations.
+- Cutting from 35 instead of 50 ms during a shortage: 47 to 70% against 63 to 81%.
+- Dropping datagrams older than 300 ms unread: callers got no acknowledgements and no notice, and the relay carried nothing (an invalid run).
+- Announcing overload from a delay of 150 instead of 50 ms. With lossy callers and stalls of 100 ms it halved the bad windows
+  (simulated, 3.3 to 1.7%), but real `cpu_faults` fell from 100 to between 97.5 and 99.8% under steal.
+- Prompt acknowledgements of gaps during overload: no gain.
+- Judging growth right after a pause. The socket then holds the peers' probes and copies, whose delay rises for half a second.
+  Real relays shed most calls, and the worst flow of `cpu_faults` had 87 to 90%.
+- Modelling the kernel's tick of 4 ms: small quotas then stopped a relay for 150 ms, which is an artefact of `run`.
+- Stopping the links' own copies during a shortage. It carries more packets and fewer whole calls (simulated, 200 calls at 330 to 360%):
+
+  | Loss | Whole calls with copies | Without |
+  |---|---|---|
+  | 15% on a trunk of 100 ms | 50% | 0% |
+  | 15% on a trunk of 30 ms | 62% | 63% |
+  | 10% on access links, trunk of 80 ms | 56% | 26% |
+  | 5% on access links, trunk of 30 ms | 63% | 68% |
+
+Four packets per datagram were not built. They would cost 60 ms, and the load would no longer tell whether single packets fit.
+
+### Steal and cgroups
+
+Two real relays with 300 audio and 220 video calls, 0.52 cores each. With 30% of the time stolen, no call was shed, but a 4 MiB socket
+held only 40 ms and dropped 5 to 10% of the datagrams. With stalls of 100 ms, 16 MiB took bad windows from 5.3% (an invalid run) to 0,
+and video0 from 71 to 96%. With stalls of 30 ms it took video2 from 28 to 79%.
+
+In a real cgroup (v1, period 100 ms) at 170%, the relays were throttled in over 95% of the periods and still read a load of 0.5 to 0.8,
+because they were idle at each period's start. All 100 late calls were admitted. The load now follows `nr_throttled`.
+
+### Moving shed calls
+
+If the overloaded relay picked the callers, several such relays could flood one sibling. So the destination decides: a standby
+answers a shed caller's heartbeat with an invitation, paid from its recovery budget. That cured two open seeds of the fault search.
+Two more needed callers to ask while an overloaded relay loses their audio without shedding it: 6 and 13 of 60 replays failed before, and none after.
+In a fifth, two callers left the same black hole and kept addressing each other there (5 of 100, then 0 of 60). The sixth also
+fails without its CPU event (2 of 60).
+
+### Silent starvation in an overloaded lab
+
+An invalid `control_faults` run had 4 such flows, all of calls in the burst after an election. They lost 6 to 25 packets at the start
+of their counted time, which fits a load generator that opened them late: the SDK excuses the second after `wovenline_open_call`,
+and the checker the second after the admission. That is the limit described in call-status.md, and nothing was changed.
 
 ## Hellos and TLS streams
 

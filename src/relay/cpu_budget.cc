@@ -17,8 +17,10 @@ constexpr float kMinPacketCount = 0.1;
 constexpr double kSaturatedLoad = 0.95;
 // A socket buffer that is too small to hold a long queue overflows instead.
 constexpr double kMinDropShare = 0.01;
+// A smaller share of expired packets may be due to their paths.
 constexpr double kMinExpiredShare = 0.05;
 
+// From this delay on, peers suspect the worker, and packets on long paths expire.
 constexpr Duration kLongStallTime = 100ms;
 // A burst is read at this multiple of the usual rate or faster, and is gone within this time.
 constexpr double kMinBurstRatio = 1.15;
@@ -39,7 +41,7 @@ constexpr double kMinMediaShare = 0.1;
 // The senders of a shed flow stop after this time and a wait in the queue.
 constexpr Duration kStopTime = 350ms;
 
-// Restored flows take about this long to show in the recent usage.
+// Restored flows take about this long to show in the load.
 constexpr Duration kRestoreDelay = 500ms;
 // The share of the packets that may be restored and not yet show is kRestoreGain times the distance to kTargetLoad.
 constexpr double kTargetLoad = 0.85;
@@ -100,14 +102,15 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
 
 void CpuBudget::update_shortage(Instant now) {
   if (limit_ < kAudioLevelCount || load_ >= kLowBatchingLoad) audio_excess_time_ = now;
-  const double audio_count = count_packets_below(kAudioLevelCount);
-  const bool has_resumed = audio_count >= kResumedShare * usual_audio_count_;
+  counted_seconds_ = counted_seconds_ * (1 - kCountSmoothing) + to_seconds(samples_.front().interval);
+  const double audio_rate = count_packets_below(kAudioLevelCount) / counted_seconds_;
+  const bool has_resumed = audio_rate >= kResumedShare * usual_audio_rate_;
   // Near a quota, the smoothed load can be low while single samples are saturated.
   if (samples_.front().load >= kSaturatedLoad) saturation_time_ = now;
   const bool has_recovered = has_resumed && now - saturation_time_ >= kSettlingTime;
   has_audio_shortage_ &= now - audio_excess_time_ < (has_recovered ? kSettlingTime : kResumeTimeout);
   if (!has_audio_shortage_ && backlog_sample_count_ == 0)
-    usual_audio_count_ += kLoadSmoothing * (audio_count - usual_audio_count_);
+    usual_audio_rate_ += kLoadSmoothing * (audio_rate - usual_audio_rate_);
 }
 
 double CpuBudget::count_packets_below(int level) const {

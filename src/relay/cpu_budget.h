@@ -107,11 +107,13 @@ class CpuBudget {
   Instant shortage_start_time_;
   Instant saturation_time_ = kDistantPast;
   Instant audio_excess_time_ = kDistantPast;
-  // The audio in packet_counts_ before the shortage.
-  double usual_audio_count_ = 0;
+  // Packets per second before the shortage.
+  double usual_audio_rate_ = 0;
 
   // Recent packets by level. The count of a shed level stays as it was, to tell what restoring it will cost.
   std::array<float, kLevelCount> packet_counts_{};
+  // The time that those counts cover. A throttled worker takes longer samples.
+  double counted_seconds_ = 0;
   std::array<uint32_t, kLevelCount> new_packet_counts_{};
   uint64_t expired_count_ = 0;
   // Smoothed over the backlog.

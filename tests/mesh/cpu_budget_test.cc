@@ -65,6 +65,17 @@ TEST_F(CpuBudgetTest, StaysSaturatedWhileRestoredCallsHaveNotResumed) {
   EXPECT_LE(budget.get_load(), 0.5);
 }
 
+TEST_F(CpuBudgetTest, EndsAShortageThatFollowedTheLongSamplesOfThrottling) {
+  for (int index = 0; index < 40; ++index, now += 2 * kInterval) {
+    for (int count = 0; count < 2 * kRankCount; ++count) budget.admit_packet(count / 2 + 1, count / 2 + 1);
+    budget.record_load(now, {2 * kInterval, kInterval, 1, 0ms, 2ULL * kRankCount});
+  }
+  run_for(2s, 2);
+  EXPECT_TRUE(budget.has_audio_shortage());
+  run_for(4s, 0.5);
+  EXPECT_FALSE(budget.has_audio_shortage());
+}
+
 TEST_F(CpuBudgetTest, StopsCopiesAndVideoBeforeAnyAudio) {
   layers = {Layer::kAudio, Layer::kVideo0, Layer::kVideo1};
   run_for(1s, 0.5);
