@@ -7,7 +7,8 @@ Calls per core on `capacity.toml` had stayed at about 185. A relay spent 57% of 
 patches had gained at most 2%. The prototype had also ruled out io_uring (1% to 4% more CPU), AF_XDP in copy mode (7% to 23% less,
 without GSO), receive buffers as the retransmission store, and smaller keys.
 
-The goal was twice the calls per core. **The rewrite reached 1.34 times.**
+The goal was twice the calls per core. **The rewrite reached 1.34 times.** [packet-path-floor.md](packet-path-floor.md) continues from there,
+and reverses the decision that the log expires only by time.
 
 ## Results
 
