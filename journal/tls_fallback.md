@@ -9,7 +9,7 @@ repair intact.
 
 The link's own datagrams travel unchanged in a TLS stream, each behind a two-byte length. The protocol code sees only
 `NetworkPath::transport`, so handshake, authentication, shedding and the deadline are the same code as over UDP. The
-alternatives below were weighed, not built.
+alternatives below were weighed, not built. [Congestion](tls-congestion.md) later required up to three streams.
 
 | Question | Chosen | Rejected |
 |---|---|---|
