@@ -33,9 +33,6 @@ constexpr uint32_t kMinAbortedSegmentCount = 3;
 // neither.
 constexpr uint32_t kMinAbortedVariationUs = 20'000;
 constexpr uint32_t kMinAbortedLossCount = 5;
-// BBR sizes its window for the round trip without queues, and so holds audio back behind the queue of other traffic.
-// The system's default stays if this one is not allowed.
-constexpr std::string_view kCopyCongestionControl = "cubic";
 
 void install_self_signed_certificate(SSL_CTX* context) {
   constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
@@ -97,8 +94,12 @@ void TlsStream::configure_socket(Transport transport) const {
   set_socket_option(get_fd(), IPPROTO_TCP, kMinTimeoutOption, kMinTimeoutUs);
   if (transport == Transport::kTls) return;
   set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
-  if (transport == Transport::kTlsCopies)
-    setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kCopyCongestionControl.data(), kCopyCongestionControl.size());
+  if (transport == Transport::kTlsCopies) select_cubic();
+}
+
+void TlsStream::select_cubic() const {
+  constexpr std::string_view kName = "cubic";
+  setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
 }
 
 bool TlsStream::abort_if_backlogged() const {

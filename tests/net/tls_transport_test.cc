@@ -144,6 +144,24 @@ TEST_F(TlsTransportTest, DiscardsNoVideoWithoutCongestion) {
   EXPECT_EQ(client.transport.get_stream_count(), 2);
 }
 
+TEST_F(TlsTransportTest, ClosesAStreamWhosePrefaceIsMalformedOrUnknown) {
+  connect_client();
+  for (const auto& [preface, transport] : {std::pair{"short", Transport::kTls}, {"unknown!", Transport::kTlsVideo}}) {
+    FileDescriptor connection = open_idle_connection(INADDR_LOOPBACK);
+    ASSERT_EQ(fcntl(connection.get(), F_SETFL, O_NONBLOCK), 0);
+    Poller poller;
+    TlsStream stream(std::move(connection), TlsEndpoint::kClient, poller);
+    stream.queue_datagram(to_bytes(preface), transport);
+    stream.queue_datagram(filler, transport);
+    EXPECT_TRUE(process_until([&] {
+      stream.flush_output();
+      return !stream.receive_datagrams([](Bytes, Transport) {});
+    }));
+  }
+  EXPECT_EQ(server.datagrams.size(), 1);
+  EXPECT_EQ(server.transport.get_stream_count(), 1);
+}
+
 TEST_F(TlsTransportTest, ClientReportsEachFailedDialAndBacksOff) {
   // A bound socket that does not listen refuses connections.
   const FileDescriptor refusing = open_socket(AF_INET, SOCK_STREAM);
