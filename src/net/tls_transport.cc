@@ -19,6 +19,8 @@ constexpr Duration kMinDialInterval = 250ms;
 constexpr Duration kMaxDialInterval = 2s;
 // Bounds the handshakes on a network that allows no second connection, or at a relay that has no room for it.
 constexpr Duration kFurtherDialInterval = 3s;
+// After this long, the link has adapted to the congestion for which a stream was reset.
+constexpr Duration kResetHoldTime = 550ms;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
 constexpr int kMaxAudioSegmentSize = 536;
 
@@ -108,8 +110,8 @@ bool TlsTransport::queue_datagram(Instant now, const NetworkPath& path, Bytes da
   if (!std::exchange(peer.needs_flush, true)) peers_to_flush_.push_back(&peer);
   if (!stream) request_stream(now, path);
   if (stream && stream->is_established()) return stream->queue_datagram(datagram, path.transport);
-  // The main stream cannot discard what it has taken, so after a failure it carries only the request for another.
-  const bool is_dropped = path.transport != Transport::kTls && peer.get_stream(path.transport).was_established;
+  // The main stream cannot discard what it has taken, so after a reset it carries only the request for another.
+  const bool is_dropped = now - peer.get_stream(path.transport).reset_time < kResetHoldTime;
   return peer.get_stream().tls->queue_datagram(is_dropped ? Bytes() : datagram, path.transport) && !is_dropped;
 }
 
@@ -232,7 +234,7 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
   for (Stream& stream : peer.streams) {
     if (!stream.tls || (transport != Transport::kTls && &stream != &peer.get_stream(transport))) continue;
     paths_by_token_.erase(stream.tls->get_fd());
-    stream.was_established = stream.was_established || stream.tls->is_established();
+    if (stream.tls->is_established()) stream.reset_time = peer.last_send_time;
     stream.tls.reset();
   }
   // One of the two ends has probably reset it for congestion.

@@ -57,7 +57,8 @@ class TlsTransport {
     // Null while closed.
     std::unique_ptr<TlsStream> tls;
     Instant open_time = kDistantPast;
-    bool was_established = false;
+    // When it was last closed after its handshake.
+    Instant reset_time = kDistantPast;
   };
   // On a server, each stream is the main stream of a peer of its own until its preface arrives.
   struct Peer {

@@ -151,7 +151,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                                     now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
     controller_.record_late_feedback(now);
   if (stream_.detect_collapse(summary, demand_.carried_video_rate))
-    controller_.adopt_capacity(now, get_audio_only_capacity());
+    controller_.guess_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);
   shedder_.update_backlogs(now, get_video_rate());
   update_video_payload_rate();

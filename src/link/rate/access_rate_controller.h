@@ -44,6 +44,11 @@ class AccessRateController {
   void record_late_feedback(Instant now) { smoother_.record_late_feedback(now); }
   // Takes over what another link has measured of the same last mile.
   void adopt_capacity(Instant now, DataRate capacity);
+  // As above for a guess, which pulses should correct soon.
+  void guess_capacity(Instant now, DataRate capacity) {
+    adopt_capacity(now, capacity);
+    prober_.postpone_pulses(now, /*has_capacity_changed=*/true);
+  }
   // bytes_in_flight were sent after the newest acknowledged datagram.
   AccessRate update_rate(Instant now, const AccessDemand& demand, size_t bytes_in_flight);
 
