@@ -74,7 +74,13 @@ Audio and video0 on time at 8% random loss. At 2%, audio was whole and video0 at
 | BBR on the main stream, the same timeouts | 100 | 93 |
 
 Forcing CUBIC on the main stream was a wrong guess from early runs. It does help beside TCP (lost 6 to 9, against 13 to 17), probably because BBR sizes its
-window for the round trip without the queue. So only the stream of copies asks for it.
+window for the round trip without the queue. It also helps at 200 kbit/s (lost 0 to 6 in 11 runs, against 0 to 16 in 6). So the stream of copies
+asks for it, and the main stream after a reset of the video stream. That gave 0 to 17 in 14 runs and 60 in one: the switch has no measured gain of its own.
+
+## A false collapse at 500 kbit/s
+
+`KernelQueueTest` then failed in up to 6 of 8 parallel runs, with whole audio and 60% of video0. The controller had measured 500 kbit/s, but the reset left
+gaps, and the limit to audio replaced that measurement. Probing sooner did not cure it. A link that has just shed a layer now keeps its capacity.
 
 ## Cases not tuned to
 

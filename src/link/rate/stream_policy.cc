@@ -1,5 +1,7 @@
 #include "link/rate/stream_policy.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr DataRate kMaxStalledRate = DataRate::from_kbit_s(300);
 // A stall behind a queue is a collapse after this long, just before the link gives up its gaps and sends video again.
 // Without a queue, random loss or an outage is more likely, and it takes twice as long.
 constexpr Duration kCollapseTime = 350ms;
+// A controller that has just shed a layer has measured the new capacity, and a stall is left over from the old one.
+constexpr Duration kMeasurementLifetime = 800ms;
 // Two audio packets then share their headers and TCP's acknowledgement, which saves a quarter of the bytes.
 constexpr Duration kCongestedBatchDelay = 42ms;
 // From this round trip on, the audio behind a retransmission is late on usual routes, so each packet gets a copy. The
@@ -58,6 +62,7 @@ bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_ra
   const DataRate max_rate = std::min((video_rate + summary.audio_rate) * kMaxStalledShare, kMaxStalledRate);
   is_stalled_ = video_rate > DataRate() && lateness > round_trip_time + kRetransmissionMargin &&
                 span_bytes_ < max_rate.get_bytes_in(now - span_start_time_);
+  if (now - shed_time_ < kMeasurementLifetime) return false;
   return is_stalled_ && lateness > kCollapseTime * (now - queue_time_ < kMaxTcpTimeout ? 1 : 2);
 }
 
@@ -66,6 +71,7 @@ void StreamPolicy::adjust_decision(const LinkSummary& summary, bool is_audio_onl
   if (!is_active_) return;
   const Duration round_trip_time = summary.round_trip.get_minimum();
   RateDecision& rate = decision.rate;
+  if (rate.priority_limit < std::exchange(priority_limit_, rate.priority_limit)) shed_time_ = summary.now;
   rate.discards_stream_video = is_stalled_;
   rate.batch_delay = rate.control_interval = is_congested_ ? kCongestedBatchDelay : 0ms;
   rate.control_waits_for_audio = rate.control_waits_for_audio || rate.capacity;

@@ -31,6 +31,9 @@ class StreamPolicy {
   // When feedback last showed a queue in the sending direction.
   Instant queue_time_ = kDistantPast;
   Instant close_time_ = kDistantPast;
+  // When priority_limit_ last fell.
+  Instant shed_time_ = kDistantPast;
+  Priority priority_limit_ = 0;
   // What has been delivered since the link last had neither a queue nor a gap.
   Instant span_start_time_ = kDistantPast;
   double span_bytes_ = 0;
