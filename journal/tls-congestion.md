@@ -75,7 +75,7 @@ Audio and video0 on time at 8% random loss. At 2%, audio was whole and video0 at
 
 Forcing CUBIC on the main stream was a wrong guess from early runs. It does help beside TCP (lost 6 to 9, against 13 to 17), probably because BBR sizes its
 window for the round trip without the queue. It also helps at 200 kbit/s (lost 0 to 6 in 11 runs, against 0 to 16 in 6). So the stream of copies
-asks for it, and the main stream after a reset of the video stream. That gave 0 to 17 in 14 runs and 60 in one: the switch has no measured gain of its own.
+asks for it, and the main stream after a reset of the video stream. That gave 0 to 17 in 19 runs, and 42 and 60 in two: the switch has no measured gain of its own.
 
 ## A false collapse at 500 kbit/s
 
