@@ -31,7 +31,7 @@ std::pair<size_t, StoredMessage*> ChunkPacker::find_next_chunk(Instant now, Queu
     const ChunkReference& chunk = queue.get_front(queue_index);
     StoredMessage* message = queue.get_store().find_message(chunk.position);
     // Of the queued chunks, only originals are untracked.
-    if (message == nullptr || message->latest_departure < now) {
+    if (message == nullptr || message->latest_departure < now + parts_.decision.rate.min_slack) {
       parts_.counters.expired_messages += chunk.is_tracked() ? 0 : 1;
     } else if (message->traffic_class != TrafficClass::kControl &&
                !parts_.decision.rate.carries_media(message->priority, message->is_duplicate)) {

@@ -25,7 +25,7 @@ ReceiveResult Link::receive_datagram(Instant now, const NetworkPath& source, Mut
   if (!plaintext) return ReceiveResult::kUnauthentic;
   if (!get_acks().is_new(number)) return ReceiveResult::kDuplicate;
 
-  record_arrival(now);
+  record_arrival(now, kind_ == LinkKind::kAccess && datagram.size() > kMaxDatagramSize / 2);
   if (number >= get_acks().get_expected_number() && source != get_path()) set_path(now, source);
   return process_plaintext(now, now - socket_delay, number, *plaintext, handler) ? ReceiveResult::kAccepted
                                                                                  : ReceiveResult::kMalformed;

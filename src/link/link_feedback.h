@@ -14,8 +14,8 @@ struct LinkFeedback {
   // The others: bare acknowledgements and MTU probes.
   uint32_t delivered_passive_bytes = 0;
   uint32_t lost_passive_bytes = 0;
-  // The size of the newest acknowledged datagram.
-  uint32_t datagram_size = 0;
+  // The newest acknowledged datagram, and the delivered ones before it that were sent at the same time.
+  uint32_t burst_bytes = 0;
   // Of the newest acknowledged datagram: the send time on the local clock, and the arrival on the peer's clock, which
   // has an unknown offset, drifts by up to 200 ppm and does not wrap.
   Instant send_time;

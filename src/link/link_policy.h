@@ -88,6 +88,12 @@ struct RateDecision {
   // The in-flight bound: video, its parity and padding wait while the oldest unacknowledged datagram is older than
   // this, and always if it is negative.
   Duration max_unacknowledged_time = kUnlimitedDuration;
+  // The originals of the upper video layers also wait while more bytes than this are in flight. A backlog above
+  // max_window_backlog_bytes, such as a large key frame, suspends that window for one delivery deadline.
+  uint32_t window_bytes = UINT32_MAX;
+  uint32_t max_window_backlog_bytes = UINT32_MAX;
+  // Queued messages expire this long before their latest departure.
+  Duration min_slack{};
 
   // Media at or above this priority is refused, and dropped from the queues.
   Priority priority_limit = kNoPriorityLimit;
@@ -162,6 +168,8 @@ struct RepairDecision {
 struct AckDecision {
   // Reports of gaps are repeated under loss, and a silence is reported.
   bool sends_redundant_acks = true;
+  // Exempts acknowledgements from RateDecision::control_waits_for_audio.
+  bool reports_gaps_at_once = false;
   // A bare acknowledgement waits up to kMaxAckDelay for the pacer.
   bool paces_acks = false;
   // Two probes follow a transmission whose RepairPlan has needs_tail_probe.

@@ -101,6 +101,7 @@ bool LinkSender::enqueue_message(Instant now, Bytes header, Bytes body, const Me
 
 void LinkSender::schedule_flush(Instant now, const MessageOptions& options) {
   const bool is_video_message = is_video(get_traffic_class(options.priority));
+  if (is_video_message) is_video_deferrable_ = options.deferrable;
   // Behind a bottleneck, the pacer spreads a frame anyway.
   if (is_video_message && decision_.rate.capacity) return request_flush(now);
   const bool expects_audio = next_audio_time_ <= now + kDeferralLimit && now - last_audio_time_ < kMaxAudioGap;
@@ -145,6 +146,7 @@ void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& 
   record_activity(now);
   const size_t queued_bytes = queue_.get_queued_bytes();
   const bool was_overdue = liveness_.is_suspect() || liveness_.get_timeout_count() > 0 || is_window_full(now);
+  const bool was_byte_window_full = is_byte_window_full(now);
   const bool is_progress = detector_.process_ack(now, arrival_time, frame, liveness_.is_suspect());
   if (decision_.acks.detects_outage_losses) detector_.detect_outage_losses(now, frame);
   if (is_progress) liveness_.record_progress(now, detector_.get_round_trip().get_upper_bound());
@@ -152,7 +154,9 @@ void LinkSender::process_ack(Instant now, Instant arrival_time, const AckFrame& 
       detector_.has_urgent_feedback(decision_.deferred_feedback_tolerance)) {
     update_policy(now);
   }
-  if (queue_.get_queued_bytes() > queued_bytes) request_flush(now);
+  const bool releases_video =
+      was_byte_window_full && paced_backlog_bytes_ > 0 && !is_video_deferrable_ && !is_byte_window_full(now);
+  if (queue_.get_queued_bytes() > queued_bytes || releases_video) request_flush(now);
   if (!is_progress) return;
 
   for (uint64_t number = detector_.get_first_unreported_number();
@@ -297,6 +301,10 @@ bool LinkSender::is_window_full(Instant now) const {
   return now - detector_.get_oldest_unacknowledged_time() > decision_.rate.max_unacknowledged_time;
 }
 
+bool LinkSender::is_byte_window_full(Instant now) const {
+  return detector_.get_bytes_in_flight() > decision_.rate.window_bytes && now - large_backlog_time_ > kDeliveryDeadline;
+}
+
 bool LinkSender::is_mtu_probe_due(Instant now) const {
   return now >= detector_.get_path_mtu().get_probe_time() && builder_.is_repairable() && !liveness_.is_suspect() &&
          decision_.acks.sends_mtu_probes;
@@ -305,7 +313,8 @@ bool LinkSender::is_mtu_probe_due(Instant now) const {
 Instant LinkSender::get_ack_time() const {
   Instant ack_time = acks_.get_ack_time(decision_.acks.sends_redundant_acks);
   if (ack_time == kNever) return kNever;
-  if (can_wait_for_audio(ack_time)) ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
+  if (can_wait_for_audio(ack_time) && !decision_.acks.reports_gaps_at_once)
+    ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
   ack_time = std::max(ack_time, last_flush_time_ + decision_.rate.control_interval);
   if (!decision_.acks.paces_acks) return ack_time;
   return std::clamp(pacers_.get_total_pacer().get_ready_time(), ack_time, ack_time + kMaxAckDelay);
@@ -322,13 +331,16 @@ Instant LinkSender::get_backlog_ready_time() const {
 }
 
 QueueMask LinkSender::get_permitted_queues(Instant now) const {
-  if (get_pacer_ready_time(0) <= now && !is_window_full(now)) return kAllQueues;
+  if (get_pacer_ready_time(0) <= now && !is_window_full(now))
+    return is_byte_window_full(now) ? kAllQueues & ~kUpperVideoQueues : kAllQueues;
   if (get_pacer_ready_time(1 << kAudioCopyQueue) <= now) return kControlAndAudioQueues;
   return get_pacer_ready_time(kEssentialQueues) <= now ? kEssentialQueues : 0;
 }
 
 [[gnu::flatten]] void LinkSender::flush_queues(Instant now, DatagramSink& sink) {
   const uint64_t first_number = detector_.get_next_number();
+  if (queue_.get_queued_bytes() > decision_.rate.max_window_backlog_bytes && !is_window_full(now))
+    large_backlog_time_ = now;
   const bool is_paced = pacers_.get_total_pacer().is_active();
   // Behind a bottleneck, a probe that closely followed other datagrams would be dropped.
   if (is_paced && is_mtu_probe_due(now) && get_pacer_ready_time(0) <= now &&
@@ -351,7 +363,9 @@ QueueMask LinkSender::get_permitted_queues(Instant now) const {
   paced_backlog_bytes_ = queue_.get_queued_bytes();
   flush_time_ = frame_flush_time_ = frame_start_time_ = kNever;
   if (paced_backlog_bytes_ > 0 || builder_.get_parity().has_parity()) {
-    flush_time_ = std::max(get_backlog_ready_time(), now + kPacingQuantum);
+    const bool awaits_ack = is_byte_window_full(now) && (queue_.get_occupied_queues() & ~kUpperVideoQueues) == 0 &&
+                            !builder_.get_parity().has_parity();
+    flush_time_ = std::max(get_backlog_ready_time(), now + (awaits_ack ? kDeferralLimit : kPacingQuantum));
   }
 }
 
@@ -360,7 +374,7 @@ bool LinkSender::send_next_datagram(Instant now, DatagramSink& sink) {
   const QueueMask queues = get_permitted_queues(now);
   const QueueMask occupied_queues = queue_.get_occupied_queues();
   const bool permits_audio_parity = (queues & get_audio_parity_queues()) != 0;
-  const bool permits_video_parity = queues == kAllQueues && builder_.get_parity().has_video_parity();
+  const bool permits_video_parity = queues > kControlAndAudioQueues && builder_.get_parity().has_video_parity();
   const bool sends_audio_parity = permits_audio_parity && (occupied_queues & kEssentialQueues) == 0;
   if (sends_audio_parity || (permits_video_parity && (occupied_queues & kControlAndAudioQueues) == 0)) {
     record_datagram(now, builder_.send_parity(now, sends_audio_parity, sink));

@@ -65,7 +65,10 @@ class LinkSender {
   LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
              uint64_t seed);
 
-  void record_arrival(Instant now) { liveness_.record_arrival(now); }
+  void record_arrival(Instant now, bool is_full_access_datagram) {
+    liveness_.record_arrival(now);
+    if (is_full_access_datagram) liveness_.record_full_datagram(now);
+  }
   void process_ack(Instant now, Instant arrival_time, const AckFrame& frame);
   void poll_sender(Instant now, DatagramSink& sink);
   void set_path(Instant now, const NetworkPath& path);
@@ -93,6 +96,7 @@ class LinkSender {
 
   bool can_wait_for_audio(Instant time) const;
   bool is_window_full(Instant now) const;
+  bool is_byte_window_full(Instant now) const;
   bool is_mtu_probe_due(Instant now) const;
   Instant get_ack_time() const;
   Instant get_pacer_ready_time(QueueMask queues) const { return pacers_.get_ready_time(queues, decision_.rate); }
@@ -110,6 +114,10 @@ class LinkSender {
   // The last result of get_next_timeout.
   mutable Instant announced_timeout_ = kNever;
   Instant last_media_time_ = kDistantPast;
+  // When the backlog last exceeded RateDecision::max_window_backlog_bytes.
+  Instant large_backlog_time_ = kDistantPast;
+  // As of the newest video message.
+  bool is_video_deferrable_ = false;
   // When audio that does not wait was last offered, and when more is expected.
   Instant last_audio_time_ = kDistantPast;
   Instant next_audio_time_ = kNever;

@@ -32,6 +32,11 @@ constexpr size_t get_queue_index(TrafficClass traffic_class, Priority priority, 
   return level * kTransmissionKindCount + static_cast<size_t>(kind);
 }
 
+// The originals of the layers above the first.
+inline constexpr QueueMask kUpperVideoQueues =
+    1 << get_queue_index(TrafficClass::kVideo1, kNoPriorityLimit, TransmissionKind::kOriginal) |
+    1 << get_queue_index(TrafficClass::kVideo2, kNoPriorityLimit, TransmissionKind::kOriginal);
+
 constexpr TransmissionKind get_transmission_kind(size_t queue_index) {
   return static_cast<TransmissionKind>(queue_index % kTransmissionKindCount);
 }

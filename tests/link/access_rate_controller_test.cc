@@ -108,6 +108,13 @@ TEST_F(AccessRateControllerTest, FallIsMeasuredItsQueueDrainedAndProbesStayHarml
   EXPECT_NEAR(get_capacity_kbit_s(), 400, 40);
 }
 
+TEST_F(AccessRateControllerTest, FallToJustBelowTheSendRateIsNotTakenForOtherTraffic) {
+  run_for(3s);
+  capacity_ = DataRate::from_kbit_s(1600);
+  EXPECT_LE(run_for(3s), 70ms);
+  EXPECT_NEAR(get_capacity_kbit_s(), 1600, 100);
+}
+
 TEST_F(AccessRateControllerTest, ReturnOfTheCapacityIsFoundWithinFiveSecondsAndTheLimitLifted) {
   capacity_ = DataRate::from_kbit_s(200);
   run_for(15s);

@@ -71,6 +71,20 @@ TEST_F(AccessLinkTest, LocalCallersLeaveRemoteRelaysWhoseLinksAllBecomeSlow) {
   EXPECT_GE(get_field("/windows/after/audio/on_time_percent"), 99.5);
 }
 
+TEST_F(AccessLinkTest, AudioDoesNotWaitForAFullDatagramOnASlowLink) {
+  simulate_scenario(make_scenario(
+      R"(to = "b", count = 2, video_kbit_s = [300, 500], access = { delay_ms = 10, capacity_mbit_s = 5 })", "", 7));
+  // A full datagram takes 2.4 ms on each of the two links.
+  EXPECT_LE(get_field("/audio/excess_latency_p50_ms"), 2);
+}
+
+TEST_F(AccessLinkTest, AudioResumesWithinASecondOfAFallBehindALongQueue) {
+  simulate_scenario(make_scenario(
+      R"(to = "b", count = 6, video_kbit_s = [300, 500, 800], access = { delay_ms = 30, jitter_ms = 10 })",
+      R"({ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.18, queue_ms = 500 })", 7));
+  EXPECT_LE(get_field("/audio/max_gap_ms"), 1000);
+}
+
 TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 1, video_kbit_s = [300, 300], access = { delay_ms = 10, capacity_mbit_s = 3, queue_ms = 200 })",

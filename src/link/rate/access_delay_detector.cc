@@ -2,11 +2,16 @@
 
 #include <utility>
 
+#include "common/datagram.h"
+
 namespace wovenline {
 namespace {
 
 // Longer than a queue of the link's own making stands. The clocks drift apart by 1 ms in this time.
 constexpr Duration kBaseDelayWindow = 5s;
+// Thirty video frames, of at least a full datagram each.
+constexpr Duration kDatagramTimeWindow = 1s;
+constexpr size_t kMinBurstSize = 1200;
 // A span covers one to two times this, which keeps the error from 25 ms of jitter under a tenth.
 constexpr Duration kSpanRenewalTime = 300ms;
 // A shorter span is one video frame, or a late wake-up of the receiver.
@@ -42,6 +47,12 @@ void AccessDelayDetector::add_sample(const AccessSample& sample, Duration round_
   } else if (sample.arrival_time - span_starts_->back().arrival_time >= kSpanRenewalTime) {
     span_starts_ = {span_starts_->back(), sample};
   }
+}
+
+void AccessDelayDetector::record_burst(size_t size) {
+  if (size < kMinBurstSize) return;
+  const double datagram_time_s = to_seconds(get_queue_delay()) * kMaxDatagramSize / static_cast<double>(size);
+  datagram_time_.add_sample(newest_.send_time, from_seconds(datagram_time_s), kDatagramTimeWindow);
 }
 
 // Only reversals count, so that a queue that grows or drains does not raise the thresholds.

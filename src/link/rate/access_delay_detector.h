@@ -14,6 +14,8 @@ class AccessDelayDetector {
  public:
   // round_trip_excess is what the queues of both directions add to the sample's round trip.
   void add_sample(const AccessSample& sample, Duration round_trip_excess);
+  // The newest sample ended a burst of size bytes.
+  void record_burst(size_t size);
   // Growth counts from the next sample on.
   void restart_detection();
 
@@ -30,6 +32,8 @@ class AccessDelayDetector {
   }
   // About a quarter of the range of uniform jitter.
   Duration get_jitter() const { return jitter_; }
+  // The transmission time of a full datagram, as recent bursts show it, or Duration::max() before the first.
+  Duration get_datagram_time() const { return datagram_time_.get_minimum(); }
 
  private:
   Duration get_base_delay() const { return std::min(base_delay_.get_minimum(), initial_base_delay_); }
@@ -43,6 +47,7 @@ class AccessDelayDetector {
   Duration initial_base_delay_ = Duration::min();
   // The lowest delay since restart_detection.
   Duration reference_delay_ = Duration::max();
+  RecentMinimum datagram_time_;
   Duration smoothed_delay_{};
   Duration jitter_ = 5ms;
   Duration last_delay_change_{};

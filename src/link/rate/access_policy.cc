@@ -16,8 +16,6 @@ constexpr Duration kDemandAveragingTime = 1s;
 // A rise by more than a key frame causes is the start of a flow, which an average follows at once.
 constexpr double kStartFactor = 4;
 constexpr Duration kBaseRoundTripWindow = 10s;
-// Short, so that video does not wait for long after the path has become longer.
-constexpr Duration kRecentRoundTripWindow = 150ms;
 // The headers and acknowledgements of 50 datagrams a second, and control messages.
 constexpr DataRate kOverheadRate = DataRate::from_kbit_s(24);
 // Offered bytes per payload byte of video: the seal, and the headers of packet, chunk and datagram.
@@ -40,8 +38,6 @@ constexpr double kCopyUtilization = 0.97;
 // Copies that fill a narrow link yield to a queue between these two, so that an error of the capacity leaves none.
 constexpr Duration kMaxFullCopyQueueDelay = 20ms;
 constexpr Duration kMaxCopyQueueDelay = 55ms;
-// Below this loss they yield on any link: the queue itself is then the reason for which they are planned.
-constexpr double kMinQueuedCopyLoss = 0.005;
 // The credit for copies holds this long of their rate, and at least eight audio packets.
 constexpr Duration kCopyCreditTime = 60ms;
 constexpr double kMinCopyCreditBytes = 1200;
@@ -50,9 +46,12 @@ constexpr double kCopyReserveShare = 0.2;
 constexpr double kMaxCopyReserveShare = 0.6;
 // A copy that waits this long shares the datagram of the next audio packet, and otherwise needs its own headers.
 constexpr Duration kPiggybackTime = 25ms;
+constexpr Duration kMaxMinimalCopySpacing = 10ms;
 constexpr double kDatagramHeaderBytes = 55;
 // From this spare rate on, extra acknowledgements, probes and repeats cannot congest the link.
 constexpr DataRate kMinSpareRepairRate = DataRate::from_kbit_s(300);
+// From this multiple of the audio rate on, a bare report of each gap fits, and starts the repair 20 ms sooner.
+constexpr double kMinPromptAckGain = 1.2;
 // A second flow of audio needs no control messages of its own.
 constexpr double kMinSecondFlowShare = 0.85;
 // A link is probed for kMinSpareRepairRate once it has carried audio for this long, which is after the burst of a
@@ -61,7 +60,6 @@ constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
 constexpr Duration kFirstProbeDelay = 1500ms;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
 constexpr uint32_t kMaxOutageRepeatCount = 6;
-constexpr Duration kMaxOutageTime = 100ms;
 // Holds the audio of a caller that is muted at the moment.
 constexpr DataRate kMinAudioOnlyCapacity = DataRate::from_kbit_s(130);
 // Repair covers this much loss beyond what the controller has accepted as random.
@@ -72,23 +70,19 @@ constexpr double kMinExternalShare = 0.2;
 constexpr Duration kMaxExternalDebt = 200ms;
 // Absorbs a wake-up that is 2 ms late.
 constexpr Duration kBurstTime = 3ms;
-// Audio may run ahead of the pacer by one datagram of video and three packets.
-constexpr double kMaxAudioLeadBytes = 600;
-constexpr Duration kMaxAudioLead = 20ms;
+// Audio may run ahead of the pacer by one datagram of video and this much.
+constexpr double kAudioLeadBytes = 300;
 // Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
 constexpr Duration kMaxDatagramTime = 15ms;
 constexpr double kMinDatagramBytes = 600;
+// Audio shares a full datagram with video only from about 15 Mbit/s on.
+constexpr Duration kMaxSharedDatagramTime = 800us;
 // A datagram must fit the bucket of a strict policer. The minimum holds one audio packet and its copy.
 constexpr Duration kMaxPolicedDatagramTime = 4ms;
 constexpr double kMinPolicedDatagramBytes = 400;
 // While audio alone exceeds the capacity, a longer backlog would make all of it late.
 constexpr double kAudioOverloadShare = 0.9;
 constexpr Duration kMaxOverloadedAudioBacklog = 24ms;
-// The bound on unacknowledged video follows a growing round trip this far. After a fall to a third of the rate, each
-// further millisecond adds two to the queue.
-constexpr Duration kMaxRoundTripGrowth = 15ms;
-// Beyond the round trip, its jitter and the peer's acknowledgement delay: one lost acknowledgement.
-constexpr Duration kOverdueMargin = 25ms;
 
 }  // namespace
 
@@ -120,7 +114,6 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
 
 void AccessPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
   stream_.record_feedback(summary, feedback);
-  recent_round_trip_time_.add_sample(receive_time, feedback.round_trip_time, kRecentRoundTripWindow);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
   if (!is_standby()) controller_.record_feedback(receive_time, feedback, get_base_round_trip_time());
 }
@@ -146,9 +139,7 @@ void AccessPolicy::charge_external_bytes(Instant now, size_t size) {
 void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& decision) {
   const Instant now = summary.now;
   if (now - interval_start_time_ >= kDemandInterval) update_demand(summary);
-  // Unpaced video has a backlog only if late acknowledgements have held it.
-  if (summary.backlog_bytes > 0 && (decision.rate.rate == DataRate() ||
-                                    now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time))
+  if (summary.backlog_bytes > 0 && now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time)
     controller_.record_late_feedback(now);
   if (stream_.detect_collapse(summary, demand_.carried_video_rate))
     controller_.guess_capacity(now, get_audio_only_capacity());
@@ -158,13 +149,11 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   decide_rate(summary, rate, decision.rate);
   base_round_trip_time_.add_sample(now, summary.round_trip.get_minimum(), kBaseRoundTripWindow);
   queue_delay_ = summary.round_trip.get_minimum() - get_base_round_trip_time();
-  const bool may_be_outage = repair_.expects_outages() && summary.timeout_count <= kMaxOutageRepeatCount;
-  is_feedback_overdue_ = now - summary.oldest_unacknowledged_time >
-                         decision.rate.max_unacknowledged_time + (may_be_outage ? kMaxOutageTime : kOverdueMargin);
   refill_copy_credit(now, rate);
   decide_repair(summary, decision);
   stream_.adjust_decision(summary, get_video_rate() == DataRate(), decision);
-  const bool is_unconstrained = rate.pacing_rate == DataRate() && !controller_.is_measuring() && !is_feedback_overdue_;
+  const bool is_unconstrained =
+      rate.pacing_rate == DataRate() && !controller_.is_measuring() && !window_.is_feedback_overdue();
   decision.update_interval = is_unconstrained ? kUnconstrainedUpdateInterval : kUpdateInterval;
   decision.deferred_feedback_tolerance = is_unconstrained ? kDeferredFeedbackTolerance : 0ms;
 }
@@ -219,7 +208,7 @@ bool AccessPolicy::is_minimal() const {
 }
 
 bool AccessPolicy::has_spare_repair_rate() const {
-  return !is_standby() && !is_feedback_overdue_ && get_spare_rate() >= kMinSpareRepairRate;
+  return !is_standby() && !window_.is_feedback_overdue() && get_spare_rate() >= kMinSpareRepairRate;
 }
 
 void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rate, RateDecision& decision) {
@@ -228,12 +217,9 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
   decision.rate = rate.pacing_rate;
   decision.burst_bytes = rate.pacing_rate.get_bytes_in(is_policed ? kBurstTime / 3 : kBurstTime);
   decision.audio_lead_bytes = is_policed ? 0 : kUnlimitedBytes;
-  if (decision.capacity && !is_policed) {
-    const size_t video_size =
-        demand_.carried_video_rate > DataRate() ? std::min(decision.max_datagram_size, kMaxDatagramSize) : 0;
+  if (decision.capacity && !is_policed)
     decision.audio_lead_bytes =
-        static_cast<double>(video_size) + std::min(decision.capacity->get_bytes_in(kMaxAudioLead), kMaxAudioLeadBytes);
-  }
+        static_cast<double>(std::min(decision.max_datagram_size, kMaxDatagramSize)) + kAudioLeadBytes;
   decision.max_debt_bytes = 2 * kMaxDatagramSize;
   // Recovery must not starve the primary, whose silence would then sustain it.
   const DataRate max_external_rate =
@@ -246,22 +232,21 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
 
   decision.padding_rate = rate.is_probing && !is_standby() && !summary.is_suspect ? rate.pacing_rate : DataRate();
   decision.priority_limit = shedder_.get_layer_count() * kRanksPerLayer;
-  decision.max_unacknowledged_time =
-      std::min(summary.round_trip.get_smoothed(),
-               std::min(recent_round_trip_time_.get_minimum(), summary.round_trip.get_smoothed()) +
-                   4 * controller_.get_jitter() + kMaxRoundTripGrowth) +
-      2 * controller_.get_jitter() + kMaxAckDelay * (controller_.has_cross_traffic() ? 2 : 1);
+  decision.min_slack = rate.late_queue_delay;
   const double datagram_size =
       is_policed ? std::max(rate.pacing_rate.get_bytes_in(kMaxPolicedDatagramTime), kMinPolicedDatagramBytes)
                  : std::max(decision.capacity.value_or(DataRate()).get_bytes_in(kMaxDatagramTime), kMinDatagramBytes);
   decision.max_datagram_size = decision.capacity ? static_cast<size_t>(datagram_size) : SIZE_MAX;
   // The replay of a failover must not wait for the transmission of whole large datagrams on both callers' links.
   if (is_standby() && video_demand_ == DataRate()) decision.max_datagram_size = kMinPolicedDatagramBytes;
+  decision.separates_audio = !decision.capacity && controller_.get_datagram_time() > kMaxSharedDatagramTime;
   const bool is_audio_overloaded = decision.capacity && rate.pacing_rate < demand_.essential_rate * kAudioOverloadShare;
   decision.max_audio_backlog_bytes =
       is_audio_overloaded ? rate.pacing_rate.get_bytes_in(kMaxOverloadedAudioBacklog) : kUnlimitedBytes;
+  window_.limit_decision(summary, controller_, demand_,
+                         repair_.expects_outages() && summary.timeout_count <= kMaxOutageRepeatCount, decision);
   decision.control_waits_for_audio =
-      is_audio_overloaded || is_minimal() || is_feedback_overdue_ || (is_policed && !has_spare_repair_rate());
+      is_audio_overloaded || is_minimal() || window_.is_feedback_overdue() || (is_policed && !has_spare_repair_rate());
 }
 
 void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
@@ -271,10 +256,9 @@ void AccessPolicy::refill_copy_credit(Instant now, const AccessRate& rate) {
   const DataRate spare_rate = std::max(total_rate - demand_.essential_rate, DataRate());
   copy_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, offered_audio_.rate * kReservedCopyCount));
   const Duration elapsed = now - std::exchange(update_time_, now);
-  if (is_feedback_overdue_) copy_rate_ = {};
-  const bool is_lossless =
-      repair_.get_conditions().audio_loss_fraction < kMinQueuedCopyLoss && !controller_.has_cross_traffic();
-  if (is_narrow() || is_lossless) {
+  if (window_.is_feedback_overdue()) copy_rate_ = {};
+  if (window_.is_feedback_overdue() && !repair_.has_had_outages() && video_rate > DataRate()) copy_credit_bytes_ = 0;
+  if (is_narrow()) {
     const Duration margin = kMaxCopyQueueDelay - controller_.get_standing_queue_delay();
     copy_rate_ =
         copy_rate_ * std::clamp(to_seconds(margin) / to_seconds(kMaxCopyQueueDelay - kMaxFullCopyQueueDelay), 0.0, 1.0);
@@ -291,6 +275,8 @@ void AccessPolicy::decide_repair(const LinkSummary& summary, LinkDecision& decis
   const bool may_repeat = has_spare_rate && !controller_.is_policed() && summary.timeout_count <= kMaxOutageRepeatCount;
   AckDecision& acks = decision.acks;
   acks.sends_redundant_acks = has_spare_rate;
+  acks.reports_gaps_at_once = is_minimal() && !window_.is_feedback_overdue() && !controller_.is_policed() &&
+                              decision.rate.rate > demand_.essential_rate * kMinPromptAckGain;
   acks.paces_acks = controller_.is_policed();
   acks.sends_tail_probes =
       has_spare_rate && summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction;
@@ -342,9 +328,14 @@ RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
   const double cost = static_cast<double>(request.size) + (shares_datagram ? 5 : kDatagramHeaderBytes);
   if (is_audio) requested_copies_.pending_bytes += cost * plan.copy_count;
   // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill.
-  if (is_narrow() && copy_rate_ < demand_.copy_rate * 0.5 &&
-      request.slack > repair_.get_conditions().round_duration * 3 / 2)
+  if (is_narrow() && copy_rate_ < demand_.copy_rate && !request.is_retransmission &&
+      original_request.slack > repair_.get_conditions().round_duration)
     plan.copy_count = 0;
+  // More or later copies of a retransmission would be late on so slow a link.
+  if (is_minimal() && request.is_retransmission) {
+    plan.copy_count = 1;
+    plan.copy_spacing = std::min(plan.copy_spacing, kMaxMinimalCopySpacing);
+  }
   const uint8_t requested_count = std::exchange(plan.copy_count, 0);
   for (; plan.copy_count < requested_count; ++plan.copy_count) {
     const double reserve_share =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/rate/access_rate_controller.h"
+#include "link/rate/access_window.h"
 #include "link/rate/layer_shedder.h"
 #include "link/rate/stream_policy.h"
 #include "link/repair/repair_policy.h"
@@ -67,6 +68,7 @@ class AccessPolicy final : public LinkPolicy {
 
   uint64_t seed_;
   AccessRateController controller_;
+  AccessWindow window_;
   LayerShedder shedder_;
   RepairPolicy repair_;
   StreamPolicy stream_;
@@ -86,13 +88,9 @@ class AccessPolicy final : public LinkPolicy {
   double copy_credit_bytes_ = 0;
   size_t external_bytes_ = 0;
   RecentMinimum base_round_trip_time_;
-  RecentMinimum recent_round_trip_time_;
-
   // What queues add to the round trip. The latest departures of messages do not allow for it.
   Duration queue_delay_{};
   AccessRole role_ = AccessRole::kUnknown;
-  // Acknowledgements are later than an outage explains, so the link may have narrowed.
-  bool is_feedback_overdue_ = false;
 };
 
 }  // namespace wovenline

@@ -15,6 +15,8 @@ constexpr double kMinPulseBytes = 1400;
 constexpr DataRate kMinPulseRateStep = DataRate::from_kbit_s(28);
 // A pulse has succeeded if its queue and its loss together amount to less than this. TCP adds about as much meanwhile.
 constexpr Duration kMaxPulseExcess = 13ms;
+// More jitter alone would fail most pulses, so it is subtracted from their queue.
+constexpr Duration kMaxUsualJitter = 7ms;
 // The relative error of what one pulse measures.
 constexpr double kPulseError = 0.08;
 // Pulse::share_moment of one sample at 70% of the pulse.
@@ -28,15 +30,12 @@ constexpr Duration kMinHoldTime = 400ms;
 constexpr Duration kMaxUrgentHoldTime = 1600ms;
 constexpr Duration kMaxHoldTime = 15s;
 constexpr int kMaxFailureCount = 6;
-// Beside other traffic, about this many failures say as much as one does otherwise.
-constexpr int kCrossTrafficFailureDivisor = 3;
 
 }  // namespace
 
-bool AccessProber::is_pulse_due(Instant now, bool is_urgent, bool has_cross_traffic) const {
-  const int doubling_count = failure_count_ / (is_urgent && has_cross_traffic ? kCrossTrafficFailureDivisor : 1);
+bool AccessProber::is_pulse_due(Instant now, bool is_urgent) const {
   const Duration hold_time =
-      std::min(kMinHoldTime * (1 << doubling_count), is_urgent ? kMaxUrgentHoldTime : kMaxHoldTime);
+      std::min(kMinHoldTime * (1 << failure_count_), is_urgent ? kMaxUrgentHoldTime : kMaxHoldTime);
   return !pulse_ && (success_count_ > 0 || to_seconds(now - hold_start_time_) >= to_seconds(hold_time) * hold_factor_);
 }
 
@@ -61,15 +60,12 @@ std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const Acc
   Pulse& pulse = *pulse_;
   if (!pulse.first_sample) {
     pulse.first_sample = sample;
-    // An undetected queue of the previous pulse must not count as the initial state.
-    const bool follows_pulse = success_count_ > 0 && !path.has_cross_traffic;
-    initial_delay_ =
-        follows_pulse ? std::min(path.smoothed_delay, initial_delay_ + kMaxPulseExcess / 2) : path.smoothed_delay;
+    pulse.initial_delay = path.smoothed_delay;
   }
   // After the pulse, its queue drains about as fast as it grew.
   const Duration distance = std::chrono::abs(sample.send_time - pulse.end_time);
   const double share = std::max(1 - to_seconds(distance) / to_seconds(pulse.end_time - pulse.start_time), 0.0);
-  pulse.growth_moment += share * to_seconds(sample.get_delay() - initial_delay_);
+  pulse.growth_moment += share * to_seconds(sample.get_delay() - pulse.initial_delay);
   pulse.share_moment += share * share;
   if (sample.send_time <= pulse.end_time) {
     pulse.last_sample = sample;
@@ -101,7 +97,8 @@ AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessS
   // What the pulse adds to a full link of twice its rate, on which that rate is still a fair share.
   const double fair_growth_s =
       path.shared_send_rate ? std::max(1 - *path.shared_send_rate / rate, 0.0) * duration_s / 2 : 0;
-  const Duration growth = from_seconds(pulse.growth_moment / pulse.share_moment) -
+  const Duration excess_jitter = std::max(path.jitter - kMaxUsualJitter, 0us);
+  const Duration growth = from_seconds(pulse.growth_moment / pulse.share_moment) - 3 * excess_jitter -
                           (path.shared_send_rate ? std::max(kMaxPulseExcess, from_seconds(fair_growth_s)) : 0ms);
   const double excess_s = std::max(to_seconds(growth), 0.0) + (has_loss ? excess_loss * duration_s : 0);
   const DataRate throughput = rate * (duration_s / (duration_s + excess_s));
@@ -110,10 +107,8 @@ AccessProbeResult AccessProber::evaluate_pulse(const Pulse& pulse, const AccessS
                            .is_conclusive = true,
                            .has_succeeded = excess_s < to_seconds(kMaxPulseExcess),
                            .has_queue = growth >= kMaxPulseExcess};
-  const double error = kPulseError * (result.has_succeeded     ? 1
-                                      : path.has_cross_traffic ? 1.5
-                                                               : 0.5) +
-                       to_seconds(path.jitter) / duration_s;
+  const double error =
+      kPulseError * (result.has_succeeded ? 1 : 0.5) + to_seconds(path.jitter - excess_jitter) / duration_s;
   result.min_capacity = throughput * (1 / (1 + error));
   // Jitter can hide the queue of the smallest pulse, and an outage can explain the loss of any.
   if (result.has_succeeded && pulse.step_index == 0) result.min_capacity = {};

@@ -24,7 +24,6 @@ struct AccessPathState {
   Duration smoothed_delay{};
   Duration jitter{};
   double random_loss_fraction = 0;
-  bool has_cross_traffic = false;
   // Set if other traffic certainly fills all that the link leaves at this mean rate.
   std::optional<DataRate> shared_send_rate;
 };
@@ -36,7 +35,7 @@ class AccessProber {
   explicit AccessProber(uint64_t seed) : random_(seed) {}
 
   // The wait for a pulse doubles with each one that fails. is_urgent bounds it, for a call that sheds media.
-  bool is_pulse_due(Instant now, bool is_urgent, bool has_cross_traffic) const;
+  bool is_pulse_due(Instant now, bool is_urgent) const;
   // A link without a known limit starts with the fastest pulse.
   void start_pulse(Instant now, DataRate capacity, bool is_limited);
   // Abandons the current pulse. has_capacity_changed shortens the wait for the next one.
@@ -59,6 +58,8 @@ class AccessProber {
     size_t step_index = 0;
     std::optional<AccessSample> first_sample;
     AccessSample last_sample;
+    // The smoothed delay before first_sample.
+    Duration initial_delay{};
     // The sums of a least-squares fit of the delay's growth, in seconds, to the elapsed share of the pulse.
     double growth_moment = 0;
     double share_moment = 0;
@@ -68,8 +69,6 @@ class AccessProber {
                                           const AccessPathState& path);
 
   std::optional<Pulse> pulse_;
-  // The smoothed delay before the newest pulse.
-  Duration initial_delay_{};
   // Consecutive pulses of either outcome.
   int success_count_ = 0;
   int failure_count_ = 0;

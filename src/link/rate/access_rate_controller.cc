@@ -24,24 +24,27 @@ constexpr Duration kThroughputSpan = 200ms;
 constexpr double kMaxOverloadedThroughput = 0.85;
 constexpr double kMinSaturatedUtilization = 0.85;
 constexpr double kMaxUnderusedUtilization = 0.45;
-constexpr double kMinYieldingCopyShare = 0.2;
+constexpr Duration kMaxUnderusedQueueDelay = 250ms;
+// The rate of audio with one copy of each packet.
+constexpr double kCopiedAudioGain = 1.8;
 // A link without a limit may queue a key frame for this long.
 constexpr Duration kMaxBurstQueueDelay = 35ms;
+// Beyond the jitter.
+constexpr Duration kMinStandingDelay = 5ms;
 
 // The rate falls by the capacity times the predicted queue over kDrainTime.
 constexpr Duration kDrainTime = 150ms;
 constexpr double kMinDrainGain = 0.1;
 // Audio that fills the link leaves this much to drain it.
 constexpr double kMaxEssentialDrainGain = 0.85;
-// Behind a measured queue of the first length audio is late anyway, and yields until the second is predicted.
-constexpr Duration kLateQueueDelay = 250ms;
-constexpr Duration kTimelyQueueDelay = 80ms;
+// Behind a measured queue of this length, audio that would be late is not sent. A sample that has waited long in the
+// other direction shows only the start of the queue.
+constexpr Duration kMinLateDelay = 350ms;
+constexpr Duration kMinStaleLateDelay = 100ms;
+constexpr Duration kMinStaleSampleAge = 500ms;
+// For the jitter and the transmission on both callers' links, and the error of the prediction.
+constexpr Duration kLateDelayMargin = 70ms;
 
-// For the rate of TCP Reno, by the formula of Mathis et al., and the advantage of CUBIC over it.
-constexpr double kTcpSegmentSize = 1500;
-constexpr double kCubicGain = 1.2;
-// About ten seconds, which behind a long queue is one cycle of TCP.
-constexpr double kSharedLossSampleCount = 500;
 // About 300 to 900 ms.
 constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
@@ -61,8 +64,6 @@ constexpr Duration kMinOverflowDelay = 13ms;
 // traffic.
 constexpr double kMaxSteadyCapacityRatio = 1.25;
 
-// Above this loss, frequent pulses on a link that barely holds audio displace its retransmissions.
-constexpr double kMaxUrgentProbingLoss = 0.055;
 // Probing ends at these multiples of the demand. Key frames need more than the mean rate of video.
 constexpr double kAudioHeadroom = 1.2;
 constexpr double kVideoHeadroom = 2.5;
@@ -92,13 +93,17 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   const AccessSample previous = std::exchange(sample_, totals_);
   const AccessPathState path = get_path_state(now);
   delay_.add_sample(sample_, feedback.round_trip_time - std::min(base_round_trip_time, feedback.round_trip_time));
+  delay_.record_burst(feedback.burst_bytes);
   if (is_first) return restart_detection();
-  if (!measurement_) share_with_cross_traffic(now, {previous, sample_}, feedback.round_trip_time);
+  if (!measurement_) {
+    cross_traffic_.add_sample(now, {previous, sample_}, get_excess_delay(), std::max(capacity_, kMinCapacity));
+    has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
+  }
   process_sample(now, previous, path);
 }
 
 AccessPathState AccessRateController::get_path_state(Instant now) const {
-  AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction(), has_cross_traffic_};
+  AccessPathState path{delay_.get_smoothed_delay(), get_jitter(), get_random_loss_fraction()};
   if (cross_traffic_.is_certain(now))
     path.shared_send_rate = demand_.essential_rate + demand_.copy_rate + demand_.carried_video_rate;
   return path;
@@ -111,7 +116,7 @@ void AccessRateController::process_sample(Instant now, const AccessSample& previ
   } else if (sample_.send_time <= signal_time_) {
     if (measurement_) continue_measurement(now);
   } else if (previous.send_time <= signal_time_) {
-    if (measurement_) finish_measurement();
+    measurement_.reset();
     restart_detection();
     if (loss_test_) loss_test_->start = sample_;
   } else {
@@ -119,26 +124,6 @@ void AccessRateController::process_sample(Instant now, const AccessSample& previ
     smoother_.add_sample(now, sample_.send_time, {previous, sample_}, get_excess_delay() > kMinOverflowDelay);
     detect_congestion(now, previous);
   }
-}
-
-// Delay says little beside TCP, so the call is bounded by what a TCP flow gets at the loss that the sharing causes.
-void AccessRateController::share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time) {
-  cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
-  has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
-  if (!has_cross_traffic_) {
-    unshared_loss_fraction_ = get_random_loss_fraction();
-    shared_loss_fraction_ = 0;
-    return;
-  }
-  shared_loss_fraction_ +=
-      (span.get_loss_fraction() - unshared_loss_fraction_ - shared_loss_fraction_) / kSharedLossSampleCount;
-  if (shared_loss_fraction_ <= 0) return;
-  const double window_bytes = kTcpSegmentSize * std::sqrt(1.5 / shared_loss_fraction_);
-  const DataRate fair_rate = demand_.essential_rate + demand_.reserved_copy_rate +
-                             DataRate::from_bytes(window_bytes * kCubicGain, std::max<Duration>(round_trip_time, 1ms));
-  if (fair_rate >= std::min(capacity_, demand_.essential_rate + demand_.video_rate)) return;
-  capacity_ = fair_rate;
-  is_limited_ = true;
 }
 
 void AccessRateController::restart_detection() {
@@ -162,37 +147,29 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
   if (const auto start = delay_.find_growth_start(); start && is_own_queue(now, {*start, sample_})) {
     loss_test_.reset();
     is_policed_ = false;
-    start_measurement(now, {.start = *start,
-                            .min_capacity = demand_.essential_rate * kAudioHeadroom,
-                            .needs_queue = true,
-                            .is_tentative = !is_saturated(now, {*start, sample_})});
+    start_measurement(now,
+                      {.start = *start, .min_capacity = demand_.essential_rate * kAudioHeadroom, .needs_queue = true});
   } else if (loss_test_) {
     continue_loss_test(now);
   } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
-    handle_excess_loss(now, *run_start);
+    loss_test_ = {.former_capacity = get_capacity()};
+    is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
+    start_measurement(now, {.start = *run_start, .min_capacity = get_min_lossy_capacity()});
   }
 }
 
 bool AccessRateController::is_own_queue(Instant now, const AccessSpan& span) const {
   // While a link has shed everything but audio, a further fall is less likely than other traffic.
   const DataRate audio_rate = demand_.essential_rate * kAudioHeadroom;
-  if (span.get_send_rate() < audio_rate &&
+  if (span.get_send_rate() < audio_rate * kCopiedAudioGain &&
       std::max(capacity_, demand_.video_rate) * kMaxUnderusedUtilization > audio_rate && capacity_ > audio_rate)
-    return get_excess_delay() > kLateQueueDelay;
-  return is_saturated(now, span) || has_steep_growth(span);
-}
-
-bool AccessRateController::is_saturated(Instant now, const AccessSpan& span) const {
-  // Far below the known capacity, a queue that grows slowly is still more likely that of other traffic.
-  const bool is_underused = is_limited_ && span.get_send_rate() < capacity_ * kMaxUnderusedUtilization;
-  if (get_excess_delay() > (is_underused ? kLateQueueDelay : cross_traffic_.get_max_queue_delay(now))) return true;
-  if (has_cross_traffic_) return false;
-  // Copies can yield at no cost to the media.
-  if (!is_limited_ && demand_.copy_rate > span.get_send_rate() * kMinYieldingCopyShare) return true;
-  return is_limited_ && span.get_send_rate() > capacity_ * kMinSaturatedUtilization;
-}
-
-bool AccessRateController::has_steep_growth(const AccessSpan& span) const {
+    return get_excess_delay() > kMaxUnderusedQueueDelay;
+  if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now)) return true;
+  // A capacity just below the send rate makes the queue grow slowly, but for longer than a key frame does.
+  const bool is_saturated = is_limited_
+                                ? span.get_send_rate() > capacity_ * kMinSaturatedUtilization
+                                : span.arrival_duration >= kThroughputSpan && get_excess_delay() > kMinStandingDelay;
+  if (is_saturated && !has_cross_traffic_) return true;
   return to_seconds(span.send_duration) < to_seconds(span.arrival_duration - get_jitter()) * kMaxOverloadedThroughput &&
          delay_.get_queue_delay() > kMaxBurstQueueDelay + 2 * get_jitter();
 }
@@ -202,24 +179,12 @@ DataRate AccessRateController::get_min_lossy_capacity() const {
   return demand_.essential_rate * kAudioHeadroom + demand_.reserved_copy_rate;
 }
 
-void AccessRateController::handle_excess_loss(Instant now, const AccessSample& start) {
-  DataRate min_capacity = get_min_lossy_capacity();
-  if (!is_limited_ && lifted_capacity_ > DataRate()) {
-    // Unpaced frames overflow a short queue whose capacity has not changed.
-    min_capacity = lifted_capacity_;
-  } else {
-    loss_test_ = {.former_capacity = get_capacity()};
-  }
-  is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
-  start_measurement(now, {.start = start, .min_capacity = min_capacity});
-}
-
 void AccessRateController::start_measurement(Instant now, const Measurement& measurement) {
   const DataRate max_capacity = get_capacity().value_or(kMaxCapacity);
   measurement_ = measurement;
   measurement_->signal = sample_;
-  measurement_->was_limited = std::exchange(is_limited_, true);
-  measurement_->former_capacity = capacity_;
+  measurement_->max_capacity = max_capacity;
+  is_limited_ = true;
   signal_time_ = now;
   loss_.discard_run();
   continue_measurement(now);
@@ -228,8 +193,7 @@ void AccessRateController::start_measurement(Instant now, const Measurement& mea
 }
 
 void AccessRateController::continue_measurement(Instant now) {
-  if (measurement_->needs_queue && !delay_.has_queue()) return finish_measurement();
-  measurement_->peak_queue_delay = std::max(measurement_->peak_queue_delay, delay_.get_queue_delay());
+  if (measurement_->needs_queue && !delay_.has_queue()) return measurement_.reset();
   drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
   cross_traffic_.record_own_queue(now, get_excess_delay());
   const AccessSpan span(measurement_->start, sample_);
@@ -251,21 +215,10 @@ void AccessRateController::continue_measurement(Instant now) {
   if ((delay_.get_queue_delay() > kMinAudioOverloadDelay || overflows_queue) &&
       span.arrival_duration > kThroughputSpan && !has_cross_traffic_)
     measurement_->min_capacity = kMinCapacity;
-  capacity_ = std::min(std::max({throughput, measurement_->min_capacity, kMinCapacity}),
-                       measurement_->was_limited ? measurement_->former_capacity : kMaxCapacity);
+  capacity_ = std::min(std::max({throughput, measurement_->min_capacity, kMinCapacity}), measurement_->max_capacity);
   if (loss_test_) {
     loss_test_->loss_fraction = span.get_loss_fraction();
     loss_test_->delivery_rate = span.get_throughput(0);
-  }
-}
-
-// The estimate of the jitter has by now followed an onset of it.
-void AccessRateController::finish_measurement() {
-  const Measurement measurement = *std::exchange(measurement_, std::nullopt);
-  if (measurement.is_tentative && sample_.lost_bytes == measurement.start.lost_bytes &&
-      measurement.peak_queue_delay <= kMaxBurstQueueDelay + 3 * get_jitter()) {
-    is_limited_ = measurement.was_limited;
-    capacity_ = measurement.former_capacity;
   }
 }
 
@@ -313,13 +266,13 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
   demand_ = demand;
   if (is_limited_ || capacity_ < demand.essential_rate + demand.recovery_rate) update_probing(now);
   if (const DataRate pulse_rate = prober_.get_pulse_rate(now); pulse_rate > DataRate()) return {pulse_rate, true};
+  if (is_limited_ && now < drain_end_time_ && !is_policed_) return get_drain_rate(now, bytes_in_flight);
 
   DataRate rate = kMaxCapacity;
   const DataRate audio_rate = demand.essential_rate + demand.copy_rate;
   if (is_limited_) {
     const bool keeps_queue = capacity_ < demand.essential_rate && get_standing_queue_delay() > kMaxBurstQueueDelay;
-    const double hold_gain = keeps_queue ? kOverloadedHoldGain : kHoldGain;
-    rate = now < drain_end_time_ && !is_policed_ ? get_drain_rate(now, bytes_in_flight) : capacity_ * hold_gain;
+    rate = capacity_ * (keeps_queue ? kOverloadedHoldGain : kHoldGain);
   } else if (const auto gain = smoother_.get_resumption_gain(now); gain && demand.carried_video_rate > DataRate()) {
     rate = audio_rate + demand.carried_video_rate * *gain;
   }
@@ -340,14 +293,10 @@ void AccessRateController::update_probing(Instant now) {
   if (capacity_ < goal) {
     const DataRate media_rate =
         demand_.essential_rate + (has_video ? demand_.reserved_copy_rate + demand_.video_rate : DataRate());
-    const bool needs_rate_for_repair =
-        capacity_ < demand_.essential_rate * 2 && get_random_loss_fraction() > kMaxUrgentProbingLoss;
-    const bool is_urgent = capacity_ < (needs_rate_for_repair ? demand_.essential_rate : media_rate) * kAudioHeadroom;
-    if (prober_.is_pulse_due(now, is_urgent, has_cross_traffic_))
+    if (prober_.is_pulse_due(now, /*is_urgent=*/capacity_ < media_rate * kAudioHeadroom))
       prober_.start_pulse(now, std::max(capacity_, kMinCapacity), is_limited_);
   } else if (is_limited_ && (has_video || needs_recovery_rate) && now - signal_time_ >= kLimitLifetime) {
     is_limited_ = false;
-    lifted_capacity_ = capacity_;
   }
 }
 
@@ -365,16 +314,18 @@ void AccessRateController::apply_probe_result(Instant now, const AccessProbeResu
 }
 
 // Feedback is a round trip and a queue old, so the present queue is predicted from what was sent since.
-DataRate AccessRateController::get_drain_rate(Instant now, size_t bytes_in_flight) const {
+AccessRate AccessRateController::get_drain_rate(Instant now, size_t bytes_in_flight) const {
   const Duration measured_delay = delay_.get_queue_delay();
-  const Duration predicted_delay = measured_delay - 2 * get_jitter() +
-                                   capacity_.get_time_for(static_cast<double>(bytes_in_flight + external_bytes_)) -
-                                   (now - sample_.send_time);
+  const Duration sample_age = now - sample_.send_time;
+  const Duration predicted_delay =
+      measured_delay + capacity_.get_time_for(static_cast<double>(bytes_in_flight + external_bytes_)) - sample_age;
   const double gain =
-      std::clamp(kHoldGain - to_seconds(predicted_delay) / to_seconds(kDrainTime), kMinDrainGain, kHoldGain);
-
-  if (measured_delay > kLateQueueDelay && predicted_delay > kTimelyQueueDelay) return capacity_ * gain;
-  return std::max(capacity_ * gain, std::min(demand_.essential_rate, capacity_ * kMaxEssentialDrainGain));
+      std::min(kHoldGain - to_seconds(predicted_delay - 2 * get_jitter()) / to_seconds(kDrainTime), kHoldGain);
+  const bool is_late = measured_delay > (sample_age > kMinStaleSampleAge ? kMinStaleLateDelay : kMinLateDelay);
+  return {.pacing_rate = std::max(capacity_ * std::max(gain, kMinDrainGain),
+                                  std::min(demand_.essential_rate, capacity_ * kMaxEssentialDrainGain)),
+          .late_queue_delay =
+              is_late ? std::clamp<Duration>(predicted_delay + kLateDelayMargin, 0ms, kDeliveryDeadline) : 0ms};
 }
 
 }  // namespace wovenline

@@ -29,6 +29,8 @@ struct AccessRate {
   DataRate pacing_rate;
   // Padding should fill the pacing rate.
   bool is_probing = false;
+  // Set while a queue makes audio late: the time that a datagram would wait in it.
+  Duration late_queue_delay{};
 };
 
 class AccessRateController {
@@ -68,6 +70,7 @@ class AccessRateController {
   double get_random_loss_fraction() const { return loss_.get_random_loss_fraction(); }
   // The smoothed queue beyond the mean of the jitter.
   Duration get_standing_queue_delay() const { return delay_.get_smoothed_queue_delay() - 2 * get_jitter(); }
+  Duration get_datagram_time() const { return delay_.get_datagram_time(); }
   Duration get_jitter() const { return delay_.get_jitter(); }
 
  private:
@@ -78,11 +81,7 @@ class AccessRateController {
     DataRate min_capacity;
     // It ends early with the queue.
     bool needs_queue = false;
-    // The signal rests on steep growth of the delay alone, and is withdrawn if jitter explains its peak.
-    bool is_tentative = false;
-    Duration peak_queue_delay{};
-    bool was_limited = false;
-    DataRate former_capacity;
+    DataRate max_capacity;
   };
   // Checks whether loss falls with the rate.
   struct LossTest {
@@ -96,23 +95,18 @@ class AccessRateController {
 
   AccessPathState get_path_state(Instant now) const;
   void process_sample(Instant now, const AccessSample& previous, const AccessPathState& path);
-  void share_with_cross_traffic(Instant now, const AccessSpan& span, Duration round_trip_time);
   void restart_detection();
   void raise_capacity();
   void detect_congestion(Instant now, const AccessSample& previous);
   bool is_own_queue(Instant now, const AccessSpan& span) const;
-  bool is_saturated(Instant now, const AccessSpan& span) const;
-  bool has_steep_growth(const AccessSpan& span) const;
-  void handle_excess_loss(Instant now, const AccessSample& start);
   void start_measurement(Instant now, const Measurement& measurement);
   void continue_measurement(Instant now);
-  void finish_measurement();
   void continue_loss_test(Instant now);
   DataRate get_min_lossy_capacity() const;
 
   void update_probing(Instant now);
   void apply_probe_result(Instant now, const AccessProbeResult& result);
-  DataRate get_drain_rate(Instant now, size_t bytes_in_flight) const;
+  AccessRate get_drain_rate(Instant now, size_t bytes_in_flight) const;
   // The queue that jitter cannot explain.
   Duration get_excess_delay() const { return delay_.get_queue_delay() - 4 * get_jitter(); }
 
@@ -125,14 +119,10 @@ class AccessRateController {
   Instant external_time_ = kDistantPast;
   AccessDemand demand_;
   DataRate capacity_;
-  // The capacity when the limit was last lifted.
-  DataRate lifted_capacity_;
   bool is_limited_ = false;
   bool is_policed_ = false;
-  // As of the newest sample; the random loss before that traffic began, and the loss that it has added.
+  // As of the newest sample.
   bool has_cross_traffic_ = false;
-  double unshared_loss_fraction_ = 0;
-  double shared_loss_fraction_ = 0;
   Instant signal_time_ = kDistantPast;
   Instant drain_end_time_ = kDistantPast;
   AccessDelayDetector delay_;

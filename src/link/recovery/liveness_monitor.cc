@@ -12,6 +12,9 @@ constexpr Duration kMinSuspicionDelay = 80ms;
 // On a link with outages the delay grows, up to this, until they cause about one false alarm per interval.
 constexpr Duration kMaxSuspicionDelay = 180ms;
 constexpr Duration kFalseAlarmInterval = 300s;
+// A frame interval plus a full datagram at 0.15 Mbit/s, and the longest queue of them that delays suspicion.
+constexpr Duration kMaxDatagramTime = 115ms;
+constexpr Duration kMaxPeerQueueDelay = 450ms;
 // Allows for a late wake-up at either end.
 constexpr Duration kTimeoutMargin = 10ms;
 // Covers a usual queue too. Otherwise its onset would make all idle trunks of a region pair probe at once.
@@ -68,6 +71,14 @@ void LivenessMonitor::record_outstanding_datagram(Instant send_time, bool is_ack
   if (++outstanding_count_ == 1) first_due_time_ = due_time;
   if (timeout_count_ == 0) timeout_time_ = std::min(timeout_time_, overdue_time);
   if (has_enough_outstanding()) suspicion_time_ = std::max(first_due_time_ + suspicion_delay_, overdue_time);
+}
+
+// The later the datagram arrives, the longer that queue is.
+void LivenessMonitor::record_full_datagram(Instant now) {
+  const Duration queue_delay = outstanding_count_ > 0 ? std::max(now - first_due_time_, 0us) : 0us;
+  if (queue_delay < kMaxPeerQueueDelay)
+    min_suspicion_time_ =
+        std::max(min_suspicion_time_, now + kMaxDatagramTime + std::min(queue_delay, 2 * kMaxDatagramTime));
 }
 
 void LivenessMonitor::set_loss(const LossEstimator& loss) {

@@ -46,6 +46,9 @@ class LivenessMonitor {
   void set_queue_delay(Duration delay) { queue_delay_ = delay; }
   // Applies to the probes that suspicion does not need.
   void set_min_retry_interval(Duration interval) { min_retry_interval_ = interval; }
+  // A full datagram has arrived on a caller's link. A peer that hears nothing stops its video, so overdue
+  // acknowledgements are waiting behind such datagrams in the peer's queue, and failover would add to the load.
+  void record_full_datagram(Instant now);
   void update_suspicion(Instant now) { is_suspect_ = is_suspect_ || now >= get_suspicion_time(); }
   Instant get_next_timeout() const {
     return std::min(std::min(timeout_time_, requested_probe_time_),
@@ -66,13 +69,15 @@ class LivenessMonitor {
   Instant get_suspicion_time() const {
     if (suspicion_time_ == kNever) return kNever;
     const Duration max_delay = is_congested_ ? kCongestedSuspicionDelay : 0us;
-    return std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_, suspicion_time_ + max_delay) +
-           queue_delay_;
+    return std::max(
+        std::clamp(last_arrival_time_ + suspicion_delay_, suspicion_time_, suspicion_time_ + max_delay) + queue_delay_,
+        min_suspicion_time_);
   }
   Instant get_idle_probe_time() const { return last_eliciting_time_ + next_idle_interval_; }
 
   Instant last_eliciting_time_;
   Instant last_arrival_time_;
+  Instant min_suspicion_time_ = kDistantPast;
   Instant last_progress_time_ = kDistantPast;
   Instant first_due_time_ = kNever;
   Instant timeout_time_ = kNever;

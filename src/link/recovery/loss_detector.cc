@@ -90,8 +90,7 @@ void LossDetector::record_timing(Instant now, const SentDatagram& newest, const 
           : (feedback_.peer_arrival_time + (newest.send_time - feedback_.send_time) + delay_change) / kArrivalTimeUnit;
   feedback_.peer_arrival_time =
       static_cast<int64_t>(expand_number(frame.arrival_timestamp, expected_timestamp)) * kArrivalTimeUnit;
-  feedback_.send_time = newest.send_time;
-  feedback_.datagram_size = newest.ip_size;
+  if (std::exchange(feedback_.send_time, newest.send_time) != newest.send_time) feedback_.burst_bytes = 0;
   const Duration elapsed = now - newest.send_time;
   const Duration silence = now - std::exchange(last_timing_time_, now);
   if (std::min(silence, elapsed - frame.hold_time) > kStallTime) stall_end_time_ = now;
@@ -142,6 +141,7 @@ void LossDetector::process_old_gaps(Instant now, const AckFrame& frame) {
 
 void LossDetector::record_delivery(SentDatagram& datagram) {
   ++delivered_count_;
+  if (datagram.send_time == feedback_.send_time) feedback_.burst_bytes += datagram.ip_size;
   if (datagram.is_ack_eliciting()) {
     ++feedback_.delivered_datagrams;
     feedback_.delivered_bytes += datagram.ip_size;
@@ -236,7 +236,7 @@ std::optional<LinkFeedback> LossDetector::take_feedback(Instant now) {
   taken_delay_ = get_one_way_delay();
   feedback_.burst_duration = loss_.get_burst_duration();
   if (feedback_.delivered_datagrams + feedback_.lost_datagrams == 0) return std::nullopt;
-  return std::exchange(feedback_, {.datagram_size = feedback_.datagram_size,
+  return std::exchange(feedback_, {.burst_bytes = feedback_.burst_bytes,
                                    .send_time = feedback_.send_time,
                                    .peer_arrival_time = feedback_.peer_arrival_time,
                                    .round_trip_time = feedback_.round_trip_time});
