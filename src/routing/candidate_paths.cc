@@ -202,11 +202,14 @@ PathIndexList CandidatePaths::choose_copy_paths(const CandidatePath& path) const
 
 void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
   for (const CandidatePath& path : paths_) alive_time_ = std::max(alive_time_, path.probes.get_answered_send_time());
+  const bool has_displaced_flows = last_failure_time_ != kDistantPast || has_path([](const CandidatePath& path) {
+                                     return path.bottleneck || (!path.is_free() && !path.is_healthy());
+                                   });
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
-    // Only a probe shows that a transit relay forwards. After a failure, the detour may have no room for a copy.
-    const bool is_untested = path.choice.route.size() > 2 && path.probes.get_answered_send_time() == kDistantPast &&
-                             last_failure_time_ == kDistantPast;
+    // Only a probe shows that a transit relay forwards. The detours of displaced flows may have no room for copies.
+    const bool is_untested =
+        path.choice.route.size() > 2 && path.probes.get_answered_send_time() == kDistantPast && !has_displaced_flows;
     // The relay in front of a hop that sheds audio makes its own copies.
     const bool needs_copy = !path.is_shedding_audio() && (!path.is_healthy() || is_untested ||
                                                           path.metrics.miss_probability > kCopyMissProbability ||
