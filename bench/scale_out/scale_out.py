@@ -64,7 +64,8 @@ def print_summary(report: dict[str, Any]) -> None:
         print(f"| {count_mean_calls(window)} | {window['calls']['refused']} |",
               *("|" if percent is None else f"{percent:.2f} |" for percent in percents))
     call_count, limit = find_capacity(report)
-    print(f"Full quality up to {call_count} calls, limited by {limit}. "
+    peak_count = max(map(count_mean_calls, filter(has_full_quality, report["windows"].values())), default=0)
+    print(f"Full quality in every window up to {call_count} calls, limited by {limit}, and at most with {peak_count}. "
           f"The run was {'valid' if report['valid'] else 'NOT valid'}.")
     machines = [machine for machine in report.get("machines", {}).get("each", []) if machine and machine["relay_cores"]]
     for field in ("kernel_message_us", "steal_percent", "relay_cores") if machines else ():
@@ -77,8 +78,8 @@ def main() -> int:
     generate = commands.add_parser("generate", help="print the scenario")
     generate.add_argument("--relays", type=int, required=True, help=f"a multiple of {len(REGIONS)}")
     generate.add_argument("--first-callers", type=int, default=600, help="per relay")
-    generate.add_argument("--last-callers", type=int, default=2400, help="per relay")
-    generate.add_argument("--ramp-s", type=int, default=75)
+    generate.add_argument("--last-callers", type=int, default=2100, help="per relay")
+    generate.add_argument("--ramp-s", type=int, default=60)
     generate.add_argument("--video-kbit-s", type=int, nargs="*", default=[], help="by default, calls are audio only")
     commands.add_parser("summarize", help="print the quality at each load").add_argument("report", type=Path)
     arguments = parser.parse_args()
