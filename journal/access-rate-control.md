@@ -108,6 +108,84 @@ None was adopted. Without A there is no gain beyond noise. A to D, kept in `expe
 but costs video elsewhere and fails `VideoSharesALongQueueWithTcp`, with 95.2% of the audio against 98%; that failure was not traced. No option
 brings packet_queue's access cases to 3%.
 
+## A byte window, and what else a fall needs
+
+Packet traces of the worst flows showed four causes beside the first frames:
+- A delayed acknowledgement of data from before the fall reopened the time bound, and released the whole backlog of video.
+- After a stall whose queue had drained without a signal, the backlog left at up to 3.5 times the mean rate, and built a second, longer queue.
+- Acknowledgements waited behind the peer's video, so the primary was suspected, and 2 to 5 kB of replay joined the queue.
+- Audio that was certain to be late used 60% of the link for 700 ms.
+
+Tuning used shortened scenarios from seed 1: 120 to 200 cases up to 0.7 Mbit/s of each family, and 60 *deep* cases (under 0.3 Mbit/s, over 400 ms of queue,
+two layers or more), which are 4.3% of access_fall. Each row compares two runs on the same cases; the bases differ between rows. Differences under 0.2 are noise.
+
+| Change | access_fall: bad windows, % | packet_queue: bad windows, % | Other effects | Kept |
+|---|---|---|---|---|
+| No credit for copies while feedback is overdue | 4.22 to 3.85 | 5.83 to 5.54 | Harms links with outages, which are exempt | Yes |
+| Suspicion 300 ms later | 3.85 to 3.69 | 5.54 to 5.33 | Would delay every failover | Only while full datagrams arrive |
+| Frames leave only just after an acknowledgement | 4.22 to 3.54 | 5.83 to 4.88 | Late acknowledgements release bursts | No |
+| A time bound of 10 ms after the round trip | 3.47 to 2.55 | 4.71 to 4.29 | competing_flows: 3 breaches of 60, from 0 | No |
+| A byte window of the mean rate for a round trip and 15 ms | 3.47 to 2.63 | 4.71 to 4.07 | tiny_cell 3.0 to 1.3; cellular video 94.7 to 92.6 | **Yes** |
+| The same with 30 ms, against 15 | 2.52 to 2.99 | 4.44 to 4.85 | | No |
+| The window spares video0 and repair | 2.81 to 2.80 | 4.28 to 4.42 | cellular video 94.8 to 95.3 | Yes |
+| Held video waits for the next audio packet | 2.80 to 3.07 | 4.35 to 4.63 | No further kernel message | For deferrable video, as on a loaded relay |
+| The time bound follows the round trip's minimum over 1 s, not 300 ms | 3.58 to 3.47 | 4.77 to 4.71 | One estimator fewer | Yes |
+| Audio in batches of 40 to 140 ms during a stall | Worse in deep cases | 5.21 to 4.88–5.84 | | No |
+| A copy of audio in the next datagram early in a stall | 2.79 to 3.02 | 4.28 to 4.16 | | No |
+
+| Change | Own gain |
+|---|---|
+| Messages expire by the predicted queue | Deep cases with a gap over 1 s: 9 to 8 |
+| With that, audio pauses when feedback is a deadline late | 8 to 3. Alone, 10 to 7. Falls of one direction are no worse. A pause that outlasted the first signal tripled tiny_cell's bad windows. |
+| The backlog of a stall does not suspend the window | A fall to 0.7 Mbit/s behind 400 ms: bad windows from 7–11% to 4.2% |
+| Lasting slow growth limits an unlimited link | Falls to about the send rate were taken for other traffic: bad windows 2.22 to 1.32, settled 0.42 to 0. Costs competing_flows 2.4 points of video. |
+| Audio with its copies counts as sending little | The start of TCP behind 110 to 220 ms of queue no longer throttles audio: worst flow 76% to 99.7%, video 79% to 83% |
+| Audio in its own datagram where a full one takes 0.8 ms | Median excess latency at 5 Mbit/s from 4.6 to 0.9 ms |
+
+Result on new seeds, from 910001:
+
+| Scenarios | Before | After |
+|---|---|---|
+| access_fall, 1,000 | Not run; 7 breaches and 3.21% of bad windows on 200 from seed 3001 | 4 breaches, 2.26% of bad windows |
+| packet_queue's access cases, 100 | No breach, 4.22% | 1 breach, 3.44% |
+| cellular, 60: video | 96.6% | 95.9% (up to 4 points less on tuning seeds) |
+| competing_flows, 60: video | 94.2% | 90.6% |
+
+A packet queue holds ten full datagrams or more, which at 0.2 Mbit/s is 600 ms. Two frames fill it, and both leave before any acknowledgement
+can be missing. Only less video in flight on every healthy link would avoid those bad windows, so no option came near the goal level, and packet_queue's access cases stay above 3%.
+
+An onset of 80 ms of jitter still sets a false limit, and the top layer keeps 60 to 70% of its frames. Ignoring or withdrawing signals below 85 ms
+gives 91 to 98%, but also ignores moderate falls: bad windows rose by a tenth in both families, and at 60 ms from 6.7 to 12.3% in the fall to 0.7 Mbit/s.
+
+## Links that barely hold audio
+
+The traced breaches of thin_access are lossy links under 0.17 Mbit/s, 5.8% of the family. On 80 of them, where 0.48% of the audio was missed:
+
+| Change | Missed audio, points |
+|---|---|
+| No partial copies where one retransmission fits | −0.04 |
+| Gaps are reported at once, not with the next audio packet | −0.04 |
+| One prompt copy of a retransmission | −0.03 |
+| All of them, as built | −0.15; breaches from 14 to 10, where noise alone gives 9 to 14 |
+| Retransmissions before originals; fewer pulses; copies within 83 or 90% of the rate | None beyond noise. Fewer pulses delayed the return of video by up to 8 s. |
+| Repeats at a timeout | +0.05 |
+
+That leaves about 0.7% of thin_access in breach, so some ranges of 200 seeds exceed 1%.
+
+## Removing each rule
+
+Each of 46 rules was switched off alone, on about 250 scenarios: five families, links below the audio rate, heavy loss and a policer.
+Those against other traffic also ran beside TCP in a long queue. The samples resolve only large effects.
+
+| Verdict | Rules |
+|---|---|
+| Deleted, at no measurable cost | The rate of a TCP flow as a bound (TCP's share 95% to 93%); a longer queue for an underused link; yielding copies as a signal; the memory of a lifted limit; the withdrawal of a signal that jitter explains; two pulse rules for other traffic; the delay carried between pulses; copies that yield on a lossless link; a lead for audio that follows the rate |
+| Needed beside TCP | Pulses that allow for a fair share (video 75% to 26% without); no backoff while sending only audio (bad windows 1.9 to 4.4) |
+| Needed behind a policer | Small datagrams (2.5 to 7.6); the second loss test (2.5 to 6.1) |
+| Needed on thin links | The lower rate while a queue stands, the charge for standbys and the distrust of the smallest pulse (4 to 5 points of audio each below the audio rate); copies that yield to a queue and the base delay of the handshake (0.17 points each) |
+| Needed under outages | Repeats until acknowledged (1.5 to 2.8); immediate acknowledgements (2.5) |
+| Kept, with small effects | The others. Five of them together cost thin links 0.8 points of bad windows. |
+
 ## Copies or parity
 
 Audio on time with 5% loss on both callers' links and no time for a retransmission:
