@@ -155,6 +155,14 @@ and video0 from 71 to 96%. With stalls of 30 ms it took video2 from 28 to 79%.
 
 In a real cgroup (v1, period 100 ms) at 170%, the relays were throttled in over 95% of the periods and still read a load of 0.5 to 0.8,
 because they were idle at each period's start. All 100 late calls were admitted. The load now follows `nr_throttled`.
+Throttled samples are also longer, so audio counted per sample seemed not to have resumed, and a relay refused calls for 15 s after the quota
+was lifted. It is now counted per second. That run kept only 39% of the calls whole, through one cut 8 s into the overload; three others kept 98 to 100%.
+
+### Shedding after a pause
+
+In 1 of 5 real `cpu_faults` runs, two relays shed calls 0.6 s after the pause, and the worst flow had 93.7%. A rule that sheds no call for 1.5 s after a
+pause passed 8 of 9 runs. In the ninth (83%) the relay cut 0.85 s after the pause, while its queue was draining: the time that comes with the
+sample of a pause can be from before it, so the rule must start with the next sample. That version has not run on real processes.
 
 ### Moving shed calls
 
