@@ -26,6 +26,7 @@ class TimerTree {
   }
 
   void prefetch_slot(size_t slot_index) const {
+    if (slot_index >= slot_count_) return;
     for (size_t index = slot_count_ + slot_index; index > 0; index /= kFanOut)
       prefetch_bytes(&groups_[index / kFanOut], 1);
   }
