@@ -57,6 +57,8 @@ About 55 `trunk_fall` seeds, and one seed of 37 scenarios. Small effects are not
 
 ## Where it is worse, or no better
 
+[trunk-onset.md](trunk-onset.md) continues from this list.
+
 - `trunk_fall` misses the required level: 7 of 300 new scenarios breach, where 1% may. Nearly all are a gap of 1 to 3 s at the onset of a
   queue of 350 ms or more, on a link that holds under three times its audio. Feedback takes 0.7 s there. Audio, and the probes and
   acknowledgements of up to 36 trunks, then leave little to drain the queue. Slower probes and less audio headroom each removed at most 4 of

@@ -52,8 +52,8 @@ loss, which called for more.
 | A verdict "lossy path" is revoked when 1.4 times the rate delivers little more | Narrow set: settled bad windows 0.21 to 0% |
 
 Wrong guesses: probes were blamed for `short_queue_lossy_bottleneck`, but a tenth as many changed nothing. Limiting a probe to 12%
-above the capacity kept audio shed for 6 s after a cap had ended. Batching for 20 ms, a lower floor for audio's rate and no parity during
-backoffs gained nothing.
+above the capacity kept audio shed for 6 s after a cap had ended. Batching for 20 ms, a lower floor for audio's rate, no redundancy during
+backoffs, a stricter offer of bypasses to callers, and pausing video on a lane's own heavy loss gained nothing.
 
 ## Beside TCP
 
@@ -69,6 +69,10 @@ as a deficit of audio.
 
 The first version entered that phase on narrow links too, after a burst of the callers' own traffic, and then hid its own queue
 (worst flow 57%). The second entered it under plain audio overload. Hence the minimum rate, and the room for audio that it requires.
+
+A late sweep of paths that gain delay and jitter at once found a third error, which no scenario covered. Jitter passed for the growth
+of TCP's queue, and the earlier signal had too few datagrams for the loss test. With 80 ms more delay, 60 ms of jitter and 10% loss,
+bad windows had risen from 5.6 to 17.7%. A delay that appears as a step and stands at a low rate is now the path's own, which gives 0.7%.
 
 ## Removing each rule
 

@@ -58,6 +58,16 @@ events = [{ at_s = 1, action = "set_link", between = ["a", "b"], loss_percent = 
   EXPECT_GE(simulate_mean(text, "/audio/on_time_percent", 8), 99.3);
 }
 
+TEST(CongestionRegression, LongerLossyPathIsTakenForNeitherAQueueNorCrossTraffic) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 8
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "main", count = 10, from = "a", to = "b", video_kbit_s = [300, 500, 800] }]
+events = [{ at_s = 1, action = "set_link", between = ["a", "b"], delay_ms = 110, jitter_ms = 60, loss_percent = 10 }]
+windows = [{ name = "settled", from_s = 4, until_s = 6 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/windows/settled/video1/on_time_percent", 6), 90);
+}
+
 TEST(CongestionRegression, TrunkYieldsVideo1ToAnotherTrunksVideo0) {
   const std::string text = std::string(kRegions) + R"(duration_s = 15.5
 links = [{ between = ["a", "b"], delay_ms = 30 }]

@@ -126,7 +126,8 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   track_path_loss(now, pool);
   if (phase_ == Phase::kBackoff) return continue_backoff(now, pool);
   if (phase_ == Phase::kCompete) {
-    if (now - queue_change_time_ > kCompetitionTimeout) return enter_phase(now, Phase::kHold);
+    if (now - queue_change_time_ > kCompetitionTimeout || now - phase_start_time_ > kCapacityLifetime)
+      return enter_phase(now, Phase::kHold);
     if (now - phase_start_time_ < kSlowStartTime) detector_.restart_detection(now);
   }
   if (std::optional<SampleRange> range = detector_.detect_congestion(now, pool, get_thresholds())) {
@@ -271,12 +272,18 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
 }
 
 void CapacityEstimator::judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown) {
-  const bool is_bottleneck = backoff_.is_confirmed || (has_grown && is_growing) || is_bottleneck_confirmed(test);
-  // The lanes' own queue cannot grow while they send much less than arrived.
+  // The lanes' own queue can neither stand nor grow while they send much less than arrived.
+  const DataRate max_low_rate = std::max(backoff_.delivered_rate, backoff_.signal.delivered_rate) * kMaxLowRateShare;
+  const bool is_rate_low = std::max(test.send_rate, needs_.audio_rate * kProtectedAudioCost) < max_low_rate;
+  const bool is_step = backoff_.start_queue_delay > kMinConclusiveQueueDelay &&
+                       backoff_.max_queue_delay < backoff_.start_queue_delay + kMinConclusiveQueueDelay;
+  const bool is_longer_path = is_step && is_rate_low && queue_delay_ > backoff_.start_queue_delay / 2 &&
+                              backoff_.previous_capacity == DataRate();
+  const bool is_bottleneck =
+      !is_longer_path && (backoff_.is_confirmed || (has_grown && is_growing) || is_bottleneck_confirmed(test));
   const bool is_long = std::max(test.queue_delay, queue_delay_) > kMinConclusiveQueueDelay;
-  const bool is_rate_low = std::max(test.send_rate, needs_.audio_rate * kProtectedAudioCost) <
-                           std::max(backoff_.delivered_rate, backoff_.signal.delivered_rate) * kMaxLowRateShare;
-  const bool has_cross_traffic = (is_long && is_growing && is_rate_low) || (!is_bottleneck && capacity_ > DataRate());
+  const bool has_cross_traffic = (has_grown && is_growing && is_rate_low && !is_step) ||
+                                 (!is_bottleneck && backoff_.previous_capacity > DataRate());
   if (has_cross_traffic && has_queue() && backoff_.delivered_rate > kMinCompetingRate && !is_policed_) {
     // That traffic has taken what the earlier backoffs yielded.
     capacity_ = backoff_.previous_capacity = std::max(backoff_.previous_capacity, peak_capacity_ * kHoldGain);

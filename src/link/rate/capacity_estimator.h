@@ -35,6 +35,8 @@ class CapacityEstimator {
   bool is_competing() const { return phase_ == Phase::kCompete; }
   bool is_backing_off() const { return phase_ == Phase::kBackoff; }
   bool is_probing() const { return phase_ == Phase::kProbe; }
+  // When a backoff last found the delay and the loss to be those of the path.
+  Instant get_lossy_path_time() const { return lossy_path_time_; }
   bool needs_reports() const { return phase_ != Phase::kUnlimited || detector_.has_evidence(); }
 
  private:

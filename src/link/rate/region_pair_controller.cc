@@ -44,6 +44,8 @@ constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
 // From this delay on, a queue may be one that TCP is about to overflow.
 constexpr Duration kMinFillingDelay = 25ms;
+// The lanes take this long to learn the round trip of a longer path.
+constexpr Duration kRoundTripMemory = 1s;
 // All lanes keep reporting for this long after the last evidence of congestion.
 constexpr Duration kReportingHoldTime = 200ms;
 
@@ -79,6 +81,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
                  .is_policed = estimator_.is_policed(),
                  .requests_reports = now - evidence_time_ < kReportingHoldTime,
                  .ack_delay = ack_delay_.update_state(now, load)};
+  if (now - estimator_.get_lossy_path_time() < kRoundTripMemory && !allocation_.is_paced()) allocation_.ack_delay = {};
   WOVENLINE_ASSERT(allocation_.priority_limit > 0, "overload never sheds the oldest calls");
   if (!allocation_.is_paced()) return allocation_;
   const DataRate deliverable_rate = estimator_.get_deliverable_rate();
