@@ -115,7 +115,8 @@ void CallerSession::handle_packet(Packet& packet) {
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
   const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
-  service.route_overloaded = limit < kFirstCopyRank;
+  // The caller's recovery would cross the queue of a direct route too, but may avoid one hop of a longer route.
+  service.route_overloaded = limit < kFirstCopyRank || (result.has_long_queue && result.route.size() == 2);
   service.trunk_congested = worker_.has_congested_trunk() || limit < kNoPriorityLimit;
   update_service(apply_cpu_state(service));
 }
@@ -327,8 +328,8 @@ void CallerSession::send_grant() {
 }
 
 void CallerSession::update_service(const ServiceState& service) {
-  const bool allows_bypass =
-      parts_.callers.has_only_bottlenecks_below(service.route_overloaded ? kMaxOverloadedBypassRate : kMaxBypassRate);
+  const bool allows_bypass = parts_.callers.has_only_bottlenecks_below(
+      route_limit_ < kFirstCopyRank ? kMaxOverloadedBypassRate : kMaxBypassRate);
   if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);

@@ -46,7 +46,7 @@ struct ServiceState {
   bool has_route = true;
   // Every route has stopped answering probes. This comes a few hundred milliseconds before has_route falls.
   bool route_suspect = false;
-  // The route sheds some flows' audio, so silence is no reason to try other relays.
+  // The route sheds some flows' audio or is direct and has a long queue, so silence is no reason to try other relays.
   bool route_overloaded = false;
   // A trunk of the relay is shedding. The path to a relay in another region may cross the same bottleneck.
   bool trunk_congested = false;

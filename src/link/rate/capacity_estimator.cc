@@ -41,6 +41,7 @@ constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
 constexpr double kMinTestDatagramCount = 50;
 constexpr double kMinPreciseDatagramCount = 150;
+constexpr double kMinLossSeparation = 0.12;
 constexpr double kVerdictDeviationCount = 1.4;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
@@ -347,9 +348,11 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
   const double deviation = std::hypot(test.get_loss_deviation(), backoff_.signal.get_loss_deviation());
   const bool is_ambiguous = has_queue() || overflow > signal_loss - kHoldMargin.loss;
-  const double noise = is_ambiguous && !(has_overflow_loss(test) && test.datagram_count > kMinPreciseDatagramCount)
-                           ? kVerdictDeviationCount * deviation
-                           : 0;
+  // But if much is lost and the rate has hardly changed, the copies for a lossy path would collapse a bottleneck.
+  const bool may_be_policed = test.get_loss() > kMaxCompetingLoss && backoff_.max_queue_delay < kMaxPolicerDelay;
+  const bool is_severe = (has_overflow_loss(test) || may_be_policed) && test.datagram_count > kMinPreciseDatagramCount;
+  if (is_severe && std::abs(overflow - signal_loss) < kMinLossSeparation) return false;
+  const double noise = is_ambiguous ? deviation * (is_severe ? 0.5 : kVerdictDeviationCount) : 0;
   if (overflow > signal_loss) return test.get_loss() < (2 * signal_loss + overflow) / 3 + noise;
   const double remaining_loss = std::max(overflow, std::min(kMaxUntestedLoss, signal_loss * kMaxRandomLossShare));
   return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;

@@ -87,7 +87,7 @@ constexpr double kMaxAudioParityLoss = 0.18;
 // It may be the cause of a longer queue than this, and then obeys the lane's share.
 constexpr Duration kMaxEssentialParityDelay = 12ms;
 // What the repair of audio assumes before an expected overflow.
-constexpr double kExpectedOverflowLoss = 0.12;
+constexpr double kExpectedOverflowLoss = 0.15;
 constexpr Duration kExpectedRoundTripRise = 150ms;
 // Audio with this share of a bottleneck has room for no duplicates, and for only the most valuable copies.
 constexpr double kMinConstrainedAudioShare = 0.2;
