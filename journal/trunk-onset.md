@@ -93,3 +93,24 @@ bad windows had risen from 5.6 to 17.7%. A delay that appears as a step and stan
 | Small datagrams and paced acknowledgements | `single_trunk_cap` 99.4 to 97.7% | Kept |
 | A lane's own evidence before it sheds audio | `single_trunk_cap` fails on every seed | Kept |
 | Holding a burst of calls | `overload_burst`: the established calls have 3 to 6% bad windows on every seed | Kept |
+
+## Two collapses after the callers' recovery was simplified
+
+- Under audio overload at a policer, an inconclusive test gave the verdict "lossy path". Copies multiplied the load by ten, the trunks
+  turned suspect, and the callers' recovery kept 25 Mbit/s flowing (2 of 12 seeds of `changing_audio_bottleneck`; now none). Only that
+  trigger is fixed: the callers' flood can still sustain itself once trunks are suspect.
+- A long queue no longer suspended the callers' recovery, and `trunk_fall` seed 30869 had a flow at 4% (now 99%, with a gap of 1.9 s).
+  It suspends it again, on direct routes only: on longer ones that breaks `narrow_later_hop_does_not_stop_the_recovery`.
+
+## Result
+
+Simulated, on a build from before the last adjustments of those two fixes.
+
+| Set | Breaches | Worst flow | Bad windows |
+|---|---|---|---|
+| `trunk_fall` before this work, seeds 1 to 600 | 8 | 85% | 1.05% |
+| `trunk_fall`, seeds 40001 to 41000, not used for tuning | 3 | 97% | 0.66% |
+| `packet_queue`, the 465 trunk cases of seeds 30001 to 31000 | 1 | 95% | 0.61% |
+
+Still open: `short_queue_lossy_bottleneck` fails on half of its seeds, `trunk_beside_tcp` on 2 of 24, and `oldest_calls_stay_whole`
+has 20% bad windows. `severe_loss_with_jitter` became worse (0.7 to 2 or 3% bad windows), and fails on about one seed in six.
