@@ -92,14 +92,12 @@ TlsStream::~TlsStream() { poller_.remove_fd(get_fd()); }
 
 void TlsStream::configure_socket(Transport transport) const {
   set_socket_option(get_fd(), IPPROTO_TCP, kMinTimeoutOption, kMinTimeoutUs);
-  if (transport == Transport::kTls) return;
-  set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
-  if (transport == Transport::kTlsCopies) select_cubic();
-}
-
-void TlsStream::select_cubic() const {
+  if (transport != Transport::kTls)
+    set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
+  // BBR, the default of some hosts, is better for audio only under heavy random loss: it overflows a short queue, and
+  // keeps too small a window for a long one. The default stays if the host does not allow CUBIC.
   constexpr std::string_view kName = "cubic";
-  setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  if (transport != Transport::kTlsVideo) setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
 }
 
 bool TlsStream::abort_if_backlogged() const {

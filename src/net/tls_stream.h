@@ -31,9 +31,6 @@ class TlsStream {
   bool is_established() const;
   // Sets the options of TCP for what the stream will carry.
   void configure_socket(Transport transport) const;
-  // For audio behind a queue. BBR, the default of some hosts, is better only under random loss: it overflows a short
-  // queue, and keeps too small a window for a long one. The default stays if the host does not allow CUBIC.
-  void select_cubic() const;
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
   bool abort_if_backlogged() const;
   // Returns false if the datagram is dropped because the stream is backlogged.

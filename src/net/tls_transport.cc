@@ -237,8 +237,6 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
     if (stream.tls->is_established()) stream.reset_time = peer.last_send_time;
     stream.tls.reset();
   }
-  // One of the two ends has probably reset it for congestion.
-  if (transport == Transport::kTlsVideo) peer.get_stream().tls->select_cubic();
   if (transport == Transport::kTls && peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }
 
