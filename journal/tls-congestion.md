@@ -73,14 +73,15 @@ Audio and video0 on time at 8% random loss. At 2%, audio was whole and video0 at
 | CUBIC on the main stream, `TCP_RTO_MIN_US` of 50 ms | 99.5, 99.6 | 71, 83 |
 | BBR on the main stream, the same timeouts | 100 | 93 |
 
-Forcing CUBIC on the main stream was a wrong guess from early runs. It does help beside TCP (lost 6 to 9, against 13 to 17), probably because BBR sizes its
-window for the round trip without the queue. It also helps at 200 kbit/s (lost 0 to 6 in 11 runs, against 0 to 16 in 6). So the stream of copies
-asks for it, and the main stream after a reset of the video stream. That gave 0 to 17 in 19 runs, and 42 and 60 in two: the switch has no measured gain of its own.
+Behind queues, CUBIC on the main stream is better. Beside TCP it lost 6 to 9 against 6 to 17, probably because BBR sizes its window for the round trip without the
+queue. At 200 kbit/s it lost 0 to 6 in 11 runs, against 0 to 16 in 6. Switching from BBR only after a reset gained nothing: 0 to 17 in 19 runs, 42 and 60 in two,
+and `access_beside_tcp_over_tls` failed one of four runs, with 97.6%. So both streams of audio use CUBIC, at the cost in the third row.
 
 ## A false collapse at 500 kbit/s
 
 `KernelQueueTest` then failed in up to 6 of 8 parallel runs, with whole audio and 60% of video0. The controller had measured 500 kbit/s, but the reset left
 gaps, and the limit to audio replaced that measurement. Probing sooner did not cure it. A link that has just shed a layer now keeps its capacity.
+Another 7 of 58 runs failed later. In those traced, a pulse's queue of 80 ms counted as a stall on a path without delay, so a stall now takes at least 160 ms.
 
 ## Cases not tuned to
 

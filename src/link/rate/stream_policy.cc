@@ -11,6 +11,8 @@ constexpr Duration kMinQueueDelay = 30ms;
 constexpr Duration kMaxSpanDuration = 1s;
 // A retransmission takes a round trip, and this long for the detection of the loss and for the acknowledgement.
 constexpr Duration kRetransmissionMargin = 80ms;
+// On a short path, the queue of a pulse or a key frame outlasts a retransmission, and does no harm.
+constexpr Duration kMinStalledAge = 160ms;
 // A retransmission timeout of TCP behind full queues.
 constexpr Duration kMaxTcpTimeout = 450ms;
 // A stall delivers less than this share of the media's rate, and less than three times the rate of audio.
@@ -61,6 +63,7 @@ bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_ra
   const Duration lateness = now - std::min(summary.oldest_unacknowledged_time, now) - round_trip_time;
   const DataRate max_rate = std::min((video_rate + summary.audio_rate) * kMaxStalledShare, kMaxStalledRate);
   is_stalled_ = video_rate > DataRate() && lateness > round_trip_time + kRetransmissionMargin &&
+                lateness + round_trip_time > kMinStalledAge &&
                 span_bytes_ < max_rate.get_bytes_in(now - span_start_time_);
   if (now - shed_time_ < kMeasurementLifetime) return false;
   return is_stalled_ && lateness > kCollapseTime * (now - queue_time_ < kMaxTcpTimeout ? 1 : 2);
