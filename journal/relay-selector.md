@@ -104,3 +104,34 @@ never-linked regions in the ticket kept abandoned calls from being released.
 |---|---|---|
 | `world_mobile.toml` had over 1 move per flow | Callers made 0.25 moves each. The rest were long calls with up to 100: the outside standby was in another plane, had no trunk to the egress, and so delivered each protection copy itself, in a race with the original. | Placement prefers a standby with a trunk to the primary: 1.65 to 0.88 on seed 11 |
 | At 15% loss, 27 of 400 idle callers left a healthy relay within 30 s | The promotion waited for two more probes whatever the loss | It also waits for the link's repair time: 1 of 400 |
+
+## A collapse that callers sustained
+
+On seed 5 of `changing_audio_bottleneck.toml` the trunks took a policer for random loss, so no relay reported an overload. All 200 callers then searched, probed and moved across the
+policer for 16 s. About 49% of the audio fits.
+
+| Change, cumulative | Audio on time |
+|---|---|
+| None | 9.4% |
+| No audio copies under congestion while the peer confirms the primary, and no move to a congested remote standby | 11.1% |
+| No probes through an impaired, congested standby while the primary is healthy | 33.1% |
+| No locations through an impaired standby | 41.4% |
+
+## Results
+
+On new seeds, before the change of the last section.
+
+| Search | Seeds | Violation | Gap over 1 s | Window under 98% |
+|---|---|---|---|---|
+| `--first-seed 21000001` | 10,002 | 0 | 3 (21000824, 21003248, 21007211) | 5 |
+| `--clock-faults --first-seed 22000001` | 10,002 | 0 | 43, up to 12.4 s | 9 |
+| `--unreported-clock-faults --first-seed 20000751` | 1,500 | 0 | 4 | 1 |
+
+With clock faults that is no clear gain over the earlier 54, since the oracle now excuses about a third of those. Of ten gaps over 4 s, eight also occur on the earlier code. In the
+other two (22004871, 22005349) the callers have no precise clock and do not use each other's; that was not traced further.
+
+What remains without clock faults: a failover onto a link of 0.1 Mbit/s, whose queue counts as the caller's own because no standby is left to disprove it (18007048; searching at
+once shortened the gaps but cured none), three simultaneous faults (18004591), and policers of 0.4 Mbit/s. `caller_bypasses_a_narrow_trunk...` fails on 5 of 30 other seeds, and on 4 before.
+
+`world_mobile.toml`, seeds 6101 to 6103: 0.95, 0.98 and 0.90 moves per flow, and 0.03, 0.07 and 0.08% bad windows. `mobile_failover`, 200 cases from 840001: no breach and 0.58% bad
+windows, which misses the goal of 0.5%. Its worst cases lose a region behind access links of 40 ms, where the replay comes too late.

@@ -36,7 +36,8 @@ void LocationPublisher::run_maintenance() {
   for (size_t index = 0; index < standbys.size(); ++index) {
     const bool is_selected =
         index == request_count_ % standbys.size() && (standbys[index]->is_home() || !attachments_.is_trunk_congested());
-    if (is_selected || attachments_.is_searching()) standbys[index]->send_message(location);
+    if ((is_selected || attachments_.is_searching()) && !standbys[index]->is_impaired())
+      standbys[index]->send_message(location);
   }
   ++request_count_;
   if (std::exchange(published_relays_, relays) != relays) change_time_ = now;

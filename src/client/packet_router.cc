@@ -145,7 +145,10 @@ ConnectionList PacketRouter::list_probed_standbys() const {
     const auto shares_path = [&](const RelayConnection* other) {
       return standby->is_remote() && other->get_contact().region == standby->get_contact().region;
     };
-    if (!standby->get_state().service.relay_overloaded && std::ranges::none_of(probed, shares_path)) {
+    // Nothing sheds the link to a remote standby, so the probes of many callers would keep it full.
+    const bool is_link_full =
+        standby->is_impaired() && standby->get_quality().is_congested() && attachments_.get_first().is_healthy();
+    if (!is_link_full && !standby->get_state().service.relay_overloaded && std::ranges::none_of(probed, shares_path)) {
       probed.push_back(standby);
     }
   }
@@ -169,6 +172,7 @@ ConnectionList PacketRouter::list_audio_standbys() const {
   if (selector_.is_primary_down()) return list_failover_standbys();
   if (!interruption_.needs_recovery() || attachments_.get_primary() == nullptr) return {};
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
+  if (interruption_.is_congested() && confirmed_relays.contains(attachments_.get_first().get_contact().id)) return {};
   // While the primaries deliver some audio, copies could add to the congestion that loses the rest.
   const bool is_silent = peer_.is_either_caller_silent() && !interruption_.is_lasting();
   if (!is_silent && !interruption_.is_primary_bypassed() &&

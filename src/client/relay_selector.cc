@@ -166,6 +166,7 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
       return standby.is_delivering();
     case kFaultNotCarrying:
       return fits_deadline && carries_call_alone(standby) &&
+             !(standby.is_remote() && standby.get_quality().is_congested()) &&
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
