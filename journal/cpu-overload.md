@@ -162,7 +162,7 @@ was lifted. It is now counted per second. That run kept only 39% of the calls wh
 
 In 1 of 5 real `cpu_faults` runs, two relays shed calls 0.6 s after the pause, and the worst flow had 93.7%. A rule that sheds no call for 1.5 s after a
 pause passed 8 of 9 runs. In the ninth (83%) the relay cut 0.85 s after the pause, while its queue was draining: the time that comes with the
-sample of a pause can be from before it, so the rule must start with the next sample. That version has not run on real processes.
+sample of a pause can be from before it, so the rule now starts with the next sample. That version has not run on real processes.
 
 ### Moving shed calls
 

@@ -22,6 +22,9 @@ constexpr double kMinExpiredShare = 0.05;
 
 // From this delay on, peers suspect the worker, and packets on long paths expire.
 constexpr Duration kLongStallTime = 100ms;
+// After a pause of the process, its peers' recovery traffic lasts this long. An idle worker's samples are long too.
+constexpr Duration kPauseRecoveryTime = 1500ms;
+constexpr double kMinPauseLoad = 0.8;
 // A burst is read at this multiple of the usual rate or faster, and is gone within this time.
 constexpr double kMinBurstRatio = 1.15;
 constexpr Duration kMaxBurstTime = 600ms;
@@ -81,6 +84,8 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   // Peers send probes and copies during a long stall, so its datagrams do not tell the rate that follows it.
   if (backlog_sample_count_ > 0 && now - sample.queue_delay < backlog_start_time_ - kLongStallTime)
     backlog_sample_count_ = 1;
+  // With the sample that contains a pause, now can still be the time before it.
+  if (samples_[1].interval >= kDeliveryDeadline && samples_[1].load >= kMinPauseLoad) resume_time_ = now;
   const uint64_t media_count = update_packet_counts() + expired_count_;
   // The packets that expire at the start of a backlog are those of a stall.
   const double expired_share = std::exchange(expired_count_, 0) / std::max<double>(media_count, 1);
@@ -92,8 +97,8 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
     if (limit_ < kLevelCount) restore_flows();
   } else if (const std::optional<Excess> excess = measure_excess(now)) {
     const bool is_burst = may_be_burst(now);
-    const bool may_shed_calls =
-        excess->threatens_audio && !is_burst && media_count >= kMinMediaShare * sample.received_count;
+    const bool may_shed_calls = excess->threatens_audio && !is_burst && now - resume_time_ >= kPauseRecoveryTime &&
+                                media_count >= kMinMediaShare * sample.received_count;
     if (excess->threatens_audio || !is_burst) shed_excess(now, excess->share, may_shed_calls);
   }
   update_shortage(now);

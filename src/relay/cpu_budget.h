@@ -92,6 +92,7 @@ class CpuBudget {
   // The consecutive samples in which the worker had a queue and no idle time.
   size_t backlog_sample_count_ = 0;
   Instant backlog_start_time_;
+  Instant resume_time_ = kDistantPast;
   // Datagrams per second, without a backlog.
   double usual_receive_rate_ = 0;
   Instant long_queue_time_ = kDistantPast;

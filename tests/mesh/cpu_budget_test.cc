@@ -100,6 +100,15 @@ TEST_F(CpuBudgetTest, ShedsNothingForTheExtraTrafficThatArrivedDuringALongStall)
   EXPECT_EQ(cut_count, 0);
 }
 
+TEST_F(CpuBudgetTest, ShedsNoCallForTheRecoveryTrafficAfterAPause) {
+  run_for(1s, 0.6);
+  budget.record_load(now += 1s, {1s, 10ms, 0.95});
+  run_for(1s, 1.5);
+  EXPECT_EQ(cut_count, 0);
+  run_for(1s, 1.5);
+  EXPECT_GT(cut_count, 0);
+}
+
 TEST_F(CpuBudgetTest, ShedsCallsForExtraTrafficOnlyIfItOutlastsABurst) {
   run_for(2s, 0.7);
   sending_count = 3 * kRankCount;
