@@ -223,6 +223,8 @@ void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_fault
     next_bypass_time_ = now + bypass_interval_;
   }
   not_carrying_start_time_ = bypass_time_ = kNever;
+  // The peer still reports the audio that the overloaded relay lost, which is no fault of the new route.
+  if (fault == kFaultOverloaded) next_bypass_time_ = std::max(next_bypass_time_, now + kDemotionHoldTime);
   attachments_.promote_standby(standby);
   track_outage();
 }
