@@ -102,3 +102,16 @@ The last is below the audio rate, and remains open. It needs a bound on the audi
 The budget is charged the thread's measured CPU time. Connections beyond it are closed; left in the listener's backlog, they would be served just as their
 callers give up. A profile showed that the test host's OpenSSL configuration prefers P-384. The streams now prefer X25519, which that configuration allows too:
 0.42 instead of 3.1 ms on the relay, and 0.85 instead of 3.5 ms on the caller.
+
+## Result
+
+The whole scenarios, three valid runs each, before the minimum of 160 ms, which does not apply at their round trip:
+
+| Scenario | Passed | Measured |
+|---|---|---|
+| `thin_links_over_tls` | 3 | Every flow had 100%, and no caller failed over. |
+| `access_beside_tcp_over_tls` | 2 | The worst flows had 99.0, 98.8 and 97.7%, and no caller failed over. |
+| `tls_failover` | 3 | The longest gaps were 620 to 719 ms, against 586 ms in one invalid run before. |
+
+The miss beside TCP was not traced. Worth more runs: keeping the copies while video is shed, which in earlier runs was when much of the loss fell; one run with an earlier trigger gave 12 against 19.
+`KernelQueueTest` passed 30 of 30 runs, and lost video in 6 of 70 on a machine with two runnable threads per core.
