@@ -124,3 +124,22 @@ its core, and shed video whenever its host was slower.
 
 The load generator's remaining cost is the SDK's protocol code for two callers per call. In the simulator the lab's own code is 10
 to 15% of the time on three scenarios, with no function above 2%, so it was left alone.
+
+## A cheaper lab for large runs
+
+With 1,000 audio callers on an 8-core VM, two thirds of the emulator's time was in the kernel: a fifth in TCP writes and a seventh in sleeping. The load
+generator's was cache misses in the SDK's state. Real processes on two VMs, one run each, each change on top of those above it. The hosts' speed drifted, so
+cores are given per core that the relays used.
+
+| | 2,000 audio callers: emulator, load generator | 460 video callers |
+|---|---|---|
+| Before | 1.16, 1.58 | 1.74, 2.07 |
+| Unix sockets for the callers' streams, and a tunnel header of 36 bytes instead of 112 | 1.14, 1.43 | 1.75, 1.92 |
+| Huge pages for the threads' heaps, which glibc omits unless `top_pad` covers them | 1.12, 1.36 | 1.71, 1.82 |
+| Prefetching a caller's state | 1.13, 1.15 | 1.75, 1.63 |
+| Not kept: two threads each instead of four | 0.97, 0.98 | 1.35, 1.36 |
+| Not kept: four threads with a pass every 2 ms | 0.98, 1.01 | |
+
+The tunnels carry 14% fewer bytes with audio and 6% with video. The emulator gained nothing: what remains is one kernel message for each datagram of a caller, which the
+relay must see that way. Fewer threads would saturate on the slowest hosts, and longer passes add 3 ms to the measured latency. Prefetching saved a
+simulation of 2,000 callers 13% and a small one little, and is not used there.

@@ -165,9 +165,9 @@ seconds, from about 90 Mbit/s on, while other pairs carry 200 Mbit/s without any
 each. Three of six runs of an eighth of the herd were valid. Scale-out with four relays on
 four machines gave 500 calls on one set of machines and 900 on another, so the benchmark keeps each plane on one machine.
 
-### Runs before the final ones
+### Early runs of the third round
 
-[docs/lab.md](../docs/lab.md#measured-on-real-machines) has the final runs. These came earlier, on 8-core VMs.
+On 8-core VMs.
 
 | Scenario | Code | Machines; highest steal | Valid | Result |
 |---|---|---|---|---|
@@ -185,3 +185,121 @@ four machines gave 500 calls on one set of machines and 900 on another, so the b
 The full herd no longer multiplies its traffic when the lab is late: 1.8 trunk bytes per payload byte against 5.9, and 93% of audio
 against 27%. It is still invalid. Its latest machines were 33 to 58% busy, which points to the tunnels again. Every valid herd misses
 its expectation of 2% bad windows, and we did not find out why.
+
+### Last runs of the third round
+
+**The full mesh.** `world_320.toml` (320 relays, 5,250 calls) on 64 relay machines and 3 control machines. Every run was valid and met
+every expectation. The relays used 56 cores, the emulators 49 and the load generators 40.
+
+| Run | Bad windows (target 0.1%) | Audio on time | Longest gap | Complete frames: video0, video1 | Steal: mean, highest |
+|---|---|---|---|---|---|
+| Seed 101 | 0.070% | 99.993% | 492 ms | 99.0%, 92.7% | 8%, 31% |
+| Seed 102 | 0.272% | 99.979% | 591 ms | 99.0%, 94.5% | 7%, 36% |
+| Seed 103 | 0.104% | 99.992% | 686 ms | 98.9%, 93.5% | 7%, 28% |
+| Seed 101 with `relay_workers = 2` | 0.018% | 99.997% | 421 ms | 99.5%, 97.7% | 8%, 29% |
+
+The scenario gives each relay one worker, and those of the largest region, with 300 video callers each, run close to its limit.
+`world.toml` and `world_mobile.toml` are valid on 12 machines, without multiplexing.
+
+**A herd.** `extra/herding_audio.toml` on 91 machines, of which the 24 transit machines have 3 cores. Neither run meets its expectations.
+
+| Herd flows | Valid | Bad windows | Audio on time | Longest gap | Steal: mean, highest |
+|---|---|---|---|---|---|
+| 60,000 | No: emulator 72 ms late, with about 380 Mbit/s in a machine's tunnels | 48% | 93.3% | 17.6 s | 4%, 20% |
+| 30,000, with half the caps | Yes | 4.7% (at most 2% expected) | 99.70% | 307 ms | 6%, 30% |
+
+**Scale-out.** `bench/scale_out/scale_out.py generate --relays N` prints a scenario that adds calls with one video layer in steps, up to 320 per
+relay, and `summarize report.json` evaluates it. Full quality is at most 0.1% bad windows and 99% complete frames, in every step so far.
+Each machine ran two relays of one worker, which form a plane, and their callers, so media did not cross machines. All runs were valid, with
+up to 10% steal, and no step had a bad window.
+
+| Relays | Calls at full quality, per run | Per relay |
+|---|---|---|
+| 4 | 1,280 and 1,280, the last step | At least 320 |
+| 8 | 2,560, the last step, and 2,080 | At least 320, and 260 |
+| 16 | 4,480 | 280 |
+| 32 | 8,320 | 260 |
+
+So 32 relays reach at most 81% of linear, against a goal of 85%.
+
+**Power loss.** `extra/power_loss_rated.toml` on 12 machines, with 1,700 calls and relays at about half of their cores. The control leader's
+machine and one with two of the eight relays lost power together. Both runs were valid, with up to 12% steal, and lost no admission. The
+longest gaps were 207 and 243 ms, with 0 and 0.06% bad windows.
+
+## Fourth round: why real runs had bad windows
+
+### The herd: the product, not the machines
+
+`simulate` had never been given the same file. It showed 11.4% bad windows at 1/32 of the size, and 0.8% and 4.5% at an eighth with 4
+and with 32 edge relays. All loss lay in the 0.7 s after the onset. Counting packets by kind, per region pair and 50 ms, gave the cause:
+the duplicates of a suspect path all took one backup, 1,420 packets per 50 ms on a link that holds 570, while the other two
+detours had 300.
+
+Simulated at 1/64 of the size, three seeds. The figure is the bad share of the one window with the onset, so four times that of a whole run.
+
+| Change | Bad windows, % |
+|---|---|
+| None | 12.5, 12.8, 14.1 |
+| New packets queue behind the replay, at 1.25 times the rate. This was our first guess. | 8.9, 14.1, 23.2 |
+| No link copies | 15.5, 11.8, 18.0 |
+| No duplicates around an overloaded transit hop | 6.9, 10.3, 10.3 |
+| **Duplicates spread over the backups** | 6.7, 2.3, 4.4 |
+| **That, with the two changes above it** | 0, 0.5, 1.6 |
+| All four, and no headroom for audio in the pacer | 0, 0.2, 1.1 |
+
+Two more causes showed at other sizes. Replay at a third of the rate took 1/32 of the herd from 16.7, 8.9 and 18.4% to 0.3, 0.2 and 4.9%;
+choosing the detour per packet instead of per flow gained nothing. And after an offload the detours were untested, so they duplicated
+their flows onto each other. Without that, four planes of the herd went from 12.8, 0.04, 0.15 and 0% to 5.7, 0, 0.02 and 0.02%, and missed a quarter
+as much audio. Skipping the second replay of a hop that turns from overloaded to suspect changed almost nothing.
+
+### world_320: stalls, not load
+
+A simulated cut of the scenario (64 relays, 840 calls, the brownout and the crash) had no bad window with the busiest region's CPU limited to 75,
+110 or 150%, or with stalls of 10 to 150 ms. It has a quarter of the callers per relay, and that hides three causes. We did not
+have the earlier runs' records, so their shares in those runs are not known.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| After a stall, the burst overflows a relay's socket, and the kernel drops audio and video alike. | [cpu-overload.md](cpu-overload.md). Real runs with a tunnel stall of 200 ms lost 12 to 18% of their video frames, and a small simulation 0.3%. | 16 MiB buffers; `socket_drops` in the report |
+| A relay took that burst for an overload, and shed whole calls for 1.5 s. | Real scale-out runs. Simulated with 900 callers per relay and one stall of 200 ms: 43 and 59% bad windows. | The same journal |
+| The tunnels stall, and a path of 250 ms has no time for that. | In the rehearsal below, six of the twelve worst seconds had no event, and each hit one or two planes. | Placement |
+
+Paced TCP between six 2-core VMs, 24 s per setting: at 40 and 80 Mbit/s on all 15 pairs, no delay exceeded 55 ms. At 200 Mbit/s, two of nine
+pair runs stalled in both directions, for 64 and 144 ms. The sample cannot rank one connection against four, or writes every 3 ms against 16. In the lab at
+330 Mbit/s, flushing a tunnel at 40 KiB instead of every 10 ms still stalled in three of four runs, so it was not kept. Forwarding through a third
+machine was not built: it doubles the bytes, and the busiest trunk has only 7 ms of delay to hide it in. So each pair must stay under about 100 Mbit/s.
+In the brownout the largest region sends most of its traffic through its neighbour, so the two now share their machines.
+
+The grid had also given the largest region's machines four more regions. Rows are now filled by estimated load.
+
+### Scale-out
+
+The load now rises steadily, calls are audio only, and each relay has a machine, so all media crosses machines. Video would need 330 Mbit/s per pair at half of
+a relay's capacity.
+
+Placement by reservations does not scale: a slow relay has the fewest, so whenever its load dips below saturation it gets every new call of its
+region. Real relays gained up to 280 callers in a second, against a mean of 25. Simulated, with 12 relays of which one is stalled 35% of the time, one seed:
+
+| Placement | Calls before the first window without full quality | Worst window, % bad |
+|---|---|---|
+| By reservations | 5,109 | 3.7 |
+| By expected CPU load | 4,751 | 1.6 |
+| **That, and at most the spare CPU's callers between two reports** | 5,036 | 0.7 |
+
+So it does not raise the capacity, but it lessens the overshoot. Load is nearly flat above 0.7, where batches grow, so admission still creeps up to overload.
+
+### Rehearsals
+
+Real processes on 8-core AMD EPYC VMs, before the changes for bursts, replay and untested detours.
+
+| Scenario | Machines; highest steal | Valid | Result |
+|---|---|---|---|
+| 1/32 of the herd | 2; 1% | Yes | 7.7% bad windows |
+| Scale-out on 2 relays, audio | 2; 7% | Yes | 1,262 calls |
+| The same with a video layer | 2; 8% | No, 122 ms | 380 calls, until a tunnel stalled |
+| world_320 | 25; 7% | No, 15 ms | 1.35% bad windows. Machines were 72% busy, with 200 Mbit/s per pair, and their 13 relays ran at nice 10 and starved. |
+| Half of herding_audio, both edge relays of a plane on one machine | 25; 35% | No, 51 ms | 34% bad windows. The halved cap is below 150 Mbit/s, so one machine had to apply it to 1 Gbit/s. |
+| Scale-out on 10 relays, placed by reservations | 10; 18% | Yes | Bad windows from the start; 7,346 calls admitted, 15% bad windows in all |
+| The same, placed by CPU load | 10; 6% | Yes | 4,747 calls, until a tunnel stalled for 200 ms; 8,147 admitted, 9% bad windows in all |
+
+The report of a third scale-out run, on 4 relays, was lost.
