@@ -79,3 +79,9 @@ Audio missed across a caller's restart had no sequence numbers, so both sides st
 One of 10,000 seeds with clock faults (9304227) connected after 1.1 s and missed 7 packets silently: the exemption for the first second
 excused them. It no longer applies when no audio arrived in that second.
 A further 10,080 seeds, from 9900001, then had no violation.
+
+## A close that the peer ignored
+
+`CApiTest.CallbackMayCloseItsCall` failed in 11 of 96 runs (real processes): the other caller never got `call_ended`. Our first guess
+was that the last report did not leave. It arrived, but the sender had just moved to its peer's clock, which set its send time 1 ms
+before that of the previous report, so it was taken for a reordered one. Reports are now ordered by their sequence numbers.

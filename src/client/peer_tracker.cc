@@ -52,12 +52,15 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   }
   if (!header.route.empty() && !is_late)
     ingresses_.record_arrival(now, header.route.front(), arrival.local_send_time, header.stream == Stream::kReport);
-  if (!arrival.report || (header.epoch == report_epoch_ && arrival.send_time < report_send_time_)) return false;
+  // Send times cannot order reports: they go back when the peer changes its time scale.
+  const bool is_reordered = header.epoch == report_epoch_ && now - report_arrival_time_ < kLongSilenceTime &&
+                            static_cast<int16_t>(header.sequence - report_sequence_) < 0;
+  if (!arrival.report || is_reordered) return false;
   report_ = *arrival.report;
   record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
   report_epoch_ = header.epoch;
-  report_send_time_ = arrival.send_time;
+  report_sequence_ = header.sequence;
   report_local_send_time_ = arrival.local_send_time;
   report_arrival_time_ = now;
   if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};

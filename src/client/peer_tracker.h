@@ -60,7 +60,7 @@ class PeerTracker {
   CallerLocation location_;
   PeerReport report_;
   uint32_t report_epoch_ = 0;
-  MeshTime report_send_time_;
+  uint16_t report_sequence_ = 0;
   Instant report_local_send_time_ = kDistantPast;
   Instant report_arrival_time_ = kDistantPast;
   // Since when the peer has reported that it does not hear this caller.
