@@ -58,7 +58,7 @@ Each remaining rule was then removed in turn, on 120 `trunk_fall` seeds, 20 of `
 | A duplicate over the suspect hop | None beyond the spread of seeds | Deleted |
 | The region's adverts as evidence of a live egress | None | Deleted |
 
-## Targets that remain missed
+## Targets that the first implementation missed
 
 On new seeds, `herd` has no breach in 100 and 0.05% bad windows. The scaled cut with 60,000 flows had 6.5% bad windows in a first
 run, and 0.17% after several changes, of which the access delay in detours and the rules for standby copies are the likely cause.
@@ -70,3 +70,33 @@ run, and 0.17% after several changes, of which the access delay in detours and t
 | `herding_cut`: 0.2% bad windows | 0.23% on one seed of three | Not isolated. |
 | `world_brownouts`: 0.1% bad windows | 0.10 to 0.17% | Not isolated. With duplicates of duplicates it was 0.06%, at nearly four times the peak. |
 | `probe_storm`: 1,000 kbit/s | 979 to 1,075 | Not isolated. Protection routes have no part in it. |
+
+## The overflow at the onset
+
+Traces of each region pair, by 50 ms and kind of traffic, showed five causes. *Collapse* is `extra/herding_audio` at 1/64, and its
+figure is the share of flows whose one window around the fault is bad. Each row adds its change to those above it.
+
+| Cause | Change | Gain |
+|---|---|---|
+| All duplicates of a suspect path took one backup. | Spread them | Collapse, 3 seeds: 12.2 to 4.3% |
+| An overflowing transit lane duplicated onto the other detours. | Not during its own surge of audio | 4.3 to 1.6%; but 5.4% on 12 seeds |
+| The replay overflowed a policer by a quarter, and link copies then offered twice its rate. | No copies during a surge | Cut at 1/16: queue drop 38 and 48% to 17 and 26%, but bad windows 0.1 to 0.5% |
+| That loss was advertised, and caused moves whose trials put 70 Mbit/s of duplicates on the policer. | Advertise no loss of a surge | Full cut, first 5 s: moves per flow 1.4 and 1.8 to between 1.05 and 1.3 |
+| Replayed audio has no time for repair, and a third of the flows bore all its loss. | Spread detours by packet | `extra/herd_onto_policer`: 4.2 to 0.4% bad windows, gap 350 to 234 ms |
+| The replay doubles the load. | A third of the rate, around a collapsed hop only | Collapse, 8 hard seeds: 7.7 to 1.3% |
+
+What failed:
+
+- A replay at half the rate after a cut too raised `cut_onto_policed_detour` from 4.8 to 8.6%.
+- I guessed that offloads to sibling trunks of the collapsed pair caused the hard seeds. Excluding them changed nothing.
+- Giving the detoured packet the original's priority, and the staying one that of a duplicate: 7.7 to 11.2%.
+
+| Full `herding_cut`, seeds 6101 to 6103 | Measured | Target |
+|---|---|---|
+| Bad windows | 0% | 0.2 |
+| Queue drop | 29 to 34% | 30 |
+| Peak of one relay | 72 to 74 Mbit/s | 70 |
+
+The limit is the even split before any capacity is known. A third of the doubled audio is 213 Mbit/s on a policer of 140, and 53 Mbit/s
+plus the replay for each of its four relays. Weights by a region's relay count would meet both targets here. They were not built,
+because the scorecard's capacities are independent of that count.

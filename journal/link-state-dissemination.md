@@ -40,3 +40,21 @@ on some seeds. The [quicker report of severe loss](failover-load.md) then moved 
 at 500 to 630 kbit/s. Its 39 idle lossy trunks take 220 to 350 kbit/s, in about 10 datagrams a second each, of which
 about one is a routing message. Relays without calls stay under 600 kbit/s. More margin would mean
 protecting that audio less.
+
+## After the ablation
+
+[Second parents, pings, cumulative deltas and small urgent deltas were deleted](routing-ablation.md). The peak then lay in the first seconds of the
+brownout, where a log of the updates showed false outages and first reports of loss, each sent to 46 neighbours. Means of 8 seeds, whose
+noise is about 30 kbit/s; the runs end 4 s into the brownout.
+
+| Step | kbit/s |
+|---|---|
+| A rise of loss is batched like the change of an idle link | 1,094 |
+| A relay with two lossy links confirms each outage for 250 ms | 1,022 |
+| Loss under 25% waits for the routine update | 948 |
+
+The full scenario then had 972 to 981 on three new seeds, and the uneven one 1,178 to 1,193; three of the 8 short runs were still over 1,000.
+Three of those six full runs had one or two bad windows, from 5 to 11 packets that a flow lost in the brownout's first 400 ms. On two of the seeds, ed7ac4f lost at most 5.
+
+No gain beyond the noise: no copies of control messages, charging the budget threefold on lossy links, and a slower token bucket in large meshes.
+At most three link copies of audio that has a duplicate saved 70 kbit/s, but raised missed audio in brownouts from 0.045 to 0.059%.
