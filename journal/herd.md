@@ -100,3 +100,12 @@ What failed:
 The limit is the even split before any capacity is known. A third of the doubled audio is 213 Mbit/s on a policer of 140, and 53 Mbit/s
 plus the replay for each of its four relays. Weights by a region's relay count would meet both targets here. They were not built,
 because the scorecard's capacities are independent of that count.
+
+## A regression that only the large cut showed
+
+After the [ablation](routing-ablation.md), `extra/herding_cut_320` had 22% bad windows. The replay after the cut searches detours to about 80
+standbys, which uses up the search budget. The ingress then knew one backup, and all flows took it. A deleted rule had happened to run the
+ingress's own search first. A failed trunk now does that explicitly.
+
+With a fifth of the calls and 1.5 s of audio, 1.08% was missed before the ablation, 2.1 to 4.2% after it, and 0.86% with the fix. A fiftieth of the calls
+did not reproduce it, and led me to suspect the trunks' controller. A higher work limit per search did not help, nor did restoring single rules.

@@ -85,7 +85,15 @@ void PathSelector::set_topology(std::shared_ptr<const Topology> topology) {
 void PathSelector::set_neighbour_usable(Instant now, RelayId neighbour, bool usable) {
   if (!finder_.set_neighbour_usable(neighbour, usable)) return;
   invalidate_paths();
-  if (!usable && !egresses_.empty()) next_tick_time_ = now;
+  if (usable || egresses_.empty()) return;
+  next_tick_time_ = now;
+  // The detours of the replay that follows can use up the search budget, and leave the flows only one backup.
+  const auto uses_neighbour = [&](const CandidatePath& path) {
+    return path.slot_count > 0 && path.choice.route[1] == neighbour;
+  };
+  for (const auto& egress : egresses_) {
+    if (egress->candidates.has_path(uses_neighbour)) update_egress(now, *egress, false);
+  }
 }
 
 const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint64_t flow_hash, Priority priority,

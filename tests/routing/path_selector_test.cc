@@ -143,6 +143,15 @@ TEST_F(PathSelectorTest, DeadPathIsEvacuatedAtOnceOverAllBackupsAndReturnIsSlow)
   EXPECT_EQ(get_max_move_count(), 2);
 }
 
+TEST_F(PathSelectorTest, EvacuationIsSpreadAlthoughDetoursUseUpTheSearchBudget) {
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  for (RelayId source = 10; source < 60'000; ++source)
+    selector_->find_detour(now_, {source, kIngress}, kEgress, kEgress);
+  run_for(kStep);
+  for (RelayId transit : {3, 4, 5}) EXPECT_NEAR(count_flows(transit), kFlowCount / 3.0, 30);
+}
+
 TEST_F(PathSelectorTest, FlowsFromACollapsedTrunkAreSpreadOverAllBackups) {
   // Relay 6 is in the egress's region. The collapse is not known to affect its trunk.
   std::vector<RelayContact> contacts = make_contacts({1, 1, 1, 1, 1, 1});
