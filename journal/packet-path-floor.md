@@ -5,8 +5,32 @@
 [The rewrite](packet-path.md) reached 1.34 times the calls per core of bedd0f7, against a goal of 2, and raised the memory per
 video caller from 103 to 236 KiB. The untried steps were smaller state, staged batches, fewer kernel messages and a cheaper cipher.
 
-All figures are from real processes on 8-core AMD EPYC VMs with AVX-512 on busy hosts, unless marked. "Video" is 200 callers on one
+Apart from the results, figures are from real processes on 8-core AMD EPYC VMs with AVX-512 on busy hosts, unless marked. "Video" is 200 callers on one
 worker, "audio" 600 without video, and "light" 39 relays with the calls per relay of `world.toml`.
+
+## Results
+
+**The goal is still missed: 1.39 times.** Real processes on an idle 32-core VM without AVX-512, bedd0f7 and edf8c61 alternately, seeds 811 to 813.
+All runs were valid. Cells are calls per core. The later commit also has new rate policies and routing.
+
+| Workload | bedd0f7 | edf8c61 | Ratio of medians | After the rewrite | Goal |
+|---|---|---|---|---|---|
+| `capacity.toml`, 10 s | 173, 170, 174 | 240, 239, 250 | 1.39 | 1.34 | 2 |
+| `video` | 204, 228, 229 | 236, 302, 273 | 1.20 | 1.37 | |
+| `audio_only` | 619, 676, 684 | 762, 860, 819 | 1.21 | 1.30 | 1.5 |
+| `loss_15_percent` | 154, 142, 144 | 209, 205, 227 | 1.45 | 1.18 | 1.5 |
+| `zipf_trunks` | 70, 68, 75 | 105, 97, 101 | 1.44 | 1.33 | 1.5 |
+| `world.toml`, 10 s without faults | 44.6, 47.5, 47.3 | 51.9, 62.2, 59.7 | 1.26 | 1.14 | 1.5 |
+| `transit`, million packets per CPU-second | 0.44 (lost quality), 0.44, 0.43 | 0.55, 0.49, 0.51 | 1.16 | 1.32 | 1 million |
+
+- The earlier ratios are from another VM, and three of them were higher. So these runs establish a gain only under loss, and in memory.
+  The side-by-side runs below give about 10% for video, and little for audio.
+- On `capacity.toml`, video2 was 99.96% to 99.97% on time, against 100% with bedd0f7. The cause was not traced.
+- Against coturn, at e9e08e7 with the search: 3.01 on two relays, 2.04 on one and 2.50 on veth, after 2.98, 2.33 and 2.51. coturn now ran with up to 18% more calls.
+  Final runs that lost quality and were repeated with fewer calls: ours with 533 calls on two relays (worst layer 43%), 340 on one (47%) and 389 on veth (87%), and
+  coturn's with 202 (89%).
+- Scaling to 8 workers was 90% and 78% in two valid runs. A third was invalid and lost quality.
+- `callers_10000` was valid with all audio on time in three runs. In one, the relay counted only 9,564 primary callers at the last sample.
 
 ## Measuring changes of 1%
 
