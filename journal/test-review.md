@@ -85,7 +85,7 @@ The added load made 4 to 6 of the 7 scenario runs late in each round in which th
 
 ## Changes since ed7ac4f
 
-A second check, also by a model that wrote none of the changes. Simulated figures are of f4ba619 and seeds 1 to 12, unless stated.
+A second check, up to 47cee79, also by a model that wrote none of the changes. Simulated figures are of f4ba619 and seeds 1 to 12, unless stated.
 
 Unchanged: the contract's 28 scenarios (byte-identical), `scenarios/faults/`, `bench/scorecard/` with the contract's two levels,
 `bench/forwarding/`, the definition of `valid`, the scenario generator and the path oracle. The checker only gained `worst_seconds`.
