@@ -35,6 +35,12 @@ TEST_F(AccessLinkTest, ThinLossyLinkDeliversMoreThanPlainUdp) {
   EXPECT_GE(get_field("/audio/on_time_percent"), 95);
 }
 
+TEST_F(AccessLinkTest, NarrowLinkKeepsItsCopiesWhenOneRetransmissionFits) {
+  simulate_scenario(make_scenario(R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 46, )"
+                                  "jitter_ms = 9, loss_percent = 10, capacity_mbit_s = 0.28, queue_ms = 200 }"));
+  EXPECT_GE(get_field("/audio/on_time_percent"), 99.3);
+}
+
 TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));

@@ -48,6 +48,8 @@ constexpr double kMaxCopyReserveShare = 0.6;
 constexpr Duration kPiggybackTime = 25ms;
 constexpr Duration kMaxMinimalCopySpacing = 10ms;
 constexpr double kDatagramHeaderBytes = 55;
+// The transmission time of an audio datagram on two minimal links, which a retransmission needs beyond its round.
+constexpr Duration kMinimalRetransmissionMargin = 25ms;
 // From this spare rate on, extra acknowledgements, probes and repeats cannot congest the link.
 constexpr DataRate kMinSpareRepairRate = DataRate::from_kbit_s(300);
 // From this multiple of the audio rate on, a bare report of each gap fits, and starts the repair 20 ms sooner.
@@ -327,9 +329,10 @@ RepairPlan AccessPolicy::plan_repair(const RepairRequest& original_request) {
   const bool shares_datagram = plan.copy_spacing + plan.copy_grace >= kPiggybackTime;
   const double cost = static_cast<double>(request.size) + (shares_datagram ? 5 : kDatagramHeaderBytes);
   if (is_audio) requested_copies_.pending_bytes += cost * plan.copy_count;
-  // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill.
-  if (is_narrow() && copy_rate_ < demand_.copy_rate && !request.is_retransmission &&
-      original_request.slack > repair_.get_conditions().round_duration)
+  // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill. A link that holds
+  // the audio twice keeps its copies, because a single retransmission may be lost too.
+  if (is_minimal() && copy_rate_ < demand_.copy_rate && !request.is_retransmission &&
+      original_request.slack > repair_.get_conditions().round_duration + kMinimalRetransmissionMargin)
     plan.copy_count = 0;
   // More or later copies of a retransmission would be late on so slow a link.
   if (is_minimal() && request.is_retransmission) {
