@@ -172,6 +172,43 @@ The traced breaches of thin_access are lossy links under 0.17 Mbit/s, 5.8% of th
 
 That leaves about 0.7% of thin_access in breach, so some ranges of 200 seeds exceed 1%.
 
+## Copies on narrow links
+
+Seeds 1 to 1000 of thin_access had 17 breaches, all on lossy links. Most belong to three groups:
+
+| Links | Cause |
+|---|---|
+| 0.24 to 0.34 Mbit/s, 7 to 12% loss, 35 to 42 ms of delay | The first change above applied to every narrow link. Where the requested copies did not all fit and one retransmission did, the link sent no copy, although one fitted. Inferred from the rule, and confirmed by changing it. |
+| Under 0.15 Mbit/s, 1 to 3% loss, a long path | About one round is left. Retransmissions leave with little slack or expire, and copies fit for half of the packets at most. |
+| Up to 0.2 Mbit/s, bursts of 18 to 25 ms | In two traces, a false failover sends audio through a standby and overflows the queue. The capacity is then measured below the audio rate, and stays there for 3 to 6 s. |
+
+Tuning used the 459 lossy, slow cases of seeds 1001 to 4000. Counts that differ by three or four are noise.
+
+| Option | Breaches | Bad windows, % |
+|---|---|---|
+| None | 21 | 1.67 |
+| A: only a link that holds the audio less than twice omits its copies | 12 | 0.82 |
+| **A and B: it does so only with 25 ms of slack beyond the round (chosen)** | 6 | 0.56 |
+| A and C: such a link paces 15% faster | 9 | 0.71 |
+| A, B and C | 5 | 0.61 |
+| The same with 45 ms | 10 | 0.59 |
+| A, C and no capacity below the audio rate for 1.5 s after a replay | 12 | 0.68 |
+
+On 111 of the worst cases under 0.21 Mbit/s, where A has 26 breaches, these gave 22 to 29: a replay of at most 1,500 bytes, a larger
+lead of audio over the pacer, a higher minimum capacity, and no copy of a retransmission that has a round left. A with 7% faster pacing gave 19.
+
+| thin_access, seeds | Breaches, before and after | Bad windows, % | Worst flow, % |
+|---|---|---|---|
+| 1 to 1000 (used for tuning) | 17, 10 | 0.46, 0.26 | 89.0, 90.6 |
+| 1,000 from 870001 | 7, 2 | 0.30, 0.08 | 95.8, 93.8 |
+| 1,000 from 880001 | 5, 5 | 0.21, 0.12 | 96.4, 96.4 |
+| 1,000 from 890001 | 6, 4 | 0.28, 0.14 | 95.8, 94.8 |
+
+On new seeds the bad windows halve, but the breaches do not: 18 to 11, which is within noise. One of their 15 ranges of 200 seeds has three
+breaches, both before and after, and seeds 201 to 400 still have three. The second and third groups remain.
+access_fall, mobile_failover, cellular and competing_flows (60 seeds each from 870001) have no breach either way; their bad windows
+differ by at most 0.03 points and their video by 0.11.
+
 ## Removing each rule
 
 Each of 46 rules was switched off alone, on about 250 scenarios: five families, links below the audio rate, heavy loss and a policer.
