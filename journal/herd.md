@@ -109,3 +109,7 @@ ingress's own search first. A failed trunk now does that explicitly.
 
 With a fifth of the calls and 1.5 s of audio, 1.08% was missed before the ablation, 2.1 to 4.2% after it, and 0.86% with the fix. A fiftieth of the calls
 did not reproduce it, and led me to suspect the trunks' controller. A higher work limit per search did not help, nor did restoring single rules.
+
+Two costs are not isolated. With that fix, the settled queue drop of `herding_cut` rose from between 4 and 10% to between 21 and 30% (target 10).
+And the recovered video of the `herd` family is 88.8%, against 97.0% at ed7ac4f. The ablation cannot have shown that: its `herd` cases were
+cut short before the fault ended. The trunks' controller changed in the same period.
