@@ -303,3 +303,22 @@ Real processes on 8-core AMD EPYC VMs, before the changes for bursts, replay and
 | The same, placed by CPU load | 10; 6% | Yes | 4,747 calls, until a tunnel stalled for 200 ms; 8,147 admitted, 9% bad windows in all |
 
 The report of a third scale-out run, on 4 relays, was lost.
+
+### Final runs
+
+[docs/lab.md](../docs/lab.md#measured-on-real-machines) has their figures. They ran once each on eee2771, which lacks the later fixes of the search budget and of
+copies on narrow access links.
+
+| Run | Lateness p99: emulator, load generator | Notes |
+|---|---|---|
+| world_320, three seeds | 4.3 to 4.4 and 2.0 ms | The eight busiest machines were 41 to 51% busy. In two runs, 36 of 42 and 33 of 37 bad windows were flows through Australia Southeast-2 as it crashed; we did not trace them. |
+| herding_planes | 5.3 and 3.4 ms | All 3,051 bad windows lay in the second of the onset, and 44% of them on two planes. One of those had 16% steal and ran 15 ms late. |
+| Scale-out on 4, 8 and 16 relays | 2.1 to 5.1 and 1.4 to 3.0 ms | They admitted 3,687, 6,187 and 12,468 calls, with longest gaps of 2.9, 6.2 and 11.7 s. 4 and 8 relays had full quality again at the end, with 3,631 and 6,061 calls. |
+| Scale-out on 32 relays | | It played to its end, but the machines had to be released before their records were gathered. No report. |
+
+herding_audio and the power loss were not run again. herding_planes exists because only 8 of herding_audio's 32 edge relays per region have a trunk to each transit region, which
+concentrates the detours on a few machines and tunnels.
+
+Scale-out misses its goal for two reasons, which one run per size cannot separate. The four relays happened to get fast machines without steal, and the slowest machine
+of the 8 and the 16 had 87% and 70% of their slowest one's speed, before steal. And the product lets its first relay that saturates lose audio, at loads which the mesh later carries
+whole. Tunnels carried about 190 Mbit/s and stalled for up to 330 ms, which may be what starts those episodes. Not tried: pairing audio, or refusing calls, before the first overload.

@@ -43,3 +43,34 @@ Whole runs on 8-core VMs, one each, before and after: `world_320` 642 and 445 s,
 the VMs differed too, and `probe_storm_1000`, which has 8 callers and cannot gain, went from 122 to 95 s. So only the pairs
 above measure this change. More than 8 idle cores were not available; there the relays' short steps no longer overlap with
 the callers' work, which may cost some of the gain.
+
+## Agreement with `run`, at ed7ac4f or earlier
+
+Seed 1, one run of each, on 8-core AMD EPYC VMs. Each cell is real processes / simulated.
+
+| Field | `first_call` | `region_loss` | `four_hop_single_call` |
+|---|---|---|---|
+| `audio.on_time_percent` | 100 / 99.997 | 100 / 100 | 100 / 100 |
+| `audio.max_gap_ms` | 257 / 257 | 273 / 276 | 81 / 87 |
+| `audio.latency_p50_ms` | 91.1 / 89.3 | 100.7 / 99.2 | 162.2 / 160.6 |
+| `audio.latency_p99_ms` | 175.2 / 173.2 | 117.4 / 109.0 | 250.1 / 247.7 |
+| `video0.on_time_percent` | 97.53 / 97.46 | 99.06 / 99.10 | 99.96 / 99.86 |
+| `routing.moves_per_flow` | 1.41 / 1.43 | 1.05 / 1.12 | 0 / 0 |
+| `wire.bytes_per_payload_byte` | 1.199 / 1.199 | 1.209 / 1.213 | 1.552 / 1.548 |
+| `wire.access_bytes_per_payload_byte` | 1.114 / 1.113 | 1.192 / 1.193 | 1.094 / 1.094 |
+
+Real median latency is about 2 ms higher, because processes take time to wake up. The two draw different random losses, so
+the extremes differ more.
+
+## Speed at that time
+
+One run each with `--threads 4 --seed 101`, on a shared 32-core AMD EPYC VM. Over four fifths of the time is the product's code,
+mostly cache misses in the callers' state, so a datagram costs more in a larger scenario.
+
+| Scenario | Wall time | CPU time | Memory |
+|---|---|---|---|
+| `world_mobile` | 98 s | 240 s | 0.5 GiB |
+| `probe_storm_1000` | 192 s | 530 s | 3.4 GiB |
+| `world_320` | 838 s | 2,900 s | 4.6 GiB |
+
+`herding`, the largest, needs about 9 GiB.
