@@ -1,7 +1,7 @@
 # Measurements for release 0.2.0
 
-Most protocol mechanisms were replaced after bedd0f7, so every bundled scenario was played twice: once to find regressions, and then on the
-final code with seeds that nothing had been tuned on. This file has every run of both passes. docs/results.md summarizes the second.
+Most protocol mechanisms were replaced after bedd0f7, so every bundled scenario was played three times: once to find regressions, and then on two
+later versions with seeds that nothing had been tuned on. This file has every run of each pass. docs/results.md summarizes the third.
 
 The machines were 8-core AMD EPYC VMs with up to 30% steal. Lateness is the p99 of the emulator and of the load generator; over 10 ms
 makes a run invalid. Bounds are in parentheses.
@@ -241,6 +241,194 @@ Seed 9304227 has one `silent_starvation`. The call is admitted at 5.0 s, just af
 counts from 6.01 s, the receiver connects at 6.11 s, and the 7 packets from 6.02 to 6.14 s are missed without a degraded status. It is not fixed in 19daab5.
 
 A search shortly before that commit, with `--first-seed 7100001 --seeds 10080`, had no violation, four gaps of 1.3 to 2.6 s and four windows of 94.8 to 97.6%.
+
+## Third pass
+
+The seeds and machine counts were fixed beforehand. The `cpu_*` scenarios ran on two machines with every role, and they and `herding_small` used
+`--multiplex-callers`. For lack of machine time, the probe storms were only simulated, `world_320` has one seed, and `herding` was not played.
+
+Three changes landed during the pass: 00a9f9f (the order of a peer's reports), 47cee79 (an ingress searches its backups first) and f7fbba9
+(audio copies on narrow links). Only the runs under "Later builds" and the scorecard of 6adcf16 include any of them.
+
+| Finding | Cause and outcome |
+|---|---|
+| `extra/herding_cut_320` had 21.5% bad windows. | Detour searches used up the search budget, and the flows took one backup. Fixed in 47cee79: 0.011% on the same seed. In `herding_cut` that commit raises the settled queue drops: 20.6 to 30.3%, against 3.7 to 10.3% before. |
+| Real `herding_small` failed in two of three runs, one of them valid. The second pass had no bad window. | The machines were 73 to 81% busy with 2 to 3% steal, and the worst flow of each failed run reported `congestion`. Simulated seeds 9301 and 9302 pass with no bad window. Not investigated further, and not repeated. |
+| `world_mobile` had 0.12 to 0.13% bad windows on 8 machines, against 0.02 to 0.05% in the second pass. | Two runs were invalid, so three further seeds were played on 10 machines: 0.07 to 0.13%. On 8 machines the longest gap of each run is a `weak_signal` call in Canada Central when that region is killed. |
+| `four_hop_loss` and `four_hop_bursts` miss their targets for video2 under loss, which the valid runs of the second pass met. | Not investigated. The fitting video of `lossy_path` also fell, from 99.8 to 99.0% on other seeds. |
+| The recovered video of `herd` is 88.8%, against 97.0% on the seeds of the second pass. | Not investigated. |
+
+### f4ba619
+
+| Scenario | Seed | Mode, machines | Lateness, ms | Audio, % | Bad windows, % | Gap, ms | Violations, failed expectations (**bold**) and missed targets |
+|---|---|---|---|---|---|---|---|
+| `capacity` | 9401 | Simulated |  | 100 | 0 | 81 |  |
+| `capacity` | 9402 | Simulated |  | 100 | 0 | 81 |  |
+| `capacity` | 9403 | Simulated |  | 100 | 0 | 81 |  |
+| `capacity_fall` | 9401 | Real, 1 | 2.5 / 2.7 | 99.999 | 0 | 113 |  |
+| `capacity_fall` | 9402 | Real, 1 | 2.2 / 2.5 | 100 | 0 | 123 |  |
+| `capacity_fall` | 9403 | Real, 1 | 3 / 3.5 | 100 | 0 | 124 |  |
+| `clean` | 9401 | Real, 1 | 18.3 / 13.8 **invalid** | 100 | 0 | 111 | `audio.excess_latency_p50_ms` 10.1 (max 8), `audio.excess_latency_p99_ms` 43.9 (max 25) |
+| `clean` | 9402 | Real, 1 | 20.1 / 14.2 **invalid** | 100 | 0 | 101 | `audio.excess_latency_p50_ms` 13.1 (max 8), `audio.excess_latency_p99_ms` 49.7 (max 25) |
+| `clean` | 9403 | Real, 1 | 6.4 / 4.9 | 100 | 0 | 77 |  |
+| `control_faults` | 9401 | Real, 3 | 3.4 / 2.7 | 100 | 0 | 66 |  |
+| `control_faults` | 9402 | Real, 3 | 3.7 / 3.2 | 100 | 0 | 70 |  |
+| `control_faults` | 9403 | Real, 3 | 3 / 2.5 | 100 | 0 | 64 |  |
+| `control_regions` | 9401 | Real, 2 | 2.2 / 1.8 | 100 | 0 | 70 |  |
+| `control_regions` | 9402 | Real, 2 | 7.3 / 4.9 | 100 | 0 | 143 |  |
+| `control_regions` | 9403 | Real, 2 | 3.1 / 2.4 | 100 | 0 | 50 |  |
+| `cpu_faults` | 9401 | Real, 2 | 4.5 / 2.5 | 98.132 | 9.097 | 1,566 |  |
+| `cpu_faults` | 9402 | Real, 2 | 4.3 / 1.6 | 98.054 | 9.097 | 1,632 |  |
+| `cpu_faults` | 9403 | Real, 2 | 9.9 / 3.3 | 97.972 | 9.091 | 1,780 |  |
+| `cpu_faults` | 9401 | Simulated |  | 98.365 | 9.091 | 1,335 |  |
+| `cpu_faults` | 9402 | Simulated |  | 98.363 | 9.091 | 1,335 |  |
+| `cpu_faults` | 9403 | Simulated |  | 98.39 | 9.091 | 1,319 |  |
+| `cpu_overload` | 9401 | Real, 2 | 1.7 / 1.7 | 91.847 | 21.083 | 15,565 |  |
+| `cpu_overload` | 9402 | Real, 2 | 2.3 / 2.4 | 89.794 | 25.515 | 16,066 |  |
+| `cpu_overload` | 9403 | Real, 2 | 4.7 / 5.2 | 91.859 | 17.793 | 15,417 |  |
+| `cpu_overload` | 9401 | Simulated |  | 99.82 | 0.994 | 1,833 |  |
+| `cpu_overload` | 9402 | Simulated |  | 99.383 | 2.426 | 2,803 |  |
+| `cpu_overload` | 9403 | Simulated |  | 99.765 | 0.757 | 3,921 |  |
+| `deadline` | 9401 | Real, 1 | 1.7 / 1.7 | 86.045 | 19.062 | 12,268 |  |
+| `deadline` | 9402 | Real, 1 | 2.2 / 2.2 | 86.046 | 18.854 | 12,276 |  |
+| `deadline` | 9403 | Real, 1 | 1.5 / 1.7 | 86.04 | 19.062 | 12,275 |  |
+| `extra/herding_cut_320` | 9401 | Simulated |  | 99.23 | 21.462 | 275 | **`audio.bad_window_percent` 21.5** (max 1.5), `audio.bad_window_percent` 21.5 (max 0.2), `wire.max_relay_kbit_s` 332,202 (max 262,500) |
+| `failover` | 9401 | Real, 1 | 5.2 / 5.8 | 100 | 0 | 257 |  |
+| `failover` | 9402 | Real, 1 | 3.5 / 4.2 | 100 | 0 | 242 |  |
+| `failover` | 9403 | Real, 1 | 11.2 / 11.7 **invalid** | 99.966 | 0.661 | 431 | `audio.bad_window_percent` 0.661 (max 0.1), `audio.max_gap_ms` 431 (max 300), `video0.on_time_percent` 97.9 (min 98) |
+| `first_call` | 9401 | Real, 1 | 2.9 / 3.4 | 100 | 0 | 234 |  |
+| `first_call` | 9402 | Real, 1 | 1.3 / 1.6 | 100 | 0 | 238 |  |
+| `first_call` | 9403 | Real, 1 | 1.4 / 1.6 | 100 | 0 | 231 |  |
+| `four_hop_bursts` | 9401 | Real, 1 | 21.6 / 9.7 **invalid** | 99.868 | 0 | 188 | `windows.lossy.video2.on_time_percent` 85.7 (min 97), `windows.lossy.wire.bytes_per_payload_byte` 1.99 (max 1.7) |
+| `four_hop_bursts` | 9402 | Real, 1 | 3.4 / 2.3 | 99.991 | 0 | 153 | `windows.lossy.video2.on_time_percent` 94.8 (min 97) |
+| `four_hop_bursts` | 9403 | Real, 1 | 13.8 / 7.1 **invalid** | 99.964 | 0 | 182 | `windows.lossy.video2.on_time_percent` 91.3 (min 97), `windows.lossy.wire.bytes_per_payload_byte` 1.85 (max 1.7) |
+| `four_hop_loss` | 9401 | Real, 1 | 4.4 / 3.2 | 99.999 | 0 | 128 | `windows.lossy.video2.complete_frame_percent` 97.4 (min 98), `windows.lossy.video2.on_time_percent` 98.9 (min 99.5) |
+| `four_hop_loss` | 9402 | Real, 1 | 3.2 / 2.9 | 99.999 | 0 | 126 | `windows.lossy.video2.complete_frame_percent` 97.5 (min 98), `windows.lossy.video2.on_time_percent` 99 (min 99.5) |
+| `four_hop_loss` | 9403 | Real, 1 | 1.8 / 1.9 | 99.999 | 0 | 124 | `windows.lossy.video2.complete_frame_percent` 97.5 (min 98), `windows.lossy.video2.on_time_percent` 99 (min 99.5) |
+| `four_hop_single_call` | 9401 | Real, 1 | 1.8 / 1.2 | 100 | 0 | 92 |  |
+| `four_hop_single_call` | 9402 | Real, 1 | 0.7 / 0.5 | 100 | 0 | 79 |  |
+| `four_hop_single_call` | 9403 | Real, 1 | 0.5 / 0.4 | 100 | 0 | 81 |  |
+| `herding_cut` | 9401 | Simulated |  | 99.927 | 0 | 282 | `windows.settled.wire.max_queue_drop_percent` 10.3 (max 10), `wire.max_relay_kbit_s` 70,234 (max 70,000) |
+| `herding_cut` | 9402 | Simulated |  | 99.925 | 0 | 282 | `wire.max_queue_drop_percent` 31.4 (max 30), `wire.max_relay_kbit_s` 71,510 (max 70,000) |
+| `herding_cut` | 9403 | Simulated |  | 99.925 | 0 | 261 | `wire.max_queue_drop_percent` 33.9 (max 30), `wire.max_relay_kbit_s` 79,142 (max 70,000) |
+| `herding_small` | 9401 | Real, 1 | 7.3 / 8 | 99.336 | 7.852 | 1,548 | **`audio.bad_window_percent` 7.85** (max 2), **`audio.max_gap_ms` 1,548** (max 1,000), **`groups.bystander.audio.min_flow_on_time_percent` 94** (min 98), **`windows.settled.video0.on_time_percent` 69.6** (min 80), `audio.bad_window_percent` 7.85 (max 0.1), `audio.on_time_percent` 99.336 (min 99.9), `groups.bystander.video0.complete_frame_percent` 83.7 (min 97), `routing.max_moves` 6 (max 4), `windows.moving.wire.max_queue_drop_percent` 13.6 (max 5), `windows.settled.routing.moves_per_flow` 0.21 (max 0.05), `windows.settled.video0.complete_frame_percent` 69.5 (min 97) |
+| `herding_small` | 9402 | Real, 1 | 15.4 / 14.5 **invalid** | 99.231 | 9.043 | 1,906 | **`audio.bad_window_percent` 9.04** (max 2), **`audio.max_gap_ms` 1,906** (max 1,000), **`routing.max_moves` 13** (max 8), **`windows.settled.video0.on_time_percent` 52.8** (min 80), `audio.bad_window_percent` 9.04 (max 0.1), `audio.on_time_percent` 99.231 (min 99.9), `groups.bystander.video0.complete_frame_percent` 76 (min 97), `routing.max_moves` 13 (max 4), `routing.moves_per_flow` 2.33 (max 2.3), `windows.moving.wire.max_queue_drop_percent` 7.11 (max 5), `windows.settled.routing.moves_per_flow` 0.747 (max 0.05), `windows.settled.video0.complete_frame_percent` 52.7 (min 97) |
+| `herding_small` | 9403 | Real, 1 | 6.8 / 5.6 | 99.831 | 1.641 | 241 | `audio.bad_window_percent` 1.64 (max 0.1), `audio.on_time_percent` 99.831 (min 99.9) |
+| `hop_limit` | 9401 | Real, 1 | 2 / 1 | 66.667 | 33.333 | 8,499 |  |
+| `hop_limit` | 9402 | Real, 1 | 1.1 / 0.7 | 66.667 | 33.333 | 8,497 |  |
+| `hop_limit` | 9403 | Real, 1 | 0.6 / 0.3 | 66.668 | 33.333 | 8,499 |  |
+| `mobile_access` | 9401 | Real, 1 | 4.3 / 3 | 69.692 | 14.509 | 397 |  |
+| `mobile_access` | 9402 | Real, 1 | 4.2 / 2.7 | 69.692 | 14.464 | 471 |  |
+| `mobile_access` | 9403 | Real, 1 | 4.6 / 3.5 | 69.685 | 14.688 | 475 |  |
+| `overload` | 9401 | Real, 1 | 1.4 / 1.1 | 100 | 0 | 54 |  |
+| `overload` | 9402 | Real, 1 | 5.2 / 3.8 | 100 | 0 | 80 |  |
+| `overload` | 9403 | Real, 1 | 2.7 / 2 | 100 | 0 | 52 |  |
+| `overload_burst` | 9401 | Real, 1 | 1 / 1.3 | 32.852 | 68.568 | 22,492 |  |
+| `overload_burst` | 9402 | Real, 1 | 1.7 / 2 | 32.441 | 68.892 | 22,490 |  |
+| `overload_burst` | 9403 | Real, 1 | 2.4 / 3.5 | 32.883 | 68.649 | 22,492 |  |
+| `probe_storm` | 9401 | Simulated |  | 99.818 | 5 | 124 |  |
+| `probe_storm` | 9402 | Simulated |  | 99.803 | 0 | 110 |  |
+| `probe_storm` | 9403 | Simulated |  | 99.864 | 0 | 128 |  |
+| `probe_storm_1000` | 9401 | Simulated |  | 99.909 | 0 | 128 |  |
+| `probe_storm_1000` | 9402 | Simulated |  | 99.803 | 0 | 163 |  |
+| `probe_storm_1000` | 9403 | Simulated |  | 99.803 | 5 | 113 |  |
+| `probe_storm_uneven` | 9401 | Simulated |  | 99.879 | 0 | 153 |  |
+| `probe_storm_uneven` | 9402 | Simulated |  | 99.894 | 0 | 111 |  |
+| `probe_storm_uneven` | 9403 | Simulated |  | 99.818 | 0 | 128 |  |
+| `region_loss` | 9401 | Real, 1 | 0.6 / 0.8 | 100 | 0 | 248 |  |
+| `region_loss` | 9402 | Real, 1 | 0.6 / 0.8 | 100 | 0 | 246 |  |
+| `region_loss` | 9403 | Real, 1 | 2 / 2 | 100 | 0 | 249 |  |
+| `world` | 9401 | Real, 8 | 5.7 / 2.1 | 99.998 | 0 | 270 |  |
+| `world` | 9402 | Real, 8 | 6.4 / 2.1 | 99.997 | 0.022 | 327 |  |
+| `world` | 9403 | Real, 8 | 5.8 / 1.7 | 99.997 | 0.022 | 272 |  |
+| `world_brownouts` | 9401 | Simulated |  | 99.989 | 0 | 311 | `wire.max_relay_kbit_s` 155,762 (max 150,000) |
+| `world_brownouts` | 9402 | Simulated |  | 99.992 | 0.022 | 306 |  |
+| `world_brownouts` | 9403 | Simulated |  | 99.99 | 0.042 | 313 | `wire.max_relay_kbit_s` 175,139 (max 150,000) |
+| `world_mobile` | 9401 | Real, 8 | 14.7 / 3.7 **invalid** | 99.977 | 0.132 | 1,238 | **`audio.max_gap_ms` 1,238** (max 1,000), `audio.bad_window_percent` 0.132 (max 0.1), `audio.max_gap_ms` 1,238 (max 400), `audio.min_flow_on_time_percent` 91.5 (min 98), `routing.moves_per_flow` 1.14 (max 1) |
+| `world_mobile` | 9402 | Real, 8 | 11.6 / 2.2 **invalid** | 99.987 | 0.122 | 405 | `audio.bad_window_percent` 0.122 (max 0.1), `audio.max_gap_ms` 405 (max 400), `routing.moves_per_flow` 1.22 (max 1) |
+| `world_mobile` | 9403 | Real, 8 | 5.9 / 1.9 | 99.987 | 0.121 | 614 | `audio.bad_window_percent` 0.121 (max 0.1), `audio.max_gap_ms` 614 (max 400), `audio.min_flow_on_time_percent` 96.9 (min 98), `routing.moves_per_flow` 1.11 (max 1) |
+
+### Later builds
+
+`world_mobile` with seed 9406 is of 6adcf16. The other runs are of f4ba619 with only the change of 47cee79. Ten machines have the roles of 6 to 9.
+
+| Scenario | Seed | Mode, machines | Lateness, ms | Audio, % | Bad windows, % | Gap, ms | Violations, failed expectations (**bold**) and missed targets |
+|---|---|---|---|---|---|---|---|
+| `extra/herding_cut_320` | 9401 | Simulated |  | 99.944 | 0.011 | 287 | `windows.settled.wire.max_queue_drop_percent` 17.2 (max 10), `wire.max_relay_kbit_s` 365,371 (max 262,500) |
+| `herding_cut` | 9401 | Simulated |  | 99.939 | 0 | 279 | `windows.settled.wire.max_queue_drop_percent` 28.2 (max 10), `wire.max_relay_kbit_s` 77,322 (max 70,000) |
+| `herding_cut` | 9402 | Simulated |  | 99.936 | 0 | 252 | `windows.settled.wire.max_queue_drop_percent` 30.3 (max 10), `wire.max_queue_drop_percent` 30.3 (max 30), `wire.max_relay_kbit_s` 78,624 (max 70,000) |
+| `herding_cut` | 9403 | Simulated |  | 99.937 | 0 | 263 | `windows.settled.wire.max_queue_drop_percent` 20.6 (max 10), `wire.max_relay_kbit_s` 72,466 (max 70,000) |
+| `world_320` | 9401 | Simulated |  | 99.999 | 0.004 | 296 |  |
+| `world_mobile` | 9404 | Real, 10 | 3.8 / 1.5 | 99.99 | 0.081 | 365 | `routing.moves_per_flow` 1.06 (max 1) |
+| `world_mobile` | 9405 | Real, 10 | 4.2 / 2.1 | 99.987 | 0.132 | 379 | `audio.bad_window_percent` 0.132 (max 0.1), `routing.moves_per_flow` 1.02 (max 1) |
+| `world_mobile` | 9406 | Real, 10 | 4 / 2.2 | 99.988 | 0.071 | 379 | `routing.moves_per_flow` 1.2 (max 1) |
+
+### Scorecards
+
+Simulated. f4ba619 on seeds 840001 to 840200, without `herd`:
+
+| Family | Level | Breaches | Worst flow, % | Bad windows, % | Settled bad windows, % | Missed at onset, ms | Fitting video, % | Recovered video, % | Wire | TCP share, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `thin_access` | missed | 3 of 200 | 96.3 (seed 840133) | 0.30 | 0.29 | 0.53 | 99.47 | 99.56 | - | - |
+| `access_fall` | required | 1 of 200 | 99.2 (seed 840137) | 1.96 | 0.01 | 39.98 | 99.75 | 99.44 | - | - |
+| `trunk_fall` | goal | 0 of 200 | 99.6 (seed 840033) | 0.35 | 0.00 | 8.92 | 99.67 | 100.00 | - | - |
+| `lossy_path` | goal | 0 of 200 | 99.7 (seed 840130) | 0.00 | 0.00 | 0.08 | 99.12 | 99.71 | 1.46 | - |
+| `mobile_failover` | required | 0 of 200 | 99.3 (seed 840049) | 0.66 | 0.00 | 8.52 | 99.03 | 98.45 | - | - |
+| `packet_queue` | required | 1 of 200 | 96.4 (seed 840165) | 1.89 | 0.16 | 32.65 | 99.45 | 99.58 | - | - |
+| `competing_flows` | required | 0 of 200 | 98.5 (seed 840133) | 0.02 | 0.03 | 4.08 | 93.13 | 99.94 | - | 98.37 |
+| `cellular` | required | 0 of 200 | 98.0 (seed 840060) | 0.05 | 0.04 | 0.38 | 93.17 | 93.84 | - | - |
+
+f4ba619 on seeds 860001 to 860200. `herd` was played in two ranges of seeds, whose results were merged.
+
+| Family | Level | Breaches | Worst flow, % | Bad windows, % | Settled bad windows, % | Missed at onset, ms | Fitting video, % | Recovered video, % | Wire | TCP share, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `thin_access` | missed | 3 of 200 | 93.9 (seed 860101) | 0.51 | 0.44 | 0.75 | 99.88 | 99.83 | - | - |
+| `access_fall` | required | 1 of 200 | 99.2 (seed 860149) | 2.35 | 0.00 | 54.03 | 98.97 | 99.64 | - | - |
+| `trunk_fall` | missed | 3 of 200 | 98.5 (seed 860033) | 0.65 | 0.10 | 24.37 | 99.02 | 100.00 | - | - |
+| `lossy_path` | goal | 0 of 200 | 99.5 (seed 860183) | 0.00 | 0.00 | 0.15 | 99.02 | 99.55 | 1.45 | - |
+| `mobile_failover` | required | 2 of 200 | 97.1 (seed 860162) | 0.43 | 0.02 | 6.07 | 99.66 | 98.74 | - | - |
+| `herd` | required | 0 of 200 | 98.1 (seed 860181) | 0.02 | 0.00 | 1.52 | 99.95 | 88.81 | - | - |
+| `packet_queue` | required | 0 of 200 | 99.3 (seed 860180) | 2.38 | 0.00 | 46.36 | 99.48 | 99.65 | - | - |
+| `competing_flows` | required | 0 of 200 | 98.8 (seed 860069) | 0.02 | 0.06 | 3.88 | 92.15 | 99.94 | - | 98.88 |
+| `cellular` | goal | 0 of 200 | 98.4 (seed 860008) | 0.01 | 0.01 | 0.33 | 95.18 | 95.92 | - | - |
+
+6adcf16 on the same seeds, without `herd`. docs/results.md has these rows, and `herd` from the table above, which precedes 47cee79.
+On these seeds f7fbba9 gains nothing in `thin_access`, and the worst flow falls from 93.9 to 88.7%.
+
+| Family | Level | Breaches | Worst flow, % | Bad windows, % | Settled bad windows, % | Missed at onset, ms | Fitting video, % | Recovered video, % | Wire | TCP share, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `thin_access` | missed | 3 of 200 | 88.7 (seed 860101) | 0.51 | 0.47 | 0.45 | 99.89 | 99.86 | - | - |
+| `access_fall` | required | 1 of 200 | 99.3 (seed 860143) | 2.33 | 0.00 | 53.83 | 98.98 | 99.59 | - | - |
+| `trunk_fall` | missed | 3 of 200 | 98.5 (seed 860033) | 0.65 | 0.10 | 24.37 | 99.02 | 100.00 | - | - |
+| `lossy_path` | goal | 0 of 200 | 99.5 (seed 860183) | 0.00 | 0.00 | 0.15 | 99.02 | 99.55 | 1.45 | - |
+| `mobile_failover` | required | 2 of 200 | 95.5 (seed 860109) | 0.42 | 0.02 | 6.52 | 99.63 | 98.57 | - | - |
+| `packet_queue` | required | 0 of 200 | 99.3 (seed 860100) | 2.38 | 0.00 | 46.25 | 99.48 | 99.68 | - | - |
+| `competing_flows` | required | 0 of 200 | 98.7 (seed 860186) | 0.01 | 0.01 | 3.85 | 91.96 | 99.91 | - | 99.00 |
+| `cellular` | goal | 0 of 200 | 98.4 (seed 860008) | 0.02 | 0.03 | 0.38 | 95.19 | 95.92 | - | - |
+
+| Family | Breaches in f4ba619: seed and worst flow or gap | In 6adcf16 |
+|---|---|---|
+| `thin_access` | 860040 (97.9%), 860071 (96.0%), 860101 (93.9%) | 860071 (95.8%), 860101 (88.7%), 860115 (92.7%) |
+| `access_fall` | 860088 (1.3 s) | The same |
+| `trunk_fall` | 860004 (1.7 s), 860100 (1.2 s), 860134 (1.4 s) | The same |
+| `mobile_failover` | 860109 (97.9%), 860162 (97.1%) | 860109 (95.5%), 860162 (97.4%) |
+
+All four gaps are behind queues of 476 to 580 ms.
+
+### Failing seeds of the search
+
+Simulated with f4ba619: 10,000 seeds from 31000001, 5,000 with `--clock-faults` from 31010001, and 5,000 with `--cpu-faults` from 31015001.
+None has a violation or a wrong layer order, and `--cpu-faults` has no breach.
+
+- Default, gaps: 31002351 (1.8 s), 31004396 (1.3 s), 31008943 (1.7 s).
+- Default, windows: 31006410 (78.8%), 31006493 (88.8%), 31007383 (96.8%), 31008176 (97.2%), 31008575 (95.6%).
+- `--clock-faults`, gaps: 31010247 (8.5 s), 31010515 (3.8 s), 31010654 (2.3 s), 31010667 (2.2 s), 31011234 (1.0 s), 31011861 (1.2 s), 31012936 (2.7 s), 31012975 (7.1 s), 31013310 (1.2 s), 31013413 (1.1 s), 31013976 (5.8 s), 31014244 (5.5 s), 31014378 (1.0 s), 31014492 (2.2 s).
+- `--clock-faults`, windows: 31010616 (83.2%), 31011267 (94.0%), 31011465 (97.2%), 31011666 (95.2%), 31011857 (83.6%), 31011861 (95.6%), 31014101 (74.8%), 31014560 (96.4%), 31014758 (97.6%).
+
+The gaps of 31010247, 31010515, 31012975, 31013976 and 31014244 last until the scenario ends.
+
+With the change of 47cee79, `tests/independent/known_breaches/short_queue_lossy_bottleneck.toml` misses its `[expect]` on 20 of 40 seeds from 31020001.
+13 seeds have a window of 94.8 to 97.6%, and none a gap over 1 s.
 
 ## An earlier comparison with the first version
 
