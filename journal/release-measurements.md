@@ -253,9 +253,9 @@ Three changes landed during the pass: 00a9f9f (the order of a peer's reports), 4
 | Finding | Cause and outcome |
 |---|---|
 | `extra/herding_cut_320` had 21.5% bad windows. | Detour searches used up the search budget, and the flows took one backup. Fixed in 47cee79: 0.011% on the same seed. In `herding_cut` that commit raises the settled queue drops: 20.6 to 30.3%, against 3.7 to 10.3% before. |
-| Real `herding_small` failed in two of three runs, one of them valid. The second pass had no bad window. | The machines were 73 to 81% busy with 2 to 3% steal, and the worst flow of each failed run reported `congestion`. Simulated seeds 9301 and 9302 pass with no bad window. Not investigated further, and not repeated. |
+| Real `herding_small` failed in two of three runs, one of them valid. The second pass had no bad window. | The machines were 73 to 81% busy with 2 to 3% steal, and the worst flow of each failed run reported `congestion`. Simulated seeds 9301 and 9302 pass with no bad window. On an idle machine of 32 cores, without multiplexing, 6adcf16 was valid on seeds 9401 to 9403, with no bad window, gaps of 208 to 226 ms and every target met. That does not explain the failure. |
 | `world_mobile` had 0.12 to 0.13% bad windows on 8 machines, against 0.02 to 0.05% in the second pass. | Two runs were invalid, so three further seeds were played on 10 machines: 0.07 to 0.13%. On 8 machines the longest gap of each run is a `weak_signal` call in Canada Central when that region is killed. |
-| `four_hop_loss` and `four_hop_bursts` miss their targets for video2 under loss, which the valid runs of the second pass met. | Not investigated. The fitting video of `lossy_path` also fell, from 99.8 to 99.0% on other seeds. |
+| `four_hop_loss` and `four_hop_bursts` miss their targets for video2 under loss, which the valid runs of the second pass met. | Bisected in simulation to 24680e6, whose byte window holds the upper layers and so probably uses the slack that their repair needs: video2 of a shortened `four_hop_bursts` falls from 99.7 to 98.4%. Exempting packets with little slack was not tried. The fitting video of `lossy_path` also fell, from 99.8 to 99.0% on other seeds. |
 | The recovered video of `herd` is 88.8%, against 97.0% on the seeds of the second pass. | Not investigated. |
 
 ### f4ba619
@@ -443,3 +443,17 @@ baseline's `capacity` runs were invalid, and are included.
 | | video0 on time, % | 99.91 to 99.92 | 99.82 to 99.84 |
 | | Calls per core | 46 to 49 | 42 to 50 |
 | `capacity` | Calls per core at 600 calls | 160 to 186 | 175 to 198 |
+
+### world_mobile on one machine of 32 cores
+
+Real processes without multiplexing. Every run was invalid, and all but the last shared the machine with builds or simulations.
+
+| Code | Seed | Emulator lateness p99, ms | Audio, % | Bad windows, % | Longest gap, s |
+|---|---|---|---|---|---|
+| 00a9f9f | 9411 | 39.9 | 74.1 | 58.6 | 48.0 |
+| ed7ac4f | 9411 | 32.8 | 89.1 | 46.0 | 10.3 |
+| 146fe88 | 9412 | 23.4 | 99.63 | 4.0 | 1.4 |
+| 6adcf16 | 9413 | 13.3 | 99.98 | 0.04 | 0.43 |
+
+The first two had different competing load, so they do not compare. Flows that stay silent for 48 s fit the shedding of whole calls by starved
+relays, but we did not confirm that.

@@ -128,3 +128,5 @@ Unchanged: the contract's 28 scenarios (byte-identical), `scenarios/faults/`, `b
 
 Reading found no memory error, unbounded table or out-of-range index in the log's early reuse, the reassembler, the timer tree, the
 TLS streams or the routing messages. The rate controllers were read only in part.
+
+After this review, the bound of `changing_audio_bottleneck` on its window `longer` rose from 44 to 50%, as the review proposed.
