@@ -6,6 +6,55 @@ code or the lab's checker. The fourth is [`tests/independent/`](../tests/indepen
 The sections from the [verdict on `33bbad7`](#verdict-on-33bbad7) onward concern the earlier three. The scenario files named here are in
 `tests/independent/reproductions/` or `known_breaches/`, for `wovenline simulate`.
 
+## Verdict on `6adcf16`
+
+Real processes on four 8-core VMs with up to 13% steal time, and `rmem_max` and `wmem_max` of 16 MiB. No client, check, scenario or limit
+has changed since `ed7ac4f`. Among the simulated files, two moved to `reproductions/`, one was added, and one bound was tightened.
+
+| Commit | Runs | Result |
+|---|---|---|
+| `6adcf16` | Each of the 26 scenarios once | 24 passed. `relay_stalls` was invalid without a breach (1.9% of audio offered late, 13% steal time). `severe_cpu_shortage` has no result: the VMs' time ran out. |
+| `146fe88` | 4, and 4 that were stopped for the next commit | All 4 passed. |
+| `eee2771`, three small fixes before `6adcf16` | A rehearsal of 17, then all 26, then twice more the three that failed on `19daab5` | All 49 were valid, and 48 passed. `trunk_beside_tcp` failed once in four runs (D1). |
+
+No run broke one of the five promises. The totals leave out `negative_control`.
+
+| Promise | `6adcf16` | `eee2771` |
+|---|---|---|
+| 1: invalid or late packets | None in 35.2 million | None in 66.8 million |
+| 2: longest route, by the SDK's report | 6 relays, no loop | The same |
+| 3: longest gap over UDP, over TLS, and with restarting callers | 452, 609 and 736 ms | 443, 631 and 734 ms |
+| 4, trunks: worst flow in capacity falls, and beside TCP | 99.7 and 100% | 99.5 and 98.9% |
+| 4, callers over UDP: worst flow on thin links, and beside TCP | 99.9 and 99.0% | 99.9 and 98.5% |
+| 4, callers over TLS: the same | 100 and 99.6% | 99.8 and 98.5%, in four runs each |
+| 4: inversions of layers | None | None |
+| 5: requests, all linearizable | 95,984 for 21,753 call IDs | 178,693 for 41,976 |
+| 5: bad windows, all reported to both callers; alarms, none false | 6,377; 7,675 | 13,743; 17,871 |
+| Stability 1 and 2: most drops in a queue without competing TCP | 0.4% | 0.3% |
+| Stability 3 | Not observable | Not observable |
+| Stability 4: failovers under congestion | None | 2 of 400 callers in one run of `audio_overload` |
+| Stability 5: worst flow in `narrow_detour` | 100% | 99.8% |
+| Stability 6: whole calls on a link for 66% | 48% | 48.5 and 50.5% |
+| Stability 6: whole calls on half of the CPU; on a fifth | 100%; no result | 100%; 86 and 98% |
+| Statistics: callers and quality records, all equal to the deliveries | 9,692 and 9,191 | 19,376 and 18,619 |
+
+On `eee2771` only, 40 relays on one core were also stalled for 1 s, on seeds 7301 to 7303 with three loads each (80 to 114 calls). All nine runs were
+valid and recovered: audio was 96.8 to 99.98% on time in the first 15 s, and 99.69 to 100% in the next 10 s. Three of them were under 99.9%
+before the stall, the lowest at 98.8%.
+
+Simulated on the same seeds, 59 of 60 runs of `reproductions/` passed on both `eee2771` and `146fe88` (D2). `short_queue_lossy_bottleneck` had worst flows of 97.6 to 98.8%.
+
+| | Scenario | Open finding |
+|---|---|---|
+| D1 | `trunk_beside_tcp` | Behind the 200 ms queue, video0 had 49.6% against the check's 50%, and 90 to 98.5% in the four other runs. It stayed at 50% for 10 s, which suggests that one direction shed all of it; that was not traced. The worst flow kept 98.9% of its audio. |
+| D2 | `black_hole_slow_neighbour.toml` | Promise 3 breaks on 2 of seeds 7301 to 7340, with gaps of 2.4 s (7302) and 1.1 s. `ed7ac4f` also fails 2, with 1.5 and 1.15 s. On 7302 a call starts while its region drains, and the link to its remote relay then slows to 250 ms. Both callers report `path_too_slow`, but the move comes 2 s later. |
+
+The gaps of C2 did not occur in five runs, whose longest was 122 ms. C2 was intermittent, so that alone does not prove [its fix](trunk-onset.md#beside-tcp).
+C3 did not occur in five runs either. Nor did C6, but its margin is half a point, and [one earlier run](tls-congestion.md#result) had 97.7%.
+
+In one run of `negative_control`, three of ten calls were refused. That fits the capacity: one relay's load reports timed out on the 430 ms link,
+and the other holds 14 callers.
+
 ## Verdict on `19daab5`
 
 Real processes on six 8-core VMs with up to 13% steal time, in 5 minutes. Of 26 scenarios, 20 passed, 3 broke promise 4, and 3 were invalid
@@ -73,7 +122,7 @@ new ones, and `facf0d5` adds shedding over TLS.
 | C9 | 1 | `false_clock_bound` | On `9df1f1c`, 179,387 packets were late after both relays of a region had rebooted with the same false bound; `facf0d5` had none. The first relay's baseline confirmed the second's error. Simulated (`region_reboots_with_false_bounds.toml`): about 640, and none on `bedd0f7`. |
 
 C1 was fixed by `f6d817b`, and C9 by `240e1e6`. Sending no baseline from an unchecked relay also cured C9, but failed a unit test of two wrong reboots.
-C4, the lost audio of C5, and C7 no longer occur; C7 took two fixes, because the first left losses of 7 or 8 packets unreported. C2, C3 and C6 over TLS are open.
+C4, the lost audio of C5, and C7 no longer occur; C7 took two fixes, because the first left losses of 7 or 8 packets unreported. C2, C3 and C6 over TLS were open on `19daab5`.
 C2 kept all audio in three of four runs after `dbb6873`, and C3 gave 90% once after `4a6066b`, so single runs would have called both fixed.
 
 The run of C1 had a second late packet, at 410 ms, from a send that did not wait. The machine was saturated, and the next packet followed it
