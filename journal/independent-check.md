@@ -13,7 +13,7 @@ has changed since `ed7ac4f`. Among the simulated files, two moved to `reproducti
 
 | Commit | Runs | Result |
 |---|---|---|
-| `6adcf16` | Each of the 26 scenarios once | 24 passed. `relay_stalls` was invalid without a breach (1.9% of audio offered late, 13% steal time). `severe_cpu_shortage` has no result: the VMs' time ran out. |
+| `6adcf16` | Each of the 26 scenarios once | 24 passed. `relay_stalls` was invalid without a breach (1.9% of audio offered late, 13% steal time). `severe_cpu_shortage` did not finish there. Both then passed once on an idle machine of 32 cores. |
 | `146fe88` | 4, and 4 that were stopped for the next commit | All 4 passed. |
 | `eee2771`, three small fixes before `6adcf16` | A rehearsal of 17, then all 26, then twice more the three that failed on `19daab5` | All 49 were valid, and 48 passed. `trunk_beside_tcp` failed once in four runs (D1). |
 

@@ -457,3 +457,6 @@ Real processes without multiplexing. Every run was invalid, and all but the last
 
 The first two had different competing load, so they do not compare. Flows that stay silent for 48 s fit the shedding of whole calls by starved
 relays, but we did not confirm that.
+
+With `--multiplex-callers` on the idle machine, 6adcf16 was valid and passed on seeds 9431 and 9432: 0.081 and 0.071% bad windows, gaps of 958 and
+419 ms, worst flows of 89.5 and 99.6%, and 1.22 and 1.26 moves per flow. `cpu_overload` kept 62.8% of calls whole there on seed 9431.
