@@ -29,13 +29,14 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
   if (max_load < kMinBusyCpuLoad || total_share == 0) return;
   for (RegionRelay& relay : region.relays) {
     if (!relay.live) continue;
-    const LoadReport& report = registry.find_relay(relay.id)->report;
+    const auto& state = *registry.find_relay(relay.id);
+    const LoadReport& report = state.report;
     relay.load_scale = total_load / total_share;
     relay.load_offset = report.cpu_load - relay.load_scale * get_used_share(report);
     if (report.cpu_load < kMinBusyCpuLoad) continue;
     const double headroom = report.primary_caller_count * (kSaturatedCpuLoad / report.cpu_load - 1);
-    relay.cpu_caller_limit = registry.find_relay(relay.id)->reserved_caller_count +
-                             static_cast<uint32_t>(std::max(headroom, kMinCpuHeadroomCallers));
+    relay.cpu_caller_limit =
+        state.reserved_caller_count + static_cast<uint32_t>(std::max(headroom, kMinCpuHeadroomCallers));
   }
 }
 

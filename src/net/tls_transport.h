@@ -68,7 +68,6 @@ class TlsTransport {
     std::optional<uint64_t> id;
     Instant last_receive_time;
     Instant last_send_time;
-    Instant bulk_time = kDistantPast;
     // A client's backoff. It doubles with each dial of the main stream, until a datagram arrives.
     Duration dial_interval{};
     Instant next_dial_time = kDistantPast;
