@@ -157,12 +157,17 @@ class Client::Implementation final : private RelayListener {
     if (const auto* list = std::get_if<RelayList>(&message)) attachments.add_candidates(list->relays);
     if (const auto* location = std::get_if<CallerLocation>(&message)) peer.record_location(*location);
     if (std::holds_alternative<CallEnded>(message)) has_ended_ = true;
-    const auto* update = std::get_if<GrantUpdate>(&message);
-    if (update == nullptr || update->revision < context.grant_revision) return;
-    context.grant_revision = update->revision;
-    context.ticket.sealed_grant = update->sealed_grant;
-    context.ticket.rates_kbit_s = update->rates_kbit_s;
-    attachments.send_to_all(*update);
+    if (const auto* update = std::get_if<GrantUpdate>(&message)) handle_grant_update(*update);
+  }
+
+  void handle_grant_update(const GrantUpdate& update) {
+    Ticket& ticket = context.ticket;
+    if (update.revision >= context.grant_revision) {
+      context.grant_revision = update.revision;
+      ticket.sealed_grant = update.sealed_grant;
+      ticket.rates_kbit_s = update.rates_kbit_s;
+    }
+    attachments.send_to_all(GrantUpdate{context.grant_revision, ticket.rates_kbit_s, ticket.sealed_grant});
   }
 
   void run_maintenance() {

@@ -163,6 +163,8 @@ void RelayConnection::send_heartbeat() {
   heartbeat.sequence = ++heartbeat_sequence_;
   heartbeat.primary = primary_;
   heartbeat.background = background_ && !primary_;
+  heartbeat.avoided_relay = heartbeat.avoided_relay.value_or(kNoRelay);
+  heartbeat.grant_version = {context_.grant_revision, hash_sealed_grant(context_.ticket.sealed_grant)};
   heartbeat_times_[heartbeat.sequence % heartbeat_times_.size()] = context_.now;
   send_message(heartbeat);
   const Duration primary_interval =
@@ -274,6 +276,7 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && !is_stream_alive() &&
                          (link_ || hello_count_ >= kFastHelloCount) && context_.now >= next_tls_hello_time_;
   if (tries_tls) next_tls_hello_time_ = context_.now + kTlsHelloInterval;
+  dial_->set_credential(context_.ticket.sealed_grant);
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;

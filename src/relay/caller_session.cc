@@ -40,14 +40,14 @@ LinkConfig make_link_config(const WorkerContext& worker) {
 
 }  // namespace
 
-CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, KeyId grant_key_id,
+CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, GrantSeal grant_seal,
                              const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time)
     : Connection(worker, parts.connections, make_link_config(worker),
                  std::make_unique<AccessPolicy>(make_link_config(worker), worker.now, worker.random()), keys, path,
                  round_trip_time),
       parts_(parts),
       grant_(grant),
-      grant_key_id_(grant_key_id),
+      grant_seal_(grant_seal),
       rank_(grant.call_id, worker.now),
       round_trip_time_(round_trip_time) {
   service_.draining = worker.is_draining();
@@ -231,6 +231,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
       });
   service_ = apply_cpu_state(service_);
   send_state(heartbeat.sequence);
+  if (heartbeat.grant_version) compare_grant(*heartbeat.grant_version);
 }
 
 void CallerSession::handle_request(const GrantUpdate& update) {
@@ -238,6 +239,7 @@ void CallerSession::handle_request(const GrantUpdate& update) {
   if (grant && grant->call_id == grant_.call_id && grant->participant == grant_.participant &&
       grant->revision >= grant_.revision) {
     grant_ = *grant;
+    grant_seal_ = GrantSeal(update.sealed_grant);
   }
 }
 
@@ -294,7 +296,7 @@ Instant CallerSession::run_maintenance() {
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {
     const MeshTime mesh_time = worker_.clock->get_ticket_time(worker_.now);
-    if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_key_id_ != worker_.keys.get_active_key().id) {
+    if (grant_.expiry_time < mesh_time + kRenewalMargin || grant_seal_.key_id != worker_.keys.get_active_key().id) {
       grant_.expiry_time = std::max(grant_.expiry_time, mesh_time + 2 * kRenewalMargin);
       send_grant();
     }
@@ -303,9 +305,13 @@ Instant CallerSession::run_maintenance() {
 }
 
 void CallerSession::apply_rate_update(const RateUpdate& update) {
-  if (update.revision <= grant_.revision) return;
-  grant_.revision = update.revision;
-  grant_.rates_kbit_s = update.rates_kbit_s[grant_.participant];
+  apply_rates(update.revision, update.rates_kbit_s[grant_.participant]);
+}
+
+void CallerSession::apply_rates(uint16_t revision, const LayerRates& rates_kbit_s) {
+  if (revision <= grant_.revision) return;
+  grant_.revision = revision;
+  grant_.rates_kbit_s = rates_kbit_s;
   send_grant();
 }
 
@@ -321,10 +327,17 @@ void CallerSession::end_call() {
   close_connection(kControlMessageLifetime);
 }
 
+// Within a revision, only the primary decides the key and the expiry time, so relays with different keys do not
+// compete.
+void CallerSession::compare_grant(const GrantVersion& caller_version) {
+  if (caller_version.revision != grant_.revision || (is_primary() && caller_version.hash != grant_seal_.hash))
+    send_grant();
+}
+
 void CallerSession::send_grant() {
-  const MeshKey& key = worker_.keys.get_active_key();
-  grant_key_id_ = key.id;
-  send_message(GrantUpdate{grant_.revision, grant_.rates_kbit_s, seal_grant(grant_, key)});
+  const ByteVector sealed_grant = seal_grant(grant_, worker_.keys.get_active_key());
+  grant_seal_ = GrantSeal(sealed_grant);
+  send_message(GrantUpdate{grant_.revision, grant_.rates_kbit_s, sealed_grant});
 }
 
 void CallerSession::update_service(const ServiceState& service) {

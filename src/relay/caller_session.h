@@ -15,6 +15,15 @@ class CallerTable;
 class Forwarder;
 class RelayMessageHandler;
 
+// What a session keeps of the sealed form of its grant.
+struct GrantSeal {
+  // open_grant accepts sealed_grant.
+  explicit GrantSeal(Bytes sealed_grant) : key_id(sealed_grant[1]), hash(hash_sealed_grant(sealed_grant)) {}
+
+  KeyId key_id;
+  int32_t hash;
+};
+
 // One caller's attachment to this relay, as its primary or as a standby. Both roles carry media both ways.
 class CallerSession final : public Connection {
  public:
@@ -27,13 +36,15 @@ class CallerSession final : public Connection {
   };
 
   // parts outlives the connection.
-  CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, KeyId grant_key_id,
+  CallerSession(WorkerContext& worker, const Parts& parts, const Grant& grant, GrantSeal grant_seal,
                 const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time);
 
   // Sends a packet that has reached its egress. Returns false if the caller has stopped answering.
   bool deliver_packet(Packet& packet);
   void send_message(const DownlinkMessage& message);
   void apply_rate_update(const RateUpdate& update);
+  // Ignores a revision that is not newer than that of the grant.
+  void apply_rates(uint16_t revision, const LayerRates& rates_kbit_s);
   // Tells the caller that the relay is draining.
   void announce_drain();
   bool has_unannounced_limit() const;
@@ -77,11 +88,12 @@ class CallerSession final : public Connection {
   ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);
+  void compare_grant(const GrantVersion& caller_version);
   void send_grant();
 
   const Parts& parts_;
   Grant grant_;
-  KeyId grant_key_id_;
+  GrantSeal grant_seal_;
   Policer policer_;
   HeaderCompressor compressor_;
   TokenBucket control_message_bucket_;

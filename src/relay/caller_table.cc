@@ -34,11 +34,11 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
     worker_.increment_counter(RelayCounter::kRejectedHandshakes);
     return parts_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));
   }
-  const KeyId key_id = hello.credential[1];
+  const GrantSeal seal(hello.credential);
   parts_.connections.accept_connection(
       hello, source, grant->proof_key,
-      [this, grant = *grant, key_id](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
-        return std::make_unique<CallerSession>(worker_, parts_, grant, key_id, keys, path, round_trip_time);
+      [this, grant = *grant, seal](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
+        return std::make_unique<CallerSession>(worker_, parts_, grant, seal, keys, path, round_trip_time);
       });
 }
 
@@ -57,7 +57,10 @@ std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
 void CallerTable::add_session(CallerSession& session) {
   const Grant& grant = session.get_grant();
   if (revoked_calls_.find_entry(grant.call_id) != nullptr) return session.end_call();
-  if (CallerSession* previous = find_session(grant.call_id, grant.participant)) previous->close_connection(0s);
+  if (CallerSession* previous = find_session(grant.call_id, grant.participant)) {
+    session.apply_rates(previous->get_grant().revision, previous->get_grant().rates_kbit_s);
+    previous->close_connection(0s);
+  }
   sessions_[{grant.call_id, grant.participant}] = &session;
 }
 

@@ -1,6 +1,7 @@
 // Control messages between a caller and a relay. The order of fields and of variant alternatives is the wire format.
 #pragma once
 
+#include "common/random.h"
 #include "wire/message_codec.h"
 #include "wire/reception_counts.h"
 #include "wire/status_reason.h"
@@ -12,6 +13,17 @@ inline constexpr size_t kMaxListedRelays = 8;
 
 // Control messages are repaired for this long; each is also superseded by a later one.
 inline constexpr Duration kControlMessageLifetime = 1s;
+
+// Identifies the grant that a caller holds.
+struct GrantVersion {
+  // That of its last GrantUpdate, or 0.
+  uint16_t revision = 0;
+  int32_t hash = 0;
+
+  auto tie_fields() { return std::tie(revision, hash); }
+};
+
+inline int32_t hash_sealed_grant(Bytes sealed_grant) { return static_cast<int32_t>(hash_bytes(sealed_grant)); }
 
 // Sent about once a second and when the role changes. The relay answers with a RelayNotice.
 struct CallerHeartbeat {
@@ -32,11 +44,13 @@ struct CallerHeartbeat {
   Duration clock_savings{};
   ReceptionCounts quality;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
+  // It must be set, if only to kNoRelay, for a later field to be set.
   std::optional<RelayId> avoided_relay;
+  std::optional<GrantVersion> grant_version;
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, clock_savings, quality, avoided_relay);
+                    downlink_kbit_s, clock_savings, quality, avoided_relay, grant_version);
   }
 };
 
@@ -96,7 +110,8 @@ struct RelayNotice {
   }
 };
 
-// A renewed or changed grant. A relay sends it to the caller, which passes it on to its other relays.
+// A relay sends its grant when that changes, and again while heartbeats show another version. The caller keeps it
+// unless its own revision is higher, and answers with the grant that it then has, to all its relays.
 struct GrantUpdate {
   uint16_t revision = 0;
   LayerRates rates_kbit_s{};

@@ -81,6 +81,8 @@ class HandshakeInitiator {
   HandshakeInitiator(Parameters parameters, EntropySource& entropy);
 
   ConnectionId get_local_id() const { return parameters_.local_id; }
+  // Applies to later hellos. The replies to earlier ones remain valid.
+  void set_credential(const ByteVector& credential) { parameters_.credential = credential; }
   ByteVector build_hello(Instant now) const;
   // Returns monostate unless datagram is an authentic reply to one of this object's hellos.
   std::variant<std::monostate, Acceptance, RejectReason> read_reply(Instant now, Bytes datagram) const;
