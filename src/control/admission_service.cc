@@ -101,6 +101,8 @@ class AdmissionService::Implementation {
   void run_when_confirmed(std::function<void()> action) { open_waiters.actions.push_back(std::move(action)); }
 
   CallReply decide_request(Instant now, MeshTime wall_time, const CallRequest& request) {
+    if (write_error && request.method != CallMethod::kGet)
+      return {.outcome = CallOutcome::kUnavailable, .error = *write_error};
     const CallEntry* entry = ledger.get_calls().find_by_name(request.call_name);
     if (request.method == CallMethod::kDelete) {
       if (entry != nullptr) release_call(*entry);
@@ -228,7 +230,7 @@ class AdmissionService::Implementation {
     const size_t shard_count = std::min<size_t>((now - sweep_time) / shard_interval, kMaxShardsPerPoll);
     if (shard_count == 0) return;
     sweep_time = now - (now - sweep_time) % shard_interval;
-    if (now - *leader_since < config.idle_timeout) return;
+    if (write_error || now - *leader_since < config.idle_timeout) return;
     const IdleEvidence evidence(now, *leader_since, config.idle_timeout, *ledger.get_directory(), registry);
     for (size_t count = 0; count < shard_count && !is_overloaded(); ++count) {
       const auto& entries = ledger.get_calls().get_shard_entries(next_sweep_shard++ % kShardCount);
@@ -250,6 +252,7 @@ class AdmissionService::Implementation {
   CapacityPlanner planner;
   RelayOutbox outbox;
   std::optional<CallError> admission_error;
+  std::optional<CallError> write_error;
 
   std::optional<Instant> leader_since;
   // Those that wait for the next batch, and for the batch that is being stored.
@@ -331,7 +334,9 @@ void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback ca
   if (!self.check_can_decide(callback)) return;
   CallReply reply{.outcome = CallOutcome::kDeleted};
   const RelayState* state = self.registry.find_relay(relay);
-  if (self.registry.is_reachable(now, relay) || (state != nullptr && !state->is_silent(now))) {
+  if (self.write_error) {
+    reply = {.outcome = CallOutcome::kUnavailable, .error = *self.write_error};
+  } else if (self.registry.is_reachable(now, relay) || (state != nullptr && !state->is_silent(now))) {
     reply =
         make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
   } else if (self.ledger.get_directory()->size() == 1 && self.ledger.get_directory()->contains(relay) &&
@@ -349,6 +354,10 @@ void AdmissionService::request_heartbeat() { implementation_->heartbeat_requeste
 
 void AdmissionService::set_admission_error(std::optional<CallError> error) {
   implementation_->admission_error = std::move(error);
+}
+
+void AdmissionService::set_write_error(std::optional<CallError> error) {
+  implementation_->write_error = std::move(error);
 }
 
 void AdmissionService::set_keys(const MeshKeys& keys) { implementation_->config.keys = keys; }
@@ -381,6 +390,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
   for (const CallQuality& quality : report.ended_calls) {
+    if (quality.session.end == SessionEnd::kOngoing) continue;
     self.call_histories.add_session(now, report.contact.id, quality);
     if (quality.session.end == SessionEnd::kMoved) continue;
     if (const CallEntry* entry = self.ledger.get_calls().find_by_id(quality.call_id)) {

@@ -53,6 +53,8 @@ class AdmissionService {
   void request_heartbeat();
   // While set, new calls get kUnavailable with this error; everything else goes on.
   void set_admission_error(std::optional<CallError> error);
+  // While set, every request but GET gets kUnavailable with this error, and no call is released.
+  void set_write_error(std::optional<CallError> error);
   void set_keys(const MeshKeys& keys);
 
   // Returns nullopt while a batch is unconfirmed or nothing waits.

@@ -30,8 +30,12 @@ enum class SessionEnd : uint8_t {
   kClosed,
   // The caller chose another primary.
   kMoved,
-  // The caller fell silent, or dialled this relay anew.
+  // The caller fell silent.
   kLost,
+  // The participant opened the call again.
+  kReplaced,
+  // No end: the caller has just come from another primary, whose kLost is then not the end of the call.
+  kOngoing,
 };
 
 // The span in which one relay was a caller's primary.
@@ -59,11 +63,16 @@ struct SessionSummary {
 struct CallQuality {
   CallId call_id = 0;
   ParticipantIndex participant = 0;
-  // Of the whole call up to the end of the session.
+  // Of the SDK instance, up to the end of the session.
   ReceptionCounts counts;
   SessionSummary session;
+  // Random for each time that the participant opens the call; 0 if unknown.
+  uint32_t instance_id = 0;
+  // Tells a repeated record from another one of the same relay; 0 if the record is never repeated.
+  uint64_t record_id = 0;
 
   bool operator==(const CallQuality&) const = default;
+  // The other fields are at the end of the load report.
   auto tie_fields() { return std::tie(call_id, participant, counts, session); }
 };
 

@@ -108,6 +108,15 @@ TEST_F(AdmissionTest, UnknownCallIsRevokedOnlyAfterTheLeadershipIsConfirmed) {
   EXPECT_THAT(revoked_calls_[1], Contains(1234));
 }
 
+TEST_F(AdmissionTest, WriteErrorRefusesEveryChangeAndReleasesNothing) {
+  const CallRecord record = execute_request(make_put("one")).record;
+  service_->set_write_error(CallError{"no_majority"});
+  for (const CallRequest& request : {make_put("one"), make_put("two"), make_patch("one"), {CallMethod::kDelete, "one"}})
+    EXPECT_EQ(execute_request(request).error.code, "no_majority");
+  run_for(2 * config_.idle_timeout);
+  EXPECT_EQ(execute_request({CallMethod::kGet, "one"}).record, record);
+}
+
 TEST_F(AdmissionTest, BacklogIsBoundedWhileTheStoreStalls) {
   size_t count = 0;
   while (!*submit_request(make_put("call-" + std::to_string(count))) && count < 100'000) ++count;

@@ -11,7 +11,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array kSheddingCauseNames{"none", "uplink_shedding", "route_shedding", "downlink_shedding"};
-constexpr std::array kSessionEndNames{"closed", "moved", "lost"};
+// A record shows kReplaced as lost.
+constexpr std::array kSessionEndNames{"closed", "moved", "lost", "lost"};
 
 Instant get_start_time(const ReportedSession& session) {
   return session.end_time - session.quality.session.duration_ms * 1ms;
