@@ -113,6 +113,10 @@ void AttachmentSet::run_maintenance() {
     if (primary != nullptr && connection.get() != primary)
       primary->get_policy().charge_external_bytes(context_.now, sent_size);
   }
+  // The answers show whether a new queue on the way to another region is on the caller's own link.
+  if (primary != nullptr && primary->is_remote() && primary->get_quality().get_queue_start_time() == context_.now) {
+    for (RelayConnection* standby : list_standbys()) standby->send_heartbeat();
+  }
 }
 
 void AttachmentSet::remove_failed_connections() {
@@ -195,9 +199,11 @@ bool AttachmentSet::is_trunk_congested() const {
 }
 
 bool AttachmentSet::is_queue_beyond_last_mile() const {
-  return get_first().is_remote() && std::ranges::any_of(list_standbys(), [this](const RelayConnection* standby) {
-           return standby->get_quality().avoids_queue_of(get_first().get_quality());
-         });
+  const RelayConnection& primary = get_first();
+  return std::ranges::any_of(list_standbys(), [&](const RelayConnection* standby) {
+    return standby->is_faster_than(primary) ||
+           (primary.is_remote() && standby->get_quality().avoids_queue_of(primary.get_quality()));
+  });
 }
 
 bool AttachmentSet::is_background(const RelayConnection& connection) const {

@@ -49,7 +49,7 @@ class AttachmentSet {
   ConnectionList list_linked_standbys() const;
   bool is_attached_to(RelayId relay) const { return dialler_.is_attached_to(relay); }
   bool is_narrow() const { return get_primary() != nullptr && get_first().get_policy().is_narrow(); }
-  // Whether a standby's link lacks the queue on the way to a remote primary.
+  // Whether a standby's link lacks the queue on the way to the primary.
   bool is_queue_beyond_last_mile() const;
   // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
   bool is_trunk_congested() const;

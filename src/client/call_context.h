@@ -23,6 +23,8 @@ struct CallContext {
   CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;
+  // The rise of the round trip to the primary with which the call was last whole.
+  Duration harmless_delay{};
 
   // The relay on which the control nodes reserved the call, and its region.
   RelayId get_assigned_relay() const { return ticket.relays.empty() ? kNoRelay : ticket.relays.front().id; }

@@ -11,6 +11,8 @@ constexpr Duration kCongestionHoldTime = 2s;
 constexpr Duration kCongestedRecoveryDelay = 250ms;
 // Relays drop late audio but no report, so only the absence of two reports is silence behind a queue.
 constexpr Duration kCongestedSilenceTime = 560ms;
+// A queue delay is harmless once the call has been whole with it for one to two of these.
+constexpr Duration kHarmlessDelayWindow = 500ms;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ void InterruptionMonitor::run_maintenance() {
   const Instant now = context_.now;
   if (const RelayConnection* primary = attachments_.get_primary()) {
     if (primary->get_state().service.route_overloaded) shed_time_ = now;
+    track_harmless_delay(primary->get_quality());
     if (primary->get_quality().has_queue())
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
     // Any other relay would police the same audio. The replay of a failover fills a narrow link before any round trip
@@ -45,6 +48,14 @@ void InterruptionMonitor::run_maintenance() {
       (!peer_.get_report().peer_silent || peer_.get_report().path_too_slow ||
        peer_.get_peer_reception() != Reception::kUnreachable))
     needs_recovery_ = false;
+}
+
+// A handover to a longer path looks like a queue. A delay with which the call was whole explains no later interruption.
+void InterruptionMonitor::track_harmless_delay(const LinkQuality& quality) {
+  recent_queue_delay_.add_sample(context_.now, quality.get_queue_delay(), kHarmlessDelayWindow);
+  const Duration delay = recent_queue_delay_.get_minimum();
+  if (context_.now - failure_time_ >= 2 * kHarmlessDelayWindow || delay < context_.harmless_delay)
+    context_.harmless_delay = delay;
 }
 
 // A new silence after lasting loss is a new failure.

@@ -11,7 +11,7 @@ inline constexpr Duration kRerouteTime = 300ms;
 
 class InterruptionMonitor {
  public:
-  InterruptionMonitor(const CallContext& context, const AttachmentSet& attachments, const PeerTracker& peer)
+  InterruptionMonitor(CallContext& context, const AttachmentSet& attachments, const PeerTracker& peer)
       : context_(context), attachments_(attachments), peer_(peer) {}
 
   // Called every few tens of milliseconds.
@@ -38,7 +38,9 @@ class InterruptionMonitor {
   bool is_primary_bypassed() const;
 
  private:
-  const CallContext& context_;
+  void track_harmless_delay(const LinkQuality& quality);
+
+  CallContext& context_;
   const AttachmentSet& attachments_;
   const PeerTracker& peer_;
   bool is_interrupted_ = false;
@@ -50,6 +52,8 @@ class InterruptionMonitor {
   Instant congestion_time_ = kDistantPast;
   Instant access_congestion_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
+  // Of the link to the primary.
+  RecentMinimum recent_queue_delay_;
 };
 
 }  // namespace wovenline

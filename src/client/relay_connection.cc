@@ -31,6 +31,8 @@ constexpr Duration kBackgroundInterval = 2s;
 constexpr Duration kMaxBackgroundDialDelay = 700ms;
 // Longer than the heartbeat intervals, so the link sends no probes of its own.
 constexpr Duration kAccessProbeInterval = 3s;
+// LinkStatistics::min_round_trip_time covers at least this long.
+constexpr Duration kMinRoundTripWindow = 500ms;
 // An overloaded relay gets this many times fewer heartbeats.
 constexpr int kOverloadHeartbeatFactor = 3;
 
@@ -108,7 +110,9 @@ void RelayConnection::handle_message(Bytes message) {
 
 void RelayConnection::handle_state(const RelayNotice& state) {
   if (state.heartbeat_sequence != 0 && heartbeat_sequence_ - state.heartbeat_sequence < heartbeat_times_.size()) {
-    record_clock_sample(heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()], state);
+    const Instant request_time = heartbeat_times_[state.heartbeat_sequence % heartbeat_times_.size()];
+    record_clock_sample(request_time, state);
+    quality_.record_heartbeat(request_time, context_.now);
   }
   if (state.sequence > state_.sequence) state_ = state;
   if (state.service.relay_overloaded) overload_time_ = context_.now;
@@ -134,13 +138,24 @@ size_t RelayConnection::run_maintenance() {
   const size_t hello_bytes = std::exchange(unreported_hello_bytes_, 0);
   if (!link_) return hello_bytes;
   const LinkStatistics statistics = link_->get_statistics();
-  quality_.record_measurement(statistics.round_trip_time,
+  quality_.record_harmless_delay(context_.harmless_delay);
+  quality_.record_measurement(context_.now, statistics.round_trip_time,
                               std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0));
+  min_round_trip_time_ = statistics.min_round_trip_time;
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   // The state of a standby can be seconds old.
   if (primary_ && state_.service.relay_overloaded) overload_time_ = context_.now;
   link_->set_overload({}, state_.service.relay_overloaded);
   return hello_bytes + statistics.sent_bytes - std::exchange(reported_link_bytes_, statistics.sent_bytes);
+}
+
+// A queue on the caller's own link delays a heartbeat at least as much as the primary's fastest datagram of that time.
+// The backlog of a TCP stream does not, and would move with the call.
+bool RelayConnection::is_faster_than(const RelayConnection& primary) const {
+  return primary.link_ && !primary.get_policy().get_stream_policy().is_congested() &&
+         !primary.state_.service.relay_overloaded &&
+         quality_.has_answered_within(primary.min_round_trip_time_ - kMinLinkCostGain,
+                                      context_.now - kMinRoundTripWindow);
 }
 
 RelayScore RelayConnection::get_known_faults() const {

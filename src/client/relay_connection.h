@@ -13,6 +13,9 @@ namespace wovenline {
 
 class RelayConnection;
 
+// The saving for which a slow link is left. It exceeds the noise of the estimates.
+inline constexpr Duration kMinLinkCostGain = 100ms;
+
 using PacketVisitor = std::function<void(const Packet&, const MessageOptions&)>;
 
 class RelayListener {
@@ -75,9 +78,11 @@ class RelayConnection final : private MessageHandler {
   const LinkQuality& get_quality() const { return quality_; }
   // Whether the relay is outside the caller's region, so that its link crosses links between regions.
   bool is_remote() const { return is_remote_; }
-  // Whether the link to a remote relay is too slow or lossy for the deadline. The relays of the caller's region differ
-  // only in the caller's own access link, which no other relay avoids.
+  // Whether the link to a remote relay is too slow or lossy for the deadline. The link to a relay of the caller's
+  // region is mostly the caller's own access link, which no other relay avoids.
   bool is_impaired() const { return is_remote() && quality_.exceeds_max_cost(); }
+  // Whether this standby has just answered kMinLinkCostGain sooner than primary did at the same time.
+  bool is_faster_than(const RelayConnection& primary) const;
   const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
@@ -131,6 +136,8 @@ class RelayConnection final : private MessageHandler {
   size_t unreported_hello_bytes_ = 0;
   RelayNotice state_;
   LinkQuality quality_;
+  // As of the last maintenance.
+  Duration min_round_trip_time_{};
   EchoMonitor echo_;
   uint32_t heartbeat_sequence_ = 0;
   Instant next_heartbeat_time_ = kNever;

@@ -35,8 +35,8 @@ constexpr Duration kAudioEchoTime = 500ms;
 constexpr Duration kMinNotCarryingTime = 350ms;
 // Reports and measurements from this long after a move describe the new primary.
 constexpr Duration kMoveSettlingTime = 600ms;
-// The saving for which a slow link is left. It exceeds the noise of the estimates.
-constexpr Duration kMinLinkCostGain = 100ms;
+// The round trips of two links over one path differ by less than this.
+constexpr Duration kRoundTripTolerance = 20ms;
 // What two access links must leave of the deadline for jitter and the clock bounds.
 constexpr Duration kDeadlineMargin = 50ms;
 // A relay that the caller has left may have a good link and no route, so its link alone does not bring the caller back.
@@ -86,6 +86,7 @@ void RelaySelector::run_maintenance() {
   if (RelayConnection* primary = attachments_.get_primary()) {
     if (!primary->get_state().service.relay_overloaded)
       primary->check_forwarding(expects_audio() ? kAudioEchoDelay : kReportEchoDelay);
+    if (primary->get_contact().id != peer_.get_primary_relay()) separation_time_ = now;
     const bool is_not_carrying = !interruption_.is_overloaded() &&
                                  std::ranges::any_of(attachments_.list_standbys(), [this](const auto* standby) {
                                    return carries_call_alone(*standby);
@@ -134,6 +135,9 @@ RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
   if (primary.get_link() == nullptr) return score;
   if (context_.now - not_carrying_start_time_ >= kMinNotCarryingTime) score |= kFaultNotCarrying;
   if (is_call_starved_of_cpu()) score |= kFaultOverloaded;
+  if (!primary.is_remote() && (interruption_.is_interrupted() || primary.get_quality().exceeds_max_cost()) &&
+      attachments_.is_queue_beyond_last_mile())
+    score |= kFaultSlowLink;
   if (interruption_.has_own_access_congestion()) score &= ~kFaultSlowLink;
   if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
   return score;
@@ -141,6 +145,10 @@ RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
 
 RelayScore RelaySelector::score_standby(const RelayConnection& standby, RelayScore primary_score) const {
   RelayScore score = standby.get_known_faults();
+  const LinkQuality& quality = standby.get_quality();
+  if (quality.exceeds_max_cost() &&
+      quality.get_round_trip_time() > attachments_.get_first().get_quality().get_round_trip_time() + kMinLinkCostGain)
+    score |= kFaultSlowLink;
   for (RelayScore faults = primary_score & ~score; faults != 0; faults &= faults - 1) {
     const auto fault = static_cast<RelayFault>(1U << std::countr_zero(faults));
     if (!disproves_fault(standby, fault)) score |= fault;
@@ -154,9 +162,10 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
   const bool is_peer_relay = standby.get_contact().id == peer_.get_primary_relay();
   // The relays of one region are reached over the same path.
   const bool is_other_region = standby.get_contact().region != primary.get_contact().region;
-  const bool fits_deadline =
-      standby.get_quality().get_round_trip_time() + peer_.get_report().access_round_trip_time + kDeadlineMargin <=
-      kDeliveryDeadline;
+  const Duration round_trip_time = standby.get_quality().get_round_trip_time();
+  const Duration max_route_delay =
+      kDeliveryDeadline - round_trip_time - peer_.get_report().access_round_trip_time - kDeadlineMargin;
+  const bool fits_deadline = max_route_delay >= 0ms;
   switch (fault) {
     case kFaultSilent:
       return now >= promotion_time_ && has_answered_since_outage(standby);
@@ -170,15 +179,19 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
-      return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary) &&
-             now - standby.demotion_time >= kDemotionHoldTime;
+      if (now - standby.demotion_time < kDemotionHoldTime) return false;
+      if (!primary.is_remote()) return standby.is_faster_than(primary);
+      return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary);
     case kFaultLossyRoute:
       // The peer's relay needs no route, and has time to be dialled before another one is taken.
       return fits_deadline && !standby.get_quality().is_congested() &&
              (is_peer_relay || (is_other_region && standby.is_delivering() && now - bypass_time_ > kRerouteTime));
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
-      return peer_.list_confirmed_relays().contains(standby.get_contact().id) && is_return_due(standby);
+      // The peer's confirmation covers only the uplink.
+      return peer_.list_confirmed_relays().contains(standby.get_contact().id) && is_return_due(standby) &&
+             (standby.get_state().route_delay <= max_route_delay ||
+              round_trip_time <= primary.get_quality().get_round_trip_time() + kRoundTripTolerance);
     case kFaultOverloaded:
       return standby.get_state().invites_caller;
     case kFaultDraining:
@@ -274,10 +287,13 @@ bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) co
   return standby.get_link()->get_last_acknowledged_send_time() >= outage_start_time_;
 }
 
-// An idle standby shows a loss on the caller's own link late, so loss counts only while it interrupts the call.
+// An idle standby shows a loss on the caller's own link late, so loss counts only while it interrupts the call, or
+// comes with a queue that is known to be elsewhere.
 Duration RelaySelector::get_link_cost(const RelayConnection& connection) const {
   const LinkQuality& quality = connection.get_quality();
-  return interruption_.is_interrupted() ? quality.get_cost() : quality.get_round_trip_time();
+  const bool counts_loss = interruption_.is_interrupted() || (attachments_.get_first().get_quality().has_queue() &&
+                                                              attachments_.is_queue_beyond_last_mile());
+  return counts_loss ? quality.get_cost() : quality.get_round_trip_time();
 }
 
 bool RelaySelector::expects_audio() const {
@@ -287,8 +303,11 @@ bool RelaySelector::expects_audio() const {
 
 // Whether either direction passes through standby and not through the primary.
 bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
-  if (peer_.get_report_time() - attachments_.get_primary_change_time() < kMoveSettlingTime) return false;
   const RelayConnection& primary = attachments_.get_first();
+  // On evidence from before the peer's move to this primary, the two callers would swap relays.
+  const Instant meeting_time = primary.get_contact().id == peer_.get_primary_relay() ? separation_time_ : kDistantPast;
+  if (peer_.get_report_time() - std::max(attachments_.get_primary_change_time(), meeting_time) < kMoveSettlingTime)
+    return false;
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
   return (confirmed_relays.contains(standby.get_contact().id) &&
           !confirmed_relays.contains(primary.get_contact().id)) ||
@@ -340,11 +359,17 @@ bool RelaySelector::is_search_due() const {
   if (bypass_time_ != kNever && !attachments_.is_attached_to(peer_.get_primary_relay())) return true;
   const RelayConnection* primary = attachments_.get_primary();
   if (interruption_.is_overloaded()) return false;
-  if (primary != nullptr && !interruption_.has_own_access_congestion()) {
+  if (primary != nullptr) {
+    const bool has_own_queue = interruption_.has_own_access_congestion();
     // A caller that has left its home region has met one fault already, and its standbys often share the next one.
-    if (!primary->is_home() && !primary->is_answering()) return true;
+    if (!has_own_queue && !primary->is_home() && !primary->is_answering()) return true;
+    // Only a link to another region shows whether the queue on the way to a remote primary is the caller's own.
+    const auto shares_region = [&](const RelayConnection* standby) {
+      return standby->get_contact().region == primary->get_contact().region;
+    };
     if (primary->is_impaired() && peer_.has_received_from_peer() && interruption_.is_interrupted() &&
-        !interruption_.is_lasting())
+        !interruption_.is_lasting() &&
+        (!has_own_queue || std::ranges::all_of(attachments_.list_standbys(), shares_region)))
       return true;
   }
   if (!interruption_.needs_recovery() || !interruption_.is_interrupted()) return false;

@@ -58,6 +58,8 @@ class RelaySelector {
   Instant route_loss_start_time_ = kNever;
   Instant bypass_time_ = kNever;
   Instant last_route_loss_time_ = kDistantPast;
+  // When the two callers last had different primaries.
+  Instant separation_time_ = kDistantPast;
   // When the standbys were last probed, and when that is due again.
   Instant probe_time_ = kDistantPast;
   Instant next_probe_time_ = kNever;

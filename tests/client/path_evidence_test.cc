@@ -66,24 +66,47 @@ TEST(IngressTableTest, ListsThePrimaryAndTheTwoFastestOfManyRelays) {
 
 TEST(LinkQualityTest, LongPathIsNotCongestedButAQueueOrLossIs) {
   LinkQuality quality;
-  quality.record_measurement(250ms, 0.02);
+  quality.record_measurement(Instant{}, 250ms, 0.02);
   EXPECT_FALSE(quality.is_congested());
   EXPECT_FALSE(quality.exceeds_max_cost());
-  quality.record_measurement(250ms, 0.2);
+  quality.record_measurement(Instant{}, 250ms, 0.2);
   EXPECT_TRUE(quality.is_congested());
   EXPECT_TRUE(quality.exceeds_max_cost());
-  quality.record_measurement(350ms, 0);
+  quality.record_measurement(Instant{}, 350ms, 0);
   EXPECT_TRUE(quality.is_congested());
 }
 
 TEST(LinkQualityTest, LinkThatWasDialledThroughAQueueDoesNotDisproveIt) {
   LinkQuality primary;
-  primary.record_measurement(100ms, 0);
-  primary.record_measurement(300ms, 0);
+  primary.record_measurement(Instant{}, 100ms, 0);
+  primary.record_measurement(Instant{}, 300ms, 0);
   LinkQuality standby;
-  standby.record_measurement(290ms, 0);
+  standby.record_measurement(Instant{}, 290ms, 0);
   EXPECT_FALSE(standby.avoids_queue_of(primary));
-  standby.record_measurement(110ms, 0);
+  standby.record_measurement(Instant{}, 110ms, 0);
+  EXPECT_TRUE(standby.avoids_queue_of(primary));
+}
+
+TEST(LinkQualityTest, DelayThatLastsTwentySecondsIsALongerPath) {
+  LinkQuality quality;
+  quality.record_measurement(Instant{}, 10ms, 0);
+  for (Instant time{1s}; time <= Instant{20s}; time += 1s) {
+    quality.record_measurement(time, 90ms, 0);
+    EXPECT_EQ(quality.has_queue(), time < Instant{20s});
+  }
+}
+
+TEST(LinkQualityTest, DistantLinkDisprovesAQueueByAnUndelayedHeartbeatAfterItsStart) {
+  LinkQuality primary;
+  primary.record_measurement(Instant{}, 70ms, 0);
+  primary.record_measurement(Instant{2s}, 150ms, 0);
+  LinkQuality standby;
+  standby.record_measurement(Instant{}, 120ms, 0);
+  standby.record_heartbeat(Instant{1500ms}, Instant{1620ms});
+  EXPECT_FALSE(standby.avoids_queue_of(primary));
+  standby.record_heartbeat(Instant{2s}, Instant{2200ms});
+  EXPECT_FALSE(standby.avoids_queue_of(primary));
+  standby.record_heartbeat(Instant{3s}, Instant{3125ms});
   EXPECT_TRUE(standby.avoids_queue_of(primary));
 }
 
