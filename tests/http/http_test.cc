@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
 #include <atomic>
 #include <future>
@@ -61,6 +62,25 @@ TEST(Http, ReportsLimitsAndBadInputAsJsonErrors) {
       HasSubstr(" 413 "));
 }
 
+TEST(Http, LimitsTheWholeHeaderHoweverItIsSplit) {
+  const HttpServer server({.address = kLoopback}, echo_request);
+  // After a read that ends one byte into the next field, Beast consumes the complete fields.
+  const FileDescriptor connection = connect_and_send(server.get_local_address(), "GET / HTTP/1.1\r\nA");
+  set_socket_option(connection.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  const std::string segment = ": " + std::string(1000, 'a') + "\r\nA";
+  for (int index = 0; index < 17 && !wait_until_readable(connection.get(), 20ms); ++index)
+    ASSERT_GT(send(connection.get(), segment.data(), segment.size(), MSG_NOSIGNAL), 0);
+  EXPECT_THAT(receive_until_close(connection), HasSubstr(" 431 "));
+}
+
+TEST(Http, LimitsTheCountOfHeaderFields) {
+  const HttpServer server({.address = kLoopback}, echo_request);
+  std::string header = "GET / HTTP/1.1\r\nConnection: close\r\n";
+  for (int index = 1; index < 256; ++index) header += "A:\r\n";
+  EXPECT_THAT(exchange_text(server, header + "\r\n"), HasSubstr(" 200 "));
+  EXPECT_THAT(exchange_text(server, header + "A:\r\n\r\n"), HasSubstr(" 431 "));
+}
+
 HeaderDecision require_token(const HttpRequest& request) {
   if (request.target == "/public") return {};
   if (get_header(request.headers, "Token").empty()) return {make_error_response(401, "unauthorized", "")};
@@ -90,6 +110,21 @@ TEST(Http, ReadsNoBodyWithoutACredentialAndBoundsTheOthersInTotal) {
     EXPECT_TRUE(send_body(40'000).has_status(200));
   }
   EXPECT_TRUE(wait_until([&] { return send_body(60'000).has_status(200); }));
+}
+
+TEST(Http, BoundsTheResponsesThatClientsDoNotRead) {
+  // Above what the kernel's buffers of one connection take.
+  constexpr size_t kBodySize = 48 << 20;
+  const HttpServer server(
+      {.address = kLoopback, .max_total_body_size = kBodySize * 3 / 2},
+      [](const HttpRequest&, const HttpResponder& respond) { respond({.body = std::string(kBodySize, 'a')}); });
+  HttpClient client;
+  {
+    const FileDescriptor unread = connect_and_send(server.get_local_address(), "GET / HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(wait_until_readable(unread.get(), 20s));
+    EXPECT_TRUE(client.fetch_response(get_url(server), {}, 20s).has_status(503));
+  }
+  EXPECT_TRUE(wait_until([&] { return client.fetch_response(get_url(server), {}, 20s).has_status(200); }));
 }
 
 TEST(Http, InactiveConnectionsEvictEachOtherAndLockOutNoClient) {

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "net/poller.h"
-#include "net/socket_calls.h"
+#include "runtime/http/host_connector.h"
 #include "runtime/http/http_connection.h"
 
 namespace wovenline {
@@ -39,6 +39,7 @@ struct ConnectionPool {
   const HttpClientConfig& config;
   HttpUrl url;
   asio::ssl::context* tls_context = nullptr;
+  HostConnector connector;
   size_t connection_count = 0;
   std::vector<std::shared_ptr<ClientConnection>> idle_connections;
   std::deque<std::shared_ptr<PendingRequest>> waiting_requests;
@@ -63,7 +64,7 @@ class ClientConnection final : public HttpConnection {
       pool_.waiting_requests.push_front(std::move(pending_));
       return remove_connection();
     }
-    socket.is_open() ? write_request() : resolve_host();
+    socket.is_open() ? write_request() : connect_socket();
   }
 
  private:
@@ -86,37 +87,12 @@ class ClientConnection final : public HttpConnection {
     return result == X509_V_OK ? error.message() : error.message() + ": " + X509_verify_cert_error_string(result);
   }
 
-  void resolve_host() {
-    if (const std::optional<IpAddress> ip = IpAddress::parse_text(pool_.url.host)) {
-      endpoints_.emplace_back(to_asio_address(*ip), pool_.url.port);
-      return connect_socket();
-    }
-    auto resolver = std::make_shared<asio::ip::tcp::resolver>(pool_.context);
-    resolver->async_resolve(pool_.url.host, std::to_string(pool_.url.port),
-                            [this, resolver, next = continue_with(&ClientConnection::connect_socket)](
-                                const ErrorCode& error, const asio::ip::tcp::resolver::results_type& results) {
-                              for (const auto& result : results) endpoints_.push_back(result.endpoint());
-                              next(error);
-                            });
-  }
-
-  // Tries the endpoints in order.
   void connect_socket() {
-    const asio::ip::tcp::endpoint endpoint = endpoints_.front();
-    endpoints_.erase(endpoints_.begin());
-    const auto handle_result = [this, next = continue_with(&ClientConnection::start_tls)](const ErrorCode& error) {
-      error && !is_closed && !endpoints_.empty() ? connect_socket() : next(error);
-    };
-    ErrorCode error;
-    socket.close(error);
-    socket.open(endpoint.protocol(), error);
-    if (!error && pool_.config.bind_ip) {
-      set_socket_option(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-      socket.bind({to_asio_address(*pool_.config.bind_ip), 0}, error);
-    }
-    if (error) return asio::post(pool_.context, [handle_result, error] { handle_result(error); });
-    set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
-    socket.async_connect(endpoint, handle_result);
+    pool_.connector.connect_socket(pending_->deadline, [this, next = continue_with(&ClientConnection::start_tls)](
+                                                           const ErrorCode& error, TcpSocket connected_socket) {
+      socket = std::move(connected_socket);
+      next(error);
+    });
   }
 
   void start_tls() {
@@ -151,9 +127,7 @@ class ClientConnection final : public HttpConnection {
     parser_.emplace();
     parser_->body_limit(pool_.config.max_body_size);
     parser_->skip(message_.method() == http::verb::head);
-    use_stream([this](auto& stream) {
-      http::async_read_header(stream, read_buffer, *parser_, continue_with(&ClientConnection::read_body));
-    });
+    read_bounded_header(*parser_, continue_with(&ClientConnection::read_body));
   }
 
   void read_body() {
@@ -196,7 +170,6 @@ class ClientConnection final : public HttpConnection {
   ConnectionPool& pool_;
   std::shared_ptr<PendingRequest> pending_;
   bool may_have_been_sent_ = false;
-  std::vector<asio::ip::tcp::endpoint> endpoints_;
   http::request<http::string_body> message_;
   std::optional<http::response_parser<http::string_body>> parser_;
 };
@@ -245,19 +218,25 @@ class HttpClient::Implementation {
 
   ~Implementation() {
     pools_.clear();
-    thread_.destroy_context();
+    thread_->destroy_context();
   }
 
-  void join_thread() { thread_.join_thread(); }
+  void join_thread() { thread_->join_thread(); }
 
   void post_request(const std::string& base_url, std::shared_ptr<PendingRequest> pending) {
-    thread_.post_task([this, base_url, pending = std::move(pending)] {
+    thread_->post_task([this, base_url, pending = std::move(pending)] {
       auto pool = pools_.find(base_url);
       if (pool == pools_.end()) {
         const std::optional<HttpUrl> url = HttpUrl::parse_text(base_url);
         if (!url) return pending->finish_request({.error = fmt::format("'{}' is not an HTTP URL", base_url)});
         asio::ssl::context* tls_context = url->uses_tls ? get_tls_context() : nullptr;
-        pool = pools_.emplace(base_url, ConnectionPool{thread_.get_context(), config_, *url, tls_context}).first;
+        pool = pools_
+                   .emplace(base_url, ConnectionPool{thread_->get_context(),
+                                                     config_,
+                                                     *url,
+                                                     tls_context,
+                                                     {thread_, url->host, url->port, config_.bind_ip}})
+                   .first;
       }
       pool->second.add_request(pending);
     });
@@ -271,7 +250,7 @@ class HttpClient::Implementation {
 
   HttpClientConfig config_;
   std::unique_ptr<asio::ssl::context> tls_context_;
-  IoThread thread_;
+  std::shared_ptr<IoThread> thread_ = std::make_shared<IoThread>();
   std::map<std::string, ConnectionPool> pools_;
 };
 

@@ -45,7 +45,7 @@ struct HttpResult {
   bool has_status(int status) const { return response && response->status == status; }
 };
 
-// Thread-safe. It owns one thread, and it never retries or follows a redirect.
+// Thread-safe. It owns one thread, and one more for each name lookup. It never retries or follows a redirect.
 class HttpClient {
  public:
   using Callback = std::function<void(HttpResult)>;

@@ -52,6 +52,11 @@ class IoThread {
 // Beast would read 512 bytes at first; this takes a typical message in one system call.
 inline constexpr size_t kReadBufferSize = 4096;
 
+// The usual limit of reverse proxies.
+inline constexpr uint32_t kMaxHttpHeaderSize = 16 << 10;
+// A parsed field takes about 100 bytes, however short it is.
+inline constexpr int kMaxHttpFieldCount = 256;
+
 enum class TlsRole { kServer, kClient };
 
 // Throws InputError, naming the file, if one cannot be loaded.
@@ -83,6 +88,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     tls_stream ? operation(*tls_stream) : operation(socket);
   }
 
+  // Reads a header into parser, and later calls handler, which must own the connection. Beast's own header_limit
+  // applies only to the bytes that it has not consumed yet, so a header that arrives in pieces would have no bound.
+  template <typename Parser>
+  void read_bounded_header(Parser& parser, std::function<void(const ErrorCode&)> handler) {
+    parser.header_limit(kMaxHttpHeaderSize);
+    header_size_ = 0;
+    if (read_buffer.size() == 0) return read_header_bytes(parser, std::move(handler));
+    asio::post(socket.get_executor(),
+               [this, &parser, handler = std::move(handler)]() mutable { parse_header(parser, std::move(handler)); });
+  }
+
   template <typename Derived>
   std::shared_ptr<Derived> share_as() {
     return std::static_pointer_cast<Derived>(shared_from_this());
@@ -94,6 +110,32 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool is_closed = false;
 
  private:
+  template <typename Parser>
+  void read_header_bytes(Parser& parser, std::function<void(const ErrorCode&)> handler) {
+    use_stream([&](auto& stream) {
+      stream.async_read_some(read_buffer.prepare(kReadBufferSize), [this, &parser, handler = std::move(handler)](
+                                                                       const ErrorCode& error, size_t size) mutable {
+        read_buffer.commit(size);
+        error ? handler(error) : parse_header(parser, std::move(handler));
+      });
+    });
+  }
+
+  template <typename Parser>
+  void parse_header(Parser& parser, std::function<void(const ErrorCode&)> handler) {
+    ErrorCode error;
+    const size_t consumed_size = parser.put(read_buffer.data(), error);
+    read_buffer.consume(consumed_size);
+    header_size_ += consumed_size;
+    const bool is_incomplete = error == http::error::need_more;
+    if (header_size_ + (is_incomplete ? read_buffer.size() : 0) > kMaxHttpHeaderSize ||
+        std::distance(parser.get().begin(), parser.get().end()) > kMaxHttpFieldCount) {
+      return handler(http::error::header_limit);
+    }
+    is_incomplete ? read_header_bytes(parser, std::move(handler)) : handler(error);
+  }
+
+  size_t header_size_ = 0;
   asio::steady_timer timer_;
   Clock::time_point deadline_;
   bool is_timer_pending_ = false;

@@ -12,8 +12,6 @@
 namespace wovenline {
 namespace {
 
-// The usual limit of reverse proxies.
-constexpr uint32_t kMaxHeaderSize = 16 << 10;
 // After the last response, input is discarded for this long. Closing over unread input would reset the connection,
 // and the client might never see the response.
 constexpr Duration kLingerTimeout = 2s;
@@ -89,13 +87,10 @@ class ServerConnection final : public HttpConnection {
 
   void read_header() {
     parser_.emplace();
-    parser_->header_limit(kMaxHeaderSize);
     // The limit depends on the header, so check_header sets it.
     parser_->body_limit(UINT64_MAX);
     set_timeout(server_.config.io_timeout);
-    use_stream([this](auto& stream) {
-      http::async_read_header(stream, read_buffer, *parser_, continue_with(&ServerConnection::check_header));
-    });
+    read_bounded_header(*parser_, continue_with(&ServerConnection::check_header));
   }
 
   void check_header() {
@@ -114,14 +109,23 @@ class ServerConnection final : public HttpConnection {
     max_body_size_ = decision.is_authenticated ? std::min(decision.max_body_size, config.max_body_size) : 0;
     const uint64_t body_size = parser_->content_length().value_or(max_body_size_);
     if (body_size > max_body_size_ || max_body_size_ == 0) return handle_error(http::error::body_limit);
-    reserved_body_size_ = body_size > kMaxUnreservedBodySize ? body_size : 0;
-    if (reserved_body_size_ > 0 && (server_.reserved_body_size += reserved_body_size_) > config.max_total_body_size) {
-      const std::string cause =
-          fmt::format("the bodies of unanswered requests exceed {} bytes", config.max_total_body_size);
-      return write_response(make_error_response(503, "overloaded", cause), false);
-    }
+    if (!reserve_body(body_size)) return write_response(make_overload_response(), false);
     parser_->body_limit(max_body_size_);
     confirm_expectation();
+  }
+
+  // Returns false if the body does not fit beside those of other connections.
+  bool reserve_body(size_t body_size) {
+    if (body_size <= kMaxUnreservedBodySize) return true;
+    reserved_body_size_ = body_size;
+    if ((server_.reserved_body_size += body_size) > server_.config.max_total_body_size) release_body_reservation();
+    return reserved_body_size_ > 0;
+  }
+
+  HttpResponse make_overload_response() const {
+    return make_error_response(503, "overloaded",
+                               fmt::format("the bodies of unanswered requests and unread responses exceed {} bytes",
+                                           server_.config.max_total_body_size));
   }
 
   void release_body_reservation() { server_.reserved_body_size -= std::exchange(reserved_body_size_, 0); }
@@ -178,6 +182,7 @@ class ServerConnection final : public HttpConnection {
     parser_->get().clear();
     std::string().swap(parser_->get().body());
     release_body_reservation();
+    if (!reserve_body(response.body.size())) response = make_overload_response();
     response_ = {};
     response_.result(response.status);
     response_.version(parser_->get().version());
@@ -189,8 +194,15 @@ class ServerConnection final : public HttpConnection {
     }
     response_.keep_alive(keep_alive);
     set_timeout(server_.config.io_timeout);
-    const Step next_step = keep_alive ? &ServerConnection::read_header : &ServerConnection::begin_linger;
-    use_stream([&](auto& stream) { http::async_write(stream, response_, continue_with(next_step)); });
+    use_stream([this](auto& stream) {
+      http::async_write(stream, response_, continue_with(&ServerConnection::finish_response));
+    });
+  }
+
+  void finish_response() {
+    std::string().swap(response_.body());
+    release_body_reservation();
+    response_.keep_alive() ? read_header() : begin_linger();
   }
 
   void begin_linger() {
@@ -213,7 +225,8 @@ class ServerConnection final : public HttpConnection {
       const std::string message = fmt::format("the body exceeds {} bytes", max_body_size_);
       write_response(make_error_response(413, "body_too_large", message), false);
     } else if (error == http::error::header_limit) {
-      const std::string message = fmt::format("the header exceeds {} bytes", kMaxHeaderSize);
+      const std::string message =
+          fmt::format("the header exceeds {} bytes or {} fields", kMaxHttpHeaderSize, kMaxHttpFieldCount);
       write_response(make_error_response(431, "header_too_large", message), false);
     } else {
       write_response(make_error_response(400, "bad_request", "malformed HTTP: " + error.message()), false);

@@ -25,13 +25,13 @@ struct HttpServerConfig {
   SocketAddress address;
   size_t thread_count = 1;
   std::optional<TlsFiles> tls;
-  // A larger body gets 413, and a header over 16 KiB gets 431, both from make_error_response.
+  // A larger body gets 413, and a header over 16 KiB or 256 fields gets 431, both from make_error_response.
   size_t max_body_size = 64 << 10;
   // At either limit, a new connection evicts an inactive one. The first is lowered to fit the limit on open files.
   size_t max_connection_count = 16384;
   // Those in a TLS handshake or without a credential so far, at up to 100 KiB each.
   size_t max_unauthenticated_count = 4096;
-  // For all bodies over 16 KiB together, from the header to the response. A request beyond it gets 503.
+  // For all bodies over 16 KiB together, of unanswered requests and unread responses. Beyond it the answer is 503.
   size_t max_total_body_size = 128 << 20;
   // For the TLS handshake, for reading each whole request (idle time included) and for writing each response.
   Duration io_timeout = 60s;
