@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "common/input_error.h"
+#include "runtime/support/logging.h"
 
 namespace wovenline {
 namespace {
@@ -64,7 +65,7 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadInputStatus;
   } catch (const std::exception& error) {
-    std::cerr << "error: " << error.what() << '\n';
+    write_log_text(fmt::format("error: {}\n", error.what()));
     return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInputStatus : kFailureStatus;
   }
 }

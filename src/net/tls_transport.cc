@@ -23,6 +23,8 @@ constexpr Duration kFurtherDialInterval = 3s;
 constexpr Duration kResetHoldTime = 550ms;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
 constexpr int kMaxAudioSegmentSize = 536;
+// A caller is authenticated one round trip after its first data, and its backlog holds about a tenth of this.
+constexpr size_t kMaxUnauthenticatedDatagramCount = 1024;
 
 // One IPv6 host can use all addresses of a /64.
 IpAddress get_source_prefix(IpAddress ip) {
@@ -61,10 +63,17 @@ void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const Datag
   TlsStream& stream = *peers_.at(path.remote).get_stream(path.transport).tls;
   bool is_valid = true;
   const bool is_open = stream.receive_datagrams([&](MutableBytes datagram, Transport transport) {
+    if (!is_valid) return;
     Peer& peer = peers_.at(path.remote);
     if (!peer.id) {
       stream.configure_socket(transport);
-      is_valid = is_valid && read_preface(path, datagram, transport);
+      is_valid = read_preface(path, datagram, transport);
+      return;
+    }
+    if (config_.endpoint == TlsEndpoint::kServer && !peer.is_authenticated &&
+        ++peer.unauthenticated_datagram_count > kMaxUnauthenticatedDatagramCount) {
+      ++evicted_stream_count_;
+      is_valid = false;
       return;
     }
     peer.last_receive_time = now;
@@ -93,6 +102,7 @@ bool TlsTransport::read_preface(NetworkPath& path, Bytes preface, Transport tran
   Peer& owner = peers_.at(path.remote);
   close_stream(owner, transport);
   owner.get_stream(transport) = std::move(accepted.get_stream());
+  --main_stream_count_;
   return true;
 }
 
@@ -138,12 +148,15 @@ void TlsTransport::accept_stream(Instant now, int listener_fd) {
   socklen_t address_size = sizeof address;
   FileDescriptor socket(accept4(listener_fd, &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_open()) {
-    if (paths_by_token_.size() < config_.max_stream_count || evict_stream()) {
+    const bool has_room =
+        paths_by_token_.size() < config_.max_stream_count && main_stream_count_ < config_.max_main_stream_count;
+    if (has_room || evict_stream()) {
       const SocketAddress remote = from_kernel_address(address);
       add_peer(now, remote);
       open_stream({.remote = remote, .transport = Transport::kTls}, std::move(socket));
     }
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    if (evict_stream()) return;
     // The connection stays in the backlog, so a level-triggered poller would report it again at once.
     poller_.remove_fd(listener_fd);
     paused_listener_fds_.push_back(listener_fd);
@@ -169,8 +182,10 @@ bool TlsTransport::evict_stream() {
       largest = source;
     }
   }
-  if (largest.oldest != nullptr) close_stream(*largest.oldest);
-  return largest.oldest != nullptr;
+  if (largest.oldest == nullptr) return false;
+  close_stream(*largest.oldest);
+  ++evicted_stream_count_;
+  return true;
 }
 
 void TlsTransport::request_main_stream(Instant now, const SocketAddress& remote) {
@@ -219,6 +234,7 @@ TlsTransport::Peer& TlsTransport::add_peer(Instant now, const SocketAddress& rem
   peer.streams = {};
   peer.last_receive_time = peer.last_send_time = peer.get_stream().open_time = now;
   peer.is_authenticated = false;
+  peer.unauthenticated_datagram_count = 0;
   return peer;
 }
 
@@ -226,6 +242,7 @@ TlsStream& TlsTransport::open_stream(const NetworkPath& path, FileDescriptor soc
   std::unique_ptr<TlsStream>& stream = peers_.at(path.remote).get_stream(path.transport).tls;
   stream = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
   paths_by_token_[stream->get_fd()] = path;
+  if (path.transport == Transport::kTls) ++main_stream_count_;
   return *stream;
 }
 
@@ -237,7 +254,9 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
     if (stream.tls->is_established()) stream.reset_time = peer.last_send_time;
     stream.tls.reset();
   }
-  if (transport == Transport::kTls && peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
+  if (transport != Transport::kTls) return;
+  --main_stream_count_;
+  if (peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }
 
 void TlsTransport::remove_idle_peers(Instant now) {

@@ -23,8 +23,9 @@ struct TlsTransportConfig {
   std::optional<IpAddress> bind_ip;
   // A stream is closed when either direction has carried no datagram for this long.
   Duration idle_timeout = 3s;
-  // At this count, a server evicts an unauthenticated stream for each new one.
+  // At either count, a server evicts an unauthenticated stream for each new one.
   size_t max_stream_count = 16;
+  size_t max_main_stream_count = SIZE_MAX;
 };
 
 class TlsTransport {
@@ -36,13 +37,15 @@ class TlsTransport {
 
   // Throws std::system_error if it cannot bind.
   SocketAddress listen_on(const SocketAddress& address);
-  // Ignores a token that is not this transport's. handle_datagram must not call this transport. On a client it gets an
-  // empty datagram when a main stream fails or ends.
+  // Ignores a token that is not this transport's. handle_datagram must not change this transport. On a client it gets
+  // an empty datagram when a main stream fails or ends.
   void handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram);
   // Returns false if the datagram is dropped.
   bool queue_datagram(Instant now, const NetworkPath& path, Bytes datagram);
   // Exempts the stream from eviction.
   void mark_authenticated(const SocketAddress& remote);
+  // remote has a stream.
+  bool is_authenticated(const SocketAddress& remote) const { return peers_.at(remote).is_authenticated; }
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
@@ -50,6 +53,7 @@ class TlsTransport {
 
   size_t get_stream_count() const { return paths_by_token_.size(); }
   uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
+  uint64_t get_evicted_stream_count() const { return evicted_stream_count_; }
   bool is_idle() const { return peers_.empty() && paused_listener_fds_.empty(); }
 
  private:
@@ -71,6 +75,7 @@ class TlsTransport {
     // A client's backoff. It doubles with each dial of the main stream, until a datagram arrives.
     Duration dial_interval{};
     Instant next_dial_time = kDistantPast;
+    size_t unauthenticated_datagram_count = 0;
     bool is_authenticated = false;
     bool needs_flush = false;
 
@@ -104,6 +109,8 @@ class TlsTransport {
   Instant next_sweep_time_ = kDistantPast;
   RecoveryBudget handshake_budget_;
   uint64_t refused_handshake_count_ = 0;
+  uint64_t evicted_stream_count_ = 0;
+  size_t main_stream_count_ = 0;
 };
 
 }  // namespace wovenline

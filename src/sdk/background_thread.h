@@ -1,20 +1,30 @@
 #pragma once
 
 #include <csignal>
-#include <memory>
 #include <thread>
 
 namespace wovenline {
 
-// The thread inherits a full signal mask, so the application's signals never land on it.
+// Blocks all signals in the calling thread while it exists. A thread that starts meanwhile keeps them blocked.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  SignalBlocker(const SignalBlocker&) = delete;
+  SignalBlocker& operator=(const SignalBlocker&) = delete;
+  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+// The application's signals never land on this thread.
 template <typename... Arguments>
 std::thread start_background_thread(Arguments&&... arguments) {
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const auto restore_mask = [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
-  const std::unique_ptr<sigset_t, decltype(restore_mask)> guard(&previous_mask, restore_mask);
+  const SignalBlocker signal_blocker;
   return std::thread(std::forward<Arguments>(arguments)...);
 }
 

@@ -19,6 +19,7 @@ NetworkPath to_video_path(const NetworkPath& path) {
 
 struct Endpoint {
   explicit Endpoint(TlsEndpoint role) : transport({.endpoint = role, .max_stream_count = 3}, poller) {}
+  explicit Endpoint(const TlsTransportConfig& config) : transport(config, poller) {}
 
   void process_events(Instant now) {
     transport.flush_streams(now);
@@ -247,6 +248,42 @@ TEST_F(TlsTransportTest, NeverEvictsAnAuthenticatedStream) {
   std::array<FileDescriptor, 6> idle;
   for (FileDescriptor& connection : idle) connection = open_idle_connection(INADDR_LOOPBACK);
   EXPECT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
+}
+
+TEST_F(TlsTransportTest, FurtherStreamsDoNotCountTowardTheLimitOnCallers) {
+  Endpoint relay({.endpoint = TlsEndpoint::kServer, .max_main_stream_count = 2});
+  path.remote = relay.transport.listen_on({IpAddress::from_ipv4(INADDR_LOOPBACK)});
+  const auto exchange_datagrams = [&](Endpoint& caller, const NetworkPath& stream_path) {
+    caller.transport.queue_datagram(now, stream_path, filler);
+    return wait_until([&] {
+      caller.process_events(now);
+      relay.process_events(now);
+      if (!std::exchange(relay.datagrams, {}).empty()) relay.transport.queue_datagram(now, relay.last_source, filler);
+      return !std::exchange(caller.datagrams, {}).empty();
+    });
+  };
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(exchange_datagrams(client, to_video_path(path)));
+  relay.transport.mark_authenticated(relay.last_source.remote);
+  Endpoint second_client(TlsEndpoint::kClient);
+  EXPECT_TRUE(exchange_datagrams(second_client, path));
+  EXPECT_EQ(relay.transport.get_evicted_stream_count(), 0);
+  Endpoint third_client(TlsEndpoint::kClient);
+  EXPECT_TRUE(exchange_datagrams(third_client, path));
+  EXPECT_EQ(relay.transport.get_evicted_stream_count(), 1);
+}
+
+TEST_F(TlsTransportTest, ClosesAnUnauthenticatedStreamThatFloods) {
+  connect_client();
+  for (int index = 0; index < 5000; ++index) ASSERT_TRUE(client.transport.queue_datagram(now, path, to_bytes("a")));
+  EXPECT_TRUE(process_until([&] { return server.transport.get_stream_count() == 0; }));
+  EXPECT_LE(server.datagrams.size(), 1024);
+}
+
+TEST_F(TlsTransportTest, PassesAnyCountOfDatagramsOfAnAuthenticatedStream) {
+  connect_client();
+  server.transport.mark_authenticated(server.last_source.remote);
+  for (int index = 0; index < 5000; ++index) ASSERT_TRUE(client.transport.queue_datagram(now, path, to_bytes("a")));
+  EXPECT_TRUE(process_until([&] { return server.datagrams.size() == 5001; }));
 }
 
 TEST_F(TlsTransportTest, ClosesAStreamThatIsNotTlsAndServesTheNext) {

@@ -51,6 +51,7 @@ void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_
 std::string render_metrics(const RelaySnapshot& snapshot) {
   const RelayStatus& status = snapshot.status;
   MetricsPage page;
+  page.add_process_metrics();
   page.add_gauge("relay_info", "The relay's identity.", 1,
                  {{"id", std::to_string(snapshot.contact.id)},
                   {"name", snapshot.contact.name},
@@ -65,8 +66,12 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
   page.add_gauge("relay_cpu_shedding", "For lack of CPU: 1 while the relay sheds video, 2 while it sheds calls.",
                  (status.cpu_limit < kNoPriorityLimit) + (status.cpu_limit < kOriginalAudioLimit));
   page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls_stream_count);
-  page.add_counter("relay_tls_drops_total", "Datagrams for a closed or backlogged TLS stream.",
+  page.add_counter("relay_tls_drops_total",
+                   "Datagrams for a closed or backlogged TLS stream, or from one that sends too fast.",
                    snapshot.tls_drop_count);
+  page.add_counter("relay_tls_evicted_streams_total",
+                   "Unauthenticated TLS streams closed at a limit on streams or datagrams.",
+                   snapshot.tls_evicted_stream_count);
   page.add_counter("relay_tls_refused_handshakes_total", "TLS streams closed for lack of CPU for their handshake.",
                    snapshot.tls_refused_handshake_count);
   for (size_t index = 0; index < status.counters.size(); ++index) {

@@ -83,9 +83,9 @@ class RelayProcess {
   void start_forwarding() {
     for (const auto& worker : workers_) worker->start_thread(*relay_);
     if (!tls_listener_) return;
-    tls_listener_->start_thread([this](const NetworkPath& source, Bytes datagram) {
+    tls_listener_->start_thread([this](const NetworkPath& source, Bytes datagram, bool is_authenticated) {
       const size_t steering_byte = datagram.size() > kSteeringByteOffset ? datagram[kSteeringByteOffset] : 0;
-      workers_[steering_byte % workers_.size()]->deliver_tls_datagram(source, datagram);
+      workers_[steering_byte % workers_.size()]->deliver_tls_datagram(source, datagram, is_authenticated);
     });
   }
 
@@ -122,6 +122,8 @@ class RelayProcess {
     if (tls_listener_) {
       snapshot.tls_stream_count = tls_listener_->get_stream_count();
       snapshot.tls_drop_count = tls_listener_->get_drop_count();
+      for (const auto& worker : workers_) snapshot.tls_drop_count += worker->count_tls_drops();
+      snapshot.tls_evicted_stream_count = tls_listener_->get_evicted_stream_count();
       snapshot.tls_refused_handshake_count = tls_listener_->get_refused_handshake_count();
     }
     return snapshot;

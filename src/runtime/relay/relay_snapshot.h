@@ -15,6 +15,7 @@ struct RelaySnapshot {
   NodeInventory inventory;
   size_t tls_stream_count = 0;
   uint64_t tls_drop_count = 0;
+  uint64_t tls_evicted_stream_count = 0;
   uint64_t tls_refused_handshake_count = 0;
 };
 

@@ -40,8 +40,9 @@ void RelayWorker::wake_worker() {
   if (wake_state_.exchange(WakeState::kWakeRequested) == WakeState::kWaiting) wake_event_.set_event();
 }
 
-void RelayWorker::deliver_tls_datagram(const NetworkPath& source, Bytes datagram) {
-  if (tls_datagrams_.push_datagram(source, datagram) == DatagramQueue::PushResult::kQueuedFirst) wake_worker();
+void RelayWorker::deliver_tls_datagram(const NetworkPath& source, Bytes datagram, bool is_authenticated) {
+  DatagramQueue& queue = is_authenticated ? tls_datagrams_ : unauthenticated_tls_datagrams_;
+  if (queue.push_datagram(source, datagram) == DatagramQueue::PushResult::kQueuedFirst) wake_worker();
 }
 
 WorkerStatistics RelayWorker::get_statistics() const {
@@ -95,9 +96,11 @@ void RelayWorker::run_loop(const std::stop_token& stop_token, Relay& relay) {
 }
 
 bool RelayWorker::receive_datagrams(Relay& relay, Instant pass_start_time) {
-  tls_datagrams_.drain_datagrams([&](const NetworkPath& source, MutableBytes datagram) {
-    relay.receive_datagram(index_, read_unslewed_clock(), source, datagram);
-  });
+  for (DatagramQueue* queue : {&unauthenticated_tls_datagrams_, &tls_datagrams_}) {
+    queue->drain_datagrams([&](const NetworkPath& source, MutableBytes datagram) {
+      relay.receive_datagram(index_, read_unslewed_clock(), source, datagram);
+    });
+  }
   bool has_backlog = false;
   for (size_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
     if (poll_entries_[socket_index].revents == 0) continue;

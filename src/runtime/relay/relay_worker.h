@@ -41,7 +41,10 @@ class RelayWorker final : DatagramSink {
 
   // These three are thread-safe.
   void wake_worker();
-  void deliver_tls_datagram(const NetworkPath& source, Bytes datagram);
+  void deliver_tls_datagram(const NetworkPath& source, Bytes datagram, bool is_authenticated);
+  uint64_t count_tls_drops() const {
+    return tls_datagrams_.get_drop_count() + unauthenticated_tls_datagrams_.get_drop_count();
+  }
   WorkerStatistics get_statistics() const;
 
  private:
@@ -62,6 +65,8 @@ class RelayWorker final : DatagramSink {
   ReceiveBatch receive_batch_{16};
   SendBatch send_batch_;
   DatagramQueue tls_datagrams_;
+  // Separate, so that no count of streams without a ticket can fill the queue of callers.
+  DatagramQueue unauthenticated_tls_datagrams_;
   WakeEvent wake_event_;
   // The sockets, then wake_event_.
   std::vector<pollfd> poll_entries_;

@@ -11,11 +11,13 @@ namespace wovenline {
 // Serves the callers that fall back to TLS, on a thread of its own, so that handshakes never delay a worker.
 class TlsListener {
  public:
+  using DatagramHandler = std::function<void(const NetworkPath& source, Bytes datagram, bool is_authenticated)>;
+
   // Throws std::system_error if it cannot bind.
   explicit TlsListener(const std::vector<SocketAddress>& addresses);
 
   // handle_datagram runs on the listener's thread.
-  void start_thread(TlsTransport::DatagramHandler handle_datagram);
+  void start_thread(DatagramHandler handle_datagram);
   void stop_thread() { thread_ = {}; }
 
   // These are thread-safe.
@@ -23,11 +25,12 @@ class TlsListener {
   // Handshakes get a share of the CPU that the busiest worker's load, from 0 to 1, leaves.
   void set_worker_load(double load) { worker_load_ = load; }
   size_t get_stream_count() const { return stream_count_; }
-  uint64_t get_drop_count() const { return drop_count_; }
+  uint64_t get_drop_count() const { return drop_count_ + outgoing_datagrams_.get_drop_count(); }
   uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
+  uint64_t get_evicted_stream_count() const { return evicted_stream_count_; }
 
  private:
-  void run_loop(const std::stop_token& stop_token, const TlsTransport::DatagramHandler& handle_datagram);
+  void run_loop(const std::stop_token& stop_token, const DatagramHandler& handle_datagram);
 
   Poller poller_;
   WakeEvent wake_event_;
@@ -36,6 +39,7 @@ class TlsListener {
   std::atomic<size_t> stream_count_ = 0;
   std::atomic<uint64_t> drop_count_ = 0;
   std::atomic<uint64_t> refused_handshake_count_ = 0;
+  std::atomic<uint64_t> evicted_stream_count_ = 0;
   std::atomic<double> worker_load_ = 0;
   std::jthread thread_;
 };

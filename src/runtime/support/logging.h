@@ -1,4 +1,5 @@
 // Structured logs on standard error, one line per event: time=... level=info event="listening" address="...".
+// A thread of its own writes them, so a stalled reader blocks nobody. A full queue drops its oldest line.
 #pragma once
 
 #include <fmt/core.h>
@@ -26,6 +27,11 @@ void configure_logging();
 
 // event is a fixed phrase. Field values are quoted and escaped, so outside text cannot forge a line. Thread-safe.
 void write_log(LogLevel level, std::string_view event, LogFields fields);
+// Queues text for standard error as it is.
+void write_log_text(std::string_view text);
+// What a child process writes to this descriptor is passed to write_log_text.
+int get_log_pipe_fd();
+size_t get_dropped_log_line_count();
 
 inline void log_debug(std::string_view event, LogFields fields = {}) { write_log(LogLevel::kDebug, event, fields); }
 inline void log_info(std::string_view event, LogFields fields = {}) { write_log(LogLevel::kInfo, event, fields); }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/support/logging.h"
+
 namespace wovenline {
 
 void MetricsPage::add_counter(const std::string& name, const std::string& help, double value,
@@ -14,6 +16,11 @@ void MetricsPage::add_counter(const std::string& name, const std::string& help, 
 void MetricsPage::add_gauge(const std::string& name, const std::string& help, double value,
                             const MetricLabels& labels) {
   add_sample(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
+}
+
+void MetricsPage::add_process_metrics() {
+  add_counter("log_dropped_lines_total", "Log lines dropped because standard error was not read in time.",
+              get_dropped_log_line_count());
 }
 
 std::string MetricsPage::render_text() const { return prometheus::TextSerializer().Serialize(families_); }

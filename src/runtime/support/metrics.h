@@ -18,6 +18,8 @@ class MetricsPage {
  public:
   void add_counter(const std::string& name, const std::string& help, double value, const MetricLabels& labels = {});
   void add_gauge(const std::string& name, const std::string& help, double value, const MetricLabels& labels = {});
+  // Adds the samples that every kind of node has.
+  void add_process_metrics();
 
   // Returns the Prometheus text format.
   std::string render_text() const;
