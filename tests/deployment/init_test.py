@@ -50,6 +50,21 @@ class InitTest(ProcessTestCase):
         self.assertNotIn(files["api.token"].strip(), output)
         self.assertEqual([name for name in secret_names if "fra-0" in name], ["nodes/fra-0/mesh.keys"])
 
+    def test_every_command_refuses_a_secret_that_others_can_read(self):
+        self.initialize_mesh(HOSTS.replace("192.0.2.", "127.0.2.").replace("198.51.100.", "127.0.3.")
+                             .replace("203.0.113.", "127.0.4."))
+        mesh = self.directory / "mesh"
+        relay_config = mesh / "nodes/fra-0/relay.toml"
+        relay_config.write_text('control_certificate_file = "../control-0/control.pem"\n'
+                                'control_key_file = "../control-0/control.key"\n' + relay_config.read_text())
+        cases = [(name, ["init", "hosts.toml", "--out", "mesh"]) for name in ["ca.key", "mesh.keys", "api.token"]]
+        cases += [("api.token", ["status", "--config", "mesh/operator.toml"]),
+                  ("nodes/control-0/control.key", ["relay", "--config", relay_config, "--check"])]
+        for name, arguments in cases:
+            (mesh / name).chmod(0o644)
+            self.assertIn("chmod 600", self.run_wovenline(*arguments, expected_status=2).stderr)
+            (mesh / name).chmod(0o600)
+
     def test_a_repeat_adds_a_relay_and_keeps_everything_else(self):
         self.initialize_mesh()
         with open(self.directory / "mesh/nodes/nyc-0/relay.toml", "a") as config:

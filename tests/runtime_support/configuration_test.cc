@@ -110,6 +110,18 @@ TEST(KeyFile, RootMayProvideItReadOnlyToAGroupButNotToOthers) {
   EXPECT_THAT([&] { load_key_file(path); }, throws_input_error("chmod 600"));
 }
 
+TEST(KeyFile, NoErrorQuotesAMisplacedSecret) {
+  const TemporaryDirectory directory;
+  const std::string secret(64, '7');
+  const std::string valid_line = "secret = '" + secret + "'\n";
+  for (const std::string& line : {"secret = 0x" + secret, "secret = " + secret, valid_line + secret + " = 1"}) {
+    const auto path = directory.write_file("keys", "version = 1\nactive_key = 1\n[[keys]]\nid = 1\n" + line);
+    EXPECT_THAT([&] { load_key_file(path); },
+                testing::ThrowsMessage<InputError>(
+                    testing::AllOf(testing::ContainsRegex("keys:[56]: "), testing::Not(HasSubstr("77777777")))));
+  }
+}
+
 TEST(KeyFile, RefusesBadEntriesWithoutPrintingTheSecret) {
   const TemporaryDirectory directory;
   const auto load_text = [&](const std::string& entries) {

@@ -39,6 +39,7 @@ OperatorConfig load_operator_config(const std::filesystem::path& path) {
   }
   config.token_file = root.get_path("api_token_file");
   root.reject_unknown_keys();
+  require_private_file(config.token_file);
   const std::string tokens = read_trimmed_file(config.token_file);
   config.api_token = tokens.substr(0, tokens.find_first_of(" \t\r\n"));
   return config;

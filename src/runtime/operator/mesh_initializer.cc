@@ -99,6 +99,9 @@ class MeshInitializer {
   }
 
   void write_secrets() const {
+    for (const char* name : {"mesh.keys", "api.token", "ca.key"}) {
+      if (fs::exists(root_ / name)) require_private_file(root_ / name);
+    }
     SystemEntropy entropy;
     if (should_create("mesh.keys")) save_key_file(root_ / "mesh.keys", {{generate_mesh_key(1, entropy)}});
     if (should_create("api.token"))

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/toml_table.h"
 #include "runtime/support/tuning.h"
@@ -96,6 +97,7 @@ void read_control_settings(const TomlTable& root, RelayProcessConfig& config) {
       root.get_optional_path("control_certificate_file"), {}, root.get_optional_path("control_ca_file")};
   if (root.has_key("control_certificate_file")) {
     config.control_client.tls.key_file = root.get_path("control_key_file");
+    require_private_file(config.control_client.tls.key_file);
   } else if (root.has_key("control_key_file")) {
     root.reject_value("control_key_file", "needs control_certificate_file");
   }

@@ -29,7 +29,7 @@ MeshKey read_key(const TomlTable& table) {
 
 MeshKeys load_key_file(const std::filesystem::path& path) {
   require_private_file(path);
-  const TomlTable root = TomlTable::load_file(path);
+  const TomlTable root = TomlTable::parse_text(read_file(path), path, /*holds_secrets=*/true);
   root.get_integer("version", kKeyFileVersion, kKeyFileVersion);
   const int64_t active_id = root.get_integer("active_key", 0, UINT8_MAX);
   MeshKeys keys;

@@ -19,6 +19,7 @@ struct Document {
   std::filesystem::path path;
   toml::table root;
   std::unordered_set<const toml::node*> read_nodes;
+  bool holds_secrets = false;
 };
 
 void reject_deep_keys(std::string_view text, const std::filesystem::path& path) {
@@ -93,6 +94,9 @@ struct TomlTable::State {
   [[noreturn]] void reject_value(std::string_view key, std::string_view reason) const {
     const toml::node* node = table->get(key);
     const auto line_number = std::max<uint32_t>(1, (node != nullptr ? node : table)->source().begin.line);
+    // Longer than a mistyped name, and a quarter of a secret.
+    constexpr size_t kMaxQuotedKeySize = 16;
+    if (document->holds_secrets && key.size() > kMaxQuotedKeySize) key = "(not shown)";
     throw InputError(
         fmt::format("{}:{}: key '{}{}': {}", document->path.string(), line_number, key_prefix, key, reason));
   }
@@ -100,13 +104,17 @@ struct TomlTable::State {
 
 TomlTable TomlTable::load_file(const std::filesystem::path& path) { return parse_text(read_file(path), path); }
 
-TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::path& path) {
+TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::path& path, bool holds_secrets) {
   reject_deep_keys(text, path);
   try {
-    auto document = std::make_shared<Document>(Document{path, toml::parse(text), {}});
+    auto document = std::make_shared<Document>(Document{path, toml::parse(text), {}, holds_secrets});
     return TomlTable(std::make_shared<State>(State{document, &document->root, ""}));
   } catch (const toml::parse_error& error) {
-    throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+    const toml::source_position position = error.source().begin;
+    const std::string cause =
+        holds_secrets ? fmt::format("invalid TOML at column {}; a secret must be in quotes", position.column)
+                      : std::string(error.description());
+    throw InputError(fmt::format("{}:{}: {}", path.string(), position.line, cause));
   }
 }
 

@@ -17,8 +17,8 @@ namespace wovenline {
 class TomlTable {
  public:
   static TomlTable load_file(const std::filesystem::path& path);
-  // path appears in errors and is the base of relative paths.
-  static TomlTable parse_text(std::string_view text, const std::filesystem::path& path);
+  // path appears in errors and is the base of relative paths. With holds_secrets, no error quotes text.
+  static TomlTable parse_text(std::string_view text, const std::filesystem::path& path, bool holds_secrets = false);
 
   bool has_key(std::string_view key) const;
   bool is_table(std::string_view key) const;
