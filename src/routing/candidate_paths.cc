@@ -96,7 +96,7 @@ bool CandidatePaths::is_failing() const {
   return has_path([](const CandidatePath& path) { return path.slot_count > 0 && !path.is_healthy(); });
 }
 
-void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route& route) {
+void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route& route, PathIndexSet& dropped_paths) {
   CandidatePath* path = find_path(route);
   if (path == nullptr) {
     path = find_path({});
@@ -111,29 +111,33 @@ void CandidatePaths::add_path(Instant now, const PathFinder& finder, const Route
                                 [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
       // Flows on a down path have nowhere else to go, so they stay in its position and take the new route.
       if (path->slot_count > 0 && path->health != PathHealth::kDown) return;
+      dropped_paths.set(path - paths_.data());
     }
     *path = {.choice = {.route = route}, .metrics = finder.evaluate_route(route), .slot_count = path->slot_count};
   }
   path->last_needed_time = now;
 }
 
-void CandidatePaths::search_paths(Instant now, PathFinder& finder, size_t count) {
+PathIndexSet CandidatePaths::search_paths(Instant now, PathFinder& finder, size_t count) {
+  PathIndexSet dropped_paths;
   SearchPenalties penalties;
   for (CandidatePath& path : paths_) {
     if (path.slot_count > 0) path.last_needed_time = now;
     const bool is_failing_unadvertised = path.health != PathHealth::kHealthy && path.metrics.usable;
     if (now - path.last_needed_time > (is_failing_unadvertised ? kSilentPathRetention : kPathRetention)) {
       path = {};
+      dropped_paths.set(&path - paths_.data());
     } else if (is_failing_unadvertised) {
       penalties.add_route(path.choice.route, kSilentPartCost, 0, kSilentPartCost);
     }
   }
   for (size_t round = 0; round < count; ++round) {
     const std::optional<Route> route = finder.find_route({self_}, egress_, penalties);
-    if (!route) return;
-    add_path(now, finder, *route);
+    if (!route) break;
+    add_path(now, finder, *route, dropped_paths);
     penalties.add_route(*route, kSharedLinkCost, kSharedRegionPairCost, kSharedRelayCost);
   }
+  return dropped_paths;
 }
 
 void CandidatePaths::update_metrics(const PathFinder& finder) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <vector>
 
 #include "common/token_bucket.h"
@@ -17,6 +18,7 @@ using PathIndex = uint8_t;
 inline constexpr PathIndex kNoPath = UINT8_MAX;
 inline constexpr size_t kMaxPathCount = 10;
 using PathIndexList = InlineVector<PathIndex, kMaxPathCount>;
+using PathIndexSet = std::bitset<kMaxPathCount>;
 
 // In ascending order of severity.
 enum class PathHealth : uint8_t {
@@ -79,7 +81,8 @@ class CandidatePaths {
   CandidatePaths(RelayId self, RelayId egress) : self_(self), egress_(egress) { paths_.reserve(2); }
 
   // Searches for count paths, each as disjoint from the earlier ones and from failed paths as is worthwhile.
-  void search_paths(Instant now, PathFinder& finder, size_t count);
+  // Returns the positions whose path it has dropped or replaced.
+  PathIndexSet search_paths(Instant now, PathFinder& finder, size_t count);
   void update_metrics(const PathFinder& finder);
   void update_bottlenecks(const PathFinder& finder, const BottleneckTable& table);
   // Derives each path's health from its metrics and probes. Returns true if that of a path in use became worse.
@@ -104,7 +107,7 @@ class CandidatePaths {
   const std::vector<CandidatePath>& get_paths() const { return paths_; }
 
  private:
-  void add_path(Instant now, const PathFinder& finder, const Route& route);
+  void add_path(Instant now, const PathFinder& finder, const Route& route, PathIndexSet& dropped_paths);
   bool take_probe(Instant now, const CandidatePath& path, bool carries_audio);
   PathIndexList choose_copy_paths(const CandidatePath& path) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/assertion.h"
 #include "routing/flow_splitter.h"
 
 namespace wovenline {
@@ -118,6 +119,8 @@ const PathChoice* PathSelector::select_path(Instant now, RelayId egress_id, uint
   const std::vector<CandidatePath>& paths = egress->candidates.get_paths();
   const PathIndexList& copy_paths = paths[path].copy_paths;
   PathIndex copy_path = egress->slots.get_slot(flow_hash).fallback_path;
+  WOVENLINE_ASSERT(!paths[path].is_free() && (copy_path == kNoPath || !paths[copy_path].is_free()),
+                   "a slot names no free path");
   if (copy_path == kNoPath && copy_paths.empty()) [[likely]]
     return &paths[path].choice;
   if (copy_path == kNoPath) copy_path = copy_paths[mix_bits(flow_hash) % copy_paths.size()];
@@ -292,7 +295,8 @@ void PathSelector::update_egress(Instant now, Egress& egress, bool is_tick) {
   if (is_search_due(now, egress, is_tick)) {
     egress.has_new_failure = false;
     egress.was_search_wide = has_degraded_path(egress.candidates) && finder_.has_budget(now, SearchNeed::kOptional);
-    candidates.search_paths(now, finder_, egress.was_search_wide ? kDegradedPathCount : kNormalPathCount);
+    egress.slots.remove_references(
+        candidates.search_paths(now, finder_, egress.was_search_wide ? kDegradedPathCount : kNormalPathCount));
     candidates.update_bottlenecks(finder_, bottlenecks_);
     candidates.update_health(now);
     egress.search_generation = generation_;

@@ -169,6 +169,19 @@ void SlotTable::move_slots(Instant now, const SlotList& slots, const PathWeights
   }
 }
 
+void SlotTable::remove_references(PathIndexSet dropped_paths) {
+  if (dropped_paths.none()) return;
+  const auto is_dropped = [&](PathIndex path) { return path != kNoPath && dropped_paths[path]; };
+  for (FlowSlot& slot : slots_) {
+    if (is_dropped(slot.previous_path)) {
+      slot.previous_path = slot.path;
+      slot.withholds_video = true;
+    }
+    if (is_dropped(slot.evacuated_path)) slot.evacuated_path = kNoPath;
+    if (is_dropped(slot.fallback_path)) slot.fallback_path = kNoPath;
+  }
+}
+
 void SlotTable::advance_ramps(Instant now) {
   if (ramp_time_ == kNever) return;
   const Duration elapsed = now - std::exchange(ramp_time_, kNever);

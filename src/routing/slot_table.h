@@ -70,6 +70,8 @@ class SlotTable {
   void assign_slot(FlowSlot& slot, PathIndex path);
   // Spreads slots over the paths by weights. Their audio moves now, and their video as far as it is known to fit.
   void move_slots(Instant now, const SlotList& slots, const PathWeights& weights);
+  // No slot that has left one of dropped_paths sends on it or returns to it afterwards.
+  void remove_references(PathIndexSet dropped_paths);
   // Moves more of the remaining video, at a pace that follows each path's probes.
   void advance_ramps(Instant now);
 

@@ -116,6 +116,20 @@ class PathSelectorTest : public testing::Test {
   size_t probe_count_ = 0;
 };
 
+TEST_F(PathSelectorTest, PauseDuringAVideoRampGivesNoEmptyRoute) {
+  run_for(3s);
+  cut_link(kIngress, kEgress);
+  run_for(60ms);
+  now_ += 6s;
+  // The packets that waited in the socket are routed before the next poll.
+  selector_->set_topology(builder_.build_topology(kIngress));
+  for (size_t flow = 0; flow < kFlowCount; ++flow) {
+    const PathChoice* choice =
+        selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, flow), 850);
+    ASSERT_TRUE(choice != nullptr && !choice->route.empty());
+  }
+}
+
 TEST_F(PathSelectorTest, EqualNoisyPathsCauseNoMoves) {
   cut_link(kIngress, kEgress);
   Random random(1);
