@@ -53,6 +53,14 @@ void LinkStateDatabase::add_member(Instant now, const RelayContact& contact, boo
   replace_advert(node, std::move(advert));
 }
 
+void LinkStateDatabase::set_listed_members(Instant now, std::span<const RelayContact> contacts) {
+  for (Member& member : members_) member.is_listed = false;
+  for (const RelayContact& contact : contacts) {
+    add_member(now, contact, false);
+    if (const NodeIndex node = directory_.find_node(contact.id); node != kNoNode) members_[node].is_listed = true;
+  }
+}
+
 void LinkStateDatabase::index_link(Instant now, NodeIndex node, const LinkAdvert& link) {
   // A failed link does not keep an expired member in the table.
   const NodeIndex neighbour = link.usable ? intern_relay(now, link.neighbour) : directory_.find_node(link.neighbour);
@@ -204,14 +212,18 @@ void LinkStateDatabase::remove_expired_members(Instant now) {
   if (std::none_of(members_.begin(), members_.end(), is_expired)) return;
   LinkStateDatabase remaining(*adverts_[kSelf]->contact);
   for (size_t node = 0; node < adverts_.size(); ++node) {
-    if (!is_expired(members_[node])) {
+    const Member& member = members_[node];
+    if (!is_expired(member)) {
       remaining.store_advert(now, adverts_[node]);
-      Member& member = remaining.members_[remaining.directory_.find_node(directory_.nodes[node].id)];
-      member.last_live_time = members_[node].last_live_time;
-      member.is_seed = members_[node].is_seed;
-    } else if (members_[node].is_seed) {
-      remaining.add_member(now, *adverts_[node]->contact, true);
+    } else if (member.is_seed || member.is_listed) {
+      remaining.add_member(now, *adverts_[node]->contact, member.is_seed);
+    } else {
+      continue;
     }
+    Member& copy = remaining.members_[remaining.directory_.find_node(directory_.nodes[node].id)];
+    copy.last_live_time = is_expired(member) ? now : member.last_live_time;
+    copy.is_seed = member.is_seed;
+    copy.is_listed = member.is_listed;
   }
   *this = std::move(remaining);
 }

@@ -25,6 +25,8 @@ class LinkStateDatabase {
 
   // Seeds never expire. The contact in a relay's own advert takes precedence.
   void add_member(Instant now, const RelayContact& contact, bool is_seed);
+  // Replaces the list of the control nodes. Its members do not expire either.
+  void set_listed_members(Instant now, std::span<const RelayContact> contacts);
   // update is from another origin than the owner.
   UpdateResult apply_update(Instant now, const AdvertUpdate& update);
   void store_advert(Instant now, std::shared_ptr<const Advert> advert);
@@ -51,6 +53,7 @@ class LinkStateDatabase {
     bool is_seed = false;
     NodeSet successors;
     NodeSet predecessors;
+    bool is_listed = false;
   };
 
   // Returns kNoNode if the table is full.

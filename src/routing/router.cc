@@ -31,7 +31,7 @@ Router::Router(const RouterConfig& config, Instant now, uint64_t seed)
 }
 
 void Router::add_members(Instant now, std::span<const RelayContact> members) {
-  for (const RelayContact& contact : members) database_.add_member(now, contact, false);
+  database_.set_listed_members(now, members);
   invalidate_topology(now, Urgency::kStructural);
 }
 

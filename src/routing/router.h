@@ -24,6 +24,7 @@ class Router {
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
 
+  // members is the whole list of the control nodes.
   void add_members(Instant now, std::span<const RelayContact> members);
   // Called at once when `usable` changes, every 100 ms for a trunk that carries media, and every second otherwise.
   void update_link(Instant now, const LinkMeasurement& measurement);

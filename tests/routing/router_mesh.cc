@@ -59,6 +59,11 @@ void RouterMesh::request_path(RelayId relay, RelayId destination) {
   poll_router(nodes_[relay]);
 }
 
+void RouterMesh::add_members(RelayId relay, std::span<const RelayContact> members) {
+  nodes_[relay].router->add_members(now_, members);
+  poll_router(nodes_[relay]);
+}
+
 void RouterMesh::schedule_action(Node& node, Duration delay, std::function<void()> action) {
   events_.push({now_ + delay, next_order_++, [this, &node, process = node.process, action = std::move(action)] {
                   if (!node.router || node.process != process) return;

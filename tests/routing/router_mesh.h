@@ -32,6 +32,7 @@ class RouterMesh {
   void start_all_relays();
   void kill_relay(RelayId relay);
   void request_path(RelayId relay, RelayId destination);
+  void add_members(RelayId relay, std::span<const RelayContact> members);
   // Applies to routing messages, after repair.
   void set_message_loss(double fraction) { message_loss_ = fraction; }
   void run_for(Duration duration);

@@ -133,6 +133,26 @@ TEST(RouterTest, DeadRelayExpiresAndCanStillReturn) {
   EXPECT_EQ(mesh.list_trunks().size(), 3);
 }
 
+TEST(RouterTest, ListedMembersOutlastAPartitionOfHoursAndExpireOnceUnlisted) {
+  const auto contacts = make_contacts({1, 1, 1});
+  bool is_cut = false;
+  RouterMesh mesh(contacts, [&](const RelayContact&, const RelayContact&) { return Conditions{.open = !is_cut}; });
+  for (const RelayContact& contact : contacts) {
+    mesh.start_relay(contact.id, {});
+    mesh.add_members(contact.id, contacts);
+  }
+  mesh.run_for(3s);
+  ASSERT_TRUE(mesh.is_converged());
+  is_cut = true;
+  mesh.kill_relay(3);
+  for (const RelayId relay : {1, 2}) mesh.add_members(relay, std::span(contacts).first(2));
+  mesh.run_for(130min);
+  is_cut = false;
+  mesh.run_for(10s);
+  EXPECT_TRUE(mesh.is_converged());
+  EXPECT_EQ(mesh.get_topology(1)->find_contact(3), nullptr);
+}
+
 // Start-up, a lossy region, a flapping region and a restarted region. Returns the peak rate of one relay.
 double measure_storm_kbit_s(const std::vector<size_t>& region_sizes) {
   bool is_lossy = false;
