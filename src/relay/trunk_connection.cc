@@ -118,10 +118,10 @@ bool TrunkConnection::handle_control_message(Bytes message) {
 void TrunkConnection::handle_suspicion_change() {
   suspect_since_ = link_.is_suspect() ? worker_.now : kNever;
   report_measurement();
+  // The detours below must already avoid this hop; the coordinator's update comes later.
+  parts_.trunks.update_usability(session_.key.neighbour);
   if (!link_.is_suspect()) return parts_.trunks.cancel_dial(session_.key);
   request_maintenance(worker_.now + kRedialDelay);
-  // The detours below must already avoid this hop; the coordinator's update comes later.
-  worker_.paths.set_neighbour_usable(worker_.now, session_.key.neighbour, false);
   parts_.forwarder.replay_unacknowledged(*this, link_);
 }
 

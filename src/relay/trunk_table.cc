@@ -108,7 +108,9 @@ bool TrunkTable::add_lane(TrunkConnection& connection) {
     return false;
   }
   lanes_[session.key.to_integer()] = &connection;
-  if (previous != nullptr) previous->close_connection(kControlMessageLifetime);
+  if (previous == nullptr) return true;
+  previous->close_connection(kControlMessageLifetime);
+  update_usability(session.key.neighbour);
   return true;
 }
 
@@ -123,7 +125,17 @@ void TrunkTable::set_neighbour(RelayId neighbour, const NeighbourView& view) {
   } else {
     neighbours_[neighbour] = view;
   }
-  worker_.paths.set_neighbour_usable(worker_.now, neighbour, view.usable);
+  update_usability(neighbour);
+}
+
+void TrunkTable::update_usability(RelayId neighbour) {
+  const NeighbourView view = get_neighbour(neighbour);
+  bool is_usable = view.usable;
+  for (uint8_t lane_index = 0; lane_index < view.lane_count; ++lane_index) {
+    const TrunkConnection* lane = find_lane({neighbour, lane_index});
+    if (lane != nullptr && lane->get_link().is_suspect()) is_usable = false;
+  }
+  worker_.paths.set_neighbour_usable(worker_.now, neighbour, is_usable);
 }
 
 }  // namespace wovenline

@@ -41,6 +41,8 @@ class TrunkTable {
   }
 
   void set_neighbour(RelayId neighbour, const NeighbourView& view);
+  // Tells the worker's paths whether the view, and this worker's lanes in use, let it send to neighbour.
+  void update_usability(RelayId neighbour);
   NeighbourView get_neighbour(RelayId neighbour) const {
     const auto entry = neighbours_.find(neighbour);
     return entry == neighbours_.end() ? NeighbourView{} : entry->second;
