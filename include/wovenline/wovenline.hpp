@@ -113,6 +113,9 @@ class Call {
   std::chrono::microseconds get_timeout() const { return std::chrono::microseconds(wovenline_get_timeout_us(call_)); }
   void process_io() { check_result(wovenline_process_io(call_)); }
 
+  // For the C API. NULL once the call is closed.
+  wovenline_call* get_handle() const { return call_; }
+
  private:
   static bool check_result(wovenline_result result) {
     if (result < 0) throw CallError(result);

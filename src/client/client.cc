@@ -47,14 +47,15 @@ class Client::Implementation final : private RelayListener {
     }
     statistics.offered_packets[to_index(layer)] += payloads.size();
     if (has_ended_ || !is_enabled(layer)) return SendResult::kDropped;
+    // A backlog of expired frames must not use up the admitted rate of the current ones.
+    if (context.now - offer_time >= kDeliveryDeadline) return skip_frame(layer, payloads.size());
     size_t frame_size = 0;
     for (const Bytes payload : payloads) frame_size += payload.size();
     const bool is_admitted = policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
     if (is_admitted && fits_uplink(frame_size)) allocator_.record_offered_bytes(layer, frame_size);
     // Audio that a trunk sheds is still sent, so that it resumes at once.
     if (layer == Layer::kAudio ? is_audio_stopped() : !is_admitted || !is_active(layer) || !fits_uplink(frame_size)) {
-      sender.skip_packets(layer, payloads.size());
-      return SendResult::kDropped;
+      return skip_frame(layer, payloads.size());
     }
     bool is_carried = is_admitted;
     has_sent_since_poll_ = true;
@@ -130,6 +131,11 @@ class Client::Implementation final : private RelayListener {
   std::array<uint8_t, kLayerCount> key_frame_counters{};
 
  private:
+  SendResult skip_frame(Layer layer, size_t packet_count) {
+    sender.skip_packets(layer, packet_count);
+    return SendResult::kDropped;
+  }
+
   void handle_packet(RelayConnection& connection, const Packet& packet) override {
     const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
     if (!arrival) return;
@@ -307,9 +313,9 @@ Client::Client(const ClientConfig& config, const Ticket& ticket, Instant now, En
 
 Client::~Client() = default;
 
-SendResult Client::send_frame(Instant now, Layer layer, std::span<const Bytes> payloads) {
+SendResult Client::send_frame(Instant now, Layer layer, std::span<const Bytes> payloads, Duration age) {
   implementation_->advance_time(now);
-  return implementation_->send_frame(now, layer, payloads);
+  return implementation_->send_frame(now - age, layer, payloads);
 }
 
 void Client::receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram) {
@@ -343,6 +349,8 @@ void Client::request_key_frame(Instant now, Layer layer) {
 void Client::add_clock_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
   implementation_->context.clock.add_application_sample(start_time, utc, end_time);
 }
+
+void Client::set_max_local_delay(Duration delay) { implementation_->context.clock.set_max_local_delay(delay); }
 
 void Client::set_layer_paused(Layer layer, bool paused) {
   implementation_->paused[to_index(layer)] = paused;

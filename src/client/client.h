@@ -13,6 +13,8 @@ namespace wovenline {
 
 // Drift widens a sample by 0.2 ms on each side in this time.
 inline constexpr Duration kApplicationClockInterval = 1s;
+// Covers the age of the samples in a link's least round trip.
+inline constexpr Duration kLocalDelayWindow = 2s;
 
 // The driver calls poll after each batch of other calls, and again at the time that poll returns.
 class Client {
@@ -21,9 +23,9 @@ class Client {
   Client(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy);
   ~Client();
 
-  // The deadline starts at now, even if an earlier call has passed a later time. A video frame above its layer's
+  // The deadline starts age before now, even if an earlier call has passed a later time. A frame above its layer's
   // admitted rate is dropped whole.
-  SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads);
+  SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads, Duration age = {});
   SendResult send_packet(Instant now, Layer layer, Bytes payload) { return send_frame(now, layer, {&payload, 1}); }
   void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);
   Instant poll(Instant now, DatagramSink& sink);
@@ -39,6 +41,9 @@ class Client {
   void set_layer_paused(Layer layer, bool paused);
   // The application's own clock read utc between start_time and end_time. Due every kApplicationClockInterval.
   void add_clock_sample(Instant start_time, const TimeBounds& utc, Instant end_time);
+  // Up to delay of a round trip of the last kLocalDelayWindow was spent in this device: between poll and the
+  // transmission, and between the arrival and receive_datagram. A bound on the link's asymmetry does not cover that.
+  void set_max_local_delay(Duration delay);
   // Detaches from the relays. No other call follows.
   void close_call(Instant now, DatagramSink& sink);
 

@@ -122,12 +122,13 @@ void FlowReceiver::queue_opened_packet(const PacketHeader& header, const PacketA
   queued.time_scale = arrival.time_scale;
   queued.send_time = arrival.send_time;
   queued.route = header.route;
+  queued.awaits_observer = false;
   std::swap(queued.payload, opened_payload_);
 }
 
 std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
   while (queue_start_ < queue_end_) {
-    const QueuedPacket& queued = queue_[queue_start_++];
+    QueuedPacket& queued = queue_[queue_start_++];
     const std::optional<TimeBounds> handoff_time = context_.clock.get_bounds(queued.time_scale, context_.now);
     if (handoff_time && queued.send_time <= handoff_time->latest &&
         handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
@@ -136,10 +137,18 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
                             context_.now - (handoff_time->latest - queued.send_time)};
     }
     ++late_packets_;
-    if (context_.config.observe_discarded_packet)
+    queued.awaits_observer = true;
+  }
+  // The observer may take any time, so no packet is checked against context_.now after it.
+  if (context_.config.observe_discarded_packet) report_discarded_packets();
+  return std::nullopt;
+}
+
+void FlowReceiver::report_discarded_packets() {
+  for (QueuedPacket& queued : std::span(queue_).first(queue_end_)) {
+    if (std::exchange(queued.awaits_observer, false))
       context_.config.observe_discarded_packet(queued.layer, queued.payload);
   }
-  return std::nullopt;
 }
 
 void FlowReceiver::fill_statistics(ClientStatistics& statistics) const {

@@ -43,6 +43,8 @@ class FlowReceiver {
     MeshTime send_time;
     Route route;
     ByteVector payload;
+    // Set from the discard until ClientConfig::observe_discarded_packet has seen it.
+    bool awaits_observer = false;
   };
 
   // Fills opened_payload_. nullopt unless the packet is authentic, recent and stamped on scale.
@@ -54,6 +56,7 @@ class FlowReceiver {
   // It invalidates references to epochs.
   bool update_current_epoch(Epoch& epoch);
   void queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival);
+  void report_discarded_packets();
 
   CallContext& context_;
   FlowCipher cipher_;

@@ -29,7 +29,7 @@ void CallClock::add_sample(const ClockSample& sample) {
     // Samples from before a relay's reboot remain the best ones for minutes.
     mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, now - wide_sample_time_ <= kWideSampleLifetime);
   }
-  if (const Duration delay = sample.min_one_way_delay; sample.is_proven && delay > 0us) {
+  if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
     asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay);
   }
   // With a precise interval, this relay would have bounded mesh time to about one round trip.

@@ -20,7 +20,8 @@ struct ClockSample {
   // If false, relay_time is only an estimate.
   bool is_proven = true;
   bool is_from_primary = true;
-  // What the backend's bound on the asymmetry implies for the request and for the reply. Zero without such a bound.
+  // What the backend's bound on the asymmetry implies for the request and for the reply, if the measured round trip was
+  // all spent in the network. Zero without such a bound.
   Duration min_one_way_delay{};
 };
 
@@ -42,6 +43,8 @@ class CallClock {
   using ScaleList = InlineVector<TimeScaleId, 4>;
 
   void add_sample(const ClockSample& sample);
+  // See Client::set_max_local_delay.
+  void set_max_local_delay(Duration delay) { max_local_delay_ = delay; }
   // The application's clock read utc between start_time and end_time.
   void add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time);
   // Bounds the primary relay's time at local_time, proven or not. nullopt before the first sample.
@@ -89,6 +92,7 @@ class CallClock {
   CallerClock mesh_clock_;
   // Mesh time by the application's clock and the backend's bound. It is ignored while it contradicts mesh_clock_.
   CallerClock asserted_clock_;
+  Duration max_local_delay_{};
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
   TimeScaleId peer_scale_ = kMeshScale;

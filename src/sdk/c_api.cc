@@ -6,6 +6,7 @@
 #include "common/enum_name.h"
 #include "common/input_error.h"
 #include "sdk/call_driver.h"
+#include "sdk/delayed_frame.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the name is part of the C API.
 struct wovenline_call {
@@ -85,7 +86,7 @@ std::optional<IpAddress> parse_bind_ip(const char* text, const Ticket& ticket) {
 }
 
 wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, const wovenline_buffer* packets,
-                            size_t packet_count) {
+                            size_t packet_count, Duration age = {}) {
   return use_call(call, [&](CallDriver& driver) {
     require_argument(packets != nullptr || packet_count == 0, "packets is NULL");
     for (const wovenline_buffer& packet : std::span(packets, packet_count)) {
@@ -95,7 +96,7 @@ wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, 
       }
       require_argument(packet.data != nullptr, "a payload's data is NULL");
     }
-    return driver.send_frame(check_layer(layer), {packets, packet_count}) ? WOVENLINE_OK : WOVENLINE_DROPPED;
+    return driver.send_frame(check_layer(layer), {packets, packet_count}, age) ? WOVENLINE_OK : WOVENLINE_DROPPED;
   });
 }
 
@@ -106,6 +107,12 @@ void copy_statistics(wovenline_statistics source, wovenline_statistics* target) 
 }
 
 }  // namespace
+
+wovenline_result send_delayed_frame(wovenline_call* call, wovenline_layer layer,
+                                    std::span<const wovenline_buffer> packets, Duration age) {
+  return send_frame(call, layer, packets.data(), packets.size(), age);
+}
+
 }  // namespace wovenline
 
 using namespace wovenline;

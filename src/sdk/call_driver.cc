@@ -73,7 +73,9 @@ CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, c
       start_time_(read_clock()),
       sockets_(bind_ip, options.disable_tls == 0),
       client_(make_client_config(), ticket, start_time_, entropy_),
-      next_timeout_(start_time_) {}
+      next_timeout_(start_time_) {
+  negated_send_delay_.add_sample(start_time_, 0us, kLocalDelayWindow);
+}
 
 void CallDriver::start_call() {
   if (options_.use_application_loop != 0) return;
@@ -101,13 +103,14 @@ ClientConfig CallDriver::make_client_config() const {
   return config;
 }
 
-bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets) {
+bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets, Duration age) {
   // The wait for the lock counts against the deadline.
-  const Instant offer_time = read_clock();
+  const Instant offer_time = read_clock() - age;
   const std::scoped_lock lock(mutex_);
   frame_payloads_.clear();
   for (const wovenline_buffer& packet : packets) frame_payloads_.emplace_back(packet.data, packet.size);
-  const bool is_complete = client_.send_frame(offer_time, layer, frame_payloads_) == SendResult::kAccepted;
+  const Instant now = read_clock();
+  const bool is_complete = client_.send_frame(now, layer, frame_payloads_, now - offer_time) == SendResult::kAccepted;
   poll_client();
   return is_complete;
 }
@@ -167,8 +170,8 @@ void CallDriver::process_io() {
   const ScopeExit leave_processing([this] { processing_thread_ = std::thread::id(); });
   std::unique_lock lock(mutex_);
   if (is_closed_) return;
-  const TlsTransport::DatagramHandler handle_datagram = [this](const NetworkPath& source, MutableBytes datagram) {
-    client_.receive_datagram(read_clock(), source, datagram);
+  const CallSockets::DatagramHandler handle_datagram = [this](const auto&... arguments) {
+    receive_datagram(arguments...);
   };
   bool has_more = true;
   for (int batch_index = 0; has_more && batch_index < kMaxBatchesPerPass; ++batch_index) {
@@ -178,6 +181,14 @@ void CallDriver::process_io() {
   }
   poll_client();
   deliver_events(lock);
+}
+
+void CallDriver::receive_datagram(const NetworkPath& source, MutableBytes datagram, Instant earliest_arrival_time) {
+  const Instant now = read_clock();
+  // Read second, so that the delay is an upper bound.
+  negated_receive_delay_.add_sample(now, earliest_arrival_time - read_boot_clock(), kLocalDelayWindow);
+  client_.set_max_local_delay(-negated_send_delay_.get_minimum() - negated_receive_delay_.get_minimum());
+  client_.receive_datagram(now, source, datagram);
 }
 
 void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
@@ -234,6 +245,7 @@ void CallDriver::poll_client() {
     throw;
   }
   sockets_.flush_datagrams();
+  negated_send_delay_.add_sample(now, now - read_clock(), kLocalDelayWindow);
   while (const std::optional<ClientEvent> event = client_.pop_event()) {
     if (options_.on_event == nullptr) continue;
     if (pending_events_.size() == kMaxPendingEventCount) pending_events_.pop_front();

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "link/rate/recent_minimum.h"
 #include "sdk/call_sockets.h"
 #include "wovenline/wovenline.h"
 
@@ -21,8 +22,8 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
 
   // Starts the call's thread, if it is to have one.
   void start_call();
-  // Returns false if any packet is dropped.
-  bool send_frame(Layer layer, std::span<const wovenline_buffer> packets);
+  // The deadline started age ago. Returns false if any packet is dropped.
+  bool send_frame(Layer layer, std::span<const wovenline_buffer> packets, Duration age);
   void request_key_frame(Layer layer);
   void set_layer_paused(Layer layer, bool paused);
   // Detaches from the relays and returns the final statistics. No other call and no callback follows.
@@ -43,7 +44,8 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   ClientConfig make_client_config() const;
   void deliver_packets(std::unique_lock<std::mutex>& lock);
   void deliver_events(std::unique_lock<std::mutex>& lock);
-  // These two need the lock.
+  // These three need the lock.
+  void receive_datagram(const NetworkPath& source, MutableBytes datagram, Instant earliest_arrival_time);
   void poll_client();
   wovenline_state read_state() const;
   void run_thread();
@@ -59,6 +61,9 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   std::deque<wovenline_event> pending_events_;
   Instant next_timeout_;
   Instant next_clock_sample_time_ = kDistantPast;
+  // Negated, so that each minimum gives the longest delay. See Client::set_max_local_delay.
+  RecentMinimum negated_send_delay_;
+  RecentMinimum negated_receive_delay_;
   // The thread that is inside process_io.
   std::atomic<std::thread::id> processing_thread_;
   bool is_closed_ = false;

@@ -30,14 +30,24 @@ ThreadBuffers& get_thread_buffers() {
   return *buffers;
 }
 
+// A preemption between the readings raises the result.
+Duration read_wall_clock_offset() {
+  const Instant boot_time = read_boot_clock();
+  return read_wall_clock().time_since_epoch() - boot_time.time_since_epoch();
+}
+
 }  // namespace
 
 CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
-    : nat64_(!bind_ip || bind_ip->is_ipv4() || bind_ip->is_unspecified()) {
+    : nat64_(!bind_ip || bind_ip->is_ipv4() || bind_ip->is_unspecified()),
+      udp_drain_time_(read_boot_clock()),
+      tls_drain_time_(udp_drain_time_),
+      max_wall_clock_offset_(read_wall_clock_offset()) {
   UdpSocketOptions options{
       .address = {bind_ip.value_or(IpAddress{})}, .dual_stack = true, .buffer_size = kSocketBufferSize};
   if (!bind_ip && !has_kernel_support(AF_INET6)) options.address.ip = IpAddress::from_ipv4(INADDR_ANY);
   udp_socket_.emplace(options);
+  set_socket_option(udp_socket_->get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
   if (!has_tls) return;
   poller_.emplace();
   poller_->add_fd(udp_socket_->get_fd(), udp_socket_->get_fd());
@@ -50,22 +60,42 @@ bool CallSockets::can_reach(const IpAddress& remote) const {
   return udp_socket_->can_reach(remote) || may_use_nat64;
 }
 
-bool CallSockets::receive_datagrams(const TlsTransport::DatagramHandler& handle_datagram) {
-  const auto translate_and_handle = [&](NetworkPath path, auto payload) {
-    path.remote = nat64_.translate_source(path.remote);
-    handle_datagram(path, payload);
-  };
+bool CallSockets::receive_datagrams(const DatagramHandler& handle_datagram) {
+  const bool has_more_tls = receive_from_streams(handle_datagram);
+  const Instant start_time = read_boot_clock();
+  ReceiveBatch& batch = get_thread_buffers().receive_batch;
+  const std::span<const ReceivedDatagram> datagrams = batch.receive_datagrams(*udp_socket_);
+  // The kernel stamps with the wall clock, which may have stepped before or after an arrival.
+  const Duration wall_clock_offset = read_wall_clock_offset();
+  max_wall_clock_offset_ = std::max(max_wall_clock_offset_, wall_clock_offset);
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const Instant arrival_time{datagram.kernel_time.time_since_epoch() - max_wall_clock_offset_};
+    // The local address is left out, so that replies follow the device to another network.
+    handle_datagram({.remote = nat64_.translate_source(datagram.source.remote)}, datagram.payload,
+                    std::max(arrival_time, udp_drain_time_));
+  }
+  if (batch.was_full()) return true;
+  udp_drain_time_ = start_time;
+  max_wall_clock_offset_ = wall_clock_offset;
+  return has_more_tls;
+}
+
+// A stream has no arrival time for each datagram, and is known to be empty only if it has no event.
+bool CallSockets::receive_from_streams(const DatagramHandler& handle_datagram) {
+  const Instant start_time = read_boot_clock();
+  bool has_event = false;
   if (tls_transport_ && tls_transport_->get_stream_count() > 0) {
     for (const uint64_t token : poller_->wait_for_events(Duration::zero())) {
-      tls_transport_->handle_event(read_boot_clock(), token, translate_and_handle);
+      if (std::cmp_equal(token, udp_socket_->get_fd())) continue;
+      has_event = true;
+      tls_transport_->handle_event(read_boot_clock(), token, [&](NetworkPath path, MutableBytes payload) {
+        path.remote = nat64_.translate_source(path.remote);
+        handle_datagram(path, payload, tls_drain_time_);
+      });
     }
   }
-  ReceiveBatch& batch = get_thread_buffers().receive_batch;
-  for (const ReceivedDatagram& datagram : batch.receive_datagrams(*udp_socket_)) {
-    // The local address is left out, so that replies follow the device to another network.
-    translate_and_handle({.remote = datagram.source.remote}, datagram.payload);
-  }
-  return batch.was_full();
+  if (!has_event) tls_drain_time_ = start_time;
+  return has_event;
 }
 
 MutableBytes CallSockets::begin_datagram() { return get_thread_buffers().send_batch.begin_datagram(); }

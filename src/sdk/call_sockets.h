@@ -14,6 +14,10 @@ namespace wovenline {
 // an instance, and it calls flush_datagrams before it uses another.
 class CallSockets final : public DatagramSink {
  public:
+  // earliest_arrival_time is a lower bound, on the boot clock, on when the kernel received datagram.
+  using DatagramHandler =
+      std::function<void(const NetworkPath& source, MutableBytes datagram, Instant earliest_arrival_time)>;
+
   // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6.
   CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls);
 
@@ -23,18 +27,25 @@ class CallSockets final : public DatagramSink {
   uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
 
   // Reads one batch, and returns whether more may be waiting. handle_datagram must not send.
-  bool receive_datagrams(const TlsTransport::DatagramHandler& handle_datagram);
+  bool receive_datagrams(const DatagramHandler& handle_datagram);
 
   MutableBytes begin_datagram() override;
   void commit_datagram(const NetworkPath& path, size_t size) override;
   void flush_datagrams();
 
  private:
+  bool receive_from_streams(const DatagramHandler& handle_datagram);
+
   std::optional<UdpSocket> udp_socket_;
   std::optional<Poller> poller_;
   std::optional<TlsTransport> tls_transport_;
   Nat64Translator nat64_;
   uint64_t send_drop_count_ = 0;
+  // When the sockets were last known to be empty, on the boot clock.
+  Instant udp_drain_time_;
+  Instant tls_drain_time_;
+  // The wall clock minus the boot clock: the largest value since udp_drain_time_.
+  Duration max_wall_clock_offset_;
 };
 
 }  // namespace wovenline

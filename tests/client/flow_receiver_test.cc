@@ -36,7 +36,12 @@ class FlowReceiverTest : public testing::Test {
   }
 
   SeededEntropy entropy{1};
-  CallContext context{.entropy = entropy, .random = Random(1)};
+  Duration true_time = 1s;
+  Duration discard_observer_duration{};
+  CallContext context{
+      .config = {.observe_discarded_packet = [this](Layer, Bytes) { true_time += discard_observer_duration; }},
+      .entropy = entropy,
+      .random = Random(1)};
   FlowReceiver receiver{context};
 };
 
@@ -50,6 +55,17 @@ TEST_F(FlowReceiverTest, DeadlineIsCheckedAtTheHandoff) {
   receive_packet(receiver, 990ms, 1);
   set_time(1400ms);
   EXPECT_FALSE(receiver.pop_packet());
+}
+
+TEST_F(FlowReceiverTest, DiscardObserverDoesNotRunBetweenTheClockReadingAndAHandoff) {
+  discard_observer_duration = 50ms;
+  receive_packet(receiver, 590ms, 1);
+  receive_packet(receiver, 620ms, 2);
+  EXPECT_TRUE(receiver.pop_packet());
+  EXPECT_EQ(true_time, 1s);
+  EXPECT_FALSE(receiver.pop_packet());
+  EXPECT_FALSE(receiver.pop_packet());
+  EXPECT_EQ(true_time, 1050ms);
 }
 
 TEST_F(FlowReceiverTest, RestartedReceiverRefusesWhatItsPredecessorCouldHaveDelivered) {

@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <wovenline/wovenline.hpp>
 
 #include "net/poller.h"
 #include "net/receive_batch.h"
@@ -86,6 +87,45 @@ TEST_F(GatewayTest, DropsDatagramsThatExpiredWhileItWasPaused) {
   ASSERT_TRUE(transfer_text("after"));
   EXPECT_THAT(received_texts, testing::ElementsAre("after", "before"));
   EXPECT_THAT(read_file(get_log_file(0)), HasSubstr("waited past its deadline"));
+}
+
+TEST_F(GatewayTest, WaitInTheInputSocketCountsAgainstTheDeadlineAndInThePeersStatistics) {
+  const SocketAddress input = make_address("127.0.0.1", find_free_port());
+  const UdpSocket tool({.address = make_address("127.0.0.1", 0)});
+  ChildProcess sender(make_options(0, {"--send", "audio=" + input.to_string()}));
+  const KernelAddress target = to_kernel_address(input, AF_INET);
+  enum Kind : uint8_t { kImmediate, kDelayed, kExpired };
+  const auto send_datagram = [&](Kind kind) { sendto(tool.get_fd(), &kind, 1, 0, &target.generic, target.get_size()); };
+  std::array<std::atomic<int64_t>, 3> send_times_us{};
+  const Call receiver({.ticket = encode_ticket(tickets[1]), .on_packet = [&](const wovenline_packet& packet) {
+                         send_times_us.at(packet.data[0]) = packet.send_time_us;
+                       }});
+  // Returns the time after the last datagram.
+  const auto send_during_pause = [&](Kind kind, int datagram_count, Duration pause_duration) {
+    sender.send_signal(SIGSTOP);
+    waitpid(sender.get_pid(), nullptr, WUNTRACED);
+    for (int index = 0; index < datagram_count; ++index) send_datagram(kind);
+    const Instant end_time = read_boot_clock();
+    std::this_thread::sleep_for(pause_duration);
+    sender.send_signal(SIGCONT);
+    return end_time;
+  };
+  ASSERT_TRUE(wait_until([&] {
+    send_datagram(kImmediate);
+    return wait_until([&] { return send_times_us[kImmediate] != 0; }, 20ms);
+  }));
+  Instant latest_send_time;
+  ASSERT_TRUE(wait_until([&] {
+    latest_send_time = send_during_pause(kDelayed, 1, 100ms);
+    return wait_until([&] { return send_times_us[kDelayed] != 0; }, kDeliveryDeadline);
+  }));
+  EXPECT_LE(send_times_us[kDelayed], latest_send_time.time_since_epoch().count());
+
+  // The peer does not count the first sequence number that it sees.
+  const uint64_t expected_count = receiver.get_statistics().delivered_packets[WOVENLINE_LAYER_AUDIO] + 100;
+  send_during_pause(kExpired, 200, kDeliveryDeadline + 50ms);
+  EXPECT_TRUE(
+      wait_until([&] { return receiver.get_statistics().expected_packets[WOVENLINE_LAYER_AUDIO] >= expected_count; }));
 }
 
 TEST_F(GatewayTest, BadArgumentsExitWithStatusTwoAndNameTheCause) {

@@ -10,6 +10,7 @@
 #include "net/receive_batch.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/signal_receiver.h"
+#include "sdk/delayed_frame.h"
 
 namespace wovenline {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 constexpr size_t kWebRtcSocketIndex = kLayerCount;
 constexpr uint64_t kCallToken = kWebRtcSocketIndex + 1;
 constexpr uint64_t kSignalToken = kWebRtcSocketIndex + 2;
+// Datagrams that arrive within this time share the deadline of the first.
+constexpr Duration kMaxFrameDuration = 5ms;
 
 void log_event(const wovenline_event& event) {
   const wovenline_state& state = event.state;
@@ -103,6 +106,12 @@ class Gateway {
   }
 
  private:
+  struct Frame {
+    std::vector<wovenline_buffer> packets;
+    // When the kernel received the first packet, on the wall clock.
+    MeshTime arrival_time;
+  };
+
   void open_input_socket(size_t socket_index, const SocketAddress& address) {
     if (!address.ip.is_loopback()) {
       log_warning("an input address is not on loopback, so other hosts can send into the call",
@@ -123,13 +132,13 @@ class Gateway {
       }
       return false;
     }
-    // The SDK would start a new deadline for it, and a backlog would use up the admitted rate of the current media.
+    // The SDK drops it, so that the peer counts it as lost.
     const Duration age = now - datagram.kernel_time;
-    if (age > kDeliveryDeadline && count_fault(expired_count_)) {
+    if (age >= kDeliveryDeadline && count_fault(expired_count_)) {
       log_warning("dropping a datagram that waited past its deadline while the gateway did not run",
                   {{"layer", get_layer_name(layer)}, {"age_ms", age / 1ms}, {"count", expired_count_}});
     }
-    return age <= kDeliveryDeadline;
+    return true;
   }
 
   std::optional<Layer> find_input_layer(size_t socket_index, const ReceivedDatagram& datagram) {
@@ -148,21 +157,29 @@ class Gateway {
     const MeshTime now = read_wall_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
       const std::optional<Layer> layer = find_input_layer(socket_index, datagram);
-      if (layer && check_input(*layer, datagram, now)) {
-        frames_[to_index(*layer)].push_back({datagram.payload.data(), datagram.payload.size()});
-      }
+      if (!layer || !check_input(*layer, datagram, now)) continue;
+      Frame& frame = frames_[to_index(*layer)];
+      const bool has_expired = now - datagram.kernel_time >= kDeliveryDeadline;
+      if (!has_expired && std::chrono::abs(datagram.kernel_time - frame.arrival_time) > kMaxFrameDuration)
+        flush_frame(*layer);
+      if (frame.packets.empty()) frame.arrival_time = datagram.kernel_time;
+      frame.packets.push_back({datagram.payload.data(), datagram.payload.size()});
     }
     for (const Layer layer : kAllLayers) flush_frame(layer);
   }
 
   void flush_frame(Layer layer) {
-    std::vector<wovenline_buffer>& frame = frames_[to_index(layer)];
-    if (!frame.empty() && !call_->send_frame(static_cast<wovenline_layer>(layer), frame) &&
-        count_fault(dropped_counts_[to_index(layer)])) {
+    Frame& frame = frames_[to_index(layer)];
+    if (frame.packets.empty()) return;
+    const Duration age = std::max(read_wall_clock() - frame.arrival_time, 0us);
+    const wovenline_result result =
+        send_delayed_frame(call_->get_handle(), static_cast<wovenline_layer>(layer), frame.packets, age);
+    if (result < 0) throw CallError(result);
+    if (result == WOVENLINE_DROPPED && age < kDeliveryDeadline && count_fault(dropped_counts_[to_index(layer)])) {
       log_warning("dropping media: the layer is shed, not admitted or above its rate, or no relay is reachable",
                   {{"layer", get_layer_name(layer)}, {"count", dropped_counts_[to_index(layer)]}});
     }
-    frame.clear();
+    frame.packets.clear();
   }
 
   // Sends at once and not in a batch, because the deadline has just been checked.
@@ -197,7 +214,7 @@ class Gateway {
   Poller poller_;
   ReceiveBatch batch_;
   WebRtcBundle bundle_;
-  std::array<std::vector<wovenline_buffer>, kLayerCount> frames_;
+  std::array<Frame, kLayerCount> frames_;
   std::array<std::optional<UdpSocket>, kWebRtcSocketIndex + 1> input_sockets_;
   std::array<FileDescriptor, kLayerCount> output_sockets_;
   std::array<uint64_t, kLayerCount> dropped_counts_{};
