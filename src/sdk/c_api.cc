@@ -124,6 +124,7 @@ wovenline_result wovenline_open_call(const wovenline_options* options, wovenline
     require_argument(options->struct_size >= offsetof(wovenline_options, bind_ip), "options->struct_size is not set");
     wovenline_options known_options{};
     std::memcpy(&known_options, options, std::min(options->struct_size, sizeof known_options));
+    if (!OpenSslUser::is_available()) throw std::runtime_error("no call can be opened after OPENSSL_cleanup");
     const Ticket ticket = parse_ticket(known_options.ticket);
     auto* opened = new wovenline_call{
         std::make_shared<CallDriver>(known_options, ticket, parse_bind_ip(known_options.bind_ip, ticket))};
@@ -146,7 +147,7 @@ void wovenline_close_call(wovenline_call* call, wovenline_statistics* quality_re
     if (quality_record != nullptr) copy_statistics(statistics, quality_record);
     return WOVENLINE_OK;
   });
-  delete call;
+  if (OpenSslUser::is_available()) delete call;
 }
 
 wovenline_result wovenline_send_packet(wovenline_call* call, wovenline_layer layer, const uint8_t* data, size_t size) {

@@ -21,6 +21,10 @@ static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnre
               WOVENLINE_REASON_PATH_TOO_SLOW == static_cast<int>(StatusReason::kPathTooSlow) &&
               WOVENLINE_EVENT_KEY_FRAME_REQUEST == static_cast<int>(ClientEvent::Type::kKeyFrameRequested));
 
+// The call that owns the current thread.
+thread_local CallDriver* thread_driver = nullptr;
+constinit std::mutex join_mutex;
+
 template <typename Action>
 class ScopeExit {
  public:
@@ -107,6 +111,7 @@ bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packe
   // The wait for the lock counts against the deadline.
   const Instant offer_time = read_clock() - age;
   const std::scoped_lock lock(mutex_);
+  if (!OpenSslUser::is_available()) return false;
   frame_payloads_.clear();
   for (const wovenline_buffer& packet : packets) frame_payloads_.emplace_back(packet.data, packet.size);
   const Instant now = read_clock();
@@ -133,11 +138,27 @@ wovenline_statistics CallDriver::close_call() {
     is_closed_ = true;
     if (wake_timer_) wake_timer_->set_timeout(Duration::zero());
   }
-  if (thread_.joinable()) is_in_callback() ? thread_.detach() : thread_.join();
+  if (thread_.joinable()) release_thread();
   const wovenline_statistics statistics = get_statistics();
+  const std::scoped_lock lock(mutex_);
+  if (!OpenSslUser::is_available()) return statistics;
   client_.close_call(read_clock(), sockets_);
   sockets_.flush_datagrams();
   return statistics;
+}
+
+void CallDriver::release_thread() {
+  if (!OpenSslUser::is_available()) return thread_.detach();
+  std::unique_lock lock(join_mutex);
+  for (const CallDriver* driver = this; driver != nullptr; driver = driver->joined_driver_) {
+    // The thread is inside a callback, and is_closed_ prevents the next one.
+    if (driver == thread_driver) return thread_.detach();
+  }
+  if (thread_driver != nullptr) thread_driver->joined_driver_ = this;
+  lock.unlock();
+  thread_.join();
+  lock.lock();
+  if (thread_driver != nullptr) thread_driver->joined_driver_ = nullptr;
 }
 
 wovenline_state CallDriver::get_state() {
@@ -175,6 +196,7 @@ void CallDriver::process_io() {
   };
   bool has_more = true;
   for (int batch_index = 0; has_more && batch_index < kMaxBatchesPerPass; ++batch_index) {
+    if (!OpenSslUser::is_available()) return;
     has_more = sockets_.receive_datagrams(handle_datagram);
     deliver_packets(lock);
     if (is_closed_) return;
@@ -235,6 +257,7 @@ void CallDriver::sample_application_clock() {
 }
 
 void CallDriver::poll_client() {
+  if (!OpenSslUser::is_available()) return;
   if (options_.read_utc_us != nullptr) sample_application_clock();
   const Instant now = read_clock();
   try {
@@ -263,8 +286,9 @@ void CallDriver::poll_client() {
 
 void CallDriver::run_thread() {
   pthread_setname_np(pthread_self(), "wovenline");
+  thread_driver = this;
   std::array<pollfd, 2> entries{{{sockets_.get_fd(), POLLIN}, {wake_timer_->get_fd(), POLLIN}}};
-  for (bool has_timer_expired = true;; has_timer_expired = entries[1].revents != 0) {
+  for (bool has_timer_expired = true; OpenSslUser::is_available(); has_timer_expired = entries[1].revents != 0) {
     if (has_timer_expired) {
       const std::scoped_lock lock(mutex_);
       if (is_closed_) return;
@@ -278,6 +302,8 @@ void CallDriver::run_thread() {
     }
     wait_until_ready(entries, kMaxTimeout);
   }
+  // The thread's destructors would free OpenSSL's objects.
+  for (;;) pause();
 }
 
 }  // namespace wovenline

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "link/rate/recent_minimum.h"
 #include "sdk/call_sockets.h"
+#include "sdk/openssl_user.h"
 #include "wovenline/wovenline.h"
 
 namespace wovenline {
@@ -49,10 +50,13 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   void poll_client();
   wovenline_state read_state() const;
   void run_thread();
+  // Joins the call's thread, unless that is the current one or waits for it.
+  void release_thread();
 
   const wovenline_options options_;
   const Instant start_time_;
   std::mutex mutex_;
+  OpenSslUser openssl_user_{mutex_};
   SystemEntropy entropy_;
   CallSockets sockets_;
   Client client_;
@@ -71,6 +75,8 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   std::optional<WakeTimer> wake_timer_;
   Instant wake_time_ = kDistantPast;
   std::thread thread_;
+  // The call whose thread this call's thread is joining. Guarded by join_mutex.
+  const CallDriver* joined_driver_ = nullptr;
 };
 
 }  // namespace wovenline

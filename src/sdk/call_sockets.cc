@@ -1,5 +1,6 @@
 #include "sdk/call_sockets.h"
 
+#include "common/thread_instance.h"
 #include "net/clocks.h"
 
 namespace wovenline {
@@ -17,18 +18,7 @@ struct ThreadBuffers {
   uint64_t charged_drop_count = 0;
 };
 
-// The buffers must work even after this thread's destructors have run, since a static object may close a call at exit.
-ThreadBuffers& get_thread_buffers() {
-  thread_local ThreadBuffers* buffers = nullptr;
-  struct Owner {
-    ~Owner() { delete std::exchange(buffers, nullptr); }
-  };
-  if (buffers == nullptr) {
-    buffers = new ThreadBuffers;
-    thread_local const Owner owner;
-  }
-  return *buffers;
-}
+ThreadBuffers& get_thread_buffers() { return get_thread_instance<ThreadBuffers>(); }
 
 // A preemption between the readings raises the result.
 Duration read_wall_clock_offset() {

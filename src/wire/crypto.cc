@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "common/prefetch.h"
+#include "common/thread_instance.h"
 
 #ifdef WOVENLINE_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
@@ -60,9 +61,9 @@ void append_hmac_part(EVP_MAC_CTX* context, Bytes part) {
 class OpenSslCipher final : public Aead::Cipher {
  public:
   explicit OpenSslCipher(const SecretKey& key) {
-    static const OpenSslPointer<EVP_CIPHER> algorithm(EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr),
-                                                      EVP_CIPHER_free);
-    check_openssl(context_ && EVP_EncryptInit_ex2(context_.get(), algorithm.get(), key.data(), nullptr, nullptr) == 1,
+    // Never freed, because a call can outlive static objects.
+    static const EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
+    check_openssl(context_ && EVP_EncryptInit_ex2(context_.get(), algorithm, key.data(), nullptr, nullptr) == 1,
                   "EVP_EncryptInit_ex2");
   }
 
@@ -181,7 +182,10 @@ void SystemEntropy::fill_bytes(MutableBytes output) {
 
 SecretKey derive_key(const SecretKey& key, std::string_view label, std::initializer_list<Bytes> context) {
   // Creating a context takes a global lock and costs more than the hashing.
-  thread_local const OpenSslPointer<EVP_MAC_CTX> hmac = create_hmac_context();
+  struct ThreadHmac {
+    OpenSslPointer<EVP_MAC_CTX> context = create_hmac_context();
+  };
+  const OpenSslPointer<EVP_MAC_CTX>& hmac = get_thread_instance<ThreadHmac>().context;
   check_openssl(EVP_MAC_init(hmac.get(), key.data(), key.size(), nullptr) == 1, "EVP_MAC_init");
   append_hmac_part(hmac.get(), to_bytes(label));
   for (Bytes part : context) append_hmac_part(hmac.get(), part);

@@ -1,0 +1,88 @@
+// Closing a call from other calls' callbacks, and during the exit of the process.
+#include <gmock/gmock.h>
+#include <openssl/crypto.h>
+
+#include <latch>
+
+#include "net/udp_socket.h"
+#include "sdk/recording_caller.h"
+#include "sdk/test_mesh.h"
+
+namespace wovenline {
+namespace {
+
+std::string make_ticket(const UdpSocket& silent_relay) {
+  return encode_ticket({.call_id = 1,
+                        .rates_kbit_s = {64, 300},
+                        .sealed_grant = ByteVector(80),
+                        .relays = {{1, "relay", "region", {silent_relay.get_local_address()}}}});
+}
+
+TEST(CallLifetimeTest, CallbacksMayCloseEachOthersCalls) {
+  const UdpSocket silent_relay({.address = make_address("127.0.0.1", 0)});
+  const std::string ticket = make_ticket(silent_relay);
+  for (const int call_count : {2, 3}) {
+    struct Member {
+      wovenline_call* call = nullptr;
+      Member* next = nullptr;
+      std::shared_ptr<std::latch> start;
+      std::atomic<bool> has_closed_next = false;
+    };
+    std::vector<Member> ring(call_count);
+    const auto start = std::make_shared<std::latch>(call_count);
+    for (int index = 0; index < call_count; ++index) {
+      ring[index].next = &ring[(index + 1) % call_count];
+      ring[index].start = start;
+      const wovenline_options options{.struct_size = sizeof options,
+                                      .ticket = ticket.c_str(),
+                                      .disable_tls = 1,
+                                      .user_data = &ring[index],
+                                      .on_event = [](void* user_data, const wovenline_event* /*event*/) {
+                                        auto& member = *static_cast<Member*>(user_data);
+                                        member.start->arrive_and_wait();
+                                        wovenline_close_call(member.next->call, nullptr);
+                                        member.has_closed_next = true;
+                                      }};
+      ASSERT_EQ(wovenline_open_call(&options, &ring[index].call), WOVENLINE_OK) << wovenline_get_last_error();
+    }
+    for (const Member& member : ring) ASSERT_TRUE(wait_until([&] { return member.has_closed_next.load(); }));
+  }
+}
+
+[[noreturn]] void exit_with_open_call(bool use_application_loop, bool cleans_up_openssl) {
+  static struct Application {
+    // NOLINTNEXTLINE(bugprone-exception-escape): an exception fails the test.
+    ~Application() {
+      if (cleans_up_openssl) OPENSSL_cleanup();
+      // Long enough for hellos, and for a new dial after the first has timed out.
+      for (int index = 0; index < 100; ++index) {
+        call->send_packet(WOVENLINE_LAYER_AUDIO, "audio", 5);
+        if (use_application_loop) call->process_io();
+        std::this_thread::sleep_for(20ms);
+      }
+    }
+
+    bool use_application_loop;
+    bool cleans_up_openssl;
+    UdpSocket silent_relay{{.address = make_address("127.0.0.1", 0)}};
+    std::optional<Call> call;
+  } application{use_application_loop, cleans_up_openssl};
+  application.call.emplace(CallOptions{.ticket = make_ticket(application.silent_relay),
+                                       .use_application_loop = use_application_loop,
+                                       .disable_tls = true});
+  application.call->send_packet(WOVENLINE_LAYER_AUDIO, "audio", 5);
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe): that is the subject of the test.
+}
+
+class ProcessExitTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(ProcessExitTest, StaticObjectMayUseAndCloseItsCall) {
+  // A new process has not initialized OpenSSL yet.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::apply(exit_with_open_call, GetParam()), testing::ExitedWithCode(0), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LoopAndCleanup, ProcessExitTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+}  // namespace
+}  // namespace wovenline
