@@ -29,7 +29,7 @@ Duration read_wall_clock_offset() {
 }  // namespace
 
 CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
-    : nat64_(!bind_ip || bind_ip->is_ipv4() || bind_ip->is_unspecified()),
+    : nat64_(bind_ip),
       udp_drain_time_(read_boot_clock()),
       tls_drain_time_(udp_drain_time_),
       max_wall_clock_offset_(read_wall_clock_offset()) {

@@ -13,29 +13,44 @@ namespace {
 
 // A device that changes its network is followed well within the second that a failover may take.
 constexpr Duration kRouteCheckInterval = 250ms;
-// The next network may have another prefix.
-constexpr Duration kLookupInterval = 2s;
+// The next network may have another prefix. After a change of network, the interval starts at the first value and
+// doubles, so that a lost query costs little.
+constexpr Duration kMinLookupInterval = 200ms;
+constexpr Duration kMaxLookupInterval = 2s;
+// The result of an older lookup is ignored.
+constexpr size_t kMaxLookupCount = 4;
 // Ten times the relays of a ticket.
 constexpr size_t kMaxDestinationCount = 64;
 // RFC 6052 keeps this byte zero.
 constexpr size_t kReservedByteIndex = 8;
 
-// Connecting a UDP socket sends nothing.
-bool has_route(const SocketAddress& destination) {
+// Returns nullopt without a route. Connecting a UDP socket sends nothing. Throws std::system_error if the process is
+// out of file descriptors or memory, or the host has lost bind_ip.
+std::optional<IpAddress> find_source_ip(const SocketAddress& destination, const std::optional<IpAddress>& bind_ip) {
   const int family = get_family(destination.ip);
+  const FileDescriptor probe = open_socket(family, SOCK_DGRAM);
+  if (!probe.is_open() && errno == EAFNOSUPPORT) return std::nullopt;
+  check_system_call(probe.get(), "cannot open a socket to look up a route");
+  if (bind_ip && !bind_ip->is_unspecified()) {
+    if (family != get_family(*bind_ip)) return std::nullopt;
+    bind_socket(probe.get(), {*bind_ip});
+  }
   const KernelAddress address = to_kernel_address(destination, family);
-  return connect(open_socket(family, SOCK_DGRAM).get(), &address.generic, address.get_size()) == 0;
+  if (connect(probe.get(), &address.generic, address.get_size()) != 0) return std::nullopt;
+  return get_bound_address(probe.get()).ip;
 }
 
 std::optional<Nat64Prefix> look_up_prefix() {
   const addrinfo hints{.ai_family = AF_INET6, .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
-  if (getaddrinfo("ipv4only.arpa", nullptr, &hints, &results) != 0) return std::nullopt;
+  const int error = getaddrinfo("ipv4only.arpa", nullptr, &hints, &results);
+  if (error == EAI_NONAME || error == EAI_NODATA) return Nat64Prefix{};
+  if (error != 0) return std::nullopt;
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(results, freeaddrinfo);
   std::vector<IpAddress> records;
   for (const addrinfo* result = results; result != nullptr; result = result->ai_next)
     records.push_back(from_kernel_address({.ipv6 = *reinterpret_cast<const sockaddr_in6*>(result->ai_addr)}).ip);
-  return find_nat64_prefix(records);
+  return find_nat64_prefix(records).value_or(Nat64Prefix{});
 }
 
 }  // namespace
@@ -65,10 +80,18 @@ std::optional<Nat64Prefix> find_nat64_prefix(const std::vector<IpAddress>& recor
 }
 
 SocketAddress Nat64Translator::translate_destination(Instant now, const SocketAddress& relay) {
-  if (!relay.ip.is_ipv4() || relay.ip.is_loopback()) return relay;
+  if (!relay.ip.is_ipv4() || relay.ip.is_loopback() || (bind_ip_ && bind_ip_->is_ipv4())) return relay;
   if (destinations_.size() > kMaxDestinationCount) destinations_.clear();
-  Destination& destination = destinations_[relay.ip];
-  if (now - destination.check_time >= kRouteCheckInterval) destination = {now, select_destination(now, relay)};
+  collect_lookups();
+  Destination& destination = destinations_.try_emplace(relay.ip, Destination{.ip = relay.ip}).first->second;
+  if (now - destination.check_time >= kRouteCheckInterval) {
+    destination.check_time = now;
+    try {
+      check_destination(now, relay, destination);
+    } catch (const std::system_error&) {
+      // A lack of descriptors or threads says nothing about the network, so the destination stays until the next check.
+    }
+  }
   return {destination.ip, relay.port};
 }
 
@@ -79,21 +102,41 @@ SocketAddress Nat64Translator::translate_source(const SocketAddress& source) con
   return source;
 }
 
-IpAddress Nat64Translator::select_destination(Instant now, const SocketAddress& relay) {
-  if (can_send_ipv4_ && has_route(relay)) return relay.ip;
-  refresh_prefix(now);
+void Nat64Translator::check_destination(Instant now, const SocketAddress& relay, Destination& destination) {
+  if (find_source_ip(relay, bind_ip_)) {
+    destination = {now, relay.ip};
+    return;
+  }
   const IpAddress translated = prefix_.embed_ipv4(relay.ip);
-  return has_route({translated, relay.port}) ? translated : relay.ip;
+  const std::optional<IpAddress> source = find_source_ip({translated, relay.port}, bind_ip_);
+  if (source != destination.ipv6_source) lookup_interval_ = {};
+  destination = {now, source ? translated : relay.ip, source};
+  if (now - lookup_time_ >= lookup_interval_) start_lookup(now);
 }
 
-void Nat64Translator::refresh_prefix(Instant now) {
-  if (lookup_.valid() && lookup_.wait_for(0s) == std::future_status::ready) prefix_ = lookup_.get().value_or(prefix_);
-  if (lookup_.valid() || now - lookup_time_ < kLookupInterval) return;
+void Nat64Translator::start_lookup(Instant now) {
   lookup_time_ = now;
+  lookup_interval_ = std::clamp(2 * lookup_interval_, kMinLookupInterval, kMaxLookupInterval);
   std::packaged_task task(look_up_prefix);
-  lookup_ = task.get_future();
+  auto result = task.get_future();
   // A lookup cannot be cancelled, and closing a call must not wait for it.
   start_background_thread(std::move(task)).detach();
+  if (lookups_.size() == kMaxLookupCount) lookups_.erase(lookups_.begin());
+  lookups_.push_back(std::move(result));
+}
+
+void Nat64Translator::collect_lookups() {
+  for (auto lookup = lookups_.begin(); lookup != lookups_.end();) {
+    if (lookup->wait_for(0s) != std::future_status::ready) {
+      ++lookup;
+    } else if (const std::optional<Nat64Prefix> prefix = lookup->get()) {
+      prefix_ = *prefix;
+      for (auto& [relay_ip, destination] : destinations_) destination.check_time = kDistantPast;
+      lookup = lookups_.erase(lookups_.begin(), lookup + 1);
+    } else {
+      lookup = lookups_.erase(lookup);
+    }
+  }
 }
 
 }  // namespace wovenline

@@ -26,8 +26,8 @@ std::optional<Nat64Prefix> find_nat64_prefix(const std::vector<IpAddress>& recor
 // Never blocks. One thread at a time uses an instance.
 class Nat64Translator {
  public:
-  // can_send_ipv4 is false for a socket that is bound to an IPv6 address.
-  explicit Nat64Translator(bool can_send_ipv4) : can_send_ipv4_(can_send_ipv4) {}
+  // bind_ip is that of the call's sockets.
+  explicit Nat64Translator(const std::optional<IpAddress>& bind_ip) : bind_ip_(bind_ip) {}
 
   // The address to send to: relay itself, unless that is IPv4 and the host has a route only to its IPv6 form.
   SocketAddress translate_destination(Instant now, const SocketAddress& relay);
@@ -38,17 +38,22 @@ class Nat64Translator {
   struct Destination {
     Instant check_time = kDistantPast;
     IpAddress ip;
+    // The host's address toward the IPv6 form, if that has a route. It changes with the network.
+    std::optional<IpAddress> ipv6_source;
   };
 
-  IpAddress select_destination(Instant now, const SocketAddress& relay);
-  void refresh_prefix(Instant now);
+  void check_destination(Instant now, const SocketAddress& relay, Destination& destination);
+  void start_lookup(Instant now);
+  void collect_lookups();
 
-  bool can_send_ipv4_;
+  std::optional<IpAddress> bind_ip_;
   // By the relay's IPv4 address.
   std::map<IpAddress, Destination> destinations_;
   Nat64Prefix prefix_;
-  std::future<std::optional<Nat64Prefix>> lookup_;
+  // The oldest first. Each gives nullopt if no name server has answered.
+  std::vector<std::future<std::optional<Nat64Prefix>>> lookups_;
   Instant lookup_time_ = kDistantPast;
+  Duration lookup_interval_{};
 };
 
 }  // namespace wovenline

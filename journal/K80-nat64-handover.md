@@ -1,0 +1,33 @@
+# K80: A handover to NAT64 cost over 2 s
+
+## Found by
+
+A model-run test of the clients.
+
+## How it showed
+
+Gaps of 2.2 to 2.7 s after the new network was up (`clients/nat64_handover_gap.py`). One lost query cost 5.3 s, and a
+network without DNS64 never got the well-known prefix back.
+
+## Cause
+
+The lookup that failed while no network was up blocked the next for 2 s, a pending lookup blocked all others, and an
+answer without a prefix kept the old one.
+
+## Fix
+
+A change of the host's source address toward the translated relay restarts the lookups, at 200 ms doubling to 2 s,
+whether or not one is pending. The newest answer applies at the next send, and a negative one selects `64:ff9b::/96`.
+
+## Tests
+
+`Nat64.LooksUpThePrefixAsSoonAsANetworkComesUp` and `Nat64.ReturnsToTheWellKnownPrefixOnANetworkWithoutDns64` fail
+without the fix. The original case has gaps of 140 to 179 ms.
+
+## Cost
+
+About four more lookups after each change of network.
+
+## What failed
+
+Nothing.
