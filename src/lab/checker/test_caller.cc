@@ -100,9 +100,12 @@ std::optional<Layer> TestCaller::pop_key_frame_request() {
 }
 
 void TestCaller::handle_event(Duration now, const ClientEvent& event, CallStatus status, StatusReason reason,
-                              uint32_t active_layer_mask) {
+                              const SendTarget& target) {
   record_status(now, status, reason);
-  if (event.type == ClientEvent::Type::kTargetChanged) source_.set_active_layers(active_layer_mask);
+  if (event.type == ClientEvent::Type::kTargetChanged) {
+    source_.set_active_layers(target.active_layer_mask);
+    source_.set_target_rate(target.rate_kbit_s);
+  }
   if (event.type == ClientEvent::Type::kKeyFrameRequested) source_.request_key_frame(event.layer);
 }
 

@@ -37,9 +37,9 @@ class TestCaller {
   void record_discard(Duration now, Layer layer, Bytes payload);
   // A call that repeats the last status is ignored.
   void record_status(Duration now, CallStatus status, StatusReason reason);
-  // status, reason and active_layer_mask are the SDK's state at event.
+  // status, reason and target are the SDK's state at event.
   void handle_event(Duration now, const ClientEvent& event, CallStatus status, StatusReason reason,
-                    uint32_t active_layer_mask);
+                    const SendTarget& target);
   // Returns a layer for which the driver must request a key frame from the SDK.
   std::optional<Layer> pop_key_frame_request();
 

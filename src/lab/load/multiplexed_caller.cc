@@ -49,7 +49,7 @@ Duration MultiplexedCaller::process_events(bool) {
   const Instant timeout = std::clamp(client_.poll(now, *this), now, now + kMaxTimeout);
   while (const std::optional<ClientEvent> event = client_.pop_event()) {
     application_.handle_event(context_.read_time(), *event, client_.get_status(), client_.get_status_reason(),
-                              client_.get_send_target().active_layer_mask);
+                              client_.get_send_target());
   }
   return std::min(frame_time, clock_.to_true_time(timeout));
 }

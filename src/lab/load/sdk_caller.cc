@@ -88,7 +88,7 @@ void SdkCaller::handle_event(const wovenline_event& event) {
   application_.handle_event(context_.read_time(),
                             {static_cast<ClientEvent::Type>(event.type), static_cast<Layer>(event.layer)},
                             static_cast<CallStatus>(event.state.status), static_cast<StatusReason>(event.state.reason),
-                            event.state.active_layer_mask);
+                            {static_cast<uint8_t>(event.state.active_layer_mask), event.state.target_kbit_s});
 }
 
 }  // namespace wovenline

@@ -59,6 +59,7 @@ struct MediaProfile {
   // The size of a key frame over the mean size of the other frames.
   double key_frame_multiple = 4;
   bool has_key_frames_on_demand = false;
+  bool follows_target = false;
 
   double get_audio_packets_per_second() const { return rate_multiplier * (1.0s / audio_frame_duration); }
 };

@@ -67,6 +67,7 @@ MediaProfile read_media_profile(const TomlTable& table) {
   }
   media.key_frame_multiple = table.get_number("key_frame_multiple", 1, kMaxKeyFrameMultiple, media.key_frame_multiple);
   media.has_key_frames_on_demand = table.get_boolean("key_frames_on_demand", false);
+  media.follows_target = table.get_boolean("follows_target", false);
   return media;
 }
 

@@ -83,7 +83,7 @@ void SimulatedCaller::poll_client() {
     }
     while (const std::optional<ClientEvent> event = client.pop_event()) {
       application.handle_event(get_time(), *event, client.get_status(), client.get_status_reason(),
-                               client.get_send_target().active_layer_mask);
+                               client.get_send_target());
     }
     while (const std::optional<Layer> layer = application.pop_key_frame_request()) {
       client.request_key_frame(now, *layer);

@@ -11,6 +11,8 @@ constexpr double kAudioBytesPerMillisecond = 6;
 constexpr double kFrameSizeVariation = 0.3;
 // An encoder's rate control shrinks a frame by at most this fraction.
 constexpr double kMaxFrameReduction = 0.5;
+// The default of admission, which the lab never changes.
+constexpr double kAdmittedAudioKbitS = 64;
 
 }  // namespace
 
@@ -32,6 +34,10 @@ void MediaSource::set_active_layers(uint32_t layer_mask) {
 
 void MediaSource::request_key_frame(Layer layer) {
   if (profile_->has_key_frames_on_demand) key_frame_layer_mask_ |= 1U << to_index(layer);
+}
+
+void MediaSource::set_target_rate(uint32_t rate_kbit_s) {
+  if (profile_->follows_target) target_kbit_s_ = rate_kbit_s;
 }
 
 MediaFrame MediaSource::pop_frame() {
@@ -66,7 +72,12 @@ double MediaSource::draw_size_factor(MediaFrame& frame) {
 }
 
 MediaFrame MediaSource::pop_video_frame() {
-  const DataRate rate = DataRate::from_kbit_s(profile_->video_kbit_s[next_video_layer_] * profile_->rate_multiplier);
+  double available_kbit_s = target_kbit_s_ - kAdmittedAudioKbitS;
+  for (uint32_t index = 0; index < next_video_layer_; ++index) available_kbit_s -= profile_->video_kbit_s[index];
+  // A layer that gets nothing is offered whole, and dropped by the SDK.
+  double layer_kbit_s = profile_->video_kbit_s[next_video_layer_];
+  if (available_kbit_s > 0) layer_kbit_s = std::min(layer_kbit_s, available_kbit_s);
+  const DataRate rate = DataRate::from_kbit_s(layer_kbit_s * profile_->rate_multiplier);
   // The long-run mean includes the periodic key frames.
   const double ordinary_frame_share = kKeyFramePeriod / (kKeyFramePeriod - 1 + profile_->key_frame_multiple);
   const double mean_size = rate.to_bytes_per_second() / kVideoFramesPerSecond * ordinary_frame_share;

@@ -38,6 +38,8 @@ class MediaSource {
   // that runs; a layer that resumes does so with a key frame.
   void set_active_layers(uint32_t layer_mask);
   void request_key_frame(Layer layer);
+  // With follows_target, the layers share what audio leaves of rate_kbit_s, from the lowest up.
+  void set_target_rate(uint32_t rate_kbit_s);
 
  private:
   MediaFrame pop_audio_frame();
@@ -55,6 +57,7 @@ class MediaSource {
   uint32_t video_frame_index_ = 0;
   uint32_t next_video_layer_ = 0;
   std::array<uint32_t, kLayerCount> next_sequences_{};
+  uint32_t target_kbit_s_ = UINT32_MAX;
   uint32_t active_layer_mask_ = UINT32_MAX;
   // The layers whose next frame is a key frame.
   uint32_t key_frame_layer_mask_;
