@@ -5,16 +5,17 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <cstdlib>
 #include <functional>
 #include <thread>
 
-#include "runtime/support/child_process.h"
 #include "support/temporary_directory.h"
 
 namespace wovenline {
 
+// ChildProcess would start the shell from a shared thread, which may be in the namespaces of the host.
 inline void run_shell_script(const std::string& script) {
-  ASSERT_EQ(ChildProcess({.arguments = {"sh", "-ec", script}}).wait_for_exit(60s), 0) << script;
+  ASSERT_EQ(std::system(("set -e; " + script).c_str()), 0) << script;
 }
 
 // Only for use inside run_in_private_network.
