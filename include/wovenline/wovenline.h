@@ -62,7 +62,9 @@ typedef enum wovenline_reason {
   WOVENLINE_REASON_TICKET_EXPIRED = 7,
   WOVENLINE_REASON_CALL_ENDED = 8,
   /* In one direction, the delay plus the clock uncertainty exceeds WOVENLINE_DEADLINE_MS. */
-  WOVENLINE_REASON_PATH_TOO_SLOW = 9
+  WOVENLINE_REASON_PATH_TOO_SLOW = 9,
+  /* This participant has opened the call again, as in another process. This instance has stopped for good. */
+  WOVENLINE_REASON_REPLACED = 10
 } wovenline_reason;
 
 typedef struct wovenline_call wovenline_call;

@@ -20,6 +20,11 @@ struct CallContext {
   EntropySource& entropy;
   Random random;
   Instant now;
+  const Instant start_time = now;
+  // As of the last introduction.
+  CallerInstance instance;
+  // See CallerIntroduction.
+  ReceptionCounts counted_quality;
   CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;

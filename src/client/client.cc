@@ -34,8 +34,8 @@ class Client::Implementation final : private RelayListener {
                 .entropy = entropy,
                 .random = Random(entropy.draw_integer()),
                 .now = now},
-        start_time_(now),
         maintenance_time_(now) {
+    context.instance.id = mix_bits(Random(context.random)()) | 1;
     target = compute_target();
   }
 
@@ -163,6 +163,7 @@ class Client::Implementation final : private RelayListener {
     if (const auto* list = std::get_if<RelayList>(&message)) attachments.add_candidates(list->relays);
     if (const auto* location = std::get_if<CallerLocation>(&message)) peer.record_location(*location);
     if (std::holds_alternative<CallEnded>(message)) has_ended_ = true;
+    if (std::holds_alternative<InstanceReplaced>(message)) has_ended_ = is_replaced_ = true;
     if (const auto* update = std::get_if<GrantUpdate>(&message)) handle_grant_update(*update);
   }
 
@@ -234,7 +235,10 @@ class Client::Implementation final : private RelayListener {
   }
 
   void update_status() {
-    has_status_event_ |= status.update_status(context.now, has_ended_ || peer.get_report().closed);
+    std::optional<StatusReason> end_reason;
+    if (has_ended_ || peer.get_report().closed)
+      end_reason = is_replaced_ ? StatusReason::kReplaced : StatusReason::kCallEnded;
+    has_status_event_ |= status.update_status(context.now, end_reason);
   }
 
   void update_heartbeat() {
@@ -262,7 +266,8 @@ class Client::Implementation final : private RelayListener {
             .access_round_trip_time = sender.get_downlink_cost(),
             .last_sequences = sender.get_last_sequences(),
             .key_frame_counters = key_frame_counters,
-            .uptime = static_cast<uint8_t>(std::min<int64_t>((context.now - start_time_) / kUptimeUnit + 1, UINT8_MAX)),
+            .uptime = static_cast<uint8_t>(
+                std::min<int64_t>((context.now - context.start_time) / kUptimeUnit + 1, UINT8_MAX)),
             .audio_loss = audio_loss};
   }
 
@@ -292,12 +297,12 @@ class Client::Implementation final : private RelayListener {
     sender.send_payload(context.now, Stream::kReport, encode_message(last_report_, buffer));
   }
 
-  const Instant start_time_;
   Instant maintenance_time_;
   Policer policer_;
   std::optional<uint32_t> peer_epoch_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
+  bool is_replaced_ = false;
   VideoAllocator allocator_;
   PeerReport last_report_;
   Instant last_report_time_ = kDistantPast;

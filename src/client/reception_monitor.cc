@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "wire/peer_report.h"
 #include "wire/ticket.h"
@@ -29,6 +30,8 @@ constexpr Duration kAssumedAudioInterval = 20ms;
 constexpr Duration kSetUpTime = 1s;
 // A peer that starts later than this after this caller has a set-up time of its own.
 constexpr Duration kMaxStartSkew = 500ms;
+// Both callers are degraded for 2 s, also if the first report that says so is lost.
+constexpr Duration kRestartDegradationTime = 2300ms;
 // The packet rates of this long after the first contact stand for those before it.
 constexpr Duration kRateSampleTime = 1s;
 // If the fastest packets of a path take longer than this, ordinary jitter makes others late.
@@ -40,6 +43,7 @@ constexpr Duration kMinSlowDuration = 500ms;
 
 void ReceptionMonitor::start_epoch(Instant now) {
   for (SentPacketCounter& counter : sent_) counter.start_epoch(end_time_);
+  if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   // New sequence numbers cannot show that the time before them was an outage and not a pause.
   counts_.longest_audio_gap_ms = get_counts(now).longest_audio_gap_ms;
 }
@@ -107,9 +111,9 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
   latest_peer_start_time_ = std::min(latest_peer_start_time_, start_time);
   if (uptime == UINT8_MAX) return;
   peer_start_time_ = start_time;
-  if (start_time - latest_peer_start_time_ > kSetUpTime && counts_.on_time_packets[kAudioIndex] > 0) {
-    peer_restart_time_ = start_time;
-  }
+  const std::optional<Instant> change_time = std::exchange(epoch_change_time_, std::nullopt);
+  if (change_time && start_time - latest_peer_start_time_ > kSetUpTime)
+    peer_restart_time_ = std::max(*change_time, send_time);
   const bool has_own_set_up = start_time - start_time_ > kMaxStartSkew;
   set_up_end_time_ = (has_own_set_up ? start_time : std::min(start_time, start_time_)) + kSetUpTime;
 }
@@ -154,7 +158,7 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
             packet.latest_send_time < set_up_end_time_);
   });
   // A restarted peer cannot count the audio that it has missed, and learns the status from this caller.
-  if (now - peer_restart_time_ < 2 * kSetUpTime) return true;
+  if (now - peer_restart_time_ < kRestartDegradationTime) return true;
   if (missing_audio_.empty()) return false;
   const double max_loss_count = get_max_loss_count(now);
   auto first = missing_audio_.begin();

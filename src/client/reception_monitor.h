@@ -60,6 +60,9 @@ class ReceptionMonitor {
   Instant set_up_end_time_ = kDistantPast;
   // The peer's first process had started by this time.
   Instant latest_peer_start_time_ = kNever;
+  // When the current epoch was first heard, until its first report. Not set for the peer's first epoch.
+  std::optional<Instant> epoch_change_time_;
+  // When the last restart of the peer was noticed.
   Instant peer_restart_time_ = kDistantPast;
   Instant first_contact_time_ = kNever;
   Duration blocked_time_{};

@@ -89,6 +89,7 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
   rejection_.reset();
   state_ = {};
   echo_ = EchoMonitor();
+  introduction_ = {};
   heartbeat_sequence_ = 0;
   update_health();
   run_maintenance();
@@ -116,6 +117,7 @@ void RelayConnection::handle_state(const RelayNotice& state) {
   }
   if (state.sequence > state_.sequence) state_ = state;
   if (state.service.relay_overloaded) overload_time_ = context_.now;
+  introduction_.record_answer(context_, state.heartbeat_sequence);
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
 }
 
@@ -180,6 +182,7 @@ void RelayConnection::send_heartbeat() {
   heartbeat.background = background_ && !primary_;
   heartbeat.avoided_relay = heartbeat.avoided_relay.value_or(kNoRelay);
   heartbeat.grant_version = {context_.grant_revision, hash_sealed_grant(context_.ticket.sealed_grant)};
+  introduction_.complete_heartbeat(context_, heartbeat);
   heartbeat_times_[heartbeat.sequence % heartbeat_times_.size()] = context_.now;
   send_message(heartbeat);
   const Duration primary_interval =
@@ -236,6 +239,7 @@ void RelayConnection::send_echo_probe() {
 
 void RelayConnection::set_primary(bool primary) {
   primary_ = primary;
+  introduction_ = {};
   if (link_) get_policy().set_role(primary ? AccessRole::kPrimary : AccessRole::kStandby);
   send_heartbeat();
 }

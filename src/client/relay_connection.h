@@ -2,6 +2,7 @@
 
 #include "client/call_context.h"
 #include "client/echo_monitor.h"
+#include "client/introduction_tracker.h"
 #include "client/link_quality.h"
 #include "client/relay_fault.h"
 #include "link/link.h"
@@ -139,6 +140,7 @@ class RelayConnection final : private MessageHandler {
   // As of the last maintenance.
   Duration min_round_trip_time_{};
   EchoMonitor echo_;
+  IntroductionTracker introduction_;
   uint32_t heartbeat_sequence_ = 0;
   Instant next_heartbeat_time_ = kNever;
   // The send times of the last heartbeats, by sequence number.

@@ -17,14 +17,14 @@ bool is_mesh_fault(StatusReason reason) {
 
 }  // namespace
 
-bool StatusMonitor::update_status(Instant now, bool has_ended) {
-  monitor_.set_call_ended(now, has_ended);
+bool StatusMonitor::update_status(Instant now, std::optional<StatusReason> end_reason) {
+  monitor_.set_call_ended(now, end_reason.has_value());
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now);
   monitor_.update_counts(now);
   const StatusWithReason status =
-      has_ended ? StatusWithReason{CallStatus::kUnreachable, StatusReason::kCallEnded} : compute_status();
+      end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status();
   return std::exchange(status_, status) != status;
 }
 

@@ -11,8 +11,9 @@ class StatusMonitor {
                 ReceptionMonitor& monitor)
       : attachments_(attachments), peer_(peer), sender_(sender), monitor_(monitor) {}
 
-  // Called at least every 50 ms. Returns true if the status or the reason has changed.
-  bool update_status(Instant now, bool has_ended);
+  // Called at least every 50 ms. Returns true if the status or the reason has changed. end_reason is set while the
+  // call has ended.
+  bool update_status(Instant now, std::optional<StatusReason> end_reason);
 
   CallStatus get_status() const { return status_.first; }
   StatusReason get_reason() const { return status_.second; }

@@ -19,6 +19,8 @@ constexpr Duration kInvitationLifetime = 900ms;
 constexpr Duration kMaintenanceInterval = 1s;
 // A caller that has been silent for this long has left; it dials again if it has not.
 constexpr Duration kSessionTimeout = 10s;
+// Longer than the interval of any heartbeats.
+constexpr Duration kAttachmentTimeout = 4s;
 
 // Past this silence on a suspect link, packets go to the caller's other relays.
 constexpr Duration kDeliveryTimeout = 1s;
@@ -34,6 +36,14 @@ constexpr double kMaxEchoesPerSecond = 50;
 constexpr DataRate kMaxBypassRate = DataRate::from_kbit_s(300);
 constexpr DataRate kMaxOverloadedBypassRate = DataRate::from_kbit_s(500);
 
+// A caller corrects its estimate of an outage afterwards, and the relay's counters must not decrease.
+void raise_packet_counts(ReceptionCounts& counts, const ReceptionCounts& other) {
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    counts.expected_packets[index] = std::max(counts.expected_packets[index], other.expected_packets[index]);
+    counts.on_time_packets[index] = std::max(counts.on_time_packets[index], other.on_time_packets[index]);
+  }
+}
+
 LinkConfig make_link_config(const WorkerContext& worker) {
   return {LinkKind::kAccess, kIdleProbeInterval, worker.shared.config.link_tuning};
 }
@@ -48,12 +58,43 @@ CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Gr
       parts_(parts),
       grant_(grant),
       grant_seal_(grant_seal),
-      rank_(grant.call_id, worker.now),
-      round_trip_time_(round_trip_time) {
+      participant_(parts.callers.find_or_create_participant(grant)),
+      round_trip_time_(round_trip_time),
+      attachment_deadline_(worker.now + kAttachmentTimeout) {
   service_.draining = worker.is_draining();
 }
 
-void CallerSession::handle_open() { parts_.callers.add_session(*this); }
+void CallerSession::handle_open() {
+  synchronize_rates();
+  if (parts_.callers.find_session(grant_.call_id, grant_.participant) == nullptr) replace_attached_session();
+}
+
+bool CallerSession::replace_attached_session() {
+  if (CallerSession* attached = parts_.callers.find_session(grant_.call_id, grant_.participant)) {
+    const std::partial_ordering order =
+        compare_instances(instance_start_, attached->instance_start_, attached->link_.get_last_receive_time());
+    if (std::is_lt(order)) {
+      close_as_replaced();
+      return false;
+    }
+    if (std::is_eq(order)) {
+      recorder_ = std::move(attached->recorder_);
+      earlier_downlink_bytes_ = attached->get_details().downlink_bytes;
+      policed_packets_ += attached->policed_packets_;
+    }
+    attached->finish_recording(SessionEnd::kReplaced);
+    std::is_gt(order) ? attached->close_as_replaced() : attached->close_connection(0s);
+  }
+  attachment_deadline_ = kNever;
+  synchronize_rates();
+  parts_.callers.add_session(*this);
+  return !is_closed();
+}
+
+void CallerSession::close_as_replaced() {
+  send_message(InstanceReplaced{});
+  close_connection(kControlMessageLifetime);
+}
 
 void CallerSession::handle_close() {
   parts_.callers.remove_session(*this);
@@ -61,10 +102,23 @@ void CallerSession::handle_close() {
   finish_recording(SessionEnd::kLost);
 }
 
+void CallerSession::start_recording() {
+  recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
+  // The former primary may not have heard of the move, and then reports the caller as lost.
+  if (heartbeat_.quality.failover_count > 0) {
+    worker_.shared.board.add_quality_record({grant_.call_id,
+                                             grant_.participant,
+                                             heartbeat_.quality,
+                                             {.end = SessionEnd::kOngoing},
+                                             instance_start_.instance_id});
+  }
+}
+
 void CallerSession::finish_recording(SessionEnd end) {
   if (const auto recorder = std::move(recorder_)) {
     worker_.shared.board.add_quality_record({grant_.call_id, grant_.participant, heartbeat_.quality,
-                                             recorder->take_summary(worker_.now, get_details(), end)});
+                                             recorder->take_summary(worker_.now, get_details(), end),
+                                             instance_start_.instance_id});
   }
 }
 
@@ -91,7 +145,7 @@ void CallerSession::handle_packet(Packet& packet) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
   if (header.stream == Stream::kRelay && packet.body.empty()) return echo_probe(packet);
-  if (!policer_.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
+  if (!participant_->policer.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
     ++policed_packets_;
     if (header.stream == Stream::kAudio) audio_policing_time_ = worker_.now;
 
@@ -100,14 +154,14 @@ void CallerSession::handle_packet(Packet& packet) {
   mark_active();
   if (parts_.forwarder.drop_if_expired(header)) return announce_cpu_limit();
   const bool is_video_packet = is_video(header.stream);
-  header.rank = is_video_packet ? rank_.get_video_rank() : rank_.get_audio_rank();
+  header.rank = is_video_packet ? participant_->rank.get_video_rank() : participant_->rank.get_audio_rank();
   if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
   peer_relays_ = header.alternates;
   const PathChoice result =
       parts_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet) return;
-  rank_.record_limit(worker_.now, result.priority_limit);
+  participant_->rank.record_limit(worker_.now, result.priority_limit);
   route_limit_ = result.priority_limit;
   route_ = result.route;
   route_delay_ = result.delay;
@@ -123,7 +177,7 @@ void CallerSession::handle_packet(Packet& packet) {
 
 uint8_t CallerSession::count_route_layers() const {
   const Priority limit = std::min(route_limit_, worker_.cpu.get_limit(grant_.call_id));
-  return count_carried_layers(limit, rank_.get_audio_rank(), rank_.get_video_rank());
+  return count_carried_layers(limit, participant_->rank.get_audio_rank(), participant_->rank.get_video_rank());
 }
 
 // A standby that does not know of the overload would follow each delayed heartbeat with a dozen probes.
@@ -139,7 +193,7 @@ ServiceState CallerSession::apply_cpu_state(ServiceState service) const {
 }
 
 void CallerSession::echo_probe(const Packet& packet) {
-  if (!echo_bucket_.take_tokens(worker_.now, 1, kMaxEchoesPerSecond)) {
+  if (!participant_->echo_bucket.take_tokens(worker_.now, 1, kMaxEchoesPerSecond)) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   send_packet(packet, {.latest_departure = worker_.now + kControlMessageLifetime});
@@ -156,7 +210,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   PacketHeader& header = packet.header;
   if (header.stream == Stream::kAudio && !recent_audio_.record_packet(header)) return true;
   // By this session's rank, so that both directions of a call are shed together.
-  const Priority priority = is_video(header.stream) ? header.get_priority() : rank_.get_audio_rank();
+  const Priority priority = is_video(header.stream) ? header.get_priority() : participant_->rank.get_audio_rank();
   if (header.stream != Stream::kReport && !worker_.cpu.admit_packet(priority, grant_.call_id)) {
     WOVENLINE_ASSERT(
         is_video(header.stream) || !is_primary() || (service_.relay_overloaded && service_.route_layer_count == 0),
@@ -197,7 +251,7 @@ bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOpt
 bool CallerSession::handle_control_message(Bytes message) {
   const std::optional<UplinkMessage> request = decode_message<UplinkMessage>(message);
   if (!request) return false;
-  if (!is_closed() && control_message_bucket_.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
+  if (!is_closed() && participant_->control_message_bucket.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
     std::visit([this](const auto& alternative) { handle_request(alternative); }, *request);
   }
   return true;
@@ -205,10 +259,16 @@ bool CallerSession::handle_control_message(Bytes message) {
 
 void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (heartbeat.sequence <= heartbeat_.sequence) return;
-  if (heartbeat.primary) mark_active();
-  record_quality(heartbeat.quality);
+  if (heartbeat.introduction) instance_start_.record_instance(worker_.now, heartbeat.introduction->instance);
+  if (attachment_deadline_ != kNever && !replace_attached_session()) return;
+  if (heartbeat.primary) {
+    mark_active();
+    if (!is_primary())
+      start_counting(heartbeat.introduction ? heartbeat.introduction->counted_quality : heartbeat.quality);
+    count_quality(heartbeat.quality);
+  }
   heartbeat_ = heartbeat;
-  if (is_primary() && !recorder_) recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
+  if (is_primary() && !recorder_) start_recording();
   is_primary() ? recorder_->record_state(worker_.now, get_details()) : finish_recording(SessionEnd::kMoved);
   link_.set_background(heartbeat.background);
   AccessPolicy& policy = get_policy();
@@ -220,7 +280,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   }
   // A standby does not see the shedding itself, and must not promote the flow meanwhile.
   if (!is_primary() && heartbeat.audio_shed) {
-    rank_.record_shedding(worker_.now);
+    participant_->rank.record_shedding(worker_.now);
     if (!is_invited() && worker_.cpu.try_invite_caller(worker_.now)) invitation_time_ = worker_.now;
   }
   // No packets renew a standby's state, and its caller waits for a route to return to it.
@@ -240,6 +300,7 @@ void CallerSession::handle_request(const GrantUpdate& update) {
       grant->revision >= grant_.revision) {
     grant_ = *grant;
     grant_seal_ = GrantSeal(update.sealed_grant);
+    synchronize_rates();
   }
 }
 
@@ -259,7 +320,7 @@ void CallerSession::handle_request(const CallerLocation& location) {
 }
 
 void CallerSession::handle_request(const Detach& detach) {
-  record_quality(detach.quality);
+  if (is_primary()) count_quality(detach.quality);
   heartbeat_.quality = detach.quality;
   finish_recording(SessionEnd::kClosed);
   close_connection(0s);
@@ -274,24 +335,26 @@ bool CallerSession::is_invited() const { return worker_.now - invitation_time_ <
 
 bool CallerSession::is_active() const { return worker_.now - last_active_time_ < kSessionTimeout; }
 
-// Only the primary counts a caller's packets, so that each is counted once in the mesh.
-void CallerSession::record_quality(const ReceptionCounts& quality) {
-  ReceptionCounts counts = quality;
-  // A caller corrects its estimate of an outage afterwards, and the relay's counters must not decrease.
-  for (size_t index = 0; index < kLayerCount; ++index) {
-    counts.expected_packets[index] = std::max(counts.expected_packets[index], counted_.expected_packets[index]);
-  }
-  if (is_primary()) parts_.callers.add_received_packets(counted_, counts);
-  counted_ = counts;
+void CallerSession::start_counting(const ReceptionCounts& counted_quality) {
+  const uint32_t instance_id = instance_start_.instance_id;
+  if (std::exchange(participant_->counted_instance_id, instance_id) != instance_id || instance_id == 0)
+    participant_->counted_quality = {};
+  raise_packet_counts(participant_->counted_quality, counted_quality);
+}
+
+void CallerSession::count_quality(const ReceptionCounts& quality) {
+  const ReceptionCounts previous = participant_->counted_quality;
+  raise_packet_counts(participant_->counted_quality, quality);
+  parts_.callers.add_received_packets(previous, participant_->counted_quality);
 }
 
 Instant CallerSession::run_maintenance() {
-  if (worker_.now - link_.get_last_receive_time() > kSessionTimeout) {
+  if (worker_.now - link_.get_last_receive_time() > kSessionTimeout || worker_.now > attachment_deadline_) {
     close_connection(0s);
     return kNever;
   }
   // Ranks that changed one by one would move calls across the CPU limit.
-  if (!worker_.cpu.has_audio_shortage()) rank_.update_rank(worker_.now);
+  if (!worker_.cpu.has_audio_shortage()) participant_->rank.update_rank(worker_.now);
   round_trip_time_ = get_policy().get_base_round_trip_time();
   byte_meter_.add_new_bytes(link_.get_statistics(), worker_.access_bytes);
   if (is_primary() && worker_.clock) {
@@ -306,6 +369,13 @@ Instant CallerSession::run_maintenance() {
 
 void CallerSession::apply_rate_update(const RateUpdate& update) {
   apply_rates(update.revision, update.rates_kbit_s[grant_.participant]);
+  synchronize_rates();
+}
+
+void CallerSession::synchronize_rates() {
+  apply_rates(participant_->revision, participant_->rates_kbit_s);
+  participant_->revision = grant_.revision;
+  participant_->rates_kbit_s = grant_.rates_kbit_s;
 }
 
 void CallerSession::apply_rates(uint16_t revision, const LayerRates& rates_kbit_s) {

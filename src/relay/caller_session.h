@@ -2,12 +2,12 @@
 
 #include "link/rate/access_policy.h"
 #include "relay/connection.h"
-#include "relay/flow_rank.h"
+#include "relay/instance_order.h"
+#include "relay/participant_state.h"
 #include "relay/recent_audio.h"
 #include "relay/session_recorder.h"
 #include "wire/access_messages.h"
 #include "wire/header_compression.h"
-#include "wire/policer.h"
 
 namespace wovenline {
 
@@ -43,8 +43,6 @@ class CallerSession final : public Connection {
   bool deliver_packet(Packet& packet);
   void send_message(const DownlinkMessage& message);
   void apply_rate_update(const RateUpdate& update);
-  // Ignores a revision that is not newer than that of the grant.
-  void apply_rates(uint16_t revision, const LayerRates& rates_kbit_s);
   // Tells the caller that the relay is draining.
   void announce_drain();
   bool has_unannounced_limit() const;
@@ -52,6 +50,7 @@ class CallerSession final : public Connection {
   void end_call();
 
   const Grant& get_grant() const { return grant_; }
+  const std::shared_ptr<ParticipantState>& get_participant() const { return participant_; }
   bool is_primary() const { return heartbeat_.primary; }
   // Whether the control nodes hear of the call from this relay. A caller cannot avoid that by never claiming a primary.
   bool is_active() const;
@@ -81,27 +80,33 @@ class CallerSession final : public Connection {
   void mark_active();
   bool is_invited() const;
   bool may_defer_media(const PacketHeader& header, const MessageOptions& options) const;
-  void record_quality(const ReceptionCounts& quality);
+  // Only the primary counts a caller's packets, from where the last one stopped, so each is counted once in the mesh.
+  void start_counting(const ReceptionCounts& counted_quality);
+  void count_quality(const ReceptionCounts& quality);
+  void start_recording();
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);
   uint8_t count_route_layers() const;
   ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);
+  // Ignores a revision that is not newer than that of the grant.
+  void apply_rates(uint16_t revision, const LayerRates& rates_kbit_s);
+  // Gives the newer rates of grant_ and participant_ to both.
+  void synchronize_rates();
+  // Takes the place of the participant's attached session. Returns false, and closes, if that is of a newer instance.
+  bool replace_attached_session();
+  void close_as_replaced();
   void compare_grant(const GrantVersion& caller_version);
   void send_grant();
 
   const Parts& parts_;
   Grant grant_;
   GrantSeal grant_seal_;
-  Policer policer_;
+  const std::shared_ptr<ParticipantState> participant_;
   HeaderCompressor compressor_;
-  TokenBucket control_message_bucket_;
-  TokenBucket echo_bucket_;
-  FlowRank rank_;
   RecentAudio recent_audio_;
   CallerHeartbeat heartbeat_;
-  ReceptionCounts counted_;
   ServiceState service_;
   bool allows_bypass_ = false;
   uint32_t state_sequence_ = 0;
@@ -115,6 +120,11 @@ class CallerSession final : public Connection {
   Instant invitation_time_ = kDistantPast;
   Instant audio_policing_time_ = kDistantPast;
 
+  InstanceStart instance_start_;
+  // While another session of the participant is attached, this one needs a heartbeat by then. kNever once attached.
+  Instant attachment_deadline_;
+  // Of the sessions whose recorder_ this one continues.
+  uint64_t earlier_downlink_bytes_ = 0;
   SentByteMeter byte_meter_;
   // Null on a standby.
   std::unique_ptr<SessionRecorder> recorder_;

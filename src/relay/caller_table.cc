@@ -13,6 +13,9 @@ constexpr Duration kRevocationLifetime = 24h;
 // small relays that are the standby of a large region.
 constexpr size_t kSessionsPerCapacityCaller = 4;
 constexpr size_t kExtraSessions = 16'384;
+// An evicted participant starts anew: with full token buckets, and the rank of a new call.
+constexpr size_t kMaxRecentParticipantCount = 32'768;
+constexpr Duration kParticipantLifetime = 10s;
 // No caller receives this many packets between two heartbeats; a larger step is a false report.
 constexpr uint32_t kMaxPacketCountStep = 100'000;
 // Several measurements of a busy trunk.
@@ -21,7 +24,10 @@ constexpr Duration kBottleneckMemory = 1s;
 }  // namespace
 
 CallerTable::CallerTable(WorkerContext& worker, const CallerSession::Parts& parts)
-    : worker_(worker), parts_(parts), revoked_calls_(kMaxRevokedCount, kRevocationLifetime) {}
+    : worker_(worker),
+      parts_(parts),
+      revoked_calls_(kMaxRevokedCount, kRevocationLifetime),
+      recent_participants_(kMaxRecentParticipantCount, kParticipantLifetime) {}
 
 void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   const std::optional<Grant> grant = open_grant(hello.credential, worker_.keys);
@@ -54,19 +60,24 @@ std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
   return std::nullopt;
 }
 
+std::shared_ptr<ParticipantState> CallerTable::find_or_create_participant(const Grant& grant) {
+  if (const CallerSession* session = find_session(grant.call_id, grant.participant)) return session->get_participant();
+  recent_participants_.remove_expired(worker_.now);
+  if (const auto* participant = recent_participants_.find_entry({grant.call_id, grant.participant}))
+    return *participant;
+  return std::make_shared<ParticipantState>(grant.call_id, worker_.now);
+}
+
 void CallerTable::add_session(CallerSession& session) {
   const Grant& grant = session.get_grant();
   if (revoked_calls_.find_entry(grant.call_id) != nullptr) return session.end_call();
-  if (CallerSession* previous = find_session(grant.call_id, grant.participant)) {
-    session.apply_rates(previous->get_grant().revision, previous->get_grant().rates_kbit_s);
-    previous->close_connection(0s);
-  }
   sessions_[{grant.call_id, grant.participant}] = &session;
 }
 
 void CallerTable::remove_session(const CallerSession& session) {
   const Grant& grant = session.get_grant();
   if (find_session(grant.call_id, grant.participant) == &session) sessions_.erase({grant.call_id, grant.participant});
+  recent_participants_.insert_entry(worker_.now, {grant.call_id, grant.participant}, session.get_participant());
 }
 
 // Each loop follows one level of indirection for all messages.

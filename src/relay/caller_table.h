@@ -12,7 +12,8 @@ class CallerTable {
   CallerTable(WorkerContext& worker, const CallerSession::Parts& parts);
 
   void receive_hello(const NetworkPath& source, const Hello& hello);
-  // Replaces an earlier session of the same caller.
+  std::shared_ptr<ParticipantState> find_or_create_participant(const Grant& grant);
+  // The participant must have no other session in the table.
   void add_session(CallerSession& session);
   void remove_session(const CallerSession& session);
 
@@ -46,6 +47,8 @@ class CallerTable {
   const CallerSession::Parts parts_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
   ExpiringTable<CallId, bool> revoked_calls_;
+  // Those of which a session has recently closed.
+  ExpiringTable<std::pair<CallId, ParticipantIndex>, std::shared_ptr<ParticipantState>> recent_participants_;
   Instant bottleneck_time_ = kDistantPast;
   DataRate widest_bottleneck_rate_;
   Instant widest_bottleneck_time_ = kDistantPast;

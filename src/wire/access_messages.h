@@ -25,6 +25,25 @@ struct GrantVersion {
 
 inline int32_t hash_sealed_grant(Bytes sealed_grant) { return static_cast<int32_t>(hash_bytes(sealed_grant)); }
 
+// One opening of a call. A participant has several if its application restarts, or opens the ticket twice.
+struct CallerInstance {
+  // Random, and not 0.
+  uint32_t id = 0;
+  uint32_t age_ms = 0;
+  // Estimated once, from the first clock sample, so that all relays get the same value.
+  std::optional<MeshTime> start_time;
+
+  auto tie_fields() { return std::tie(id, age_ms, start_time); }
+};
+
+struct CallerIntroduction {
+  // What the caller's primaries have added to their metrics.
+  ReceptionCounts counted_quality;
+  CallerInstance instance;
+
+  auto tie_fields() { return std::tie(counted_quality, instance); }
+};
+
 // Sent about once a second and when the role changes. The relay answers with a RelayNotice.
 struct CallerHeartbeat {
   // Starts at 1 on each connection.
@@ -47,10 +66,12 @@ struct CallerHeartbeat {
   // It must be set, if only to kNoRelay, for a later field to be set.
   std::optional<RelayId> avoided_relay;
   std::optional<GrantVersion> grant_version;
+  // Set on a new link and after a change of role, until the relay has answered.
+  std::optional<CallerIntroduction> introduction;
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, clock_savings, quality, avoided_relay, grant_version);
+                    downlink_kbit_s, clock_savings, quality, avoided_relay, grant_version, introduction);
   }
 };
 
@@ -153,7 +174,12 @@ struct CallEnded {
   static auto tie_fields() { return std::tie(); }
 };
 
+// A newer instance of the participant is attached, so the receiver must stop.
+struct InstanceReplaced {
+  static auto tie_fields() { return std::tie(); }
+};
+
 using UplinkMessage = std::variant<CallerHeartbeat, GrantUpdate, RelayListRequest, CallerLocation, Detach>;
-using DownlinkMessage = std::variant<RelayNotice, GrantUpdate, RelayList, CallerLocation, CallEnded>;
+using DownlinkMessage = std::variant<RelayNotice, GrantUpdate, RelayList, CallerLocation, CallEnded, InstanceReplaced>;
 
 }  // namespace wovenline

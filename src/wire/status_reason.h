@@ -21,10 +21,12 @@ enum class StatusReason : uint8_t {
   kCallEnded,
   // In one direction, the delay plus the clock uncertainty exceeds the deadline.
   kPathTooSlow,
+  // The participant has opened the call again, and that instance has taken it over.
+  kReplaced,
 };
 
-inline constexpr std::array kStatusReasonNames{"none",       "receive_loss", "send_loss",   "congestion",
-                                               "no_relay",   "no_route",     "peer_silent", "ticket_expired",
-                                               "call_ended", "path_too_slow"};
+inline constexpr std::array kStatusReasonNames{"none",       "receive_loss",  "send_loss",   "congestion",
+                                               "no_relay",   "no_route",      "peer_silent", "ticket_expired",
+                                               "call_ended", "path_too_slow", "replaced"};
 
 }  // namespace wovenline

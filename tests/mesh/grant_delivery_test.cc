@@ -11,14 +11,6 @@ const MeshKey kNewKey{2, {8}};
 // The first caller's primary is relay 1, and its standby is relay 3.
 class GrantDeliveryTest : public testing::Test {
  protected:
-  void block_address(const SocketAddress& address, Duration duration) {
-    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-      return datagram.source != address && datagram.destination != address;
-    };
-    mesh.run_for(duration);
-    mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
-  }
-
   void set_keys(const MeshKeys& keys) {
     for (const RelayId relay : {1, 2, 3}) mesh.get_relay(relay).set_keys(keys);
   }
@@ -37,7 +29,7 @@ class GrantDeliveryTest : public testing::Test {
   void expect_attachment_without_old_key() {
     mesh.run_for(5s);
     set_keys({{kNewKey}});
-    block_address(first.address, 12s);
+    mesh.block_address(first.address, 12s);
     mesh.run_for(5s);
     EXPECT_EQ(mesh.measure_delivery(first, second, 1s)[0], 1);
   }
@@ -55,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(Milliseconds, GrantOutageTest, testing::Range(1050, 150
 TEST_P(GrantOutageTest, RateUpdateReachesTheCaller) {
   mesh.run_for(3s);
   admit_video(1);
-  block_address(first.address, GetParam() * 1ms);
+  mesh.block_address(first.address, GetParam() * 1ms);
   mesh.run_for(4s);
   EXPECT_EQ(first.client->get_send_target().active_layer_mask, 0b11);
 }
@@ -63,7 +55,7 @@ TEST_P(GrantOutageTest, RateUpdateReachesTheCaller) {
 TEST_P(GrantOutageTest, ResealedGrantReachesTheCaller) {
   mesh.run_for(2950ms);
   set_keys({{kNewKey, kOldKey}});
-  block_address(first.address, GetParam() * 1ms);
+  mesh.block_address(first.address, GetParam() * 1ms);
   expect_attachment_without_old_key();
 }
 
@@ -76,18 +68,18 @@ TEST_F(GrantDeliveryTest, RateUpdateFromAStandbyWithTheOldKeyIsSealedAgain) {
 }
 
 TEST_F(GrantDeliveryTest, StandbyThatIsBeingDialledGetsTheRateUpdate) {
-  block_address(mesh.get_address(3), 200ms);
+  mesh.block_address(mesh.get_address(3), 200ms);
   admit_video(1);
-  block_address(mesh.get_address(3), 200ms);
+  mesh.block_address(mesh.get_address(3), 200ms);
   mesh.run_for(2s);
   EXPECT_EQ(describe_call(3).at(0).rates_kbit_s, (LayerRates{64, 300}));
 }
 
 TEST_F(GrantDeliveryTest, DialUnderWayUsesTheResealedGrant) {
-  block_address(mesh.get_address(3), 100ms);
+  mesh.block_address(mesh.get_address(3), 100ms);
   set_keys({{kNewKey}});
   admit_video(1);
-  block_address(mesh.get_address(3), 100ms);
+  mesh.block_address(mesh.get_address(3), 100ms);
   mesh.run_for(700ms);
   EXPECT_EQ(describe_call(3).size(), 1);
 }

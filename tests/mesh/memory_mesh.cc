@@ -61,6 +61,12 @@ std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> MemoryMesh::add_call(CallId 
           add_caller(issue_ticket(call_id, 1, {2}, {1}, 24h, rates))};
 }
 
+void MemoryMesh::block_address(const SocketAddress& address, Duration duration) {
+  filter = [&](const Datagram& datagram) { return datagram.source != address && datagram.destination != address; };
+  run_for(duration);
+  filter = [](const Datagram&) { return true; };
+}
+
 void MemoryMesh::close_caller(Caller& caller) {
   Sink sink(*this, caller.address);
   caller.client->close_call(now_, sink);

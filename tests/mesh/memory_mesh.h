@@ -46,6 +46,8 @@ class MemoryMesh {
   // Runs for duration and returns the share of sender's packets in that time that receiver got.
   std::array<double, kLayerCount> measure_delivery(const Caller& sender, const Caller& receiver, Duration duration);
   void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes);
+  // Runs for duration, and drops all datagrams from and to address. It resets filter.
+  void block_address(const SocketAddress& address, Duration duration);
   void close_caller(Caller& caller);
 
   Instant get_time() const { return now_; }
