@@ -100,6 +100,13 @@ class AdmissionService::Implementation {
 
   void run_when_confirmed(std::function<void()> action) { open_waiters.actions.push_back(std::move(action)); }
 
+  // Restarts the call's idle timeout. What this node saw as an earlier leader is out of date.
+  CallActivity& refresh_activity(Instant now, const CallEntry& entry) const {
+    if (entry.activity.last_active_time < leader_since) entry.activity = {};
+    entry.activity.last_active_time = now;
+    return entry.activity;
+  }
+
   CallReply decide_request(Instant now, MeshTime wall_time, const CallRequest& request) {
     if (write_error && request.method != CallMethod::kGet)
       return {.outcome = CallOutcome::kUnavailable, .error = *write_error};
@@ -118,7 +125,7 @@ class AdmissionService::Implementation {
         return make_error_reply(CallOutcome::kConflict, "conflict", "this call_id was admitted with another body");
       }
       // The backend may only now get the tickets, so ringing starts again.
-      entry->activity.last_active_time = now;
+      refresh_activity(now, *entry);
     }
     return make_call_reply(CallOutcome::kOk, std::move(record));
   }
@@ -147,7 +154,7 @@ class AdmissionService::Implementation {
     if (std::optional<CallReply> denial = planner.admit_call(now, record)) return std::move(*denial);
     entropy.fill_bytes(record.secret);
     renew_grants(wall_time, record);
-    ledger.put_call(record).activity.last_active_time = now;
+    refresh_activity(now, ledger.put_call(record)).is_vacant = true;
     return make_call_reply(CallOutcome::kCreated, std::move(record));
   }
 
@@ -212,10 +219,15 @@ class AdmissionService::Implementation {
         corrections.revoked_calls.push_back(call.call_id);
         continue;
       }
-      CallActivity& activity = entry->activity;
-      activity.last_active_time = now;
+      CallActivity& activity = refresh_activity(now, *entry);
+      activity.is_vacant = false;
       if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
       if (call.revision < entry->revision) corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
+    }
+    for (const CallQuality& quality : report.ended_calls) {
+      if (quality.session.end != SessionEnd::kClosed) continue;
+      if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id))
+        refresh_activity(now, *entry).is_vacant = true;
     }
     if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
     run_when_confirmed([this, relay, corrections = std::move(corrections)] {
@@ -298,6 +310,11 @@ void AdmissionService::become_leader(Instant now) {
   for (const auto& [id, state] : self.registry.get_relays()) {
     if (!state.is_silent(now)) self.register_relay(state.report.contact);
   }
+  // A follower sees only the removals of relays that are in its directory.
+  for (const RelayId id : std::set(self.registry.get_reached_relays())) {
+    if (!self.ledger.get_directory()->contains(id) && !self.registry.is_in_contact(now, id))
+      self.registry.remove_relay(id);
+  }
 }
 
 void AdmissionService::step_down() {
@@ -333,10 +350,9 @@ void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback ca
   Implementation& self = *implementation_;
   if (!self.check_can_decide(callback)) return;
   CallReply reply{.outcome = CallOutcome::kDeleted};
-  const RelayState* state = self.registry.find_relay(relay);
   if (self.write_error) {
     reply = {.outcome = CallOutcome::kUnavailable, .error = *self.write_error};
-  } else if (self.registry.is_reachable(now, relay) || (state != nullptr && !state->is_silent(now))) {
+  } else if (self.registry.is_in_contact(now, relay)) {
     reply =
         make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
   } else if (self.ledger.get_directory()->size() == 1 && self.ledger.get_directory()->contains(relay) &&

@@ -15,6 +15,8 @@ inline constexpr size_t kShardCount = 4096;
 struct CallActivity {
   Instant last_active_time = kDistantPast;
   std::array<RelayId, 2> last_relays{};
+  // No relay has listed the call since this leader admitted it, or since a caller closed it.
+  bool is_vacant = false;
 };
 
 struct CallEntry {

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace wovenline {
+namespace {
+
+// A relay's last listing of a call is within this time of its callers' move: one cycle of slices before it, or one
+// session timeout after it.
+constexpr Duration kMaxMoveOffset = 15s;
+
+}  // namespace
 
 IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle_timeout,
                            const RelayDirectory& directory, const RelayRegistry& registry)
@@ -11,23 +18,39 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
       idle_timeout_(idle_timeout),
       directory_(directory),
       registry_(registry) {
-  std::optional<Instant> mesh_coverage;
+  std::set<RelayId> known_relays = registry.get_reached_relays();
   for (const auto& [id, contact] : directory) {
+    known_relays.insert(id);
     Instant& region_cutoff = region_cutoffs_.try_emplace(contact.region, kNever).first->second;
-    region_cutoff = std::min(region_cutoff, get_relay_cutoff(id));
+    if (!has_drained(id)) region_cutoff = std::min(region_cutoff, get_relay_cutoff(id));
+  }
+  // Only a relay that reports shows that its region is not partitioned.
+  for (auto& [region, cutoff] : region_cutoffs_) {
+    if (cutoff == kNever) cutoff = kDistantPast;
+  }
+  std::optional<Instant> mesh_coverage;
+  for (const RelayId id : known_relays) {
     const RelayState* state = registry.find_relay(id);
-    if (registry.is_reachable(now, id) || (state != nullptr && !state->is_silent(now))) {
-      mesh_coverage =
-          std::min(mesh_coverage.value_or(kNever), state != nullptr ? state->get_coverage_time() : kDistantPast);
+    const Instant coverage_time = state != nullptr ? state->get_coverage_time() : kDistantPast;
+    if (registry.is_in_contact(now, id)) {
+      mesh_coverage = std::min(mesh_coverage.value_or(kNever), coverage_time);
+    } else if (!has_drained(id)) {
+      const Instant report_time = state != nullptr ? state->report_time : kDistantPast;
+      lost_relays_.push_back({coverage_time, std::max(report_time, registry.get_reachable_time(id))});
     }
   }
   mesh_cutoff_ = mesh_coverage.value_or(kDistantPast) - idle_timeout;
 }
 
 bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
-  const Instant last_active_time = std::max(entry.activity.last_active_time, observation_start_);
+  const CallActivity& activity = entry.activity;
+  const Instant last_active_time = std::max(activity.last_active_time, observation_start_);
   if (last_active_time > mesh_cutoff_) return false;
-  const auto proves_idle = [&](RelayId relay) { return last_active_time <= get_relay_cutoff(relay); };
+  const bool is_vacant = activity.is_vacant && activity.last_active_time >= observation_start_;
+  if (!is_vacant && may_be_on_lost_relay(activity)) return false;
+  const auto proves_idle = [&](RelayId relay) {
+    return last_active_time <= get_relay_cutoff(relay) || (is_vacant && has_drained(relay));
+  };
   const CallRecord record = entry.get_record();
   for (size_t index = 0; index < record.participants.size(); ++index) {
     const auto region = region_cutoffs_.find(record.participants[index].region);
@@ -36,7 +59,22 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
       return false;
     }
   }
-  return std::all_of(entry.activity.last_relays.begin(), entry.activity.last_relays.end(), proves_idle);
+  return std::ranges::all_of(activity.last_relays, proves_idle);
+}
+
+bool IdleEvidence::has_drained(RelayId relay) const {
+  const RelayState* state = registry_.find_relay(relay);
+  return state != nullptr && state->report.draining && !registry_.is_running(now_, *state);
+}
+
+bool IdleEvidence::may_be_on_lost_relay(const CallActivity& activity) const {
+  // The callers of an earlier leader's call may be anywhere.
+  const bool is_located = activity.last_relays[0] != kNoRelay && activity.last_active_time >= observation_start_;
+  return std::ranges::any_of(lost_relays_, [&](const LostRelay& relay) {
+    if (!is_located) return relay.coverage_time < observation_start_;
+    return activity.last_active_time >= relay.coverage_time - kMaxMoveOffset &&
+           activity.last_active_time <= relay.last_contact_time + kMaxMoveOffset;
+  });
 }
 
 Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {
@@ -44,12 +82,8 @@ Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {
   if (!directory_.contains(relay)) return kNever;
   const RelayState* state = registry_.find_relay(relay);
   if (state == nullptr) return kDistantPast;
-  // Its last report showed a completed drain.
-  if (state->report.draining && state->report.primary_caller_count == 0 && !registry_.is_running(now_, *state)) {
-    return kNever;
-  }
   const Instant cutoff = state->get_coverage_time() - idle_timeout_;
-  return cutoff >= state->continuous_since ? cutoff : kDistantPast;
+  return cutoff >= state->get_continuity_start() ? cutoff : kDistantPast;
 }
 
 }  // namespace wovenline

@@ -7,11 +7,12 @@
 
 namespace wovenline {
 
-// A call is abandoned when both hold:
+// A call is abandoned when all of these hold:
 //  - Every relay that its callers are likely to use has reported it absent, without a gap, for the idle timeout. Those
 //    are the relays in its tickets, those that last reported it, and all relays of the callers' regions.
 //  - Every other relay that reports, or that the mesh can reach, has reported it absent after that timeout, because
 //    callers may have moved anywhere.
+//  - Unless the call is vacant, its callers cannot have disappeared together with a relay that is now out of contact.
 class IdleEvidence {
  public:
   // Only reports since observation_start were matched against calls. The references outlive this object.
@@ -21,6 +22,15 @@ class IdleEvidence {
   bool is_abandoned(const CallEntry& entry) const;
 
  private:
+  // A relay that neither reports nor is reachable. It may be dead, or carry calls behind a partition.
+  struct LostRelay {
+    Instant coverage_time;
+    Instant last_contact_time;
+  };
+
+  // Whether the relay was draining when it stopped. It may have started again behind a partition.
+  bool has_drained(RelayId relay) const;
+  bool may_be_on_lost_relay(const CallActivity& activity) const;
   // The latest last activity of a call that the relay's reports prove idle; kDistantPast if they prove nothing.
   Instant get_relay_cutoff(RelayId relay) const;
 
@@ -31,6 +41,7 @@ class IdleEvidence {
   const RelayRegistry& registry_;
   Instant mesh_cutoff_;
   std::map<std::string, Instant> region_cutoffs_;
+  std::vector<LostRelay> lost_relays_;
 };
 
 }  // namespace wovenline

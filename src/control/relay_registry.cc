@@ -1,12 +1,29 @@
 #include "control/relay_registry.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wovenline {
 namespace {
 
 // A longer gap could hide a slice's only report of a call that is attached just briefly.
 constexpr Duration kMaxContinuousGap = 5s;
+constexpr size_t kMaxSeriesCount = 16;
+
+// Returns true for the first report of a series.
+bool add_to_series(Instant now, const LoadReport& report, std::vector<ReportSeries>& all_series) {
+  std::erase_if(all_series, [&](const ReportSeries& series) { return now - series.last_time > kMaxContinuousGap; });
+  auto series = std::ranges::find(all_series, report.incarnation, &ReportSeries::incarnation);
+  const bool is_first = series == all_series.end();
+  if (is_first) {
+    if (all_series.size() == kMaxSeriesCount) all_series.erase(all_series.begin());
+    series = all_series.insert(all_series.end(), {report.incarnation, now});
+    series->slice_report_times.fill(kDistantPast);
+  }
+  series->last_time = now;
+  series->slice_report_times[report.slice_index % kCallSliceCount] = now;
+  return is_first;
+}
 
 }  // namespace
 
@@ -15,37 +32,45 @@ size_t RelayState::count_usable_links() const {
 }
 
 Instant RelayState::get_coverage_time() const {
-  return *std::min_element(slice_report_times.begin(), slice_report_times.end());
+  Instant time = kNever;
+  for (const ReportSeries& entry : series) time = std::min(time, std::ranges::min(entry.slice_report_times));
+  return time;
+}
+
+// After a restart, the last report of the old process can arrive shortly after the first of the new one.
+bool RelayState::is_duplicated() const {
+  return std::any_of(series.begin(), series.end() - 1, [&](const ReportSeries& earlier) {
+    return earlier.last_time - get_continuity_start() > kSilenceTimeout;
+  });
 }
 
 bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count) {
   if (relays_.size() >= kMaxRelayCount && !relays_.contains(report.contact.id)) return false;
-  const auto [entry, inserted] = relays_.try_emplace(report.contact.id);
-  RelayState& state = entry->second;
-  const bool restarted = inserted || state.report.incarnation != report.incarnation;
+  RelayState& state = relays_[report.contact.id];
+  const bool restarted = add_to_series(now, report, state.series);
   if (restarted || state.is_silent(now) || state.report.ready != report.ready ||
       state.report.draining != report.draining) {
     ++change_count_;
-  }
-  if (restarted || now - state.report_time > kMaxContinuousGap) {
-    state.continuous_since = now;
-    state.slice_report_times.fill(kDistantPast);
   }
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};
   state.report_time = now;
-  state.slice_report_times[report.slice_index % kCallSliceCount] = now;
   state.reserved_caller_count = reserved_caller_count;
   state.unreserved_caller_count =
       report.primary_caller_count - std::min(report.primary_caller_count, reserved_caller_count);
   for (const LinkMeasurement& link : report.links) {
-    if (link.usable) reachable_times_[link.neighbour] = now;
+    if (link.usable && std::exchange(reachable_times_[link.neighbour], now) == kDistantPast)
+      reached_relays_.insert(link.neighbour);
   }
   return true;
 }
 
-void RelayRegistry::remove_relay(RelayId relay) { change_count_ += relays_.erase(relay); }
+void RelayRegistry::remove_relay(RelayId relay) {
+  change_count_ += relays_.erase(relay);
+  reached_relays_.erase(relay);
+  reachable_times_[relay] = kDistantPast;
+}
 
 const RelayState* RelayRegistry::find_relay(RelayId relay) const {
   const auto found = relays_.find(relay);
@@ -54,6 +79,11 @@ const RelayState* RelayRegistry::find_relay(RelayId relay) const {
 
 bool RelayRegistry::is_reachable(Instant now, RelayId relay) const {
   return now - reachable_times_[relay] <= kOverdueTimeout;
+}
+
+bool RelayRegistry::is_in_contact(Instant now, RelayId relay) const {
+  const RelayState* state = find_relay(relay);
+  return is_reachable(now, relay) || (state != nullptr && !state->is_silent(now));
 }
 
 bool RelayRegistry::is_running(Instant now, const RelayState& state) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "wire/load_report.h"
 
@@ -14,6 +15,14 @@ inline constexpr Duration kOverdueTimeout = kLoadReportInterval * 8 / 5;
 // A relay is silent after four missed reports.
 inline constexpr Duration kSilenceTimeout = 4 * kLoadReportInterval;
 
+// The reports of one process, since it started or since a long gap.
+struct ReportSeries {
+  uint64_t incarnation = 0;
+  Instant first_time;
+  Instant last_time;
+  std::array<Instant, kCallSliceCount> slice_report_times;
+};
+
 struct RelayState {
   // Without its lists of calls.
   LoadReport report;
@@ -21,14 +30,17 @@ struct RelayState {
   // The relay's reservations when it reported, and its callers beyond them, such as those of a failed relay.
   uint32_t reserved_caller_count = 0;
   uint32_t unreserved_caller_count = 0;
-  // Since when the same process has reported without a long gap.
-  Instant continuous_since;
-  std::array<Instant, kCallSliceCount> slice_report_times;
+  // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.
+  std::vector<ReportSeries> series;
 
   bool is_silent(Instant now) const { return now - report_time > kSilenceTimeout; }
   size_t count_usable_links() const;
   // Every slice of calls has been reported at or after this time.
   Instant get_coverage_time() const;
+  // Since when every process has reported without a long gap.
+  Instant get_continuity_start() const { return series.back().first_time; }
+  // Whether more than one process reports with this relay's ID.
+  bool is_duplicated() const;
 };
 
 class RelayRegistry {
@@ -41,6 +53,11 @@ class RelayRegistry {
   const RelayState* find_relay(RelayId relay) const;
   // Whether another relay has just reported a usable trunk to `relay`, which itself may never have reported.
   bool is_reachable(Instant now, RelayId relay) const;
+  // The relays that have been reachable since this node started, and when each last was.
+  const std::set<RelayId>& get_reached_relays() const { return reached_relays_; }
+  Instant get_reachable_time(RelayId relay) const { return reachable_times_[relay]; }
+  // Whether the relay reports or is reachable.
+  bool is_in_contact(Instant now, RelayId relay) const;
   // Whether the relay runs, by its own reports or by those of its neighbours.
   bool is_running(Instant now, const RelayState& state) const;
   bool accepts_callers(Instant now, const RelayState& state) const {
@@ -52,6 +69,7 @@ class RelayRegistry {
  private:
   std::map<RelayId, RelayState> relays_;
   std::vector<Instant> reachable_times_ = std::vector<Instant>(size_t{UINT16_MAX} + 1, kDistantPast);
+  std::set<RelayId> reached_relays_;
   uint64_t change_count_ = 0;
 };
 

@@ -47,6 +47,7 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
           {"addresses", std::move(addresses)},
           {"state", is_known ? relay.state : "unknown"},
           {"is_stale", !is_current(relay)},
+          {"is_duplicated", relay.is_duplicated},
           {"report_age_ms", relay.report_age ? json(*relay.report_age / 1ms) : json()},
           {"capacity_callers", make_optional_value(is_known, report.capacity_callers)},
           {"reserved_callers", make_optional_value(validity.has_current_ledger, relay.reserved_caller_count)},
@@ -142,9 +143,16 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
   MeshSnapshot snapshot{.call_count = service.get_call_count()};
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
+  for (const RelayId id : registry.get_reached_relays()) {
+    if (registry.is_reachable(now, id))
+      snapshot.relays.insert({id, {.contact = {id, get_relay_name(snapshot, id), "(unknown)"}}});
+  }
   for (const auto& [id, state] : registry.get_relays()) {
+    // It was removed in a part of the log that this node has not seen.
+    if (state.is_silent(now) && !snapshot.relays.contains(id)) continue;
     MeshSnapshot::Relay& relay = snapshot.relays[id];
     relay = {.contact = state.report.contact, .report_age = now - state.report_time, .report = state.report};
+    relay.is_duplicated = !state.is_silent(now) && state.is_duplicated();
     if (registry.is_running(now, state))
       relay.state = state.report.draining ? "draining" : state.report.ready ? "ready" : "starting";
   }

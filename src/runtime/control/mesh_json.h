@@ -17,6 +17,7 @@ struct MeshSnapshot {
     // nullopt if this node has never heard from the relay.
     std::optional<Duration> report_age;
     LoadReport report;
+    bool is_duplicated = false;
   };
 
   std::map<RelayId, Relay> relays;

@@ -90,6 +90,8 @@ void add_control_node_problems(const json& node, Problems& problems) {
 void add_relay_problems(const json& relay, bool is_view_complete, Problems& problems) {
   const std::string subject = "Relay " + format_cell(relay.at("name"));
   const std::string state = relay.at("state");
+  if (relay.value("is_duplicated", false))
+    problems.push_back(subject + " runs more than once: several processes report with its ID.");
   if (state == "unknown" || (state == "ready" && relay.value("is_stale", false))) {
     if (is_view_complete)
       problems.push_back(subject + " has working trunks, but no control node receives its reports.");

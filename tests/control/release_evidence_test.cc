@@ -1,0 +1,144 @@
+// Which relays must have reported a call absent before it is released.
+#include "admission_fixture.h"
+#include "runtime/control/mesh_json.h"
+#include "runtime/operator/mesh_problems.h"
+
+namespace wovenline {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+// Relays 1 and 2 are in a, 3 and 4 in b, and 5 and 6 in regions that the call's tickets do not mention.
+class ReleaseEvidenceTest : public AdmissionFixture {
+ protected:
+  void admit_call() {
+    add_two_regions();
+    mesh_.add_region("far", 1);
+    mesh_.add_region("farther", 1);
+    mesh_.link_regions("far", "farther", 10ms);
+    start_leader();
+    call_id_ = execute_request(make_put("one")).record.call_id;
+  }
+
+  void carry_call(RelayId relay) {
+    mesh_.get_report(relay).active_calls = {{call_id_}};
+    run_for(10s);
+    mesh_.get_report(relay).active_calls = {};
+  }
+
+  void drain_relay(RelayId relay) {
+    mesh_.get_report(relay).draining = true;
+    run_for(1s);
+    mesh_.set_running(relay, false);
+  }
+
+  bool wait_for_release() {
+    run_for(2 * config_.idle_timeout);
+    return !has_call("one");
+  }
+
+  std::vector<std::string> list_problems() {
+    nlohmann::json mesh = describe_mesh(take_mesh_snapshot(*service_, now_), {true, true}, false);
+    mesh["control_nodes"] = nlohmann::json::array();
+    return list_mesh_problems(mesh);
+  }
+
+  CallId call_id_ = 0;
+};
+
+TEST_F(ReleaseEvidenceTest, ReachableRelayThatHasNeverReportedHoldsCallsAndIsAProblem) {
+  silent_relays_ = {2};
+  admit_call();
+  EXPECT_FALSE(wait_for_release());
+  EXPECT_THAT(list_problems(), Contains(HasSubstr("Relay #2 has working trunks")));
+  silent_relays_ = {};
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, CallersMayHaveMovedToAnUnreportingRelayThatIsThenCutOff) {
+  silent_relays_ = {2};
+  admit_call();
+  carry_call(1);
+  run_for(1min);
+  mesh_.set_running(2, false);
+  EXPECT_FALSE(wait_for_release());
+  service_->remove_relay(now_, 2, [](const CallReply&) {});
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, DrainedRegionMayHaveRestartedBehindAPartition) {
+  admit_call();
+  for (const RelayId relay : {1, 2}) drain_relay(relay);
+  EXPECT_FALSE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall) {
+  admit_call();
+  drain_relay(1);
+  carry_call(2);
+  EXPECT_FALSE(wait_for_release());
+  mesh_.get_report(2).ended_calls = {{.call_id = call_id_, .session = {.end = SessionEnd::kClosed}}};
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, DrainThatEndsWithCallersLeftHoldsNoUnusedCall) {
+  admit_call();
+  mesh_.get_report(2).primary_caller_count = 3;
+  drain_relay(2);
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartition) {
+  admit_call();
+  carry_call(5);
+  mesh_.set_running(5, false);
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->become_leader(now_);
+  EXPECT_EQ(execute_request(make_put("one")).outcome, CallOutcome::kOk);
+  EXPECT_FALSE(wait_for_release());
+  mesh_.set_running(5, true);
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
+  admit_call();
+  mesh_.set_running(5, false);
+  run_for(1min);
+  carry_call(1);
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, TwoProcessesWithOneRelayIdGiveEvidenceAndAreAProblem) {
+  admit_call();
+  LoadReport copy = mesh_.get_report(1);
+  copy.incarnation = 2;
+  for (const Instant end_time = now_ + 2 * config_.idle_timeout; now_ < end_time;) {
+    copy.slice_index = (copy.slice_index + 1) % kCallSliceCount;
+    service_->receive_load_report(now_, copy);
+    run_for(kLoadReportInterval);
+  }
+  EXPECT_FALSE(has_call("one"));
+  EXPECT_THAT(list_problems(), Contains(HasSubstr("Relay a-0 runs more than once")));
+  run_for(6s);
+  mesh_.get_report(1).incarnation = 3;
+  run_for(3s);
+  EXPECT_THAT(list_problems(), Not(Contains(HasSubstr("Relay a-0"))));
+}
+
+TEST_F(ReleaseEvidenceTest, RelayWhoseRemovalWasMissedIsNoProblemAfterAReload) {
+  admit_call();
+  mesh_.set_running(2, false);
+  run_for(3s);
+  // The truncated log mentions neither the relay nor its removal.
+  BatchBuilder checkpoint;
+  for (const RelayId relay : {1, 3, 4, 5, 6}) checkpoint.add_put_relay(mesh_.get_report(relay).contact);
+  service_->clear_ledger();
+  ASSERT_TRUE(service_->apply_batch(checkpoint.finish_batch(10'000)));
+  EXPECT_THAT(list_problems(), Not(Contains(HasSubstr("a-1"))));
+}
+
+}  // namespace
+}  // namespace wovenline
