@@ -127,7 +127,24 @@ class AdmissionService::Implementation {
       // The backend may only now get the tickets, so ringing starts again.
       refresh_activity(now, *entry);
     }
+    extend_grants(wall_time, record);
     return make_call_reply(CallOutcome::kOk, std::move(record));
+  }
+
+  // Relays check a ticket by their own time, so this node's clock counts only if it is not behind theirs.
+  MeshTime correct_wall_time(Instant now, MeshTime wall_time) {
+    if (!relay_time || now - relay_sample_time >= kLoadReportInterval) {
+      relay_time = registry.estimate_ticket_time(now);
+      relay_sample_time = now;
+    }
+    return relay_time ? std::max(wall_time, *relay_time + (now - relay_sample_time)) : wall_time;
+  }
+
+  // For a reply only. Steps of half a lifetime give equal tickets to repeated requests, on any leader, without a write.
+  void extend_grants(MeshTime wall_time, CallRecord& record) const {
+    const auto step = std::chrono::ceil<std::chrono::seconds>(config.ticket_lifetime / 2);
+    record.key_id = config.keys.get_active_key().id;
+    record.expiry_time += std::max<int64_t>((wall_time + config.ticket_lifetime - record.expiry_time) / step, 0) * step;
   }
 
   CallReply make_call_reply(CallOutcome outcome, CallRecord record) const {
@@ -180,13 +197,16 @@ class AdmissionService::Implementation {
       }
       change.apply_to(participant->rates_kbit_s);
     }
-    if (record == current) return make_call_reply(CallOutcome::kOk, std::move(record));
+    renew_grants(wall_time, record);
+    if (record.participants == current.participants) {
+      if (record != current) ledger.put_call(record);
+      return make_call_reply(CallOutcome::kOk, std::move(record));
+    }
     if (record.revision == UINT16_MAX) {
       return make_error_reply(CallOutcome::kConflict, "conflict", "the rates of a call can change at most 65535 times");
     }
     if (std::optional<CallReply> denial = planner.admit_rate_change(now, current, record)) return std::move(*denial);
     ++record.revision;
-    renew_grants(wall_time, record);
     run_when_confirmed(
         [this, relays = list_attached_relays(record, entry.activity), update = make_rate_update(record)] {
           for (RelayId relay : relays) outbox.add_rate_update(relay, update);
@@ -265,6 +285,8 @@ class AdmissionService::Implementation {
   RelayOutbox outbox;
   std::optional<CallError> admission_error;
   std::optional<CallError> write_error;
+  std::optional<MeshTime> relay_time;
+  Instant relay_sample_time;
 
   std::optional<Instant> leader_since;
   // Those that wait for the next batch, and for the batch that is being stored.
@@ -338,7 +360,8 @@ void AdmissionService::submit_request(Instant now, MeshTime wall_time, const Cal
     return callback(make_error_reply(CallOutcome::kInvalid, "invalid_request", std::move(*problem)));
   }
   if (!self.check_can_decide(callback)) return;
-  self.reply_when_confirmed(self.decide_request(now, wall_time, request), std::move(callback));
+  self.reply_when_confirmed(self.decide_request(now, self.correct_wall_time(now, wall_time), request),
+                            std::move(callback));
 }
 
 void AdmissionService::request_confirmation(ConfirmationCallback callback) {

@@ -45,6 +45,8 @@ void CallHistoryTable::add_session(Instant now, RelayId relay, const CallQuality
   Entry* entry = find_or_add_entry(quality.call_id);
   if (entry == nullptr) return;
   std::vector<ReportedSession>& sessions = entry->history.sessions;
+  const auto is_same_record = [&](const auto& session) { return session.quality.record_id == quality.record_id; };
+  if (quality.record_id != 0 && std::ranges::any_of(sessions, is_same_record)) return;
   const auto is_same_caller = [&](const auto& session) { return session.quality.participant == quality.participant; };
   if (std::count_if(sessions.begin(), sessions.end(), is_same_caller) == kMaxSessionsPerParticipant) {
     sessions.erase(std::find_if(sessions.begin(), sessions.end(), is_same_caller));
@@ -77,7 +79,8 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger)
       schedule_check(now, call_id, entry);
       continue;
     }
-    if (entry.history.record && (entry.was_leader || !entry.history.sessions.empty()))
+    const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
+    if (entry.history.record && (entry.was_leader || std::ranges::any_of(entry.history.sessions, is_recent)))
       ended.calls.push_back(std::move(entry.history));
     entries_.erase(call_id);
   }

@@ -37,11 +37,12 @@ class CallHistoryTable {
   // Four times the calls that await their last session at 8,000 deletions a second. Each takes about 1 KB.
   static constexpr size_t kMaxCallCount = 500'000;
 
-  explicit CallHistoryTable(Instant now) : last_take_time_(now) {}
+  explicit CallHistoryTable(Instant now) : start_time_(now), last_take_time_(now) {}
 
+  // A repeated record is ignored.
   void add_session(Instant now, RelayId relay, const CallQuality& quality);
-  // The deletion is dated at the last take_ended_calls. A call without sessions is recorded only by its leader, because
-  // a follower cannot tell it from an old call in a log that it replays.
+  // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
+  // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
   void add_deletion(const CallRecord& record, bool is_leader);
   // The deleted calls whose sessions are complete, or are no longer expected. Called several times a second.
   EndedCalls take_ended_calls(Instant now, const Ledger& ledger);
@@ -60,6 +61,7 @@ class CallHistoryTable {
   // A hash map would hold the service's lock for tens of milliseconds when it grows.
   std::map<CallId, Entry> entries_;
   std::set<std::pair<Instant, CallId>> checks_;
+  Instant start_time_;
   Instant last_take_time_;
   uint64_t overflow_count_ = 0;
 };

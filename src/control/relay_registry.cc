@@ -21,7 +21,8 @@ bool add_to_series(Instant now, const LoadReport& report, std::vector<ReportSeri
     series->slice_report_times.fill(kDistantPast);
   }
   series->last_time = now;
-  series->slice_report_times[report.slice_index % kCallSliceCount] = now;
+  for (size_t offset = 0; offset < report.slice_count; ++offset)
+    series->slice_report_times[(report.slice_index + kCallSliceCount - offset) % kCallSliceCount] = now;
   return is_first;
 }
 
@@ -79,6 +80,18 @@ const RelayState* RelayRegistry::find_relay(RelayId relay) const {
 
 bool RelayRegistry::is_reachable(Instant now, RelayId relay) const {
   return now - reachable_times_[relay] <= kOverdueTimeout;
+}
+
+std::optional<MeshTime> RelayRegistry::estimate_ticket_time(Instant now) const {
+  std::vector<MeshTime> times;
+  for (const auto& [id, state] : relays_) {
+    if (state.report.ticket_time && is_running(now, state))
+      times.push_back(*state.report.ticket_time + (now - state.report_time));
+  }
+  if (times.empty()) return std::nullopt;
+  const auto median = times.begin() + times.size() / 2;
+  std::ranges::nth_element(times, median);
+  return *median;
 }
 
 bool RelayRegistry::is_in_contact(Instant now, RelayId relay) const {

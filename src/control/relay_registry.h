@@ -63,6 +63,8 @@ class RelayRegistry {
   bool accepts_callers(Instant now, const RelayState& state) const {
     return is_running(now, state) && state.report.ready && !state.report.draining;
   }
+  // The median of the running relays' times.
+  std::optional<MeshTime> estimate_ticket_time(Instant now) const;
   // Changes when a relay joins, restarts, returns, or changes its readiness.
   uint64_t get_change_count() const { return change_count_; }
 

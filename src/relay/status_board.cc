@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "relay/report_log.h"
+
 namespace wovenline {
 namespace {
 
@@ -40,7 +42,7 @@ void StatusBoard::add_new_call(const ActiveCall& call) {
 
 void StatusBoard::add_quality_record(const CallQuality& record) {
   const std::lock_guard lock(mutex_);
-  if (next_report_.ended_calls.size() < kMaxPendingEntries) next_report_.ended_calls.push_back(record);
+  if (next_report_.ended_calls.size() < kMaxPendingRecordCount) next_report_.ended_calls.push_back(record);
 }
 
 void StatusBoard::set_membership_version(uint64_t version) {
@@ -90,6 +92,7 @@ LoadReport StatusBoard::take_load_report() {
                   .membership_version = report.membership_version};
   RelayStatus status = merge_statuses();
   report.cpu_load = cpu_load;
+  report.ticket_time = workers_.front().ticket_time;
   report.ready = status.ready;
   report.draining = status.draining;
   report.primary_caller_count = status.primary_caller_count;

@@ -15,6 +15,7 @@ struct WorkerStatus {
   bool drained = false;
   // The calls with a caller whose primary is this worker, or who sends through it.
   std::vector<ActiveCall> active_calls;
+  std::optional<MeshTime> ticket_time;
 };
 
 class StatusBoard {

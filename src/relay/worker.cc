@@ -124,6 +124,7 @@ void Worker::publish_status() {
   WorkerStatus worker_status{.status = {.ready = clock.has_value(), .draining = is_draining(), .counters = counters},
                              .cpu_load = cpu.get_load()};
   if (clock) worker_status.status.clock_uncertainty = clock->is_proven ? clock->interval.get_width() : kMaxProvenWidth;
+  if (clock) worker_status.ticket_time = clock->get_ticket_time(now);
   const bool is_idle = now - std::max(forwarder.get_last_media_time(), drain_start_time) >= kDrainIdleTime;
   worker_status.drained = (is_idle && callers.is_empty()) || now - drain_start_time >= shared.config.drain_timeout;
   worker_status.status.access_bytes = access_bytes;

@@ -34,6 +34,12 @@ struct LinkMeasurement {
   Priority priority_limit = kNoPriorityLimit;
 };
 
+struct FormerNeighbour {
+  RelayId relay = kNoRelay;
+  // The last LinkMeasurement::delay.
+  Duration delay{};
+};
+
 struct ActiveCall {
   CallId call_id = 0;
   uint16_t revision = 0;
@@ -94,6 +100,14 @@ struct LoadReport {
   std::vector<CallQuality> ended_calls;
   std::vector<CallDescription> call_descriptions;
   NodeInventory inventory;
+  // active_calls covers this many slices, the last of which is slice_index.
+  uint8_t slice_count = 1;
+  // The time against which this relay checks tickets.
+  std::optional<MeshTime> ticket_time;
+  // The primary callers whose tickets assign them to another relay.
+  uint32_t moved_caller_count = 0;
+  // Those that `links` no longer lists.
+  std::vector<FormerNeighbour> former_neighbours;
 };
 
 struct RateUpdate {

@@ -141,6 +141,29 @@ NodeInventory read_inventory(ByteReader& reader) {
   return {std::string(to_text(version)), {key_ids.begin(), key_ids.end()}, reader.read<uint64_t>()};
 }
 
+void write_former_neighbour(ByteWriter& writer, const FormerNeighbour& neighbour) {
+  writer.write<RelayId>(neighbour.relay);
+  write_duration(writer, neighbour.delay);
+}
+FormerNeighbour read_former_neighbour(ByteReader& reader) { return {reader.read<RelayId>(), read_duration(reader)}; }
+
+// A report may end before these, which then have their defaults.
+void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
+  for (const CallQuality& record : report.ended_calls)
+    codec::write_fields(writer, record.instance_id, record.record_id);
+  codec::write_fields(writer, report.slice_count, report.ticket_time.has_value(), report.ticket_time,
+                      report.moved_caller_count);
+  write_list(writer, report.former_neighbours, write_former_neighbour);
+}
+
+void read_trailing_fields(ByteReader& reader, LoadReport& report) {
+  for (CallQuality& record : report.ended_calls) codec::read_fields(reader, record.instance_id, record.record_id);
+  report.slice_count = reader.read<uint8_t>();
+  if (reader.read<uint8_t>() != 0) codec::read_value(reader, report.ticket_time.emplace());
+  codec::read_value(reader, report.moved_caller_count);
+  report.former_neighbours = read_list(reader, read_former_neighbour);
+}
+
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {
   writer.write<CallId>(update.call_id);
   writer.write<uint16_t>(update.revision);
@@ -205,6 +228,7 @@ ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
     write_list(writer, report.ended_calls, codec::write_value<CallQuality>);
     write_list(writer, report.call_descriptions, write_description);
     write_inventory(writer, report.inventory);
+    write_trailing_fields(writer, report);
   });
 }
 
@@ -229,7 +253,9 @@ std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& 
                     .ended_calls = read_list(reader, read_quality),
                     .call_descriptions = read_list(reader, read_description),
                     .inventory = read_inventory(reader)};
-  if (!reader.is_complete() || report.slice_index >= kCallSliceCount) return std::nullopt;
+  if (reader.get_remaining_size() > 0) read_trailing_fields(reader, report);
+  if (!reader.is_complete() || report.slice_index >= kCallSliceCount || report.slice_count > kCallSliceCount)
+    return std::nullopt;
   return report;
 }
 

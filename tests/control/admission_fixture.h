@@ -45,7 +45,7 @@ class AdmissionFixture : public testing::Test {
 
   std::shared_ptr<std::optional<CallReply>> submit_request(const CallRequest& request) {
     auto reply = std::make_shared<std::optional<CallReply>>();
-    service_->submit_request(now_, kWallTime, request, [reply](CallReply value) {
+    service_->submit_request(now_, wall_time_, request, [reply](CallReply value) {
       EXPECT_FALSE(reply->has_value());
       *reply = std::move(value);
     });
@@ -92,6 +92,7 @@ class AdmissionFixture : public testing::Test {
   AdmissionConfig config_{.keys = {{{.id = 1, .secret = {1}}}}};
   SeededEntropy entropy_{1};
   Instant now_{1000s};
+  MeshTime wall_time_ = kWallTime;
   std::optional<AdmissionService> service_;
   bool is_store_available_ = true;
   std::vector<ByteVector> log_;

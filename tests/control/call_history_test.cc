@@ -43,6 +43,22 @@ TEST_F(CallHistoryTest, RecordWaitsForTheSessionOfALostPrimaryAndIsTakenOnce) {
   EXPECT_TRUE(take_calls_after(6min).empty());
 }
 
+TEST_F(CallHistoryTest, RepeatedSessionCountsOnce) {
+  const CallRecord record = start_call();
+  for (const uint64_t record_id : {8, 7, 8, 7}) report_session(1, {.call_id = record.call_id, .record_id = record_id});
+  delete_call(record);
+  EXPECT_EQ(take_calls_after(15s).at(0).sessions.size(), 2);
+}
+
+TEST_F(CallHistoryTest, BacklogOfSessionsGivesNoRecordOfACallThatEndedBeforeARestart) {
+  const CallRecord record = start_call();
+  delete_call(record);
+  service_.emplace(config_, now_, entropy_);
+  report_session(1, {.call_id = record.call_id, .session = {.age_ms = 60'000}});
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  EXPECT_TRUE(take_calls_after(15s).empty());
+}
+
 TEST_F(CallHistoryTest, LongCallKeepsItsNewestSessions) {
   config_.idle_timeout = 1h;
   const CallRecord record = start_call();

@@ -111,6 +111,19 @@ TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
   EXPECT_TRUE(wait_for_release());
 }
 
+TEST_F(ReleaseEvidenceTest, EverySecondReportWithTwoSlicesIsEvidence) {
+  admit_call();
+  silent_relays_ = {5};
+  LoadReport report = mesh_.get_report(5);
+  report.slice_count = 2;
+  for (const Instant end_time = now_ + 2 * config_.idle_timeout; now_ < end_time;) {
+    report.slice_index = (report.slice_index + 2) % kCallSliceCount;
+    service_->receive_load_report(now_, report);
+    run_for(2 * kLoadReportInterval);
+  }
+  EXPECT_FALSE(has_call("one"));
+}
+
 TEST_F(ReleaseEvidenceTest, TwoProcessesWithOneRelayIdGiveEvidenceAndAreAProblem) {
   admit_call();
   LoadReport copy = mesh_.get_report(1);

@@ -120,13 +120,21 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .slice_index = 15,
                     .active_calls = {{random_(), 3}},
                     .membership_version = 5,
-                    .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, 120, 1}}}};
+                    .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, 120, 1}, {}, 11, 12}},
+                    .slice_count = 3,
+                    .ticket_time = MeshTime{1'800'000'000s},
+                    .moved_caller_count = 4,
+                    .former_neighbours = {{9, 20ms}}};
   const ByteVector sealed = seal_load_report(report, keys_);
   const LoadReport opened = open_load_report(sealed, keys_).value();
   EXPECT_EQ(seal_load_report(opened, keys_), sealed);
   EXPECT_EQ(opened.contact, report.contact);
   EXPECT_EQ(opened.ended_calls, report.ended_calls);
   EXPECT_EQ(opened.links[0].capacity, report.links[0].capacity);
+  EXPECT_EQ(opened.slice_count, 3);
+  EXPECT_EQ(opened.ticket_time, report.ticket_time);
+  EXPECT_EQ(opened.moved_caller_count, 4);
+  EXPECT_EQ(opened.former_neighbours.at(0).delay, 20ms);
   EXPECT_EQ(opened.links[1].capacity, std::nullopt);
   EXPECT_NEAR(opened.links[0].loss_fraction, 0.25, 1e-4);
   expect_damage_rejected(sealed, open_load_report);

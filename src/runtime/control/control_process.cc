@@ -180,15 +180,15 @@ class ControlNode {
     const PeerExchange::ReportRouting routing =
         peer_exchange_.route_report(report->contact.id, request.body, request.get_path() == kLoadReportPath);
     HttpResponse own_response = routing.is_duplicate ? make_report_response("") : apply_load_report(*report);
-    const std::string leader_name = replicator_.get_leader_name();
-    bool awaits_leader = false;
+    // Only the leader answers 200, and only the first response counts. This node may not know who leads.
+    if (own_response.status == 200 || routing.subscriber_names.empty()) respond(std::move(own_response));
+    const auto pending_count = std::make_shared<std::atomic<size_t>>(routing.subscriber_names.size());
     for (const std::string& name : routing.subscriber_names) {
-      awaits_leader = awaits_leader || name == leader_name;
-      peer_exchange_.forward_report(name, request.body, [respond, is_leader = name == leader_name](HttpResult result) {
-        if (is_leader) respond(make_report_response(result.has_status(200) ? std::move(result.response->body) : ""));
+      peer_exchange_.forward_report(name, request.body, [respond, pending_count](HttpResult result) {
+        if (result.has_status(200)) respond(make_report_response(std::move(result.response->body)));
+        if (--*pending_count == 0) respond(make_report_response(""));
       });
     }
-    if (!awaits_leader) respond(std::move(own_response));
   }
 
   HttpResponse apply_load_report(const LoadReport& report) {

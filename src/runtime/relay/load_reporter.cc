@@ -1,5 +1,6 @@
 #include "runtime/relay/load_reporter.h"
 
+#include "net/clocks.h"
 #include "runtime/operator/node_inventory.h"
 #include "runtime/relay/relay_json.h"
 #include "runtime/support/key_file.h"
@@ -11,6 +12,8 @@ namespace {
 
 // A TLS handshake and a request between distant regions, with a retransmission.
 constexpr Duration kRequestTimeout = 2s;
+// A round trip between distant regions.
+constexpr Duration kLastReportInterval = 400ms;
 // Enough of an error body for its message.
 constexpr size_t kMaxLoggedBodySize = 200;
 
@@ -20,8 +23,14 @@ LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay)
     : relay_(relay),
       keys_(config.relay.keys),
       inventory_(read_node_inventory(keys_, config.control_client.tls)),
+      log_(config.control_urls.size()),
       client_(config.control_client) {
   for (const std::string& url : config.control_urls) nodes_.push_back({url});
+}
+
+LoadReporter::~LoadReporter() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = true;
 }
 
 void LoadReporter::send_report() {
@@ -29,16 +38,24 @@ void LoadReporter::send_report() {
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
   report.inventory = inventory_;
-  const HttpRequest request{"POST",
-                            std::string(kLoadReportPath),
-                            {{"Content-Type", "application/octet-stream"},
-                             {"Authorization", "Bearer " + derive_load_report_token(keys_.get_active_key())}},
-                            std::string(to_text(seal_load_report(report, keys_)))};
-  for (Node& node : nodes_) {
-    if (std::exchange(node.has_pending_request, true)) continue;
-    client_.send_request(node.url, request, kRequestTimeout,
-                         [this, &node](const HttpResult& result) { handle_result(node, result); });
+  log_.add_report(read_monotonic_clock(), std::move(report));
+  if (log_.get_lost_record_count() > 2 * logged_loss_count_) {
+    logged_loss_count_ = log_.get_lost_record_count();
+    log_warning("session records were lost, because no control node accepted them", {{"count", logged_loss_count_}});
   }
+  for (size_t index = 0; index < nodes_.size(); ++index) post_report(index);
+}
+
+void LoadReporter::post_report(size_t node_index) {
+  if (std::exchange(nodes_[node_index].has_pending_request, true)) return;
+  const LoadReport report = log_.build_report(read_monotonic_clock(), node_index);
+  HttpRequest request{"POST",
+                      std::string(kLoadReportPath),
+                      {{"Content-Type", "application/octet-stream"},
+                       {"Authorization", "Bearer " + derive_load_report_token(keys_.get_active_key())}},
+                      std::string(to_text(seal_load_report(report, keys_)))};
+  client_.send_request(nodes_[node_index].url, std::move(request), kRequestTimeout,
+                       [this, node_index](const HttpResult& result) { handle_result(node_index, result); });
 }
 
 void LoadReporter::request_description(CallId call_id) {
@@ -56,11 +73,16 @@ std::vector<CallDescription> LoadReporter::take_descriptions() {
   return descriptions;
 }
 
-void LoadReporter::wait_for_replies(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  has_reply_.wait_for(lock, timeout, [this] {
-    return std::none_of(nodes_.begin(), nodes_.end(), [](const Node& node) { return node.has_pending_request; });
-  });
+void LoadReporter::send_last_reports(Duration timeout) {
+  const Instant deadline = read_monotonic_clock() + timeout;
+  for (;;) {
+    send_report();
+    std::unique_lock lock(mutex_);
+    has_reply_.wait_for(lock, kLastReportInterval, [this] {
+      return !log_.has_pending_records() && std::ranges::none_of(nodes_, &Node::has_pending_request);
+    });
+    if (!log_.has_pending_records() || read_monotonic_clock() + kLastReportInterval > deadline) return;
+  }
 }
 
 void LoadReporter::set_keys(const MeshKeys& keys) {
@@ -82,8 +104,9 @@ std::vector<ControlNodeStatus> LoadReporter::get_node_statuses() const {
   return statuses;
 }
 
-void LoadReporter::handle_result(Node& node, const HttpResult& result) {
+void LoadReporter::handle_result(size_t node_index, const HttpResult& result) {
   const std::scoped_lock lock(mutex_);
+  Node& node = nodes_[node_index];
   const std::string error = apply_reply(result);
   if (error != node.last_error) {
     error.empty() ? log_info("control node accepts load reports", {{"url", node.url}})
@@ -91,6 +114,9 @@ void LoadReporter::handle_result(Node& node, const HttpResult& result) {
   }
   node.last_error = error;
   node.has_pending_request = false;
+  const ReportResult success = result.has_status(200) ? ReportResult::kAcceptedByLeader : ReportResult::kAccepted;
+  log_.record_result(node_index, error.empty() ? success : ReportResult::kFailed);
+  if (error.empty() && !is_stopping_ && log_.has_backlog(node_index)) post_report(node_index);
   has_reply_.notify_all();
 }
 

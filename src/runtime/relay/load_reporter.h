@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "relay/relay.h"
+#include "relay/report_log.h"
 #include "runtime/relay/relay_process_config.h"
 
 namespace wovenline {
@@ -19,10 +20,12 @@ struct ControlNodeStatus {
 class LoadReporter {
  public:
   LoadReporter(const RelayProcessConfig& config, Relay& relay);
+  ~LoadReporter();
 
-  // Skips each node that has not yet answered the previous report.
+  // A node that has not yet answered the previous report gets this one after that.
   void send_report();
-  void wait_for_replies(Duration timeout);
+  // Reports until every node has every session record, for about timeout at most, and at least once.
+  void send_last_reports(Duration timeout);
   void set_keys(const MeshKeys& keys);
   NodeInventory get_inventory() const;
   std::vector<ControlNodeStatus> get_node_statuses() const;
@@ -43,7 +46,9 @@ class LoadReporter {
 
   void request_description(CallId call_id);
   std::vector<CallDescription> take_descriptions();
-  void handle_result(Node& node, const HttpResult& result);
+  // Requires mutex_.
+  void post_report(size_t node_index);
+  void handle_result(size_t node_index, const HttpResult& result);
   // Returns the error, or an empty string.
   std::string apply_reply(const HttpResult& result);
 
@@ -53,6 +58,10 @@ class LoadReporter {
   MeshKeys keys_;
   NodeInventory inventory_;
   std::vector<Node> nodes_;
+  ReportLog log_;
+  uint64_t logged_loss_count_ = 0;
+  // A callback must not use client_ during its destruction.
+  bool is_stopping_ = false;
   const std::shared_ptr<Descriptions> descriptions_ = std::make_shared<Descriptions>();
   HttpClient client_;
 };

@@ -17,8 +17,8 @@ namespace {
 constexpr Duration kClockObservationInterval = 250ms;
 // How often a draining relay checks whether it may exit.
 constexpr Duration kDrainCheckInterval = 20ms;
-// The last report is a courtesy: control nodes also notice a silent relay.
-constexpr Duration kLastReportTimeout = 200ms;
+// The longest wait at the end of a drain for the control nodes to accept its session records.
+constexpr Duration kLastReportTimeout = 2s;
 // Scrapers, probes and operators.
 constexpr size_t kMaxAdminConnectionCount = 64;
 
@@ -49,6 +49,7 @@ class RelayProcess {
   void run_until_drained() {
     start_forwarding();
     Instant next_report_time = kDistantPast;
+    Instant drain_deadline;
     for (bool is_draining = false; !is_draining || !relay_->is_drained();) {
       const ClockReading reading = read_relay_clocks(config_.wall_clock_offset_file);
       relay_->observe_wall_clock(reading.now, reading.wall_time, reading.error_bound);
@@ -68,15 +69,14 @@ class RelayProcess {
       if (signal_number == SIGHUP) {
         reload_keys();
       } else if (signal_number) {
-        if (std::exchange(is_draining, true)) break;
+        if (std::exchange(is_draining, true)) return reporter_->send_last_reports(0s);
+        drain_deadline = read_monotonic_clock() + config_.relay.drain_timeout;
         log_info("draining", {{"timeout_ms", to_milliseconds(config_.relay.drain_timeout)}});
         relay_->begin_drain();
         next_report_time = kDistantPast;
       }
     }
-    reporter_->wait_for_replies(kLastReportTimeout);
-    reporter_->send_report();
-    reporter_->wait_for_replies(kLastReportTimeout);
+    reporter_->send_last_reports(std::min(kLastReportTimeout, drain_deadline - read_monotonic_clock()));
   }
 
  private:

@@ -1,0 +1,75 @@
+#include "relay/report_log.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// A record has at most 400 bytes, so those of one report take less than half of kMaxLoadReportSize.
+constexpr uint64_t kRecordsPerSlice = 128;
+
+}  // namespace
+
+void ReportLog::add_report(Instant now, LoadReport report) {
+  slices_[slice_end_++ % kCallSliceCount] = std::exchange(report.active_calls, {});
+  for (CallQuality& record : std::exchange(report.ended_calls, {})) {
+    record.record_id = report.incarnation + first_record_ + records_.size();
+    if (!nodes_.empty()) records_.emplace_back(now, std::move(record));
+  }
+  while (records_.size() > kMaxPendingRecordCount || (!records_.empty() && now - records_[0].first > kRecordLifetime))
+    drop_first_record();
+  newest_report_ = std::move(report);
+}
+
+LoadReport ReportLog::build_report(Instant now, size_t node_index) {
+  Node& node = nodes_[node_index];
+  LoadReport report = newest_report_;
+  report.slice_count = std::min(slice_end_ - node.next_slice, node.slice_limit);
+  for (uint64_t number = slice_end_ - report.slice_count; number < slice_end_; ++number)
+    std::ranges::copy(slices_[number % kCallSliceCount], std::back_inserter(report.active_calls));
+  node.sent_slice_end = slice_end_;
+  node.sent_record_start = find_next_record(node);
+  node.sent_record_end =
+      std::min(first_record_ + records_.size(), node.sent_record_start + node.slice_limit * kRecordsPerSlice);
+  for (uint64_t number = node.sent_record_start; number < node.sent_record_end; ++number) {
+    const auto& [time, record] = records_[number - first_record_];
+    report.ended_calls.emplace_back(record).session.age_ms += (now - time) / 1ms;
+  }
+  return report;
+}
+
+void ReportLog::record_result(size_t node_index, ReportResult result) {
+  Node& node = nodes_[node_index];
+  if (result == ReportResult::kFailed) {
+    node.slice_limit = (node.slice_limit + 1) / 2;
+    return;
+  }
+  node.slice_limit = std::min(2 * node.slice_limit, kCallSliceCount);
+  node.next_slice = node.sent_slice_end;
+  node.next_record = std::max(node.next_record, node.sent_record_end);
+  node.reaches_leader = result == ReportResult::kAcceptedByLeader;
+  if (node.reaches_leader && node.sent_record_start <= std::max(leader_next_record_, first_record_))
+    leader_next_record_ = std::max(leader_next_record_, node.sent_record_end);
+  const uint64_t first_needed =
+      std::min(leader_next_record_, std::ranges::min(nodes_, {}, &Node::next_record).next_record);
+  while (first_record_ < first_needed) drop_first_record();
+}
+
+bool ReportLog::has_backlog(size_t node_index) const {
+  const Node& node = nodes_[node_index];
+  return node.next_slice < slice_end_ || find_next_record(node) < first_record_ + records_.size();
+}
+
+uint64_t ReportLog::find_next_record(const Node& node) const {
+  return std::max(first_record_,
+                  node.reaches_leader ? std::min(node.next_record, leader_next_record_) : node.next_record);
+}
+
+void ReportLog::drop_first_record() {
+  if (std::ranges::max(nodes_, {}, &Node::next_record).next_record <= first_record_) ++lost_record_count_;
+  records_.pop_front();
+  ++first_record_;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,61 @@
+// Keeps the lists of a relay's load reports until each control node has acknowledged them.
+#pragma once
+
+#include <deque>
+
+#include "wire/load_report.h"
+
+namespace wovenline {
+
+// Ten times the sessions that end when a full relay drains. Each takes about 200 bytes.
+inline constexpr size_t kMaxPendingRecordCount = 131'072;
+
+enum class ReportResult : uint8_t { kFailed, kAccepted, kAcceptedByLeader };
+
+class ReportLog {
+ public:
+  static constexpr Duration kRecordLifetime = 10min;
+
+  explicit ReportLog(size_t node_count) : nodes_(node_count) {}
+
+  // Takes each result of Relay::build_load_report.
+  void add_report(Instant now, LoadReport report);
+  // The newest report, with the slices and session records that the node lacks. record_result follows.
+  LoadReport build_report(Instant now, size_t node_index);
+  void record_result(size_t node_index, ReportResult result);
+
+  bool has_backlog(size_t node_index) const;
+  bool has_pending_records() const { return !records_.empty(); }
+  // Since start: the records that were dropped before any node had them.
+  uint64_t get_lost_record_count() const { return lost_record_count_; }
+
+ private:
+  // Slices and records are numbered from the start of the log.
+  struct Node {
+    uint64_t next_slice = 0;
+    uint64_t next_record = 0;
+    uint64_t sent_slice_end = 0;
+    uint64_t sent_record_start = 0;
+    uint64_t sent_record_end = 0;
+    // A failure halves it, so that the backlog of a narrow path does not make every request time out.
+    uint64_t slice_limit = kCallSliceCount;
+    bool reaches_leader = false;
+  };
+
+  uint64_t find_next_record(const Node& node) const;
+  void drop_first_record();
+
+  std::vector<Node> nodes_;
+  // Without its lists of calls.
+  LoadReport newest_report_;
+  // The active calls of the last reports, by number modulo the size.
+  std::array<std::vector<ActiveCall>, kCallSliceCount> slices_;
+  uint64_t slice_end_ = 0;
+  std::deque<std::pair<Instant, CallQuality>> records_;
+  uint64_t first_record_ = 0;
+  // A leader that is cut from this relay misses records until another node starts to forward them.
+  uint64_t leader_next_record_ = 0;
+  uint64_t lost_record_count_ = 0;
+};
+
+}  // namespace wovenline
