@@ -18,7 +18,8 @@ enum class OperationType : uint8_t {
   kPutRelay,
   // A RelayId.
   kDeleteRelay,
-  // A shard index. This batch has written every record of that shard and, for shard 0, every relay.
+  // A shard index. The operations since the previous checkpoint have written every record of that shard and, for shard
+  // 0, every relay.
   kCheckpoint,
 };
 

@@ -1,5 +1,7 @@
 #include "control/ledger.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr size_t kCheckpointBytesPerBatch = 32 << 10;
 // Past this much postponed work, a batch takes up to kUrgentCheckpointBytesPerBatch, which bounds the log.
 constexpr size_t kMaxPostponedBytes = 256 << 20;
 constexpr size_t kUrgentCheckpointBytesPerBatch = 1 << 20;
+// A larger shard is written over several batches, which then stay below the store's limit on a request. Only call names
+// that were chosen for their hash fill a shard this far.
+constexpr size_t kMaxShardBytesPerBatch = 4 << 20;
 
 }  // namespace
 
@@ -83,6 +88,7 @@ void Ledger::revert_unconfirmed_changes() {
   }
   directory_ = confirmed_directory_;
   builder_.clear_operations();
+  unwritten_call_ids_.clear();
 }
 
 const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded_record) {
@@ -139,7 +145,7 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
 }
 
 void Ledger::record_checkpoint(size_t shard_index) {
-  checkpoint_sequences_[shard_index] = applied_sequence_;
+  checkpoint_sequences_[shard_index] = std::exchange(last_checkpoint_sequence_, applied_sequence_);
   next_checkpoint_shard_ = (shard_index + 1) % kShardCount;
 }
 
@@ -150,16 +156,31 @@ size_t Ledger::add_checkpoints() {
   for (size_t spent = 0; spent < budget && shard_count < kShardCount / 2; ++shard_count) {
     const size_t shard_index = (next_checkpoint_shard_ + shard_count) % kShardCount;
     const size_t cost = calls_.get_shard_byte_count(shard_index) + kCheckpointBaseCost;
-    if (cost > checkpoint_credit_) break;
-    checkpoint_credit_ -= cost;
+    if (unwritten_call_ids_.empty()) {
+      if (cost > checkpoint_credit_) break;
+      checkpoint_credit_ -= cost;
+      const auto& entries = calls_.get_shard_entries(shard_index);
+      for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry)
+        unwritten_call_ids_.push_back((*entry)->call_id);
+    }
+    if (!add_shard_part()) break;
     spent += cost;
     if (shard_index == 0) {
       for (const auto& [id, contact] : *directory_) builder_.add_put_relay(contact);
     }
-    for (const auto& entry : calls_.get_shard_entries(shard_index)) builder_.add_put_call(entry->encoded_record);
     builder_.add_checkpoint(shard_index);
   }
   return shard_count;
+}
+
+// A call that was added since the checkpoint began is in the log already.
+bool Ledger::add_shard_part() {
+  const size_t max_size = builder_.get_size() + kMaxShardBytesPerBatch;
+  for (; !unwritten_call_ids_.empty() && builder_.get_size() < max_size; unwritten_call_ids_.pop_back()) {
+    if (const CallEntry* entry = calls_.find_by_id(unwritten_call_ids_.back()))
+      builder_.add_put_call(entry->encoded_record);
+  }
+  return unwritten_call_ids_.empty();
 }
 
 }  // namespace wovenline

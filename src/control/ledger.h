@@ -71,6 +71,8 @@ class Ledger {
   void record_checkpoint(size_t shard_index);
   // Returns the number of shards written.
   size_t add_checkpoints();
+  // Returns false if calls of the shard remain for the next batch.
+  bool add_shard_part();
 
   DeletionObserver observe_deletion_;
   CallTable calls_;
@@ -83,9 +85,13 @@ class Ledger {
   std::deque<UndoEntry> undo_log_;
   TakenBatch taken_batch_;
 
-  // The batch that last checkpointed each shard; 1 if none has.
+  // For each shard, a batch no later than the first part of its last checkpoint; 1 if it has had none.
   std::vector<uint64_t> checkpoint_sequences_;
   size_t next_checkpoint_shard_ = 0;
+  // The batch that completed the last checkpoint. The next checkpoint begins in it or later.
+  uint64_t last_checkpoint_sequence_ = 1;
+  // The calls that an unfinished checkpoint has yet to write, the next one last.
+  std::vector<CallId> unwritten_call_ids_;
   // The obsolete bytes that checkpoints have not yet matched.
   size_t checkpoint_credit_ = 0;
 };

@@ -135,6 +135,52 @@ TEST(LedgerTest, DamagedTruncatedOrMisorderedBatchChangesNothing) {
   EXPECT_TRUE(follower.apply_batch(batches[1]));
 }
 
+TEST(LedgerTest, OversizedShardIsCheckpointedInBatchesThatEtcdAccepts) {
+  constexpr size_t kEtcdRequestLimit = 8 << 20;
+  Random random(1);
+  Ledger leader;
+  LedgerModel model;
+  std::map<uint64_t, ByteVector> log;
+  for (uint64_t number = 0; leader.get_calls().get_shard_byte_count(0) <= kEtcdRequestLimit; ++number) {
+    const std::string_view name(reinterpret_cast<const char*>(&number), sizeof number);
+    if (CallTable::get_shard_index(name) != 0) continue;
+    CallRecord record = draw_record(random, std::string(name));
+    for (Participant& participant : record.participants) {
+      participant.id.resize(kMaxParticipantIdSize, 'p');
+      participant.region.resize(kMaxNameSize, 'r');
+    }
+    leader.put_call(model.calls[record.call_name] = record);
+  }
+  log[1] = leader.take_batch().bytes;
+  leader.confirm_batch();
+
+  // Overwriting one call earns the credit for checkpoints. The second part of the first checkpoint is lost.
+  const CallRecord changed = model.calls.begin()->second;
+  std::vector<uint64_t> part_sequences;
+  while (part_sequences.size() < 4 || log.begin()->first <= part_sequences[3] + 1) {
+    for (int count = 0; count < 1000; ++count) leader.put_call(changed);
+    const LedgerBatch batch = leader.take_batch();
+    ASSERT_LT(batch.bytes.size(), kEtcdRequestLimit);
+    ASSERT_LT(batch.sequence, 200);
+    if (batch.bytes.size() > 1 << 20) part_sequences.push_back(batch.sequence);
+    if (batch.bytes.size() > 1 << 20 && part_sequences.size() == 2) {
+      leader.revert_unconfirmed_changes();
+      continue;
+    }
+    leader.confirm_batch();
+    log[batch.sequence] = batch.bytes;
+    const auto is_truncated = [&](uint64_t sequence) {
+      return log.contains(sequence) && sequence < batch.first_needed_sequence;
+    };
+    const bool truncates_part = std::ranges::any_of(part_sequences, is_truncated);
+    log.erase(log.begin(), log.lower_bound(batch.first_needed_sequence));
+    if (!truncates_part) continue;
+    Ledger follower;
+    for (const auto& [sequence, bytes] : log) ASSERT_TRUE(follower.apply_batch(bytes));
+    ASSERT_NO_FATAL_FAILURE(expect_equal_state(follower, model));
+  }
+}
+
 TEST(LedgerTest, ListingUnderChurnShowsEachLastingCallOnce) {
   Random random(1);
   Ledger ledger;

@@ -1,0 +1,26 @@
+# K35: one large shard stopped the log's truncation
+
+Found by a model-run test of inputs and limits. 19,500 IDs of one shard made appends exceed etcd's request limit
+(`input/oversized_shard_stops_log_truncation.py`).
+
+## Cause
+
+A checkpoint wrote a whole shard into one batch.
+
+## Fix
+
+A batch takes at most 4 MiB of a shard, and the checkpoint operation follows the last part. The log is kept from the
+batch of the checkpoint before it, so the format is unchanged.
+
+## Test
+
+`LedgerTest.OversizedShardIsCheckpointedInBatchesThatEtcdAccepts`.
+
+## Cost
+
+The log is longer by one of 4,096 checkpoint intervals. A leader of an earlier release could truncate the first parts of
+a split checkpoint, so a ledger with such a shard must not be downgraded.
+
+## Rejected
+
+Refusing calls of a full shard would reject valid IDs, and not repair existing ledgers.
