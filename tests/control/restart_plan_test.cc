@@ -58,6 +58,35 @@ TEST(RestartPlanTest, DamagedDiskIsLeftOutUnlessOnlyItHasACommittedEntry) {
   EXPECT_EQ(plan_restart({damaged, {"b"}, {"c"}}).problem, "no node has usable data; a: etcd failed");
 }
 
+TEST(RestartPlanTest, NewestLogCountsIfItHoldsItsMembersPromotionWithoutTheCommit) {
+  NodeDisk promoted = make_disk("c", 3, 3, 61, {1, 2});
+  NodeDisk voter = make_disk("b", 2, 3, 60, {1, 2});
+  promoted.state->last_voters = voter.state->last_voters = {1, 2, 3};
+  const RestartPlan plan = plan_restart({{"a"}, voter, promoted});
+  EXPECT_THAT(plan.starter_names, ElementsAre("c"));
+  EXPECT_TRUE(plan.starts_alone);
+  EXPECT_EQ(plan.problem, "");
+  EXPECT_THAT(plan_restart({{"a"}, voter, {"c"}}).problem, HasSubstr("only 1 of 3"));
+}
+
+TEST(RestartPlanTest, StartersOfFailedRoundsAreAvoidedUnlessOneHasTheNewestLog) {
+  std::vector disks{make_disk("a", 1, 3, 60), make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 40)};
+  disks[0].failed_start_count = 1;
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("b", "c"));
+  ++disks[0].state->last_index;
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("a", "b"));
+}
+
+TEST(RestartPlanTest, DatabaseAheadOfItsLogNeverStartsInAQuorum) {
+  std::vector disks{make_disk("a", 1, 3, 50), make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 40)};
+  disks[0].state->database_index = 60;
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("b", "c"));
+  EXPECT_EQ(plan_restart(disks).problem, "");
+  disks[0].state->database_index = 61;
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("a"));
+  EXPECT_THAT(plan_restart(disks).problem, HasSubstr("copies of running nodes"));
+}
+
 TEST(RestartPlanTest, RefusesWithoutDataOrWithDisksOfTwoClusters) {
   EXPECT_THAT(plan_restart({{"a"}, {"b"}, {"c"}}).problem, HasSubstr("bootstrap"));
   NodeDisk foreign = make_disk("b", 2, 9, 9);

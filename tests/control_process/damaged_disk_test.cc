@@ -1,5 +1,9 @@
-// Restarts of all nodes after files of etcd have been damaged.
+// Damage to the files of stopped and running etcd members.
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+
+#include <csignal>
+#include <fstream>
 
 #include "control_process/supervision_fixture.h"
 
@@ -14,10 +18,7 @@ class DamagedDiskTest : public SupervisionTest {
   // Node 0 has the newest disk, so that a restart prefers it.
   void admit_call_and_kill_nodes(const std::string& name) {
     admit_call(name);
-    for (size_t node = 0; node < 3; ++node) {
-      cluster_->wait_until("the node has the call",
-                           [&] { return cluster_->fetch_status(node)["call_count"] == admitted_calls_.size(); });
-    }
+    wait_until_each_node_has_all_calls();
     kill_nodes({2, 1, 0});
   }
 
@@ -43,6 +44,16 @@ class DamagedDiskTest : public SupervisionTest {
     damage_files(node, suffix, [&](std::string& bytes) {
       EXPECT_GT(absl::StrReplaceAll({{text, std::string(text.size(), 'x')}}, &bytes), 0);
     });
+  }
+
+  // Writes in place, because etcd has mapped the file. It commits its database every 100 ms.
+  void replace_in_running_database(size_t node, const std::string& text, const std::string& replacement) {
+    const fs::path path = cluster_->get_data_directory(node) / "etcd/member/snap/db";
+    cluster_->wait_until("the database has " + text,
+                         [&] { return read_file(path, 1 << 30).find(text) != std::string::npos; });
+    // etcd may copy a page meanwhile.
+    for (size_t offset = 0; (offset = read_file(path, 1 << 30).find(text)) != std::string::npos;)
+      std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << replacement;
   }
 
   void expect_unaided_recovery() {
@@ -109,6 +120,82 @@ TEST_F(DamagedDiskTest, TwoDamagedDisksOfThreeNeedTheOperatorsConsent) {
   const CommandResult result = cluster_->run_command({"recover", "--yes"});
   EXPECT_EQ(result.exit_status, 0) << result.output;
   expect_all_calls_present();
+}
+
+TEST_F(DamagedDiskTest, DamageInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesIt) {
+  create_cluster();
+  admit_call("first-call");
+  force_raft_snapshot();
+  const size_t leader = cluster_->wait_for_leader();
+  replace_in_running_database(leader, "first-call", "xxxxx-call");
+  cluster_->kill_node((leader + 1) % 3);
+  cluster_->start_node((leader + 1) % 3);
+  expect_working_cluster();
+  kill_nodes({0, 1, 2});
+  expect_unaided_recovery();
+}
+
+TEST_F(DamagedDiskTest, IntactCopySurvivesAJoinFromDamagedNodesAndRecoverUsesIt) {
+  create_cluster();
+  admit_call("first-call");
+  force_raft_snapshot();
+  wait_until_each_node_has_all_calls();
+  cluster_->kill_node(2);
+  for (size_t node : {0, 1}) replace_in_running_database(node, "first-call", "xxxxx-call");
+  cluster_->start_node(2);
+  wait_for_problem(2, "ledger is damaged");
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  for (size_t node : {0, 1}) wait_for_problem(node, "ledger is damaged");
+  run_recover_command();
+  expect_working_cluster();
+}
+
+// The replacement is a valid claim, so only the appends that it makes this member reject show it.
+TEST_F(DamagedDiskTest, MemberThatMissesAppendsIsReplaced) {
+  create_cluster({.election_timeout = 2s});
+  admit_call("first");
+  wait_until_each_node_has_all_calls();
+  const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  const nlohmann::json request{{"key", absl::Base64Escape("wovenline/v1/leader")}};
+  const std::string encoded_claim =
+      create_etcd_client(follower)->call_method("kv/range", request.dump())["kvs"][0]["value"];
+  std::string claim;
+  ASSERT_TRUE(absl::Base64Unescape(encoded_claim, &claim));
+  nlohmann::json other_claim{{"incarnation", 1}, {"node", ""}, {"raft_term", 1}};
+  other_claim["node"] = std::string(claim.size() - other_claim.dump().size(), 'x');
+  replace_in_running_database(follower, claim, other_claim.dump());
+  wait_for_log_text(follower, "the same Raft log gave");
+  expect_working_cluster();
+}
+
+TEST_F(DamagedDiskTest, HeadThatHidesBatchesIsReportedAsDamage) {
+  create_cluster({.node_count = 1});
+  for (const char* name : {"first", "second", "third"}) admit_call(name);
+  // Earlier releases wrote no checksum.
+  for (const char* head :
+       {R"({"first":3,"last":3})", R"({"first":1,"last":1})", R"({"checksum":1,"first":1,"last":3})"}) {
+    cluster_->get_process(0).send_signal(SIGSTOP);
+    const nlohmann::json request{{"key", absl::Base64Escape("wovenline/v1/head")}, {"value", absl::Base64Escape(head)}};
+    create_etcd_client(0)->call_method("kv/put", request.dump());
+    cluster_->kill_node(0);
+    cluster_->start_node(0);
+    wait_for_problem(0, "ledger is damaged");
+    EXPECT_TRUE(cluster_->send_request(0, "GET", "/v1/calls/second").has_status(503)) << head;
+  }
+  wait_for_log_text(0, "wrong checksum");
+}
+
+TEST_F(DamagedDiskTest, ZeroedSectorInsideTheLogIsNotTakenForItsEnd) {
+  create_cluster();
+  cluster_->kill_node(2);
+  for (int index = 0; index < 10; ++index) admit_call("call-" + std::to_string(index));
+  kill_nodes({0, 1});
+  cluster_->erase_disk(1);
+  damage_files(0, ".wal", [](std::string& bytes) { bytes.replace(bytes.find("call-0") / 512 * 512, 512, 512, '\0'); });
+  start_nodes({0, 1, 2});
+  wait_for_problem(0, ".wal is damaged at offset");
+  EXPECT_TRUE(cluster_->send_request(2, "GET", "/v1/calls/call-9").has_status(503));
 }
 
 }  // namespace

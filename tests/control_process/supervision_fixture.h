@@ -57,9 +57,8 @@ class SupervisionTest : public testing::Test {
   }
 
   std::unique_ptr<EtcdClient> create_etcd_client(size_t node) const {
-    const SocketAddress address{*IpAddress::parse_text(HttpUrl::parse_text(cluster_->get_url(node))->host),
-                                kLabEtcdClientPort};
-    return std::make_unique<EtcdClient>(EtcdConfig{.client_listen = address, .election_timeout = 10s});
+    return std::make_unique<EtcdClient>(
+        EtcdConfig{.client_socket = cluster_->get_data_directory(node) / "etcd/client:0", .election_timeout = 10s});
   }
 
   void force_raft_snapshot() const {
@@ -79,8 +78,41 @@ class SupervisionTest : public testing::Test {
     }
   }
 
+  std::filesystem::path get_node_file(size_t node, const std::string& extension) const {
+    return cluster_->get_directory() / (cluster_->get_name(node) + extension);
+  }
+
+  void wait_for_log_text(size_t node, const std::string& text) {
+    cluster_->wait_until("the node logs: " + text,
+                         [&] { return read_file(get_node_file(node, ".log")).find(text) != std::string::npos; });
+  }
+
+  // Each node counts the calls in its own member's database.
+  void wait_until_each_node_has_all_calls() {
+    for (size_t node = 0; node < cluster_->get_node_count(); ++node) {
+      cluster_->wait_until("the node has every call", [&] {
+        return !cluster_->is_running(node) || cluster_->fetch_status(node)["call_count"] == admitted_calls_.size();
+      });
+    }
+  }
+
+  void run_recover_command(size_t own_node = 0) {
+    for (size_t node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->wait_until("the node answers",
+                           [&] { return !cluster_->is_running(node) || !cluster_->fetch_status(node).empty(); });
+    const CommandResult result = cluster_->run_command({"recover", "--yes"}, own_node);
+    if (result.exit_status != 0) throw std::runtime_error(result.output);
+  }
+
+  void expect_working_cluster() {
+    wait_for_voter_count(cluster_->get_node_count());
+    admit_call("afterwards-" + std::to_string(admitted_calls_.size()));
+    wait_until_each_node_has_all_calls();
+    expect_all_calls_present();
+  }
+
   void insert_setting(size_t node, const std::string& next_text, const std::string& setting) const {
-    const std::filesystem::path path = cluster_->get_directory() / (cluster_->get_name(node) + ".toml");
+    const std::filesystem::path path = get_node_file(node, ".toml");
     std::string config = read_file(path);
     write_file_atomically(path, config.insert(config.find(next_text), setting));
   }

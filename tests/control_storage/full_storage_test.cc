@@ -122,5 +122,16 @@ TEST_F(FullStorageTest, QuotaRefusesAdmissionsUntilCallsAreDeleted) {
       300s);
 }
 
+// Each deletion is then a batch of its own, which takes more space than the call that it frees.
+TEST_F(FullStorageTest, SingleDeletionsFitAfterTheQuotaHasStoppedAdmissions) {
+  ControlCluster cluster(make_options("", "quota_mib = 1"));
+  cluster.bootstrap_nodes();
+  offer_calls(cluster, is_refused_for_storage);
+  for (size_t number : acknowledged_) {
+    ASSERT_EQ(cluster.send_until_decided("DELETE", get_target(number)).status, 204);
+    ASSERT_EQ(cluster.read_logs().find("database space exceeded"), std::string::npos);
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

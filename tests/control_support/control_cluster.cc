@@ -34,6 +34,19 @@ bool is_process_alive(pid_t pid) {
 
 fs::path get_saved_directory(const fs::path& data_directory) { return data_directory.string() + ".saved"; }
 
+// Leaves out etcd's socket, which fs::copy rejects. Returns false if a file cannot be copied.
+bool copy_data_directory(const fs::path& source, const fs::path& target) try {
+  fs::create_directory(target);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(source)) {
+    const fs::path path = target / entry.path().lexically_relative(source);
+    if (entry.is_directory()) fs::create_directory(path);
+    if (entry.is_regular_file()) fs::copy_file(entry, path);
+  }
+  return true;
+} catch (const fs::filesystem_error&) {
+  return false;
+}
+
 }  // namespace
 
 ControlCluster::ControlCluster(ControlClusterOptions options)
@@ -142,16 +155,16 @@ void ControlCluster::save_disk(size_t node) {
   wait_until("the disk is copied", [&] {
     if (is_running(node)) signal_node(node, SIGSTOP);
     fs::remove_all(saved);
-    std::error_code error;
-    fs::copy(get_data_directory(node), saved, fs::copy_options::recursive, error);
+    const bool is_copied = copy_data_directory(get_data_directory(node), saved);
     if (is_running(node)) signal_node(node, SIGCONT);
-    return !error;
+    return is_copied;
   });
 }
 
 void ControlCluster::restore_saved_disk(size_t node) {
   erase_disk(node);
-  fs::copy(get_saved_directory(get_data_directory(node)), get_data_directory(node), fs::copy_options::recursive);
+  if (!copy_data_directory(get_saved_directory(get_data_directory(node)), get_data_directory(node)))
+    throw std::runtime_error("cannot restore the disk of " + get_name(node));
 }
 
 void ControlCluster::erase_disk(size_t node) { fs::remove_all(get_data_directory(node)); }
@@ -281,7 +294,7 @@ election_timeout_ms = {10}
 {7}
 {8})",
                     get_name(node), get_listen_ip(node).to_string(), kLabControlApiPort, kLabMetricsPort,
-                    options_.settings, kLabEtcdClientPort, kLabEtcdPeerPort, options_.etcd_settings, shared_tables,
+                    options_.settings, kUnusedClientPort, kLabEtcdPeerPort, options_.etcd_settings, shared_tables,
                     get_data_directory(node).string(), options_.election_timeout / 1ms));
   }
 }

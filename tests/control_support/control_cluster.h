@@ -44,6 +44,8 @@ struct CommandResult {
 class ControlCluster {
  public:
   static constexpr const char* kApiToken = "token-of-the-test-backend";
+  // That of etcd.client_listen, which the configurations of earlier releases have.
+  static constexpr uint16_t kUnusedClientPort = 15704;
 
   // Starts every node, with empty disks.
   explicit ControlCluster(ControlClusterOptions options = {});

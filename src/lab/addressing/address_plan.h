@@ -17,7 +17,6 @@ inline constexpr uint16_t kLabRelayPort = 15700;
 inline constexpr uint16_t kLabMetricsPort = 15701;
 inline constexpr uint16_t kLabControlApiPort = 15702;
 inline constexpr uint16_t kLabControlPeerPort = 15703;
-inline constexpr uint16_t kLabEtcdClientPort = 15704;
 inline constexpr uint16_t kLabEtcdPeerPort = 15705;
 inline constexpr uint16_t kLabEmulatorPort = 15706;
 inline constexpr uint16_t kLabLauncherPort = 15707;

@@ -8,15 +8,14 @@ namespace {
 
 // The field numbers of etcd's etcdserverpb/rpc.proto and mvccpb/kv.proto.
 enum TransactionField : uint8_t { kCompare = 1, kSuccess };
-enum CompareField : uint8_t { kCompareTarget = 2, kCompareKey, kCompareRevision = 6 };
+enum CompareField : uint8_t { kCompareTarget = 2, kCompareKey, kCompareRevision = 6, kCompareValue };
 enum OperationField : uint8_t { kRange = 1, kPut, kDeleteRange };
-enum RangeField : uint8_t { kSerializable = 7 };
-enum ResultField : uint8_t { kHeader = 1, kSucceeded, kResponses };
-constexpr uint32_t kHeaderRevision = 3;
+enum RangeField : uint8_t { kRangeKey = 1, kRangeEnd, kLimit, kSerializable = 7 };
+enum ResultField : uint8_t { kSucceeded = 2, kResponses };
 constexpr uint32_t kRangeEntries = 2;
-enum EntryField : uint8_t { kEntryRevision = 3, kEntryValue = 5 };
-// Compare.CompareTarget.MOD. The default comparison is EQUAL.
-constexpr int32_t kModificationTarget = 2;
+constexpr uint32_t kEntryValue = 5;
+// Compare.CompareTarget. The default comparison is EQUAL.
+enum CompareTarget : uint8_t { kModificationTarget = 2, kValueTarget };
 
 // Every operation starts with a key and a second string: the end of a range, or the value.
 void add_operation(std::string& message, OperationField type, std::string_view key, std::string_view argument,
@@ -29,31 +28,24 @@ void add_operation(std::string& message, OperationField type, std::string_view k
   if (is_serializable) request.add_bool(kSerializable, true);
 }
 
-std::vector<EtcdEntry> parse_range(protozero::pbf_reader range) {
-  std::vector<EtcdEntry> entries;
+std::vector<std::string> parse_range(protozero::pbf_reader range) {
+  std::vector<std::string> values;
   while (range.next(kRangeEntries)) {
-    EtcdEntry& entry = entries.emplace_back();
-    for (protozero::pbf_reader fields = range.get_message(); fields.next();) {
-      if (fields.tag() == kEntryRevision) {
-        entry.revision = fields.get_uint64();
-      } else if (fields.tag() == kEntryValue) {
-        entry.value = fields.get_bytes();
-      } else {
-        fields.skip();
-      }
-    }
+    protozero::pbf_reader entry = range.get_message();
+    values.push_back(entry.next(kEntryValue) ? entry.get_bytes() : "");
   }
-  return entries;
+  return values;
 }
 
 }  // namespace
 
-void EtcdTransaction::require_revision(std::string_view key, uint64_t revision) {
+void EtcdTransaction::require_value(std::string_view key, std::string_view value) {
   protozero::pbf_writer transaction(message_);
   protozero::pbf_writer comparison(transaction, kCompare);
-  comparison.add_enum(kCompareTarget, kModificationTarget);
+  comparison.add_enum(kCompareTarget, value.empty() ? kModificationTarget : kValueTarget);
   comparison.add_bytes(kCompareKey, key.data(), key.size());
-  comparison.add_uint64(kCompareRevision, revision);
+  value.empty() ? comparison.add_uint64(kCompareRevision, 0)
+                : comparison.add_bytes(kCompareValue, value.data(), value.size());
 }
 
 void EtcdTransaction::add_local_read(std::string_view key, std::string_view end_key) {
@@ -73,10 +65,7 @@ void EtcdTransaction::add_delete(std::string_view key, std::string_view end_key)
 EtcdTransactionResult parse_transaction_result(std::string_view message) {
   EtcdTransactionResult result;
   for (protozero::pbf_reader fields(message.data(), message.size()); fields.next();) {
-    if (fields.tag() == kHeader) {
-      if (protozero::pbf_reader header = fields.get_message(); header.next(kHeaderRevision))
-        result.revision = header.get_uint64();
-    } else if (fields.tag() == kSucceeded) {
+    if (fields.tag() == kSucceeded) {
       result.succeeded = fields.get_bool();
     } else if (fields.tag() == kResponses) {
       if (protozero::pbf_reader response = fields.get_message(); response.next(kRange))
@@ -86,6 +75,20 @@ EtcdTransactionResult parse_transaction_result(std::string_view message) {
     }
   }
   return result;
+}
+
+std::string make_local_range_request(std::string_view key, std::string_view end_key, size_t limit) {
+  std::string message;
+  protozero::pbf_writer request(message);
+  request.add_bytes(kRangeKey, key.data(), key.size());
+  if (!end_key.empty()) request.add_bytes(kRangeEnd, end_key.data(), end_key.size());
+  request.add_uint64(kLimit, limit);
+  request.add_bool(kSerializable, true);
+  return message;
+}
+
+std::vector<std::string> parse_range_result(std::string_view message) {
+  return parse_range(protozero::pbf_reader(message.data(), message.size()));
 }
 
 }  // namespace wovenline

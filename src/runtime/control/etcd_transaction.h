@@ -1,4 +1,4 @@
-// The messages of etcd's Txn method, as far as the ledger uses them.
+// The messages of etcd's Txn and Range methods, as far as the ledger uses them.
 #pragma once
 
 #include <cstdint>
@@ -9,12 +9,13 @@
 namespace wovenline {
 
 inline constexpr std::string_view kEtcdTransactionPath = "/etcdserverpb.KV/Txn";
+inline constexpr std::string_view kEtcdRangePath = "/etcdserverpb.KV/Range";
 
 // The operations run if every condition holds.
 class EtcdTransaction {
  public:
-  // revision is that of the key's last change, or 0 for a key that does not exist.
-  void require_revision(std::string_view key, uint64_t revision);
+  // An empty value requires that the key does not exist.
+  void require_value(std::string_view key, std::string_view value);
   // Reads the local member's state of key or, with end_key, of the keys before that one.
   void add_local_read(std::string_view key, std::string_view end_key = {});
   void add_linearizable_read(std::string_view key);
@@ -27,20 +28,18 @@ class EtcdTransaction {
   std::string message_;
 };
 
-struct EtcdEntry {
-  std::string value;
-  uint64_t revision = 0;
-};
-
 struct EtcdTransactionResult {
   bool succeeded = false;
-  // Of the store, after the transaction.
-  uint64_t revision = 0;
-  // For each read, its entries in the order of their keys.
-  std::vector<std::vector<EtcdEntry>> reads;
+  // For each read, its values in the order of their keys.
+  std::vector<std::vector<std::string>> reads;
 };
 
 // Throws protozero::exception if message is malformed.
 EtcdTransactionResult parse_transaction_result(std::string_view message);
+
+// As add_local_read, for at most limit keys. A learner answers this, but no transaction.
+std::string make_local_range_request(std::string_view key, std::string_view end_key, size_t limit);
+// Returns the values in the order of their keys. Throws protozero::exception if message is malformed.
+std::vector<std::string> parse_range_result(std::string_view message);
 
 }  // namespace wovenline

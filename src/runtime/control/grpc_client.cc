@@ -2,15 +2,14 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <netinet/tcp.h>
 #include <nghttp2/nghttp2.h>
 
 #include <bit>
 
 #include "net/clocks.h"
 #include "net/poller.h"
-#include "net/socket_calls.h"
 #include "runtime/control/supervisor/etcd_client.h"
+#include "runtime/control/supervisor/unix_socket_client.h"
 
 namespace wovenline {
 namespace {
@@ -43,12 +42,7 @@ ssize_t convert_io_result(ssize_t size) {
 // It is unusable after an exception.
 class GrpcClient::Connection {
  public:
-  explicit Connection(const SocketAddress& address)
-      : socket_(open_socket(get_family(address.ip), SOCK_STREAM)), authority_(address.to_string()) {
-    const KernelAddress target = to_kernel_address(address, get_family(address.ip));
-    if (!socket_.is_open() || (connect(socket_.get(), &target.generic, target.get_size()) != 0 && errno != EINPROGRESS))
-      throw ClusterError(std::generic_category().message(errno));
-    set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  explicit Connection(const std::filesystem::path& socket_path) : socket_(connect_unix_socket(socket_path)) {
     nghttp2_session* session = nullptr;
     check_result(nghttp2_session_client_new(&session, create_callbacks().get(), this));
     session_.reset(session);
@@ -69,7 +63,7 @@ class GrpcClient::Connection {
     const std::array headers{make_header(":method", "POST"),
                              make_header(":scheme", "http"),
                              make_header(":path", path),
-                             make_header(":authority", authority_),
+                             make_header(":authority", "localhost"),
                              make_header("content-type", "application/grpc"),
                              make_header("te", "trailers")};
     const nghttp2_data_provider body{.source = {}, .read_callback = read_request};
@@ -147,18 +141,17 @@ class GrpcClient::Connection {
   }
 
   FileDescriptor socket_;
-  std::string authority_;
   Call call_;
   Nghttp2Pointer<nghttp2_session> session_{nullptr, nghttp2_session_del};
 };
 
-GrpcClient::GrpcClient(const SocketAddress& address) : address_(address) {}
+GrpcClient::GrpcClient(std::filesystem::path socket_path) : socket_path_(std::move(socket_path)) {}
 GrpcClient::~GrpcClient() = default;
 
 std::string GrpcClient::call_method(std::string_view path, std::string_view request, Duration timeout) try {
-  if (!connection_ || !connection_->is_reusable()) connection_ = std::make_unique<Connection>(address_);
+  if (!connection_ || !connection_->is_reusable()) connection_ = std::make_unique<Connection>(socket_path_);
   return connection_->call_method(path, request, read_monotonic_clock() + timeout);
-} catch (const ClusterError& error) {
+} catch (const std::runtime_error& error) {
   connection_.reset();
   throw ClusterError(fmt::format("{}: {}", path, error.what()));
 }

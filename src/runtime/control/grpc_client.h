@@ -1,10 +1,10 @@
-// Blocking unary gRPC calls over one HTTP/2 connection without TLS, on nghttp2.
+// Blocking unary gRPC calls over one HTTP/2 connection to a Unix socket, on nghttp2.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 
-#include "common/address.h"
 #include "common/units.h"
 
 namespace wovenline {
@@ -12,7 +12,7 @@ namespace wovenline {
 // One thread at a time may use an instance.
 class GrpcClient {
  public:
-  explicit GrpcClient(const SocketAddress& address);
+  explicit GrpcClient(std::filesystem::path socket_path);
   ~GrpcClient();
 
   // path is "/PACKAGE.SERVICE/METHOD"; request and the result are serialized protocol buffers. Connects if necessary,
@@ -21,7 +21,7 @@ class GrpcClient {
 
  private:
   class Connection;
-  SocketAddress address_;
+  std::filesystem::path socket_path_;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -9,21 +9,14 @@ namespace {
 constexpr Duration kFollowInterval = 25ms;
 // Each poll examines its share of the calls under the lock: 6,000 of 1.5 million at an idle timeout of 20 s.
 constexpr Duration kServicePollInterval = 20ms;
-// An idle leader appends an empty batch this often.
-constexpr Duration kHeartbeatInterval = 500ms;
-// Followers take over from a leader that has appended nothing for this long, plus an election timeout. It only matters
-// when a control process hangs or is still loading while its etcd member leads.
-constexpr Duration kTakeoverTimeout = 3 * kHeartbeatInterval;
+// A ledger that has missed this many heartbeats is not current.
+constexpr int kMaxMissedHeartbeatCount = 4;
 // Pages are sized for this many bytes, which a follower applies in a few milliseconds.
 constexpr size_t kTargetPageBytes = 2 << 20;
 constexpr size_t kMaxPageBatchCount = 128;
 
-std::optional<CallError> find_admission_error(const MemberStatus& member, const ControlConfig& config) {
-  if (member.is_storage_full) return CallError{"storage_full", "the leader's disk or its etcd quota is nearly full"};
-  if (member.voter_count / 2 + 1 < config.get_majority_count()) {
-    return CallError{"no_majority", "too few control nodes have joined to store a call on a majority"};
-  }
-  return std::nullopt;
+std::optional<CallError> make_optional_error(bool has_error, const char* code, const char* message) {
+  return has_error ? std::optional(CallError{code, message}) : std::nullopt;
 }
 
 }  // namespace
@@ -33,6 +26,7 @@ LedgerReplicator::LedgerReplicator(const LiveConfig& config, MemberSupervisor& s
       supervisor_(supervisor),
       store_(config.get_config()->etcd),
       service_(config.get_config()->admission, read_monotonic_clock(), entropy_),
+      auditor_(config, supervisor),
       thread_([this] { return run_step(); }) {}
 
 void LedgerReplicator::modify_service(const ServiceAction& action) {
@@ -65,7 +59,8 @@ std::string LedgerReplicator::get_expected_leader_name() const {
 }
 
 bool LedgerReplicator::has_current_ledger() const {
-  return is_caught_up_ && read_monotonic_clock() - ledger_update_time_.load() <= kTakeoverTimeout + kHeartbeatInterval;
+  return is_caught_up_ &&
+         read_monotonic_clock() - ledger_update_time_.load() <= kMaxMissedHeartbeatCount * kLedgerHeartbeatInterval;
 }
 
 Duration LedgerReplicator::run_step() try {
@@ -81,11 +76,13 @@ Duration LedgerReplicator::run_step() try {
     const std::scoped_lock lock(mutex_);
     service_.clear_ledger();
   }
+  update_majority_state(member.voter_count);
   poll_service(member);
   if (!member.has_raft_leader) {
     step_down("etcd has no leader");
     return kFollowInterval;
   }
+  if (is_leader_ && !member.is_copy_trusted) step_down("the stored ledger has diverged");
   const Duration delay = is_leader_ ? append_next_batch() : follow_log(member);
   last_error_.clear();
   return delay;
@@ -114,7 +111,7 @@ std::vector<LedgerReplicator::ServiceAction> LedgerReplicator::run_posted_action
 Duration LedgerReplicator::append_next_batch() {
   const Instant start_time = read_monotonic_clock();
   std::unique_lock lock(mutex_);
-  if (start_time - append_time_ > kHeartbeatInterval) {
+  if (start_time - append_time_ > kLedgerHeartbeatInterval) {
     append_time_ = start_time;
     service_.request_heartbeat();
   }
@@ -125,6 +122,8 @@ Duration LedgerReplicator::append_next_batch() {
     step_down("the claim or the log has changed");
     return Duration::zero();
   }
+  // The count falls before a voter is removed, so this notices a removal that has overtaken the batch.
+  if (!update_majority_state(supervisor_.get_voter_count())) return Duration::zero();
   if (!batch->bytes.empty()) {
     append_time_ = read_monotonic_clock();
     ledger_update_time_ = append_time_;
@@ -146,16 +145,18 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   uint64_t applied_sequence = read_service(get_applied_sequence);
   const uint64_t first_sequence = applied_sequence == 0 ? head_.first_sequence : applied_sequence + 1;
   const LogPage page = store_.read_page(first_sequence, page_batch_count_);
-  const bool is_claim_current = page.leader.revision != 0 && member.raft_term <= page.leader.raft_term;
+  const bool is_claim_current = !page.leader.stored_value.empty() && member.raft_term <= page.leader.raft_term;
+  const bool has_new_head = page.head.stored_value != head_.stored_value;
+  const bool has_new_claim = page.leader.stored_value != claim_.stored_value;
   // After a Raft election the claim is about to be replaced, and its holder may be dead, unless it still appends.
-  if (is_claim_current || (head_.revision != 0 && page.head.revision != head_.revision)) {
+  if (is_claim_current || (head_.last_sequence != 0 && has_new_head)) {
     set_leader_name(page.leader.node_name);
-  } else if (page.leader.revision != claim_.revision) {
+  } else if (has_new_claim) {
     set_leader_name("");
   }
-  const bool has_changed = page.head.revision != head_.revision || page.leader.revision != claim_.revision;
-  stalled_poll_count_ = has_changed ? 0 : stalled_poll_count_ + 1;
-  const uint64_t known_sequence = (head_.revision != 0 ? head_ : page.head).last_sequence;
+  // The polls of a load follow each other without a delay.
+  stalled_poll_count_ = has_new_head || has_new_claim || !page.batches.empty() ? 0 : stalled_poll_count_ + 1;
+  const uint64_t known_sequence = (head_.last_sequence != 0 ? head_ : page.head).last_sequence;
   head_ = page.head;
   claim_ = page.leader;
 
@@ -170,18 +171,17 @@ Duration LedgerReplicator::follow_log(const MemberStatus& member) {
   }
   applied_sequence = read_service(get_applied_sequence);
   // A busy leader is always a few batches ahead. A claim stops it, and the rest is applied afterwards.
-  is_caught_up_ = applied_sequence >= head_.last_sequence ||
-                  (applied_sequence != 0 && head_.last_sequence - applied_sequence < page_batch_count_);
+  is_caught_up_ =
+      member.is_copy_trusted && (applied_sequence >= head_.last_sequence ||
+                                 (applied_sequence != 0 && head_.last_sequence - applied_sequence < page_batch_count_));
   if (is_caught_up_) supervisor_.set_ledger_state(etcd_start_count_, LedgerState::kLoaded);
   // The few batches that a loading node still lacks may be old, and may hold every call.
   if (is_caught_up_ && applied_sequence >= known_sequence && !page.batches.empty())
     ledger_update_time_ = read_monotonic_clock();
-  if (is_caught_up_ && should_claim(member)) {
-    store_.claim_leadership(claim_, {config_.get_config()->name, member.raft_term, incarnation_});
-    return Duration::zero();
-  }
+  if (is_caught_up_ && claim_if_due(member)) return Duration::zero();
   if (applied_sequence < head_.last_sequence) return Duration::zero();
-  if (applied_sequence > head_.last_sequence || claim_.incarnation != incarnation_) return kFollowInterval;
+  if (applied_sequence > head_.last_sequence || !is_caught_up_ || claim_.incarnation != incarnation_)
+    return kFollowInterval;
 
   set_leader_name(claim_.node_name);
   const std::scoped_lock lock(mutex_);
@@ -212,19 +212,46 @@ void LedgerReplicator::apply_page(const LogPage& page, uint64_t first_sequence) 
   }
 }
 
-// Polls are counted instead of time, so that a node that was itself paused does not count the leader as stalled.
-bool LedgerReplicator::should_claim(const MemberStatus& member) const {
-  if (claim_.incarnation == incarnation_) return false;
-  if (member.is_raft_leader && member.raft_term > claim_.raft_term) return true;
-  return static_cast<int64_t>(stalled_poll_count_) * kFollowInterval >
-         kTakeoverTimeout + config_.get_config()->etcd.election_timeout;
+bool LedgerReplicator::claim_if_due(const MemberStatus& member) {
+  const bool is_own_claim = claim_.incarnation == incarnation_;
+  if (is_own_claim && has_confirmed_claim_) return false;
+  const auto config = config_.get_config();
+  const LeaderClaim claim{config->name, member.raft_term, incarnation_};
+  // Only the Raft leader's node can hand over, so it takes the ledger back from one that claimed it during a stall.
+  if (member.is_raft_leader && (member.raft_term > claim_.raft_term ||
+                                (member.raft_term == claim_.raft_term && !is_own_claim && member.can_lead()))) {
+    store_.claim_leadership(claim);
+    has_confirmed_claim_ = true;
+    return true;
+  }
+  // Polls are counted instead of time, so that a node that was itself paused does not count the leader as stalled.
+  // A node with a storage fault lets the others go first.
+  const Duration timeout = config->etcd.get_takeover_timeout() * (member.has_storage_fault() ? 2 : 1);
+  if (!is_own_claim && static_cast<int64_t>(stalled_poll_count_) * kFollowInterval <= timeout) return false;
+  stalled_poll_count_ = 0;
+  // It fails if only the local member was behind.
+  has_confirmed_claim_ = store_.claim_stalled_log(claim_, head_, claim);
+  return true;
+}
+
+bool LedgerReplicator::update_majority_state(size_t voter_count) {
+  const bool is_majority = config_.get_config()->is_quorum_a_majority(voter_count);
+  if (std::exchange(is_quorum_a_majority_, is_majority) == is_majority) return true;
+  if (!is_majority) step_down("a quorum is no longer a majority of the nodes");
+  const std::scoped_lock lock(mutex_);
+  service_.set_write_error(make_optional_error(!is_majority, "no_majority",
+                                               "too few control nodes have joined to store a change on a majority"));
+  // A repeated request changes nothing, so only a write shows that a majority has the earlier batches.
+  service_.request_heartbeat();
+  return is_majority;
 }
 
 void LedgerReplicator::poll_service(const MemberStatus& member) {
   std::vector<ServiceAction> finished_actions;
   const std::scoped_lock lock(mutex_);
   const Instant now = read_monotonic_clock();
-  service_.set_admission_error(find_admission_error(member, *config_.get_config()));
+  service_.set_admission_error(make_optional_error(member.is_storage_full, "storage_full",
+                                                   "the leader's disk or its etcd quota is nearly full"));
   finished_actions = run_posted_actions();
   if (now - poll_time_ < kServicePollInterval) return;
   poll_time_ = now;
@@ -234,6 +261,7 @@ void LedgerReplicator::poll_service(const MemberStatus& member) {
 void LedgerReplicator::step_down(std::string_view reason) {
   set_leader_name("");
   stalled_poll_count_ = 0;
+  has_confirmed_claim_ = false;
   if (!is_leader_.exchange(false)) return;
   log_warning("stepped down", {{"reason", reason}});
   const std::scoped_lock lock(mutex_);

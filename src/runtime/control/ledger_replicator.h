@@ -1,7 +1,7 @@
 // Drives the AdmissionService against etcd: follows the log, claims the leadership, and appends batches.
 //
 // The node whose etcd member leads Raft claims the ledger, so a failover costs one Raft election and no lease timeout.
-// Any node claims it when the log stops growing. See journal/control-leadership.md.
+// Any node claims it when the log stops growing, until that node takes it back. See journal/control-leadership.md.
 #pragma once
 
 #include <atomic>
@@ -9,8 +9,7 @@
 #include "control/admission_service.h"
 #include "net/clocks.h"
 #include "runtime/control/buffered_entropy.h"
-#include "runtime/control/ledger_store.h"
-#include "runtime/control/supervisor/member_supervisor.h"
+#include "runtime/control/ledger_auditor.h"
 
 namespace wovenline {
 
@@ -60,7 +59,10 @@ class LedgerReplicator {
   Duration append_next_batch();
   Duration follow_log(const MemberStatus& member);
   void apply_page(const LogPage& page, uint64_t first_sequence);
-  bool should_claim(const MemberStatus& member) const;
+  // Returns whether it has written a claim or tried to.
+  bool claim_if_due(const MemberStatus& member);
+  // Returns false if a quorum has ceased to be a majority of the nodes, and then steps down.
+  bool update_majority_state(size_t voter_count);
   void poll_service(const MemberStatus& member);
   void step_down(std::string_view reason);
   void set_leader_name(const std::string& name);
@@ -89,10 +91,15 @@ class LedgerReplicator {
   LogHead head_;
   size_t page_batch_count_ = 1;
   size_t stalled_poll_count_ = 0;
+  // Whether etcd has confirmed a claim of this node since the last failure, which shows that the node can write.
+  bool has_confirmed_claim_ = false;
+  // Whether the service accepts changes.
+  bool is_quorum_a_majority_ = true;
   Instant poll_time_ = kDistantPast;
   Instant append_time_ = kDistantPast;
   std::string last_error_;
 
+  LedgerAuditor auditor_;
   PeriodicThread thread_;
 };
 

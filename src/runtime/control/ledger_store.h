@@ -3,6 +3,9 @@
 //   wovenline/v1/leader     the node that may append, and the Raft term in which it claimed that right
 //   wovenline/v1/head       the sequences of the last and the first stored batch
 //   wovenline/v1/log/N      one batch; N is 16 hexadecimal digits
+//
+// Every value has a checksum, except a claim or a head that an earlier release wrote. Conditions compare values,
+// because etcd's revisions cannot be verified and may differ between members.
 #pragma once
 
 #include "control/ledger.h"
@@ -17,15 +20,15 @@ struct LeaderClaim {
   uint64_t raft_term = 0;
   // Random per process, so that a restarted node does not take its predecessor's claim for its own.
   uint64_t incarnation = 0;
-  // Of the key in etcd; 0 if there is no claim yet. Every append is fenced by it.
-  uint64_t revision = 0;
+  // Empty if there is no claim yet. Every append is fenced by it.
+  std::string stored_value;
 };
 
 struct LogHead {
   uint64_t last_sequence = 0;
   uint64_t first_sequence = 1;
-  // Of the key in etcd; 0 if the log is empty.
-  uint64_t revision = 0;
+  // Empty if the log is.
+  std::string stored_value;
 };
 
 struct LogPage {
@@ -44,17 +47,26 @@ class DamagedLogError : public ClusterError {
 class LedgerStore {
  public:
   explicit LedgerStore(const EtcdConfig& config)
-      : client_(config.client_listen), write_timeout_(config.get_write_timeout()) {}
+      : client_(config.client_socket), write_timeout_(config.get_write_timeout()) {}
 
   // Reads one consistent state of the local member, which may be behind, with up to batch_count batches.
   LogPage read_page(uint64_t first_sequence, size_t batch_count);
-  // Replaces the claim, unless it has changed since previous. A page read afterwards shows the result.
-  void claim_leadership(const LeaderClaim& previous, const LeaderClaim& claim);
+  // These two read the local member too, and work on a learner.
+  LogHead read_head();
+  // Reads every record. Throws DamagedLogError unless they rebuild the whole ledger.
+  void verify_log();
+  // Replaces the claim. A page read afterwards shows the result.
+  void claim_leadership(const LeaderClaim& claim);
+  // The same, but returns false, changing nothing, if the claim is no longer previous or the log has grown past head.
+  bool claim_stalled_log(const LeaderClaim& previous, const LogHead& head, const LeaderClaim& claim);
   // Stores the batch and updates head; for a batch without bytes, only checks linearizably. Returns false, changing
   // nothing, if the claim or the head has changed.
   bool append_batch(const LeaderClaim& claim, LogHead& head, const LedgerBatch& batch);
 
  private:
+  std::vector<std::string> read_values(std::string_view key, std::string_view end_key = {}, size_t limit = 1);
+  // Returns false if the log was truncated past the next batch to verify.
+  bool verify_batches(const LogHead& head);
   EtcdTransactionResult execute_transaction(const EtcdTransaction& transaction, Duration timeout);
 
   // Not the JSON gateway, which takes 100 ns per byte of a batch. See journal/admission-throughput.md.

@@ -12,6 +12,13 @@ using nlohmann::json;
 
 json make_optional_text(const std::string& text) { return make_optional_value(!text.empty(), text); }
 
+std::string describe_problem(const MemberStatus& member, bool has_current_ledger) {
+  if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
+  if (!member.has_raft_leader) return "its etcd member has no leader";
+  if (member.ledger_state == LedgerState::kLoading) return "it is loading the ledger";
+  return has_current_ledger ? "" : "its copy of the ledger is not current";
+}
+
 }  // namespace
 
 struct NodeStatusPages::Summary {
@@ -74,6 +81,8 @@ std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_vi
     return make_error_response(503, "no_leader", "this node is not a voting member of a cluster with a leader");
   }
   if (!replicator_.is_caught_up()) return make_error_response(503, "loading", "this node is loading the ledger");
+  if (!replicator_.has_current_ledger())
+    return make_error_response(503, "no_leader", "this node receives no writes of a leader");
   if (read_summary().ready_relay_count == 0) {
     return make_error_response(503, "no_relay", "no relay has reported that it is ready");
   }
@@ -87,7 +96,7 @@ json NodeStatusPages::describe_node() const {
   const Summary summary = read_summary();
   json node{{"name", config->name},
             {"state", member.state},
-            {"problem", make_optional_text(member.problem)},
+            {"problem", make_optional_text(describe_problem(member, summary.validity.has_current_ledger))},
             {"is_leader", replicator_.is_leader()},
             {"leader", make_optional_text(replicator_.get_leader_name())},
             {"is_caught_up", replicator_.is_caught_up()},
@@ -126,6 +135,7 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
   const Summary summary = read_summary();
   const ReplicatorCounters& counters = replicator_.get_counters();
   MetricsPage page;
+  page.add_process_metrics();
   add_inventory_metrics(get_inventory(), page);
   page.add_gauge("control_is_leader", "1 on the node that admits calls.", replicator_.is_leader());
   page.add_gauge("control_has_quorum", "1 while this node is a voter of a cluster with a leader.",

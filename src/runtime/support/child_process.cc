@@ -59,6 +59,7 @@ struct Launch {
   int input_fd = -1;
   int output_fd = -1;
   bool has_own_process_group = true;
+  const char* working_directory = "";
   pid_t parent_pid = getpid();
   // Written by the child, which shares this memory until it calls exec.
   volatile int error = 0;
@@ -79,7 +80,8 @@ struct Launch {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  execvpe(launch.arguments[0], launch.arguments.data(), launch.environment.data());
+  if (*launch.working_directory == '\0' || chdir(launch.working_directory) == 0)
+    execvpe(launch.arguments[0], launch.arguments.data(), launch.environment.data());
   launch.error = errno;
   _exit(EXIT_FAILURE);
 }
@@ -117,8 +119,9 @@ ChildProcess::ChildProcess(const ChildProcessOptions& options) {
   }
   Launch launch{.environment = build_environment(options.environment),
                 .input_fd = input.get(),
-                .output_fd = output.get(),
-                .has_own_process_group = options.has_own_process_group};
+                .output_fd = output.is_open() ? output.get() : options.output_fd,
+                .has_own_process_group = options.has_own_process_group,
+                .working_directory = options.working_directory.c_str()};
   for (const std::string& argument : options.arguments) launch.arguments.push_back(const_cast<char*>(argument.c_str()));
   launch.arguments.push_back(nullptr);
 

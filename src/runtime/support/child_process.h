@@ -15,12 +15,16 @@ namespace wovenline {
 struct ChildProcessOptions {
   // The first is the program, which is searched on PATH if it has no slash.
   std::vector<std::string> arguments;
-  // Standard output and error are appended to this file. Empty inherits the parent's.
+  // Standard output and error are appended to this file.
   std::filesystem::path log_file;
   // NAME=VALUE entries that take precedence over the parent's environment.
   std::vector<std::string> environment;
   // In a group of its own, the child does not get a terminal's Ctrl-C or other signals sent to the parent's group.
   bool has_own_process_group = true;
+  // Without log_file, standard output and error go to this descriptor. -1 inherits the parent's.
+  int output_fd = -1;
+  // Empty inherits the parent's.
+  std::filesystem::path working_directory;
 };
 
 // A process that never outlives this object, nor its parent process, even if that gets SIGKILL. Any thread may start

@@ -114,14 +114,17 @@ std::vector<ControlNodeAddress> read_nodes(const TomlTable& root, const AddressR
   return nodes;
 }
 
-EtcdConfig read_etcd_config(const TomlTable& table, const AddressReader& addresses) {
-  EtcdConfig config{.program = table.get_string("program", "etcd"),
-                    .client_listen = table.get_address("client_listen"),
-                    .peer_listen = addresses.read_listen_address(table, "peer_listen"),
-                    .election_timeout = table.get_milliseconds("election_timeout_ms", 100ms, 50s, 1s),
-                    .quota_bytes = static_cast<uint64_t>(table.get_integer("quota_mib", 1, 65'536, 8192) * kMebibyte)};
-  if (!config.client_listen.ip.is_loopback()) table.reject_value("client_listen", "must be a loopback address");
-  return config;
+EtcdConfig read_etcd_config(const TomlTable& table, const AddressReader& addresses,
+                            const std::filesystem::path& data_directory) {
+  // The files of earlier releases have this key. It has no effect.
+  if (table.has_key("client_listen") && !table.get_address("client_listen").ip.is_loopback())
+    table.reject_value("client_listen", "must be a loopback address");
+  return {.program = table.get_string("program", "etcd"),
+          // etcd 3.4 accepts only a name of the form HOST:PORT, in its working directory.
+          .client_socket = data_directory / "etcd/client:0",
+          .peer_listen = addresses.read_listen_address(table, "peer_listen"),
+          .election_timeout = table.get_milliseconds("election_timeout_ms", 100ms, 50s, 1s),
+          .quota_bytes = static_cast<uint64_t>(table.get_integer("quota_mib", 1, 65'536, 8192) * kMebibyte)};
 }
 
 ConfiguredLink read_link(const TomlTable& table) {
@@ -177,7 +180,7 @@ ControlConfig load_control_config(const std::filesystem::path& path) {
   config.call_records = {root.has_key("call_record_directory") ? root.get_path("call_record_directory")
                                                                : config.data_directory / "call-records",
                          static_cast<uint64_t>(root.get_integer("max_call_records_mib", 0, 1 << 30, 1024) * kMebibyte)};
-  config.etcd = read_etcd_config(root.get_table("etcd"), addresses);
+  config.etcd = read_etcd_config(root.get_table("etcd"), addresses, config.data_directory);
   config.nodes = read_nodes(root, addresses);
   if (config.find_node(config.name) == nullptr) root.reject_value("name", "is not the name of any of the [[nodes]]");
   if (root.has_key("admission")) read_admission_limits(root.get_table("admission"), config.admission);

@@ -11,6 +11,9 @@
 
 namespace wovenline {
 
+// An idle leader appends an empty batch this often.
+inline constexpr Duration kLedgerHeartbeatInterval = 500ms;
+
 struct ControlNodeAddress {
   std::string name;
   std::string url;
@@ -19,13 +22,19 @@ struct ControlNodeAddress {
 
 struct EtcdConfig {
   std::string program;
-  SocketAddress client_listen;
+  // A Unix socket in etcd's directory, which only this user can enter.
+  std::filesystem::path client_socket;
   SocketAddress peer_listen;
   Duration election_timeout{};
   uint64_t quota_bytes = 0;
 
+  // Until a compaction, etcd keeps 20 s of overwritten and deleted values. Their size follows from the rate of appends,
+  // not from that of the ledger: this reserve holds those of 8,000 single deletions a second.
+  uint64_t get_hard_quota_bytes() const { return quota_bytes + (64 << 20); }
   // etcd drops a proposal silently when its leader changes, and would let the request wait for 7 s.
   Duration get_write_timeout() const { return 1s + 2 * election_timeout; }
+  // A leader that has appended nothing for this long, three heartbeats and an election timeout, is replaced.
+  Duration get_takeover_timeout() const { return 3 * kLedgerHeartbeatInterval + election_timeout; }
 };
 
 struct CallRecordConfig {
@@ -58,6 +67,7 @@ struct ControlConfig {
   const ControlNodeAddress* find_node(std::string_view node_name) const;
   const ControlNodeAddress& get_own_node() const { return *find_node(name); }
   size_t get_majority_count() const { return nodes.size() / 2 + 1; }
+  bool is_quorum_a_majority(size_t voter_count) const { return voter_count / 2 + 1 >= get_majority_count(); }
 };
 
 // Also reads the key and token files. Throws InputError.

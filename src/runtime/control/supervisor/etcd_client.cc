@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/control/supervisor/unix_socket_client.h"
+
 namespace wovenline {
 
 using nlohmann::json;
@@ -11,6 +13,8 @@ uint64_t get_etcd_integer(const json& object, const char* key) {
   if (found == object.end()) return 0;
   return found->is_string() ? std::stoull(found->get<std::string>()) : found->get<uint64_t>();
 }
+
+std::string format_member_id(MemberId member_id) { return json{{"ID", std::to_string(member_id)}}.dump(); }
 
 std::vector<EtcdMember> parse_etcd_members(const json& members) {
   std::vector<EtcdMember> result;
@@ -22,12 +26,12 @@ std::vector<EtcdMember> parse_etcd_members(const json& members) {
 }
 
 EtcdClient::EtcdClient(const EtcdConfig& config)
-    : url_("http://" + config.client_listen.to_string()), write_timeout_(config.get_write_timeout()) {}
+    : socket_path_(config.client_socket), write_timeout_(config.get_write_timeout()) {}
 
 json EtcdClient::call_method(std::string_view path, std::string body, std::optional<Duration> timeout) {
-  const HttpResult result =
-      client_.fetch_response(url_, {.method = "POST", .target = fmt::format("/v3/{}", path), .body = std::move(body)},
-                             timeout.value_or(write_timeout_));
+  const HttpResult result = fetch_unix_socket_response(
+      socket_path_, {.method = "POST", .target = fmt::format("/v3/{}", path), .body = std::move(body)},
+      timeout.value_or(write_timeout_));
   if (!result.response) throw ClusterError(fmt::format("etcd {}: {}", path, result.error));
   json reply = json::parse(result.response->body, nullptr, false);
   if (!reply.is_object())
@@ -53,7 +57,7 @@ EtcdStatus EtcdClient::fetch_status() {
 }
 
 std::string EtcdClient::fetch_metrics() {
-  HttpResult result = client_.fetch_response(url_, {.target = "/metrics"}, write_timeout_);
+  HttpResult result = fetch_unix_socket_response(socket_path_, {.target = "/metrics"}, write_timeout_);
   if (!result.response) throw ClusterError("etcd metrics: " + result.error);
   return std::move(result.response->body);
 }

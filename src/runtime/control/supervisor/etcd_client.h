@@ -42,6 +42,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, name, peer_url, is_learner)
 
 // The gateway writes 64-bit integers as strings and omits zeros.
 uint64_t get_etcd_integer(const nlohmann::json& object, const char* key);
+// The body of a request that names one member.
+std::string format_member_id(MemberId member_id);
 // Accepts the member lists of both the gateway and the peer port.
 std::vector<EtcdMember> parse_etcd_members(const nlohmann::json& members);
 
@@ -61,9 +63,8 @@ class EtcdClient {
   std::vector<EtcdMember> list_members();
 
  private:
-  std::string url_;
+  std::filesystem::path socket_path_;
   Duration write_timeout_;
-  HttpClient client_;
 };
 
 }  // namespace wovenline

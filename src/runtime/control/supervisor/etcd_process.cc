@@ -8,8 +8,10 @@
 #include <unistd.h>
 
 #include <regex>
+#include <thread>
 
 #include "common/input_error.h"
+#include "net/clocks.h"
 #include "runtime/support/files.h"
 #include "runtime/support/logging.h"
 
@@ -22,6 +24,10 @@ namespace fs = std::filesystem;
 // panics if the log has a learner. 3.5.0 to 3.5.2 can lose a committed write in a crash. etcd_disk.cc knows no later
 // format.
 constexpr std::array<std::pair<int, int>, 3> kOldestVersions{{{4, 14}, {5, 3}, {6, 0}}};
+
+// For a few writes and a snapshot, on a disk whose fsync takes seconds.
+constexpr Duration kSnapshotTimeout = 30s;
+constexpr Duration kSnapshotPollInterval = 20ms;
 
 fs::path get_previous_directory(const ControlConfig& config) { return config.data_directory / "etcd.previous"; }
 
@@ -49,30 +55,60 @@ void check_version(const std::string& program) {
   }
 }
 
-std::string format_initial_cluster(const ControlConfig& config, const StartOrder& order) {
+// etcd uses it only if it has no log, which is for kBootstrap.
+std::string format_initial_cluster(const ControlConfig& config) {
   std::vector<std::string> entries;
-  if (order.mode == StartMode::kEmpty) {
-    // etcd finds itself by name and the others by URL.
-    for (const EtcdMember& member : order.members) {
-      const bool is_own = member.peer_url == config.get_own_node().etcd_peer_url;
-      entries.push_back(
-          fmt::format("{}={}", is_own ? config.name : fmt::format("member~{:x}", member.id), member.peer_url));
-    }
-  } else {
-    for (const ControlNodeAddress& node : config.nodes) entries.push_back(node.name + "=" + node.etcd_peer_url);
-  }
+  entries.reserve(config.nodes.size());
+  for (const ControlNodeAddress& node : config.nodes) entries.push_back(node.name + "=" + node.etcd_peer_url);
   return absl::StrJoin(entries, ",");
 }
 
+// Files that etcd removes meanwhile are left out.
+std::vector<fs::directory_entry> list_etcd_files(const ControlConfig& config) {
+  std::vector<fs::directory_entry> files;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_etcd_directory(config), error)) {
+    if (entry.is_regular_file(error)) files.push_back(entry);
+  }
+  return files;
+}
+
+void prepare_etcd_directory(const ControlConfig& config, const StartOrder& order) {
+  const fs::path directory = get_etcd_directory(config);
+  const std::string& peer_url = config.get_own_node().etcd_peer_url;
+  const auto own_member = std::ranges::find(order.members, peer_url, &EtcdMember::peer_url);
+  if (order.mode == StartMode::kBootstrap) {
+    const std::optional<RaftDiskState> disk = read_disk_state(select_restart_directory(config));
+    if (disk && disk->has_leader_entries()) throw ClusterError("the node already has data");
+    fs::remove_all(directory);
+  } else if (order.mode == StartMode::kEmpty) {
+    if (own_member == order.members.end())
+      throw ClusterError(fmt::format("the other nodes do not list this node's etcd_peer_url, {}", peer_url));
+    if (!has_previous_data(config) && has_etcd_data(config)) fs::rename(directory, get_previous_directory(config));
+    fs::remove_all(directory);
+  } else if (select_restart_directory(config) != directory) {
+    fs::remove_all(directory);
+    fs::rename(get_previous_directory(config), directory);
+  }
+  // A restored copy may have lost its mode, and the directory holds the secrets of calls.
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  fs::remove(config.etcd.client_socket);
+  if (order.mode == StartMode::kEmpty) create_empty_log(directory, order.cluster_id, own_member->id);
+  if (order.mode == StartMode::kAlone) begin_sole_start(directory);
+}
+
+// etcd runs in its own directory, so every path is absolute.
 std::vector<std::string> build_arguments(const ControlConfig& config, const StartOrder& order) {
   const EtcdConfig& etcd = config.etcd;
-  const std::string client_url = "http://" + etcd.client_listen.to_string();
+  const std::string client_url = "unix://" + etcd.client_socket.filename().string();
   std::vector<std::string> arguments{
-      etcd.program, "--name=" + config.name, "--data-dir=" + get_etcd_directory(config).string(),
+      etcd.program.find('/') == std::string::npos ? etcd.program : fs::absolute(etcd.program).string(),
+      "--name=" + config.name, "--data-dir=" + fs::absolute(get_etcd_directory(config)).string(),
       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
       fmt::format("--listen-peer-urls={}://{}", config.tls ? "https" : "http", etcd.peer_listen.to_string()),
       "--initial-advertise-peer-urls=" + config.get_own_node().etcd_peer_url,
-      "--initial-cluster=" + format_initial_cluster(config, order),
+      "--initial-cluster=" + format_initial_cluster(config),
       fmt::format("--initial-cluster-state={}", order.mode == StartMode::kBootstrap ? "new" : "existing"),
       fmt::format("--election-timeout={}", etcd.election_timeout / 1ms),
       fmt::format("--heartbeat-interval={}", etcd.election_timeout / 10ms),
@@ -81,20 +117,20 @@ std::vector<std::string> build_arguments(const ControlConfig& config, const Star
       // That check refuses membership changes for 5 s after any member connects, and while one is down.
       "--strict-reconfig-check=false",
       // etcd keeps this many entries in memory, and each may be a large batch.
-      "--snapshot-count=5000",
+      order.mode == StartMode::kAlone ? "--snapshot-count=1" : "--snapshot-count=5000",
       // Truncating the ledger's log frees space only after a compaction.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s",
       // Appends wait for a compaction's transaction: 100 ms at the default of 1,000. etcd 3.6 still accepts this name.
-      "--experimental-compaction-batch-limit=100", fmt::format("--quota-backend-bytes={}", etcd.quota_bytes),
-      // Above the largest batch: 1 MiB each of changes, checkpoints and the relay directory.
+      "--experimental-compaction-batch-limit=100", fmt::format("--quota-backend-bytes={}", etcd.get_hard_quota_bytes()),
+      // Above the largest batch: 1 MiB each of changes, checkpoints and the relay directory, and 4 MiB of one shard.
       "--max-request-bytes=8388608", "--logger=zap", "--log-outputs=stderr", "--log-level=error"};
   if (order.mode == StartMode::kBootstrap) arguments.push_back("--initial-cluster-token=" + order.cluster_token);
   if (order.mode == StartMode::kAlone) arguments.emplace_back("--force-new-cluster");
   if (config.tls) {
-    arguments.insert(arguments.end(),
-                     {"--peer-cert-file=" + config.tls->certificate_file.string(),
-                      "--peer-key-file=" + config.tls->key_file.string(),
-                      "--peer-trusted-ca-file=" + config.tls->ca_file.string(), "--peer-client-cert-auth"});
+    arguments.insert(arguments.end(), {"--peer-cert-file=" + fs::absolute(config.tls->certificate_file).string(),
+                                       "--peer-key-file=" + fs::absolute(config.tls->key_file).string(),
+                                       "--peer-trusted-ca-file=" + fs::absolute(config.tls->ca_file).string(),
+                                       "--peer-client-cert-auth"});
   }
   return arguments;
 }
@@ -134,34 +170,70 @@ FileDescriptor prepare_data_directory(const ControlConfig& config) {
 }
 
 std::unique_ptr<ChildProcess> start_etcd(const ControlConfig& config, const StartOrder& order) {
-  const fs::path directory = get_etcd_directory(config);
-  if (order.mode == StartMode::kEmpty && fs::exists(directory)) {
-    remove_previous_data(config);
-    fs::rename(directory, get_previous_directory(config));
-  }
-  // A restored copy may have lost its mode, and the directory holds the secrets of calls.
-  fs::create_directories(directory);
-  fs::permissions(directory, fs::perms::owner_all);
+  prepare_etcd_directory(config, order);
   // etcd stays in this process group, so that a signal to the group pauses or kills both.
   return std::make_unique<ChildProcess>(ChildProcessOptions{.arguments = build_arguments(config, order),
                                                             .environment = {"NO_PROXY=*", "no_proxy=*"},
-                                                            .has_own_process_group = false});
+                                                            .has_own_process_group = false,
+                                                            .output_fd = get_log_pipe_fd(),
+                                                            .working_directory = get_etcd_directory(config)});
 }
 
-void remove_previous_data(const ControlConfig& config) { fs::remove_all(get_previous_directory(config)); }
+bool has_previous_data(const ControlConfig& config) {
+  std::error_code error;
+  return fs::exists(get_previous_directory(config), error);
+}
+
+// The rename keeps an interrupted removal from leaving a part of the data, which would count as a verified copy.
+void remove_previous_data(const ControlConfig& config) {
+  const fs::path obsolete_directory = config.data_directory / "etcd.obsolete";
+  fs::remove_all(obsolete_directory);
+  if (!has_previous_data(config)) return;
+  fs::rename(get_previous_directory(config), obsolete_directory);
+  fs::remove_all(obsolete_directory);
+}
+
+fs::path select_restart_directory(const ControlConfig& config) {
+  if (!has_previous_data(config)) return get_etcd_directory(config);
+  const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(config));
+  return disk && disk->last_voters.contains(disk->member_id) ? get_etcd_directory(config)
+                                                             : get_previous_directory(config);
+}
+
+void complete_sole_start(const ControlConfig& config, EtcdClient& etcd) {
+  const MemberId own_id = etcd.fetch_status().member_id;
+  // --force-new-cluster keeps a learner that only the snapshot lists.
+  for (const EtcdMember& member : etcd.list_members()) {
+    if (member.id != own_id) etcd.call_method("cluster/member/remove", format_member_id(member.id));
+  }
+  const nlohmann::json update{{"ID", std::to_string(own_id)}, {"peerURLs", {config.get_own_node().etcd_peer_url}}};
+  const uint64_t update_index = etcd.fetch_status().raft_index + 1;
+  for (const Instant deadline = read_monotonic_clock() + kSnapshotTimeout; read_monotonic_clock() < deadline;) {
+    // Each repetition adds an entry, and every second entry causes a snapshot.
+    etcd.call_method("cluster/member/update", update.dump(), kSnapshotTimeout);
+    std::this_thread::sleep_for(kSnapshotPollInterval);
+    const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(config));
+    if (disk && disk->snapshot_index >= update_index) return end_sole_start(get_etcd_directory(config));
+  }
+  throw ClusterError(fmt::format("etcd took no snapshot in {} s", to_seconds(kSnapshotTimeout)));
+}
 
 bool has_etcd_data(const ControlConfig& config) {
   std::error_code error;
-  return fs::exists(get_etcd_directory(config) / "member/wal", error);
+  return fs::exists(get_etcd_directory(config) / "member/wal", error) || has_previous_data(config);
 }
 
 uint64_t measure_etcd_data(const ControlConfig& config) {
   uint64_t byte_count = 0;
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_etcd_directory(config), error)) {
-    if (entry.is_regular_file()) byte_count += entry.file_size();
-  }
+  for (const fs::directory_entry& file : list_etcd_files(config)) byte_count += file.file_size();
   return byte_count;
+}
+
+fs::file_time_type find_last_etcd_write_time(const ControlConfig& config) {
+  fs::file_time_type time = fs::file_time_type::min();
+  std::error_code error;
+  for (const fs::directory_entry& file : list_etcd_files(config)) time = std::max(time, file.last_write_time(error));
+  return time;
 }
 
 uint64_t measure_free_space(const ControlConfig& config) {

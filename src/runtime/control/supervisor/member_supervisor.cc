@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "net/clocks.h"
-#include "runtime/control/supervisor/restart_round.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
@@ -15,21 +16,25 @@ using nlohmann::json;
 constexpr Duration kMonitorInterval = 40ms;
 constexpr Duration kRepairInterval = 100ms;
 constexpr Duration kMaintenanceInterval = 500ms;
-// Between attempts with damaged disks, all members may be stopped for this long, so that `recover` can take over.
-constexpr Duration kRecoveryWindow = 2s;
+// An operator's command starts the members within this time of stopping them.
+constexpr Duration kOperatorRoundTimeout = 20s;
 // A transfer costs an election, so storage whose state keeps changing must not cause many.
 constexpr Duration kMinTransferInterval = 10s;
-// The wait before the next attempt doubles up to this, so that an etcd that keeps failing does not churn the cluster.
-constexpr Duration kMaxRepairBackoff = 10s;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
 // The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
 constexpr int kClaimElectionCount = 2;
+// Followers campaign within two of their election timeouts, which may be longer than this node's.
+constexpr int kForcedElectionCount = 4;
 // Pessimistic rates, from which the timeouts for loading a disk and for receiving a copy follow.
 constexpr DataRate kDiskLoadRate = DataRate::from_mbit_s(400);
 constexpr DataRate kTransferRate = DataRate::from_mbit_s(20);
 constexpr Duration kBaseStartTimeout = 3s;
 constexpr Duration kBaseJoinTimeout = 15s;
+// A join that makes progress may take this many times its timeout. It has a limit because it delays other joins.
+constexpr int kMaxJoinTimeoutFactor = 20;
+// A learner reports a damaged copy for this long before it takes another, so that the leader verifies its own.
+constexpr Duration kDamageReportDuration = 3s;
 constexpr Duration kShutdownTimeout = 3s;
 // etcd allocates its log in files of 64 MB, and keeps one in reserve; a third allows for growth.
 constexpr uint64_t kLogFileBytes = 192 << 20;
@@ -43,6 +48,36 @@ bool should_delay_join(const NodeStatus& leader, const std::vector<NodeStatus>& 
   return (state == LedgerState::kLoading || state == LedgerState::kDamaged) && std::ranges::any_of(statuses, may_lead);
 }
 
+Duration estimate_start_timeout(const ControlConfig& config, StartMode mode) {
+  return (mode == StartMode::kFromDisk ? kBaseStartTimeout : kBaseJoinTimeout) +
+         kStallElectionCount * config.etcd.election_timeout +
+         kDiskLoadRate.get_time_for(mode == StartMode::kEmpty ? 0 : measure_etcd_data(config));
+}
+
+// One node at a time replaces its member, and only while the leader, from which the new copy comes, can provide one and
+// keeps its quorum.
+bool may_replace_member(const ControlConfig& config, const std::vector<NodeStatus>& statuses) {
+  const NodeStatus* leader = find_raft_leader(statuses);
+  if (leader == nullptr || leader->member->ledger_state != LedgerState::kLoaded || leader->member->needs_replacement())
+    return false;
+  size_t serving_count = 0;
+  for (const NodeStatus& status : statuses) {
+    if (!status.member) continue;
+    if (status.node.name == config.name) continue;
+    if (!status.member->has_raft_leader || (status.member->needs_replacement() && status.node.name < config.name))
+      return false;
+    ++serving_count;
+  }
+  return serving_count >= config.get_majority_count();
+}
+
+// If no member with a leader accepts connections, none can be joined, and only a restart of all of them helps.
+bool needs_full_restart(const std::vector<NodeStatus>& statuses) {
+  return std::ranges::all_of(statuses, [](const NodeStatus& status) {
+    return status.member && (!status.member->has_raft_leader || status.member->is_peer_port_unresponsive);
+  });
+}
+
 // etcd exits with 1 after a fatal error and with 2 after a panic. Any other end was caused from outside.
 bool is_own_failure(int exit_status) { return exit_status == 1 || exit_status == 2; }
 
@@ -52,8 +87,9 @@ MemberSupervisor::MemberSupervisor(const LiveConfig& config)
     : config_(config),
       directory_lock_(prepare_data_directory(*config.get_config())),
       etcd_(config.get_config()->etcd),
-      peers_(config),
-      editor_(config, etcd_, peers_) {
+      peers_(config, std::bind_front(&MemberSupervisor::execute_command, this)),
+      editor_(config, etcd_, peers_),
+      coordinator_(config, peers_) {
   status_.has_data = has_etcd_data(*config.get_config());
   monitor_thread_.emplace([this] { return monitor_member(); });
 }
@@ -73,12 +109,18 @@ MemberStatus MemberSupervisor::get_status() const {
   MemberStatus status = status_;
   if (read_monotonic_clock() - election_time_ > kClaimElectionCount * config_.get_config()->etcd.election_timeout)
     status.elected_node_name.clear();
+  status.node_name = config_.get_config()->name;
+  status.incarnation = incarnation_;
+  status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
+  if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
   if (status.problem.empty() && status.ledger_state == LedgerState::kDamaged)
     status.problem = "its copy of the ledger is damaged or has a newer format";
+  if (status.problem.empty() && status.is_peer_port_unresponsive)
+    status.problem = "etcd accepts no connections on its peer port";
   if (status.problem.empty()) status.problem = status.disk_damage;
   status.voter_count = editor_.get_voter_count();
   status.may_stop = status.state == MemberState::kWaiting || status.state == MemberState::kJoining ||
-                    (!status.has_raft_leader && read_monotonic_clock() > stall_time_);
+                    status.has_unreadable_ledger() || (!status.has_raft_leader && read_monotonic_clock() > stall_time_);
   return status;
 }
 
@@ -87,8 +129,25 @@ void MemberSupervisor::set_ledger_state(uint64_t start_count, LedgerState state)
   if (status_.start_count == start_count) status_.ledger_state = state;
 }
 
+void MemberSupervisor::set_ledger_audit(uint64_t start_count, const LedgerAudit& audit) {
+  const std::scoped_lock lock(status_mutex_);
+  if (status_.start_count != start_count || status_.state == MemberState::kWaiting) return;
+  if (!audit.damage.empty() && status_.ledger_damage.empty()) {
+    log_error("the stored ledger is damaged", {{"reason", audit.damage}});
+    if (status_.state == MemberState::kJoining) stall_time_ = read_monotonic_clock() + kDamageReportDuration;
+  }
+  status_.is_copy_trusted = audit.is_trusted;
+  status_.ledger_damage = audit.damage;
+  status_.ledger_sequence = audit.last_sequence;
+}
+
 json MemberSupervisor::execute_command(std::string_view command, const json& arguments) {
-  if (command == "stop") return stop_for_round();
+  if (command == "status") return get_status();
+  if (command == "stop") return stop_for_round(arguments.value("is_operator", false));
+  if (command == "inspect") {
+    const std::scoped_lock lock(transition_mutex_);
+    return describe_disk();
+  }
   if (command == "add-learner") return editor_.add_learner(arguments.at("name"), arguments.at("cluster_id"));
   if (command == "remove-member") return {{"removed", editor_.remove_dead_member(arguments.at("name"))}};
   if (command == "start") {
@@ -102,16 +161,7 @@ json MemberSupervisor::execute_command(std::string_view command, const json& arg
 }
 
 Duration MemberSupervisor::monitor_member() {
-  if (const std::unique_lock lock(transition_mutex_, std::try_to_lock); lock && process_) {
-    if (const std::optional<int> exit_status = process_->wait_for_exit(Duration::zero())) {
-      log_warning("etcd exited", {{"status", *exit_status}});
-      stop_member();
-      const std::scoped_lock status_lock(status_mutex_);
-      if (is_own_failure(*exit_status))
-        status_.disk_damage =
-            fmt::format("etcd failed on this disk with exit status {}; see the node's log", *exit_status);
-    }
-  }
+  check_process();
   const MemberStatus before = get_status();
   if (before.state == MemberState::kWaiting) return kMonitorInterval;
   std::optional<EtcdStatus> etcd_status;
@@ -120,6 +170,10 @@ Duration MemberSupervisor::monitor_member() {
     etcd_status = etcd_.fetch_status();
     if (before.state != MemberState::kServing && etcd_status->leader_id != 0 && !etcd_status->is_learner) {
       etcd_.confirm_quorum();
+      if (before.is_starting_alone) {
+        restart_sole_member(before.start_count);
+        return kMonitorInterval;
+      }
       editor_.refresh_voter_count();
       has_quorum = true;
     }
@@ -129,6 +183,47 @@ Duration MemberSupervisor::monitor_member() {
   }
   record_etcd_status(before.start_count, etcd_status, has_quorum);
   return kMonitorInterval;
+}
+
+void MemberSupervisor::check_process() {
+  const std::unique_lock lock(transition_mutex_, std::try_to_lock);
+  if (!lock) return;
+  const auto config = config_.get_config();
+  const MemberState state = get_status().state;
+  if (!process_) {
+    // The data volume may be mounted after the node has started.
+    const bool has_data = has_etcd_data(*config);
+    const std::scoped_lock status_lock(status_mutex_);
+    status_.has_data = has_data;
+  } else if (const std::optional<int> exit_status = process_->wait_for_exit(Duration::zero())) {
+    log_warning("etcd exited", {{"status", *exit_status}});
+    stop_member();
+    const std::scoped_lock status_lock(status_mutex_);
+    if (is_own_failure(*exit_status)) {
+      // A learner's failure says nothing about the data that it has set aside.
+      (state == MemberState::kJoining ? status_.problem : status_.disk_damage) =
+          fmt::format("etcd failed on this disk with exit status {}; see the node's log", *exit_status);
+    }
+  } else if (std::error_code error;
+             state == MemberState::kServing && !std::filesystem::exists(config->etcd.client_socket, error) && !error) {
+    log_warning("stopping etcd, because its directory was removed or mounted over");
+    stop_member();
+  }
+}
+
+void MemberSupervisor::restart_sole_member(uint64_t start_count) {
+  const std::scoped_lock lock(transition_mutex_);
+  if (!process_ || get_status().start_count != start_count) return;
+  const auto config = config_.get_config();
+  complete_sole_start(*config, etcd_);
+  process_.reset();
+  try {
+    start_member({.mode = StartMode::kFromDisk}, MemberState::kStarting,
+                 estimate_start_timeout(*config, StartMode::kAlone));
+  } catch (const std::exception&) {
+    stop_member();
+    throw;
+  }
 }
 
 void MemberSupervisor::record_election(const EtcdStatus& etcd_status) {
@@ -153,42 +248,39 @@ void MemberSupervisor::record_etcd_status(uint64_t start_count, const std::optio
     status_.state = MemberState::kServing;
     log_info("etcd member is serving", {{"member_id", fmt::format("{:x}", etcd_status->member_id)}});
   }
-  etcd_status_ = etcd_status.value_or(EtcdStatus());
-  status_.has_raft_leader = status_.state == MemberState::kServing && etcd_status_.leader_id != 0;
-  status_.is_raft_leader = status_.has_raft_leader && etcd_status_.leader_id == etcd_status_.member_id;
+  const EtcdStatus current = etcd_status.value_or(EtcdStatus());
+  if (etcd_status) status_.member_id = current.member_id;
+  if (has_quorum ||
+      (status_.state == MemberState::kJoining && current.is_learner && current.applied_index >= target_index_))
+    status_.has_complete_copy = true;
+  status_.has_raft_leader = status_.state == MemberState::kServing && current.leader_id != 0;
+  status_.is_raft_leader = status_.has_raft_leader && current.leader_id == current.member_id;
   if (!status_.has_raft_leader) return;
-  status_.raft_term = etcd_status_.raft_term;
-  status_.database_bytes = etcd_status_.database_bytes;
+  status_.raft_term = current.raft_term;
+  status_.database_bytes = current.database_bytes;
   status_.problem.clear();
   stall_time_ = read_monotonic_clock() + kStallElectionCount * config_.get_config()->etcd.election_timeout;
 }
 
 Duration MemberSupervisor::repair_member() try {
   const MemberStatus status = get_status();
-  if (status.has_raft_leader) {
-    repair_backoff_ = {};
-    retry_problem_.clear();
-    maintain_storage();
-    if (status.ledger_state == LedgerState::kLoaded) has_discarded_member_ = false;
-    if (status.is_raft_leader && status.has_storage_fault()) transfer_leadership();
-    if (status.ledger_state == LedgerState::kDamaged && !has_discarded_member_) discard_damaged_member();
+  check_peer_port(status);
+  if (status.state == MemberState::kServing && status.needs_replacement()) discard_damaged_member(status);
+  if (get_status().has_raft_leader) {
+    maintain_member(get_status());
     return kMaintenanceInterval;
   }
   check_free_space();
   if (!status.may_stop) return kRepairInterval;
+  const bool is_joining = status.state == MemberState::kJoining && !check_join_progress();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const NodeStatus* leader = find_raft_leader(statuses);
-  const bool is_stalled = [&] {
-    const std::scoped_lock lock(status_mutex_);
-    return read_monotonic_clock() > stall_time_;
-  }();
-  if (leader != nullptr && status.state == MemberState::kJoining && !is_stalled) {
-    promote_member(leader->node);
-  } else if (read_monotonic_clock() < next_repair_time_) {
-    return kRepairInterval;
-  } else if (leader == nullptr) {
-    restart_cluster(statuses);
-  } else if (status.state != MemberState::kServing && !should_delay_join(*leader, statuses)) {
+  if (leader == nullptr) {
+    coordinator_.restart_cluster(statuses);
+  } else if (is_joining) {
+    promote_member(leader->node, get_status());
+  } else if (status.state != MemberState::kServing && read_monotonic_clock() >= next_join_time_ &&
+             !should_delay_join(*leader, statuses)) {
     join_cluster(leader->node, *leader->member);
   }
   return kRepairInterval;
@@ -197,88 +289,75 @@ Duration MemberSupervisor::repair_member() try {
   return kRepairInterval;
 }
 
+void MemberSupervisor::maintain_member(const MemberStatus& status) {
+  join_backoff_ = {};
+  coordinator_.reset_backoff();
+  remove_replaced_data();
+  editor_.refresh_voter_count();
+  const EtcdStatus etcd_status = etcd_.fetch_status();
+  // A node with the ledger appends heartbeats, or claims the ledger, so the commit index must grow.
+  if (!status.has_ledger_in_memory) commit_monitor_ = {};
+  if (commit_monitor_.add_sample(etcd_status, kMaintenanceInterval) >=
+      config_.get_config()->etcd.get_takeover_timeout())
+    force_election(status);
+  maintain_storage(etcd_status);
+  if (status.is_raft_leader && status.should_hand_over()) transfer_leadership();
+  if (status.is_raft_leader) editor_.update_placeholder_voters();
+}
+
 void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status) {
   const auto config = config_.get_config();
   const std::scoped_lock lock(transition_mutex_);
   if (const MemberStatus status = get_status(); !status.may_stop || status.state == MemberState::kServing) return;
   stop_member();
-  // The present data is kept unless the disk has space for a new copy.
+  // The present data is kept until the new copy is verified, unless it is an unverified copy itself.
   const uint64_t needed_bytes = kLogFileBytes + leader_status.database_bytes;
-  if (measure_free_space(*config) + measure_etcd_data(*config) < needed_bytes) {
-    throw ClusterError(fmt::format("the disk is too full to join: etcd needs {} MiB", needed_bytes >> 20));
+  if (measure_free_space(*config) + (has_previous_data(*config) ? measure_etcd_data(*config) : 0) < needed_bytes) {
+    throw ClusterError(
+        fmt::format("the disk is too full to join: a new copy needs {} MiB of free space", needed_bytes >> 20));
   }
-  const uint64_t cluster_id = read_cluster_id(get_etcd_directory(*config));
-  grant_ = peers_.send_command(leader, "add-learner", {{"name", config->name}, {"cluster_id", cluster_id}});
-  delay_next_repair();
-  if (measure_free_space(*config) < needed_bytes) std::filesystem::remove_all(get_etcd_directory(*config));
-  start_member({.mode = StartMode::kEmpty, .members = grant_.members}, MemberState::kJoining,
-               kBaseJoinTimeout + kTransferRate.get_time_for(leader_status.database_bytes));
-}
-
-void MemberSupervisor::promote_member(const ControlNodeAddress& leader) {
+  const uint64_t cluster_id = peers_.fetch_cluster_id({leader.etcd_peer_url});
+  const LearnerGrant grant = peers_.send_command(
+      leader, "add-learner", {{"name", config->name}, {"cluster_id", read_cluster_id(get_etcd_directory(*config))}});
+  const Duration timeout = kBaseJoinTimeout + kTransferRate.get_time_for(leader_status.database_bytes);
+  join_backoff_ = extend_repair_backoff(join_backoff_);
+  next_join_time_ = read_monotonic_clock() + join_backoff_;
+  join_deadline_ = read_monotonic_clock() + kMaxJoinTimeoutFactor * timeout;
   {
-    const std::scoped_lock lock(status_mutex_);
-    if (!etcd_status_.is_learner || etcd_status_.member_id != grant_.member_id ||
-        etcd_status_.applied_index < grant_.target_index) {
-      return;
-    }
+    const std::scoped_lock status_lock(status_mutex_);
+    target_index_ = grant.target_index;
   }
-  peers_.send_command(leader, "promote-learner", {{"member_id", grant_.member_id}});
+  start_member({.mode = StartMode::kEmpty, .members = grant.members, .cluster_id = cluster_id}, MemberState::kJoining,
+               timeout);
 }
 
-void MemberSupervisor::restart_cluster(const std::vector<NodeStatus>& statuses) {
-  const auto config = config_.get_config();
-  bool has_data = false;
-  bool has_stopped_member = false;
-  for (const NodeStatus& status : statuses) {
-    if (!status.member) throw ClusterError("there is no quorum, and a restart needs every node: " + status.error);
-    if (!status.member->may_stop) return;
-    has_data = has_data || status.member->has_data;
-    has_stopped_member = has_stopped_member || status.member->state != MemberState::kServing;
+// A learner answers no request until it has its copy, so only its files show the progress of the transfer.
+bool MemberSupervisor::check_join_progress() {
+  const std::filesystem::file_time_type write_time = find_last_etcd_write_time(*config_.get_config());
+  const Instant now = read_monotonic_clock();
+  const std::scoped_lock lock(status_mutex_);
+  if (std::exchange(last_write_time_, write_time) != write_time && status_.state == MemberState::kJoining &&
+      !status_.is_copy_trusted && status_.ledger_damage.empty()) {
+    stall_time_ = std::max(stall_time_, std::min(now + kBaseJoinTimeout, join_deadline_));
   }
-  // If every member still runs, only the network is at fault.
-  if (!has_stopped_member) throw ClusterError("every member runs, but etcd has no leader");
-  if (!has_data) throw ClusterError(plan_restart({}).problem);
-  if (config->name != statuses.front().node.name) {
-    if (!statuses.front().member->problem.empty()) set_problem(statuses.front().member->problem);
+  return now > stall_time_;
+}
+
+void MemberSupervisor::promote_member(const ControlNodeAddress& leader, const MemberStatus& status) {
+  if (status.state != MemberState::kJoining || !status.is_copy_trusted || status.member_id == promoted_member_id_)
     return;
-  }
-  if (!retry_problem_.empty()) {
-    next_repair_time_ = read_monotonic_clock() + kRecoveryWindow;
-    throw ClusterError(std::exchange(retry_problem_, ""));
-  }
-  delay_next_repair();
-  RestartRound round(peers_, config->nodes);
-  RestartPlan plan = plan_restart(round.get_disks());
-  const std::string problem = plan.problem.empty() ? "" : plan.problem + "; see 'wovenline control recover'";
-  if (!problem.empty()) {
-    // etcd also fails for causes that pass, such as a full disk, so the disks that are needed are tried again.
-    std::vector<NodeDisk> disks = round.get_disks();
-    for (NodeDisk& disk : disks) disk.damage.clear();
-    plan = plan_restart(disks);
-  }
-  if (!plan.problem.empty()) {
-    next_repair_time_ = read_monotonic_clock() + kMaxRepairBackoff;
-    throw ClusterError(problem);
-  }
-  log_info("restarting the cluster", {{"newest_node", plan.starter_names.front()},
-                                      {"term", plan.newest_disk.last_term},
-                                      {"index", plan.newest_disk.last_index},
-                                      {"empty_starters", plan.empty_starter_count}});
-  retry_problem_ = problem;
-  round.execute_plan(plan);
+  remove_replaced_data();
+  peers_.send_command(leader, "promote-learner", {{"member_id", status.member_id}});
+  promoted_member_id_ = status.member_id;
 }
 
-void MemberSupervisor::delay_next_repair() {
-  repair_backoff_ = std::min(2 * repair_backoff_ + kMaintenanceInterval, kMaxRepairBackoff);
-  next_repair_time_ = read_monotonic_clock() + repair_backoff_;
+void MemberSupervisor::remove_replaced_data() {
+  const std::scoped_lock lock(transition_mutex_);
+  if (get_status().is_copy_trusted) remove_previous_data(*config_.get_config());
 }
 
-void MemberSupervisor::maintain_storage() {
+void MemberSupervisor::maintain_storage(const EtcdStatus& etcd_status) {
   const auto config = config_.get_config();
-  remove_previous_data(*config);
-  editor_.refresh_voter_count();
-  const EtcdStatus etcd_status = etcd_.fetch_status();
   fsync_monitor_.update_measurement(read_monotonic_clock(), etcd_);
   const bool is_full = is_storage_full(*config, etcd_status);
   {
@@ -299,6 +378,16 @@ void MemberSupervisor::check_free_space() {
   status_.is_storage_full = is_full;
 }
 
+void MemberSupervisor::check_peer_port(const MemberStatus& status) {
+  if (status.state != MemberState::kServing) {
+    peer_port_monitor_ = {};
+    return;
+  }
+  peer_port_monitor_.probe_port(config_.get_config()->etcd.peer_listen);
+  const std::scoped_lock lock(status_mutex_);
+  status_.is_peer_port_unresponsive = status_.state == MemberState::kServing && peer_port_monitor_.is_unresponsive();
+}
+
 // The node whose member leads Raft claims the ledger, so this moves admission too.
 void MemberSupervisor::transfer_leadership() {
   if (read_monotonic_clock() < next_transfer_time_) return;
@@ -313,24 +402,34 @@ void MemberSupervisor::transfer_leadership() {
   }
 }
 
-// Stops the member, so that it joins again. One node at a time does so, and only while the leader, from which the new
-// copy comes, has an intact one and keeps its quorum.
-void MemberSupervisor::discard_damaged_member() {
-  const auto config = config_.get_config();
-  const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
-  const NodeStatus* leader = find_raft_leader(statuses);
-  if (leader == nullptr || leader->member->ledger_state != LedgerState::kLoaded) return;
-  size_t serving_count = 0;
-  for (const NodeStatus& status : statuses) {
-    if (!status.member) continue;
-    if (!status.member->has_raft_leader) return;
-    if (status.member->ledger_state == LedgerState::kDamaged && status.node.name < config->name) return;
-    ++serving_count;
-  }
-  if (serving_count <= config->get_majority_count()) return;
-  log_warning("replacing the member, whose copy of the ledger is damaged");
-  has_discarded_member_ = true;
+// A transfer needs a follower with every entry, so etcd is paused instead, until the others have elected a leader. If
+// they cannot, it is elected again.
+void MemberSupervisor::force_election(const MemberStatus& status) {
+  if (read_monotonic_clock() < next_forced_election_time_) return;
+  const size_t follower_count = std::ranges::count_if(peers_.fetch_statuses(), [&](const NodeStatus& node) {
+    return node.has_raft_leader() && !node.member->is_raft_leader && node.member->raft_term <= status.raft_term;
+  });
   const std::scoped_lock lock(transition_mutex_);
+  if (!process_ || follower_count <= status.voter_count / 2) return;
+  log_warning("forcing an election, because the member leads but commits nothing");
+  process_->send_signal(SIGSTOP);
+  std::this_thread::sleep_for(kForcedElectionCount * config_.get_config()->etcd.election_timeout);
+  process_->send_signal(SIGCONT);
+  commit_monitor_ = {};
+  next_forced_election_time_ = read_monotonic_clock() + kMinTransferInterval;
+}
+
+// Stops the member, so that it joins again.
+void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
+  const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
+  if (!may_replace_member(*config_.get_config(), statuses) &&
+      !(own_status.is_peer_port_unresponsive && needs_full_restart(statuses)))
+    return;
+  const std::scoped_lock lock(transition_mutex_);
+  if (const MemberStatus status = get_status();
+      status.start_count != own_status.start_count || !status.needs_replacement())
+    return;
+  log_warning("replacing the member", {{"reason", own_status.problem}});
   stop_member();
 }
 
@@ -339,29 +438,42 @@ void MemberSupervisor::set_problem(const std::string& problem) {
   if (std::exchange(status_.problem, problem) != problem) log_warning("etcd member is waiting", {{"reason", problem}});
 }
 
-json MemberSupervisor::stop_for_round() {
+json MemberSupervisor::stop_for_round(bool is_operator) {
   const std::scoped_lock lock(transition_mutex_);
+  if (is_operator) operator_deadline_ = read_monotonic_clock() + kOperatorRoundTimeout;
+  if (!is_operator && read_monotonic_clock() < operator_deadline_)
+    throw ClusterError("an operator's command is restarting the cluster");
   if (!get_status().may_stop) throw ClusterError("the member has a leader or is still starting");
   stop_member();
   round_token_ = SystemEntropy().draw_integer();
-  json reply{{"token", *round_token_}, {"damage", get_status().disk_damage}};
+  json reply = describe_disk();
+  reply["token"] = *round_token_;
+  return reply;
+}
+
+void MemberSupervisor::start_for_round(uint64_t token, StartOrder order) {
+  const auto config = config_.get_config();
+  const std::scoped_lock lock(transition_mutex_);
+  if (round_token_ != token) throw ClusterError("a newer round has replaced this one");
+  if (order.mode == StartMode::kEmpty) {
+    std::vector<std::string> peer_urls;
+    std::ranges::transform(order.members, std::back_inserter(peer_urls), &EtcdMember::peer_url);
+    order.cluster_id = peers_.fetch_cluster_id(peer_urls);
+  }
+  start_member(order, MemberState::kStarting, order.timeout_factor * estimate_start_timeout(*config, order.mode));
+}
+
+json MemberSupervisor::describe_disk() const {
+  json reply{{"damage", get_status().get_disk_damage()}};
   try {
-    if (const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(*config_.get_config())))
+    if (const std::optional<RaftDiskState> disk = read_disk_state(select_restart_directory(*config_.get_config()))) {
       reply["disk"] = *disk;
+      if (!disk->log_damage.empty()) reply["damage"] = disk->log_damage;
+    }
   } catch (const std::exception& error) {
     reply["damage"] = error.what();
   }
   return reply;
-}
-
-void MemberSupervisor::start_for_round(uint64_t token, const StartOrder& order) {
-  const auto config = config_.get_config();
-  const std::scoped_lock lock(transition_mutex_);
-  if (round_token_ != token) throw ClusterError("a newer round has replaced this one");
-  const uint64_t byte_count = order.mode == StartMode::kEmpty ? 0 : measure_etcd_data(*config);
-  start_member(order, MemberState::kStarting,
-               (order.mode == StartMode::kFromDisk ? kBaseStartTimeout : kBaseJoinTimeout) +
-                   kStallElectionCount * config->etcd.election_timeout + kDiskLoadRate.get_time_for(byte_count));
 }
 
 void MemberSupervisor::start_member(const StartOrder& order, MemberState state, Duration timeout) {
@@ -373,20 +485,19 @@ void MemberSupervisor::start_member(const StartOrder& order, MemberState state, 
              .has_data = true,
              .start_count = status_.start_count + 1,
              .etcd_pid = process_->get_pid(),
-             .ledger_state = LedgerState::kLoading};
-  etcd_status_ = {};
+             .ledger_state = LedgerState::kLoading,
+             .is_starting_alone = order.mode == StartMode::kAlone};
   stall_time_ = read_monotonic_clock() + timeout;
 }
 
 void MemberSupervisor::stop_member() {
   round_token_.reset();
   process_.reset();
+  const std::string disk_damage = get_status().get_disk_damage();
   const bool has_data = has_etcd_data(*config_.get_config());
   const std::scoped_lock lock(status_mutex_);
-  status_ = {.has_data = has_data,
-             .start_count = status_.start_count,
-             .disk_damage = status_.disk_damage,
-             .problem = status_.problem};
+  status_ = {
+      .has_data = has_data, .start_count = status_.start_count, .disk_damage = disk_damage, .problem = status_.problem};
 }
 
 }  // namespace wovenline

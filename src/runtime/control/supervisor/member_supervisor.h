@@ -5,11 +5,20 @@
 #pragma once
 
 #include "runtime/control/supervisor/etcd_process.h"
+#include "runtime/control/supervisor/member_health.h"
 #include "runtime/control/supervisor/membership_editor.h"
 #include "runtime/control/supervisor/periodic_thread.h"
+#include "runtime/control/supervisor/restart_coordinator.h"
 #include "runtime/control/supervisor/storage_maintenance.h"
 
 namespace wovenline {
+
+// What a LedgerAuditor has found. See MemberStatus for the fields.
+struct LedgerAudit {
+  bool is_trusted = false;
+  std::string damage;
+  uint64_t last_sequence = 0;
+};
 
 // Thread-safe.
 class MemberSupervisor {
@@ -24,36 +33,47 @@ class MemberSupervisor {
   void start_repair_thread();
 
   MemberStatus get_status() const;
+  size_t get_voter_count() const { return editor_.get_voter_count(); }
   // It has no effect if etcd has restarted since start_count. A member with a damaged ledger is replaced by a new copy.
   void set_ledger_state(uint64_t start_count, LedgerState state);
+  // Likewise. A learner is promoted only once its copy is trusted.
+  void set_ledger_audit(uint64_t start_count, const LedgerAudit& audit);
   // Executes a request of PeerClient::send_command. It may block for seconds. Throws ClusterError.
   nlohmann::json execute_command(std::string_view command, const nlohmann::json& arguments);
 
  private:
   // The monitor's step follows the process and its view of the leader; it never waits for another node's supervisor.
   Duration monitor_member();
+  void check_process();
+  void restart_sole_member(uint64_t start_count);
   void record_election(const EtcdStatus& etcd_status);
   void record_etcd_status(uint64_t start_count, const std::optional<EtcdStatus>& etcd_status, bool has_quorum);
 
   // The repair thread's step brings a member that does not serve back.
   Duration repair_member();
+  void maintain_member(const MemberStatus& status);
   void join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status);
-  void promote_member(const ControlNodeAddress& leader);
-  void restart_cluster(const std::vector<NodeStatus>& statuses);
-  void delay_next_repair();
-  void maintain_storage();
+  // Returns whether the join has stalled.
+  bool check_join_progress();
+  void promote_member(const ControlNodeAddress& leader, const MemberStatus& status);
+  void remove_replaced_data();
+  void maintain_storage(const EtcdStatus& etcd_status);
   void check_free_space();
+  void check_peer_port(const MemberStatus& status);
   void transfer_leadership();
-  void discard_damaged_member();
+  void force_election(const MemberStatus& status);
+  void discard_damaged_member(const MemberStatus& own_status);
   void set_problem(const std::string& problem);
 
-  nlohmann::json stop_for_round();
-  void start_for_round(uint64_t token, const StartOrder& order);
-  // Both need transition_mutex_.
+  nlohmann::json stop_for_round(bool is_operator);
+  void start_for_round(uint64_t token, StartOrder order);
+  // These need transition_mutex_.
+  nlohmann::json describe_disk() const;
   void start_member(const StartOrder& order, MemberState state, Duration timeout);
   void stop_member();
 
   const LiveConfig& config_;
+  const uint64_t incarnation_ = SystemEntropy().draw_integer();
   FileDescriptor directory_lock_;
   EtcdClient etcd_;
   PeerClient peers_;
@@ -63,10 +83,13 @@ class MemberSupervisor {
   std::mutex transition_mutex_;
   std::unique_ptr<ChildProcess> process_;
   std::optional<uint64_t> round_token_;
+  // Until then, an operator's command restarts the cluster.
+  Instant operator_deadline_ = kDistantPast;
 
   mutable std::mutex status_mutex_;
   MemberStatus status_;
-  EtcdStatus etcd_status_;
+  // See LearnerGrant.
+  uint64_t target_index_ = 0;
   // When a member that has no leader counts as stalled.
   Instant stall_time_;
   Instant election_time_ = kDistantPast;
@@ -76,14 +99,16 @@ class MemberSupervisor {
 
   // Used by the repair thread only.
   FsyncMonitor fsync_monitor_;
-  LearnerGrant grant_;
-  Instant next_repair_time_ = kDistantPast;
-  Duration repair_backoff_{};
-  // Why the last round had to start disks on which etcd had failed before.
-  std::string retry_problem_;
+  PeerPortMonitor peer_port_monitor_;
+  CommitMonitor commit_monitor_;
+  RestartCoordinator coordinator_;
+  Instant next_join_time_ = kDistantPast;
+  Duration join_backoff_{};
+  Instant join_deadline_;
+  MemberId promoted_member_id_ = 0;
+  std::filesystem::file_time_type last_write_time_;
   Instant next_transfer_time_ = kDistantPast;
-  // A new copy that cannot be loaded either has a newer format, or is damaged everywhere, so it is not replaced again.
-  bool has_discarded_member_ = false;
+  Instant next_forced_election_time_ = kDistantPast;
 
   std::optional<PeriodicThread> monitor_thread_;
   std::optional<PeriodicThread> repair_thread_;

@@ -12,6 +12,8 @@ using nlohmann::json;
 
 // A node reports that it is joining within this time after its grant.
 constexpr Duration kGrantTimeout = 2s;
+// A node that runs asks to join within this time, which makes a placeholder needless.
+constexpr Duration kPlaceholderDelay = 3s;
 
 size_t count_voters(const std::vector<EtcdMember>& members) {
   return std::count_if(members.begin(), members.end(), [](const EtcdMember& member) { return !member.is_learner; });
@@ -22,14 +24,16 @@ bool belongs_to_node(const EtcdMember& member, const std::string& node_name, con
   return member.name == node_name || (node != nullptr && member.peer_url == node->etcd_peer_url);
 }
 
-std::string format_member_id(MemberId member_id) { return json{{"ID", std::to_string(member_id)}}.dump(); }
-
 }  // namespace
 
 LearnerGrant MembershipEditor::add_learner(const std::string& node_name, uint64_t cluster_id) {
   const auto config = config_.get_config();
   const ControlNodeAddress* node = config->find_node(node_name);
   if (node == nullptr) throw ClusterError(fmt::format("node '{}' is not in this node's [[nodes]]", node_name));
+  // A node stops its member before it asks, so a request for a running one comes from a copy or a replaced host.
+  if (const NodeStatus status = peers_.fetch_status(*node);
+      status.member && status.member->state != MemberState::kWaiting)
+    throw ClusterError(fmt::format("another process runs node '{}', at {}", node_name, node->url));
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) throw ClusterError("another membership change is in progress");
   const EtcdStatus own_status = etcd_.fetch_status();
@@ -80,6 +84,38 @@ bool MembershipEditor::remove_dead_member(const std::string& node_name) {
     return true;
   }
   return false;
+}
+
+void MembershipEditor::update_placeholder_voters() {
+  const auto config = config_.get_config();
+  const auto is_obsolete = [&](const EtcdMember& member) {
+    return !member.is_learner && member.name.empty() &&
+           std::ranges::count(config->nodes, member.peer_url, &ControlNodeAddress::etcd_peer_url) == 0;
+  };
+  const auto needs_placeholder = [&](const std::vector<EtcdMember>& members) {
+    return count_voters(members) == members.size() && members.size() >= config->get_majority_count() &&
+           !config->is_quorum_a_majority(members.size());
+  };
+  std::vector<EtcdMember> members = etcd_.list_members();
+  const Instant now = read_monotonic_clock();
+  minority_quorum_time_ =
+      needs_placeholder(members) ? std::optional(minority_quorum_time_.value_or(now)) : std::nullopt;
+  const bool is_due = now - minority_quorum_time_.value_or(now) > kPlaceholderDelay;
+  if (!is_due && std::ranges::none_of(members, is_obsolete)) return;
+  const size_t serving_count = std::ranges::count_if(peers_.fetch_statuses(), &NodeStatus::has_raft_leader);
+
+  const std::scoped_lock lock(mutex_);
+  members = list_current_members();
+  if (const auto obsolete = std::ranges::find_if(members, is_obsolete); obsolete != members.end())
+    return remove_member(*obsolete, count_voters(members));
+  if (!needs_placeholder(members) || serving_count < members.size()) return;
+  for (const ControlNodeAddress& node : config->nodes) {
+    if (std::ranges::any_of(members, [&](const auto& member) { return belongs_to_node(member, node.name, *config); }))
+      continue;
+    log_info("adding a placeholder voter", {{"node", node.name}});
+    etcd_.call_method("cluster/member/add", json{{"peerURLs", {node.etcd_peer_url}}}.dump());
+    return;
+  }
 }
 
 void MembershipEditor::refresh_voter_count() {

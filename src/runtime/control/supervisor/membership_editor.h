@@ -28,6 +28,9 @@ class MembershipEditor {
   void promote_learner(MemberId member_id);
   // Removes the member of a node that does not answer. Returns false if there is no such member.
   bool remove_dead_member(const std::string& node_name);
+  // If a majority of the nodes vote but their quorum is smaller than that, adds a voter for an absent node, which
+  // raises the quorum. That voter never runs, so it has no name. It is removed when its node joins or leaves [[nodes]].
+  void update_placeholder_voters();
 
   // It falls before this node removes a voter, and otherwise follows refresh_voter_count.
   size_t get_voter_count() const { return voter_count_; }
@@ -46,6 +49,8 @@ class MembershipEditor {
   // The node that last got a grant, and when.
   std::string granted_node_name_;
   Instant grant_time_ = kDistantPast;
+  // Since when a placeholder has been needed.
+  std::optional<Instant> minority_quorum_time_;
 };
 
 }  // namespace wovenline

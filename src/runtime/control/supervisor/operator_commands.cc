@@ -21,13 +21,18 @@ std::string describe_node(const NodeStatus& status) {
                      status.member->problem.empty() ? "" : ", ", status.member->problem);
 }
 
+bool may_stop_all(const Statuses& statuses) {
+  return std::ranges::all_of(statuses,
+                             [](const NodeStatus& status) { return !status.member || status.member->may_stop; });
+}
+
 class Operator {
  public:
   Operator(const ControlConfig& config, Duration timeout) : config_(config), peers_(config_), timeout_(timeout) {}
 
   Statuses wait_for_cluster(std::string_view goal, const std::function<bool(const Statuses&)>& is_reached) {
     for (const Instant deadline = read_monotonic_clock() + timeout_;; std::this_thread::sleep_for(kPollInterval)) {
-      Statuses statuses = peers_.fetch_statuses();
+      Statuses statuses = fetch_statuses();
       if (is_reached(statuses)) return statuses;
       if (read_monotonic_clock() < deadline) continue;
       std::string message = fmt::format("timed out after {} s waiting until {}", to_seconds(timeout_), goal);
@@ -41,10 +46,7 @@ class Operator {
         goal, [&](const Statuses& statuses) { return std::all_of(statuses.begin(), statuses.end(), is_reached); });
   }
 
-  void wait_until_all_serve() {
-    wait_for_each_node("every node serves",
-                       [](const NodeStatus& status) { return status.member && status.member->has_raft_leader; });
-  }
+  void wait_until_all_serve() { wait_for_each_node("every node serves", &NodeStatus::has_raft_leader); }
 
   bool remove_member(const std::string& node_name) {
     const Statuses statuses = wait_for_cluster(
@@ -52,23 +54,71 @@ class Operator {
     return peers_.send_command(find_raft_leader(statuses)->node, "remove-member", {{"name", node_name}}).at("removed");
   }
 
+  // Stops the members of nodes once all of them allow it. check_statuses throws if that is no longer appropriate.
+  RestartRound begin_round(const std::vector<ControlNodeAddress>& nodes, void (*check_statuses)(const Statuses&)) {
+    std::optional<RestartRound> round;
+    wait_for_cluster("the nodes that answer are stopped", [&](const Statuses& statuses) {
+      check_statuses(statuses);
+      try {
+        if (may_stop_all(statuses)) round.emplace(peers_, nodes, RoundOrigin::kOperator);
+      } catch (const ClusterError&) {
+        // An automatic round has just started a member.
+        return false;
+      }
+      return round.has_value();
+    });
+    return std::move(round).value();
+  }
+
   PeerClient& get_peers() { return peers_; }
+  std::vector<ControlNodeAddress> get_nodes() const { return config_.get_config()->nodes; }
 
  private:
+  // A host behind a NAT may be unable to reach its own URL, so the command also tries the address that its node listens
+  // on.
+  Statuses fetch_statuses() {
+    Statuses statuses = peers_.fetch_statuses();
+    ControlConfig config = *config_.get_config();
+    const size_t index = &config.get_own_node() - config.nodes.data();
+    if (statuses[index].member) return statuses;
+    config.nodes[index].url = (config.tls ? "https://" : "http://") + config.listen.to_string();
+    if (NodeStatus local = peers_.fetch_status(config.nodes[index]);
+        local.member && local.member->node_name == config.name) {
+      config_.reload_config(config);
+      statuses[index] = std::move(local);
+    }
+    return statuses;
+  }
+
   LiveConfig config_;
   PeerClient peers_;
   Duration timeout_;
 };
 
+[[noreturn]] void refuse_bootstrap(const std::string& node_name) {
+  throw InputError(fmt::format("node {} already has data, so the cluster exists; nothing was changed", node_name));
+}
+
+void require_no_serving_member(const Statuses& statuses) {
+  for (const NodeStatus& status : statuses) {
+    if (status.member && status.member->state == MemberState::kServing) refuse_bootstrap(status.node.name);
+  }
+}
+
+void require_no_ledger(const std::vector<NodeDisk>& disks) {
+  for (const NodeDisk& disk : disks) {
+    if (disk.may_have_ledger()) refuse_bootstrap(disk.node_name);
+  }
+}
+
 void require_no_leader(const Statuses& statuses) {
-  if (const NodeStatus* leader = find_raft_leader(statuses)) {
+  if (const NodeStatus* leader = find_raft_leader(statuses); leader != nullptr && !is_ledger_unreadable(statuses)) {
     throw InputError(
         fmt::format("the cluster has a quorum, led by {}; there is nothing to recover", leader->node.name));
   }
 }
 
-void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>& disks, const RestartPlan& plan,
-                          bool starts_alone) {
+void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>& disks, const RestartPlan& plan) {
   for (const NodeDisk& disk : disks) {
     fmt::print("{}: {}{}\n", disk.node_name,
                disk.state ? fmt::format("log ends at term {}, index {}", disk.state->last_term, disk.state->last_index)
@@ -84,23 +134,26 @@ void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>&
       "empty.\n"
       "Relays will stop carrying the calls whose admissions are lost.\n",
       plan.starter_names.front());
-  if (starts_alone) {
-    fmt::print(
-        "Too few members remain for a quorum, so the last batch on that disk may be lost too, and admissions resume\n"
-        "only when a majority of the nodes has joined.\n");
-  }
+  if (plan.starts_alone)
+    fmt::print("That node starts alone, and admissions resume only when a majority of the nodes has joined.\n");
 }
 
 Statuses wait_until_stoppable(Operator& operation) {
   return operation.wait_for_cluster("the nodes that answer may be stopped", [](const Statuses& current) {
     require_no_leader(current);
-    return std::ranges::all_of(current,
-                               [](const NodeStatus& status) { return !status.member || status.member->may_stop; });
+    return may_stop_all(current);
   });
 }
 
 // By node name. A node forgets the failure of its etcd at the next start, so the command remembers it.
 using DiskDamages = std::map<std::string, std::string>;
+
+void record_damage(const Statuses& statuses, DiskDamages& damages) {
+  for (const NodeStatus& status : statuses) {
+    if (status.member && !status.member->get_disk_damage().empty())
+      damages[status.node.name] = status.member->get_disk_damage();
+  }
+}
 
 std::vector<NodeDisk> add_known_damage(std::vector<NodeDisk> disks, const DiskDamages& damages) {
   for (NodeDisk& disk : disks) {
@@ -109,43 +162,50 @@ std::vector<NodeDisk> add_known_damage(std::vector<NodeDisk> disks, const DiskDa
   return disks;
 }
 
+RestartPlan plan_recovery(const std::vector<NodeDisk>& disks, size_t node_count) {
+  RestartPlan plan = plan_restart(disks);
+  if (plan.starter_names.empty()) throw ClusterError(plan.problem);
+  // An empty member would vote for that of a node that is left out, if it still runs.
+  if (plan.empty_starter_count > 0 && disks.size() < node_count) plan.start_alone();
+  return plan;
+}
+
 enum class RecoveryOutcome : uint8_t { kServing, kDeclined, kDiskFailed };
 
 RecoveryOutcome attempt_recovery(Operator& operation, const Statuses& statuses,
                                  const std::vector<ControlNodeAddress>& present_nodes,
                                  const std::function<bool()>& confirm, DiskDamages& damages) {
-  wait_until_stoppable(operation);
-  const std::vector<NodeDisk> disks =
-      add_known_damage(RestartRound(operation.get_peers(), present_nodes).get_disks(), damages);
-  const RestartPlan plan = plan_restart(disks);
-  if (plan.starter_names.empty()) throw ClusterError(plan.problem);
-  const bool starts_alone = present_nodes.size() <= plan.newest_disk.voters.size() / 2 ||
-                            (plan.empty_starter_count > 0 && present_nodes.size() < statuses.size());
-  print_recovery_risks(statuses, disks, plan, starts_alone);
+  record_damage(wait_until_stoppable(operation), damages);
+  const std::vector<NodeDisk> disks = add_known_damage(inspect_disks(operation.get_peers(), present_nodes), damages);
+  const RestartPlan shown_plan = plan_recovery(disks, statuses.size());
+  print_recovery_risks(statuses, disks, shown_plan);
   if (!confirm()) return RecoveryOutcome::kDeclined;
 
-  // The nodes may have run other rounds while the operator read, so this takes new tokens.
-  wait_until_stoppable(operation);
-  RestartRound round(operation.get_peers(), present_nodes);
-  if (nlohmann::json(plan_restart(add_known_damage(round.get_disks(), damages)).newest_disk) !=
-      nlohmann::json(plan.newest_disk)) {
+  // The nodes may have run other rounds while the operator read. A log that has grown since loses no more than was
+  // shown.
+  RestartRound round = operation.begin_round(present_nodes, require_no_leader);
+  const RestartPlan plan = plan_recovery(add_known_damage(round.get_disks(), damages), statuses.size());
+  if (plan.newest_disk.cluster_id != shown_plan.newest_disk.cluster_id ||
+      plan.newest_disk.last_index < shown_plan.newest_disk.last_index) {
     throw ClusterError("the disks changed meanwhile; run the command again");
   }
   try {
-    starts_alone ? round.start_member(plan.starter_names.front(), {.mode = StartMode::kAlone})
-                 : round.execute_plan(plan);
+    round.execute_plan(plan);
   } catch (const ClusterError&) {
     if (!has_failed_starter(plan, operation.get_peers().fetch_statuses())) throw;
   }
   const Statuses result = operation.wait_for_cluster("the remaining nodes serve", [&](const Statuses& current) {
-    return has_failed_starter(plan, current) || std::ranges::all_of(current, [&](const NodeStatus& status) {
-             const bool is_present = std::ranges::count(present_nodes, status.node.name, &ControlNodeAddress::name) > 0;
-             return !is_present || (status.member && status.member->has_raft_leader);
-           });
+    const auto is_serving_or_left_out = [&](const NodeStatus& status) {
+      return status.has_raft_leader() ||
+             std::ranges::count(present_nodes, status.node.name, &ControlNodeAddress::name) == 0;
+    };
+    const auto has_ledger = [](const NodeStatus& status) {
+      return status.member && status.member->has_ledger_in_memory;
+    };
+    return has_failed_starter(plan, current) ||
+           (std::ranges::all_of(current, is_serving_or_left_out) && std::ranges::any_of(current, has_ledger));
   });
-  for (const NodeStatus& status : result) {
-    if (status.member && !status.member->disk_damage.empty()) damages[status.node.name] = status.member->disk_damage;
-  }
+  record_damage(result, damages);
   return has_failed_starter(plan, result) ? RecoveryOutcome::kDiskFailed : RecoveryOutcome::kServing;
 }
 
@@ -153,17 +213,15 @@ RecoveryOutcome attempt_recovery(Operator& operation, const Statuses& statuses,
 
 void bootstrap_cluster(const ControlConfig& config, Duration timeout) {
   Operator operation(config, timeout);
-  operation.wait_for_each_node("every node answers", [](const NodeStatus& status) {
-    if (status.member && status.member->has_data) {
-      throw InputError(
-          fmt::format("node {} already has data, so the cluster exists; nothing was changed", status.node.name));
-    }
+  // An interrupted run of this command leaves disks without a ledger, which are replaced.
+  operation.wait_for_each_node("every node answers", [&](const NodeStatus& status) {
+    require_no_serving_member({status});
+    if (status.member && status.member->has_data)
+      require_no_ledger(inspect_disks(operation.get_peers(), {status.node}));
     return status.member.has_value();
   });
-  RestartRound round(operation.get_peers(), config.nodes);
-  for (const NodeDisk& disk : round.get_disks()) {
-    if (disk.state) throw InputError(fmt::format("node {} was bootstrapped by another command", disk.node_name));
-  }
+  RestartRound round = operation.begin_round(operation.get_nodes(), require_no_serving_member);
+  require_no_ledger(round.get_disks());
   const StartOrder order{.mode = StartMode::kBootstrap,
                          .cluster_token = fmt::format("{:x}", SystemEntropy().draw_integer())};
   for (const ControlNodeAddress& node : config.nodes) round.start_member(node.name, order);
@@ -204,7 +262,13 @@ bool recover_cluster(const ControlConfig& config, const std::function<bool()>& c
   for (const NodeStatus& status : statuses) {
     if (!status.member) operation.remove_member(status.node.name);
   }
+  const bool has_majority = present_nodes.size() >= config.get_majority_count();
+  operation.wait_for_cluster("a quorum is a majority of the nodes", [&](const Statuses& current) {
+    const NodeStatus* leader = find_raft_leader(current);
+    return !has_majority || (leader != nullptr && config.is_quorum_a_majority(leader->member->voter_count));
+  });
   fmt::print("Recovered with {} of {} nodes.\n", present_nodes.size(), statuses.size());
+  if (!has_majority) fmt::print("Calls can only be read until {} nodes run.\n", config.get_majority_count());
   return true;
 }
 

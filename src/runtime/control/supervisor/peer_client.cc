@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <future>
-
 namespace wovenline {
 namespace {
 
@@ -34,6 +32,12 @@ const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses) {
   return leader;
 }
 
+bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses) {
+  return find_raft_leader(statuses) != nullptr && std::ranges::all_of(statuses, [](const NodeStatus& status) {
+           return !status.has_raft_leader() || status.member->has_unreadable_ledger();
+         });
+}
+
 HttpClientConfig make_peer_client_config(const ControlConfig& config) {
   return {.tls = config.tls.value_or(TlsFiles()), .bind_ip = config.bind_ip};
 }
@@ -44,28 +48,39 @@ HttpRequest make_peer_request(const ControlConfig& config, std::string target, s
 
 std::vector<NodeStatus> PeerClient::fetch_statuses() {
   const auto config = config_.get_config();
-  std::vector<std::future<HttpResult>> results;
+  std::vector<std::future<NodeStatus>> results;
   for (const ControlNodeAddress& node : config->nodes) {
-    auto promise = std::make_shared<std::promise<HttpResult>>();
-    results.push_back(promise->get_future());
-    client_.send_request(node.url, make_peer_request(*config, fmt::format("{}status", kSupervisorPathPrefix), "{}"),
-                         get_query_timeout(*config),
-                         [promise](HttpResult result) { promise->set_value(std::move(result)); });
+    const auto get_own_status = [&] {
+      return NodeStatus{node, execute_own_command_("status", {}).get<MemberStatus>()};
+    };
+    results.push_back(execute_own_command_ && node.name == config->name
+                          ? std::async(std::launch::deferred, get_own_status)
+                          : request_status(node));
   }
   std::vector<NodeStatus> statuses;
-  for (size_t index = 0; index < results.size(); ++index) {
-    NodeStatus& status = statuses.emplace_back(NodeStatus{.node = config->nodes[index]});
-    try {
-      status.member = parse_peer_reply(status.node.name, results[index].get()).get<MemberStatus>();
-    } catch (const std::exception& error) {
-      status.error = error.what();
-    }
-  }
+  statuses.reserve(results.size());
+  for (std::future<NodeStatus>& result : results) statuses.push_back(result.get());
   return statuses;
+}
+
+std::future<NodeStatus> PeerClient::request_status(const ControlNodeAddress& node) {
+  const auto config = config_.get_config();
+  auto promise = std::make_shared<std::promise<NodeStatus>>();
+  std::future<NodeStatus> future = promise->get_future();
+  client_.send_request(node.url, make_peer_request(*config, fmt::format("{}status", kSupervisorPathPrefix), "{}"),
+                       get_query_timeout(*config), [promise, node](const HttpResult& result) {
+                         try {
+                           promise->set_value({node, parse_peer_reply(node.name, result).get<MemberStatus>()});
+                         } catch (const std::exception& error) {
+                           promise->set_value({.node = node, .error = error.what()});
+                         }
+                       });
+  return future;
 }
 
 json PeerClient::send_command(const ControlNodeAddress& node, std::string_view command, const json& arguments) {
   const auto config = config_.get_config();
+  if (execute_own_command_ && node.name == config->name) return execute_own_command_(command, arguments);
   HttpRequest request =
       make_peer_request(*config, fmt::format("{}{}", kSupervisorPathPrefix, command), arguments.dump());
   return parse_peer_reply(node.name,
@@ -76,6 +91,19 @@ std::vector<EtcdMember> PeerClient::fetch_etcd_members(const ControlNodeAddress&
   const Duration timeout = get_query_timeout(*config_.get_config());
   return parse_etcd_members(
       parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)));
+}
+
+uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls) {
+  std::string message = "cannot reach etcd's peer port";
+  for (const std::string& url : peer_urls) {
+    const HttpResult result =
+        client_.fetch_response(url, {.target = "/members"}, get_query_timeout(*config_.get_config()));
+    if (result.has_status(200))
+      return std::stoull(std::string(get_header(result.response->headers, "X-Etcd-Cluster-ID")), nullptr, 16);
+    message += fmt::format("; {}: {}", url,
+                           result.response ? fmt::format("status {}", result.response->status) : result.error);
+  }
+  throw ClusterError(message);
 }
 
 }  // namespace wovenline

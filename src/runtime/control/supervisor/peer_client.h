@@ -1,6 +1,8 @@
 // The supervisors' requests to each other, which the operator's commands use too.
 #pragma once
 
+#include <future>
+
 #include "runtime/control/supervisor/etcd_client.h"
 
 namespace wovenline {
@@ -47,24 +49,58 @@ struct MemberStatus {
   std::string disk_damage;
   // Why the node does not serve, if that is known.
   std::string problem;
-  // The node whose member has just won a Raft election, or empty. It is not sent to other nodes.
+  std::string node_name;
+  // Random for each process.
+  uint64_t incarnation = 0;
+  MemberId member_id = 0;
+  // The last batch that the member has stored.
+  uint64_t ledger_sequence = 0;
+  // Whether the node has loaded the ledger, which stays usable if the stored copy is damaged afterwards.
+  bool has_ledger_in_memory = false;
+  bool is_peer_port_unresponsive = false;
+
+  // The following fields are not sent to other nodes.
+  // Whether the member has every write from before its start.
+  bool has_complete_copy = false;
+  // Whether that copy has passed a verification, and has not diverged since.
+  bool is_copy_trusted = false;
+  // Whether etcd runs with StartMode::kAlone.
+  bool is_starting_alone = false;
+  // The node whose member has just won a Raft election, or empty.
   std::string elected_node_name;
+  // What the last verification or comparison has found; empty if nothing.
+  std::string ledger_damage;
 
   bool has_storage_fault() const { return is_storage_full || is_disk_slow || ledger_state == LedgerState::kDamaged; }
-  bool can_lead() const { return has_raft_leader && ledger_state == LedgerState::kLoaded && !has_storage_fault(); }
+  bool should_hand_over() const { return has_storage_fault() || is_peer_port_unresponsive; }
+  bool needs_replacement() const { return ledger_state == LedgerState::kDamaged || is_peer_port_unresponsive; }
+  bool can_lead() const { return has_raft_leader && ledger_state == LedgerState::kLoaded && !should_hand_over(); }
+  bool has_unreadable_ledger() const {
+    return state == MemberState::kServing && ledger_state == LedgerState::kDamaged && !has_ledger_in_memory;
+  }
+  // Why a restart should not use the node's disk; empty if nothing is known against it.
+  std::string get_disk_damage() const {
+    return has_unreadable_ledger() ? "its copy of the ledger is damaged" : disk_damage;
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, has_raft_leader, is_raft_leader,
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
-                                                is_storage_full, is_disk_slow, ledger_state, disk_damage, problem)
+                                                is_storage_full, is_disk_slow, ledger_state, disk_damage, problem,
+                                                node_name, incarnation, member_id, ledger_sequence,
+                                                has_ledger_in_memory, is_peer_port_unresponsive)
 
 struct NodeStatus {
   ControlNodeAddress node;
   // nullopt if the node did not answer; error then names the cause.
   std::optional<MemberStatus> member;
   std::string error;
+
+  bool has_raft_leader() const { return member && member->has_raft_leader; }
 };
 
 const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses);
+// Whether etcd has a quorum, but none of its members can load the ledger.
+bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses);
 
 HttpClientConfig make_peer_client_config(const ControlConfig& config);
 HttpRequest make_peer_request(const ControlConfig& config, std::string target, std::string body);
@@ -74,20 +110,31 @@ nlohmann::json parse_peer_reply(const std::string& node_name, const HttpResult& 
 // Thread-safe.
 class PeerClient {
  public:
-  // config outlives the client.
-  explicit PeerClient(const LiveConfig& config)
-      : config_(config), client_(make_peer_client_config(*config.get_config())) {}
+  using CommandHandler = std::function<nlohmann::json(std::string_view command, const nlohmann::json& arguments)>;
+
+  // config outlives the client. execute_own_command, if set, takes the requests for the node itself, which may be
+  // unable to reach its own URL.
+  explicit PeerClient(const LiveConfig& config, CommandHandler execute_own_command = {})
+      : config_(config),
+        execute_own_command_(std::move(execute_own_command)),
+        client_(make_peer_client_config(*config.get_config())) {}
 
   // Asks all nodes at once.
   std::vector<NodeStatus> fetch_statuses();
+  // These two ask the process at node.url, even for the node itself.
+  std::future<NodeStatus> request_status(const ControlNodeAddress& node);
+  NodeStatus fetch_status(const ControlNodeAddress& node) { return request_status(node).get(); }
   // Throws ClusterError.
   nlohmann::json send_command(const ControlNodeAddress& node, std::string_view command,
                               const nlohmann::json& arguments);
   // The members that a node's etcd knows. Its peer port answers this without a quorum. Throws ClusterError.
   std::vector<EtcdMember> fetch_etcd_members(const ControlNodeAddress& node);
+  // Asks each of peer_urls in turn, until an etcd answers. Throws ClusterError.
+  uint64_t fetch_cluster_id(const std::vector<std::string>& peer_urls);
 
  private:
   const LiveConfig& config_;
+  CommandHandler execute_own_command_;
   HttpClient client_;
 };
 

@@ -7,9 +7,50 @@ namespace {
 
 size_t get_quorum_size(const RaftDiskState& disk) { return disk.voters.size() / 2 + 1; }
 bool is_voter(const RaftDiskState& disk) { return disk.voters.contains(disk.member_id); }
+// A learner holds no committed entry that the voters do not also hold, unless its log has its promotion.
+bool may_have_voted(const NodeDisk& disk) {
+  return is_voter(*disk.state) || disk.state->last_voters.contains(disk.state->member_id);
+}
+
+// False if the other members would dial this disk's member at another node's address, or if its log does not lead to
+// its database.
+bool can_start_in_quorum(const NodeDisk& disk) {
+  const RaftDiskState& state = *disk.state;
+  const auto url = state.peer_urls.find(state.member_id);
+  return (url == state.peer_urls.end() || url->second == disk.peer_url) && state.database_index <= state.last_index &&
+         !state.is_sole_start_pending;
+}
+
+bool can_lead_quorum(const NodeDisk& disk) { return is_voter(*disk.state) && can_start_in_quorum(disk); }
 
 std::pair<uint64_t, uint64_t> get_log_position(const NodeDisk& disk) {
-  return disk.state ? std::pair(disk.state->last_term, disk.state->last_index) : std::pair<uint64_t, uint64_t>();
+  return {disk.state->last_term, disk.state->last_index};
+}
+
+// Every committed entry is on more than half of the voters, so any half of them includes a copy.
+std::string describe_missing_voters(const std::set<MemberId>& voters, const std::vector<NodeDisk>& disks) {
+  const size_t usable_count = std::ranges::count_if(voters, [&](MemberId id) {
+    return std::ranges::any_of(disks, [&](const NodeDisk& disk) { return disk.state->member_id == id; });
+  });
+  if (usable_count * 2 >= voters.size()) return "";
+  return fmt::format("only {} of {} voting members still have their data", usable_count, voters.size());
+}
+
+void add_other_starters(const std::vector<NodeDisk>& disks, RestartPlan& plan) {
+  const size_t quorum_size = get_quorum_size(plan.newest_disk);
+  std::set<MemberId> other_voters = plan.newest_disk.voters;
+  other_voters.erase(plan.newest_disk.member_id);
+  std::set<MemberId> unused_ids = other_voters;
+  for (const NodeDisk& disk : disks) {
+    // A disk with an older, smaller voter set could win an election without the newest disk's vote. Empty, it cannot.
+    const size_t possible_votes =
+        std::ranges::count_if(disk.state->voters, [&](MemberId id) { return other_voters.contains(id); });
+    if (is_voter(*disk.state) && std::min(possible_votes, quorum_size - 1) >= get_quorum_size(*disk.state)) continue;
+    if (plan.starter_names.size() < quorum_size && can_start_in_quorum(disk) &&
+        unused_ids.erase(disk.state->member_id) > 0)
+      plan.starter_names.push_back(disk.node_name);
+  }
+  plan.empty_starter_count = quorum_size - plan.starter_names.size();
 }
 
 RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
@@ -20,46 +61,53 @@ RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
     return {.problem = fmt::format("the disks of {} and {} belong to different clusters", disks.front().node_name,
                                    disk.node_name)};
   }
-  std::stable_sort(disks.begin(), disks.end(), [](const NodeDisk& first, const NodeDisk& second) {
-    return get_log_position(first) > get_log_position(second);
+  std::ranges::stable_sort(disks, std::greater(), get_log_position);
+  std::ranges::stable_sort(disks, {}, &NodeDisk::failed_start_count);
+  const NodeDisk& newest = *std::ranges::max_element(disks, {}, [](const NodeDisk& disk) {
+    return std::tuple(may_have_voted(disk), get_log_position(disk), can_lead_quorum(disk));
   });
-  // A learner cannot be elected, and holds no committed entry that the voters do not also hold.
-  const auto newest =
-      std::find_if(disks.begin(), disks.end(), [](const NodeDisk& disk) { return is_voter(*disk.state); });
-  if (newest == disks.end()) return {.problem = "no disk belongs to a voting member"};
+  if (!may_have_voted(newest)) return {.problem = "no disk belongs to a voting member"};
 
-  RestartPlan plan{.starter_names = {newest->node_name}, .newest_disk = *newest->state};
-  const std::set<MemberId>& voters = plan.newest_disk.voters;
-  std::set<MemberId> usable{plan.newest_disk.member_id};
-  std::vector<const NodeDisk*> others;
-  for (const NodeDisk& disk : disks) {
-    if (!voters.contains(disk.state->member_id) || !usable.insert(disk.state->member_id).second) continue;
-    if (others.size() + 1 < get_quorum_size(plan.newest_disk)) others.push_back(&disk);
+  const NodeDisk& newest_database = *std::ranges::max_element(
+      disks, {}, [](const NodeDisk& disk) { return std::pair(may_have_voted(disk), disk.state->database_index); });
+  if (newest_database.state->database_index > newest.state->last_index) {
+    return {.starter_names = {newest_database.node_name},
+            .starts_alone = true,
+            .newest_disk = *newest_database.state,
+            .problem = fmt::format("the database of {} has entry {}, but the logs end at {}, so the disks are copies "
+                                   "of running nodes",
+                                   newest_database.node_name, newest_database.state->database_index,
+                                   newest.state->last_index)};
   }
-  // Every committed entry is on more than half of the voters, so any half of them includes a copy.
-  if (usable.size() * 2 < voters.size()) {
-    plan.problem = fmt::format("only {} of {} voting members still have their data", usable.size(), voters.size());
-  }
-  // A disk with an older, smaller voter set could win an election without the newest disk's vote. Empty, it cannot.
-  std::set<MemberId> other_starters = voters;
-  other_starters.erase(plan.newest_disk.member_id);
-  for (const NodeDisk* disk : others) {
-    const size_t possible_votes = std::count_if(disk->state->voters.begin(), disk->state->voters.end(),
-                                                [&](MemberId id) { return other_starters.contains(id); });
-    const size_t vote_count = std::min(possible_votes, get_quorum_size(plan.newest_disk) - 1);
-    if (!is_voter(*disk->state) || vote_count < get_quorum_size(*disk->state))
-      plan.starter_names.push_back(disk->node_name);
-  }
-  plan.empty_starter_count = get_quorum_size(plan.newest_disk) - plan.starter_names.size();
+  RestartPlan plan{.starter_names = {newest.node_name},
+                   .starts_alone = !can_lead_quorum(newest),
+                   .newest_disk = *newest.state,
+                   .problem = describe_missing_voters(newest.state->voters, disks)};
+  if (plan.problem.empty()) plan.problem = describe_missing_voters(newest.state->last_voters, disks);
+  if (!plan.starts_alone) add_other_starters(disks, plan);
   return plan;
+}
+
+bool has_quorum_of_addresses(const RaftDiskState& state, const std::vector<NodeDisk>& disks) {
+  const size_t present_count = std::ranges::count_if(state.voters, [&](MemberId id) {
+    return !state.peer_urls.contains(id) || std::ranges::count(disks, state.peer_urls.at(id), &NodeDisk::peer_url) > 0;
+  });
+  return present_count >= get_quorum_size(state);
 }
 
 }  // namespace
 
+void RestartPlan::start_alone() {
+  starter_names.resize(1);
+  empty_starter_count = 0;
+  starts_alone = true;
+}
+
 RestartPlan plan_restart(const std::vector<NodeDisk>& disks) {
-  if (std::ranges::none_of(disks, [](const NodeDisk& disk) { return disk.state || !disk.damage.empty(); }))
-    return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
   RestartPlan plan = plan_from_intact_disks(disks);
+  if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
+    return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
+  if (!plan.starter_names.empty() && !has_quorum_of_addresses(plan.newest_disk, disks)) plan.start_alone();
   std::string damages;
   for (const NodeDisk& disk : disks) {
     if (disk.damage.empty()) continue;

@@ -14,28 +14,46 @@ using nlohmann::json;
 constexpr Duration kMemberListTimeout = 20s;
 constexpr Duration kMemberListInterval = 50ms;
 
+std::vector<json> send_to_each_node(PeerClient& client, const std::vector<ControlNodeAddress>& nodes,
+                                    std::string_view command, const json& arguments) {
+  std::vector<std::future<json>> results;
+  results.reserve(nodes.size());
+  for (const ControlNodeAddress& node : nodes)
+    results.push_back(std::async(std::launch::async, [&] { return client.send_command(node, command, arguments); }));
+  std::vector<json> replies;
+  replies.reserve(nodes.size());
+  for (std::future<json>& result : results) replies.push_back(result.get());
+  return replies;
+}
+
+NodeDisk parse_node_disk(const ControlNodeAddress& node, const json& reply) {
+  NodeDisk disk{.node_name = node.name, .damage = reply.value("damage", ""), .peer_url = node.etcd_peer_url};
+  if (reply.contains("disk")) disk.state = reply["disk"].get<RaftDiskState>();
+  return disk;
+}
+
 }  // namespace
 
 bool has_failed_starter(const RestartPlan& plan, const std::vector<NodeStatus>& statuses) {
-  return std::ranges::any_of(statuses, [&](const NodeStatus& status) {
-    return status.member && !status.member->disk_damage.empty() &&
-           std::ranges::count(plan.starter_names, status.node.name) > 0;
-  });
+  return is_ledger_unreadable(statuses) || std::ranges::any_of(statuses, [&](const NodeStatus& status) {
+           return status.member && !status.member->disk_damage.empty() &&
+                  std::ranges::count(plan.starter_names, status.node.name) > 0;
+         });
 }
 
-RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes)
+std::vector<NodeDisk> inspect_disks(PeerClient& client, const std::vector<ControlNodeAddress>& nodes) {
+  std::vector<NodeDisk> disks;
+  std::ranges::transform(nodes, send_to_each_node(client, nodes, "inspect", json::object()), std::back_inserter(disks),
+                         parse_node_disk);
+  return disks;
+}
+
+RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin)
     : client_(client), nodes_(std::move(nodes)) {
-  std::vector<std::future<json>> replies;
-  replies.reserve(nodes_.size());
-  for (const ControlNodeAddress& node : nodes_) {
-    replies.push_back(
-        std::async(std::launch::async, [&] { return client_.send_command(node, "stop", json::object()); }));
-  }
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    const json reply = replies[index].get();
+  for (const json& reply :
+       send_to_each_node(client_, nodes_, "stop", {{"is_operator", origin == RoundOrigin::kOperator}})) {
     tokens_.push_back(reply.at("token"));
-    disks_.push_back({.node_name = nodes_[index].name, .damage = reply.value("damage", "")});
-    if (reply.contains("disk")) disks_.back().state = reply["disk"].get<RaftDiskState>();
+    disks_.push_back(parse_node_disk(nodes_[disks_.size()], reply));
   }
 }
 
@@ -44,8 +62,14 @@ void RestartRound::start_member(const std::string& node_name, const StartOrder& 
   client_.send_command(nodes_[index], "start", {{"token", tokens_[index]}, {"order", order}});
 }
 
-void RestartRound::execute_plan(const RestartPlan& plan) {
-  for (const std::string& name : plan.starter_names) start_member(name, {.mode = StartMode::kFromDisk});
+void RestartRound::execute_plan(const RestartPlan& plan, int timeout_factor) {
+  if (plan.starts_alone && plan.newest_disk.peer_urls.empty()) {
+    throw ClusterError(plan.starter_names.front() +
+                       " must start alone, which loses writes in the release that it runs; upgrade that node");
+  }
+  const StartMode mode = plan.starts_alone ? StartMode::kAlone : StartMode::kFromDisk;
+  for (const std::string& name : plan.starter_names)
+    start_member(name, {.mode = mode, .timeout_factor = timeout_factor});
   if (plan.empty_starter_count == 0) return;
 
   const std::vector<EtcdMember> members = wait_for_members(plan);
@@ -63,7 +87,7 @@ void RestartRound::execute_plan(const RestartPlan& plan) {
   std::stable_partition(candidates.begin(), candidates.end(), [](const NodeDisk* disk) { return !disk->state; });
   candidates.resize(plan.empty_starter_count);
   for (const NodeDisk* disk : candidates)
-    start_member(disk->node_name, {.mode = StartMode::kEmpty, .members = members});
+    start_member(disk->node_name, {.mode = StartMode::kEmpty, .members = members, .timeout_factor = timeout_factor});
 }
 
 size_t RestartRound::get_node_index(const std::string& node_name) const {

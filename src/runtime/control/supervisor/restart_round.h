@@ -7,19 +7,26 @@
 
 namespace wovenline {
 
-// Whether etcd has failed on one of the disks that the plan has started.
+// Whether etcd has failed on one of the disks that the plan has started, or none of them has a readable ledger.
 bool has_failed_starter(const RestartPlan& plan, const std::vector<NodeStatus>& statuses);
+
+// Reads the disks of nodes without stopping their members. Throws ClusterError.
+std::vector<NodeDisk> inspect_disks(PeerClient& client, const std::vector<ControlNodeAddress>& nodes);
+
+// For some seconds after an operator's round has stopped a node, that node takes no part in automatic rounds.
+enum class RoundOrigin : uint8_t { kAutomatic, kOperator };
 
 // Each node answers the stop with a fresh token and starts only for its latest one, so an order from an earlier or a
 // concurrent round has no effect. Every method throws ClusterError.
 class RestartRound {
  public:
   // Stops the members of nodes and reads their disks. client outlives the round.
-  RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes);
+  RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin);
 
   const std::vector<NodeDisk>& get_disks() const { return disks_; }
   void start_member(const std::string& node_name, const StartOrder& order);
-  void execute_plan(const RestartPlan& plan);
+  // See StartOrder::timeout_factor.
+  void execute_plan(const RestartPlan& plan, int timeout_factor = 1);
 
  private:
   size_t get_node_index(const std::string& node_name) const;

@@ -49,7 +49,7 @@ bool is_storage_full(const ControlConfig& config, const EtcdStatus& status) {
 
 // The alarm stops all writes until it is cleared, and the quota applies to the file, which only defragmenting shrinks.
 void recover_from_space_alarm(EtcdClient& etcd, const EtcdConfig& config, const EtcdStatus& status) {
-  const auto clearing_bytes = static_cast<uint64_t>(kAlarmClearingShare * config.quota_bytes);
+  const auto clearing_bytes = static_cast<uint64_t>(kAlarmClearingShare * config.get_hard_quota_bytes());
   if (status.database_bytes < clearing_bytes) {
     clear_space_alarms(etcd, status.member_id);
   } else if (status.used_database_bytes < clearing_bytes) {

@@ -1,0 +1,21 @@
+# K144: `recover` raced with the automatic restart
+
+Found by a model-run test of the storage. It once failed with "a newer round has replaced this one". The tokens kept
+that safe.
+
+## Cause
+
+The coordinator could stop the nodes between the command's stop and start.
+
+## Fix
+
+A node that an operator's command has stopped refuses automatic rounds for 20 s. The command repeats its stop until all
+nodes accept it, and then plans from the disks as they are.
+
+## Test
+
+`RestoreTest.AutomaticRoundDoesNotReplaceThatOfAnOperator`.
+
+## Cost
+
+An automatic restart within 20 s of `bootstrap` or `recover` can be delayed.

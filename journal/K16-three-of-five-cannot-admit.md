@@ -1,0 +1,27 @@
+# K16: three of five nodes admitted nothing after `recover`
+
+Found by a model-run test of the storage. 194 of 194 requests got `no_majority`
+(`storage/recover_three_of_five_cannot_admit.py`).
+
+## Cause
+
+Three voters have a quorum of two, which is a minority of five nodes. The same held when two nodes joined a sole
+survivor.
+
+## Fix
+
+If the voters all run and are a majority, but their quorum is not, the leader adds a voter at an absent node's address.
+That member never runs: its node's join removes it like any old member. `recover` waits for this, and says so if too few
+nodes run for changes.
+
+## Test
+
+`RestoreTest.ThreeOfFiveNodesAdmitAfterRecover`.
+
+## Cost
+
+A restart of one of the three then loses the quorum, as it does with five voters of which two are down.
+
+## Rejected
+
+Keeping an absent member in `recover` would not cover a start alone.

@@ -1,0 +1,28 @@
+# K2: a restore from backups of running nodes split the ledger
+
+Found by a model-run test of the storage. With `wal/` copied 0.6 s before `snap/`, the nodes restarted with two leaders
+(`storage/live_backup_splits_ledger.py`).
+
+## Cause
+
+etcd skips every entry up to its database's consistent index. If the log ends before that index, new entries reuse those
+indexes, and each member skips a different number of them.
+
+## Fix
+
+The node reads the consistent index from the bbolt file. A disk whose database is ahead of its log never starts in a
+quorum. If no log reaches the newest database, the nodes say so and wait for `recover`, which fills the gap with empty
+entries and starts that disk alone, as in [K1](K1-recover-splits-ledger.md). Every call in the newest database is kept.
+
+## Test
+
+`RestoreTest.BackupsWhoseLogsAreOlderThanTheirDatabasesNeedRecoverAndKeepEveryCall` and
+`RestartPlanTest.DatabaseAheadOfItsLogNeverStartsInAQuorum`.
+
+## Cost
+
+Such a restore needs `recover`. The supervisor reads one more of etcd's formats.
+
+## Rejected
+
+Calling these disks damaged is simpler, but leaves an operator who has only such backups with nothing.

@@ -1,0 +1,32 @@
+# K3: damage on the leader's disk replaced every intact copy
+
+Found by a model-run test of the storage. After one flipped bit and a rolling restart, 5,500 of 5,500 calls were
+unreadable (`storage/damaged_leader_database_spreads.py`).
+
+## Cause
+
+A node verified batches only while it loaded them, and a joiner was promoted, and deleted its old data, before it had
+read the new copy.
+
+## Fix
+
+- `LedgerAuditor` reads and verifies the whole stored log after each start of etcd, every 10 minutes, and when a peer
+  reports damage. A damaged leader then hands over and is replaced.
+- A learner is verified through range requests, the only reads that etcd allows it. Only then is `etcd.previous` deleted
+  and the learner promoted. A repeated join deletes the unverified copy instead, and a full restart uses `etcd.previous`
+  if its replacement never voted.
+- A join no longer deletes the old data to make space.
+- `recover` accepts a cluster that has a quorum but no readable ledger.
+
+## Test
+
+`DamagedDiskTest.DamageInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesIt` and
+`IntactCopySurvivesAJoinFromDamagedNodesAndRecoverUsesIt`.
+
+## Cost
+
+A join reads the log twice, and needs space for both copies. A node without that space waits and says so.
+
+## Rejected
+
+Verifying on the leader before every join would add that read to the leader's load in each rolling restart.

@@ -1,0 +1,25 @@
+# K30: any local user could read and erase the ledger
+
+Found by a model-run test of inputs and limits. `etcdctl` as `nobody` deleted every key through port 7403.
+
+## Cause
+
+etcd's client port had no authentication.
+
+## Fix
+
+etcd serves clients on a Unix socket inside its directory of mode 0700. etcd 3.4 takes only a relative socket name, so
+it runs in that directory. `etcd.client_listen` is accepted and has no effect, and `init` no longer writes it.
+
+## Test
+
+`NodeFaultTest.EtcdServesClientsOnlyInsideItsPrivateDirectory`.
+
+## Cost
+
+The data directory contains a socket, which some copying tools reject. A configuration without `[tls]`, which `init`
+never writes, still exposes the ledger on the peer port, where etcd also serves its client API.
+
+## Rejected
+
+Client certificates would put TLS on every append, and need keys in configurations without `[tls]`.

@@ -1,0 +1,22 @@
+# K45: one slow disk blocked a full restart
+
+Found by a model-run test of the storage. Eleven rounds started the same two nodes
+(`storage/slow_disk_blocks_full_restart.py`).
+
+## Cause
+
+The plan and its timeout did not depend on earlier rounds.
+
+## Fix
+
+The coordinator counts each disk's failed rounds and prefers those with fewer. A disk with the newest log always starts,
+so the timeout grows too, up to four times. The case admitted after 13 s (one run).
+
+## Test
+
+`NodeFaultTest.FullRestartLeavesOutAStarterThatHangs` and
+`RestartPlanTest.StartersOfFailedRoundsAreAvoidedUnlessOneHasTheNewestLog`.
+
+## Cost
+
+A node that alone has the newest log and never starts still blocks the restart, until it is stopped and `recover` runs.

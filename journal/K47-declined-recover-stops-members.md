@@ -1,0 +1,20 @@
+# K47: declining `recover` stopped the members
+
+Found by a model-run test of the storage. A passing outage became a lasting one
+(`storage/declined_recover_stops_members.py`).
+
+## Cause
+
+The command stopped etcd to read the disks before it asked.
+
+## Fix
+
+It reads them with a new request, `inspect`, and stops the members only after the answer.
+
+## Test
+
+`RestoreTest.DeclinedRecoverLeavesTheMembersRunning`.
+
+## Cost
+
+`recover` needs nodes of this release.

@@ -1,0 +1,40 @@
+#include "runtime/control/supervisor/member_health.h"
+
+#include "net/poller.h"
+#include "net/socket_calls.h"
+
+namespace wovenline {
+namespace {
+
+// For each of the connection and the reply, both within the machine.
+constexpr Duration kProbeTimeout = 500ms;
+constexpr int kMaxProbeFailureCount = 5;
+
+// A TLS listener closes the connection after this request, which shows as well as a reply that it accepts connections.
+bool does_request_time_out(const SocketAddress& address) {
+  constexpr std::string_view kRequest = "GET /version HTTP/1.0\r\n\r\n";
+  const FileDescriptor socket = open_socket(get_family(address.ip), SOCK_STREAM);
+  const KernelAddress target = to_kernel_address(address, get_family(address.ip));
+  if (connect(socket.get(), &target.generic, target.get_size()) != 0 && errno != EINPROGRESS) return false;
+  pollfd entry{socket.get(), POLLOUT, 0};
+  if (!wait_until_ready({&entry, 1}, kProbeTimeout)) return true;
+  return send(socket.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL) > 0 &&
+         !wait_until_readable(socket.get(), kProbeTimeout);
+}
+
+}  // namespace
+
+void PeerPortMonitor::probe_port(const SocketAddress& address) {
+  failure_count_ = does_request_time_out(address) ? std::min(failure_count_ + 1, kMaxProbeFailureCount) : 0;
+}
+
+bool PeerPortMonitor::is_unresponsive() const { return failure_count_ == kMaxProbeFailureCount; }
+
+Duration CommitMonitor::add_sample(const EtcdStatus& status, Duration interval) {
+  const bool is_stalled =
+      std::exchange(commit_index_, status.raft_index) == status.raft_index && status.leader_id == status.member_id;
+  stall_duration_ = is_stalled ? stall_duration_ + interval : Duration::zero();
+  return stall_duration_;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,32 @@
+// Detects failures of a running etcd member that Raft does not act on.
+#pragma once
+
+#include "runtime/control/supervisor/etcd_client.h"
+
+namespace wovenline {
+
+// etcd's TLS listener stops for good after one failed accept, as at the limit on open files.
+class PeerPortMonitor {
+ public:
+  // Blocks for up to a second.
+  void probe_port(const SocketAddress& address);
+  bool is_unresponsive() const;
+
+ private:
+  // Of consecutive probes.
+  int failure_count_ = 0;
+};
+
+// A Raft leader stays in office while its heartbeats arrive, even if its entries, which are larger, do not.
+class CommitMonitor {
+ public:
+  // Returns for how long the leader has committed nothing. Each sample counts as interval, so that a pause of this
+  // process does not count.
+  Duration add_sample(const EtcdStatus& status, Duration interval);
+
+ private:
+  uint64_t commit_index_ = 0;
+  Duration stall_duration_{};
+};
+
+}  // namespace wovenline

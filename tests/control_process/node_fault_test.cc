@@ -1,0 +1,142 @@
+// One node hangs, is duplicated or is partly unreachable, and the others must go on.
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "control_process/supervision_fixture.h"
+#include "runtime/control/supervisor/etcd_disk.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+
+class NodeFaultTest : public SupervisionTest {
+ protected:
+  std::string get_port_url(size_t node, uint16_t port) const {
+    return absl::StrReplaceAll(cluster_->get_url(node),
+                               {{fmt::format(":{}", kLabControlApiPort), fmt::format(":{}", port)}});
+  }
+};
+
+TEST_F(NodeFaultTest, RaftLeaderTakesTheLedgerBackAfterItsProcessWasPaused) {
+  create_cluster();
+  const size_t paused = cluster_->wait_for_leader();
+  cluster_->get_process(paused).send_signal(SIGSTOP);
+  admit_call("first");
+  cluster_->get_process(paused).send_signal(SIGCONT);
+  wait_until_each_node_has_all_calls();
+  cluster_->wait_until("the ledger's leader leads Raft", [&] {
+    const EtcdStatus status = create_etcd_client(cluster_->wait_for_leader())->fetch_status();
+    return status.leader_id == status.member_id;
+  });
+  expect_all_calls_present();
+}
+
+TEST_F(NodeFaultTest, LeaderWithAHungDiskStaysDeposedAndUnready) {
+  create_cluster();
+  const size_t hung = cluster_->wait_for_leader();
+  ChildProcess tracer({.arguments = {"strace", "-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s",
+                                     "-p", cluster_->fetch_status(hung)["etcd_pid"].dump()},
+                       .log_file = get_node_file(hung, ".strace")});
+  if (tracer.wait_for_exit(1s)) GTEST_SKIP() << read_file(get_node_file(hung, ".strace"));
+  admit_call("first");
+  cluster_->wait_until("the node steps down and reports a problem", [&] {
+    nlohmann::json status = cluster_->fetch_status(hung);
+    return status["is_leader"] == false && status["problem"].is_string();
+  });
+  for (int count = 0; count < 20; ++count, std::this_thread::sleep_for(100ms)) {
+    EXPECT_FALSE(cluster_->fetch_status(hung).value("is_leader", false));
+    EXPECT_FALSE(cluster_->send_request(hung, "GET", "/readyz").has_status(200));
+  }
+}
+
+TEST_F(NodeFaultTest, JoinNeedsNoReplyOfAnotherFollower) {
+  create_cluster({.node_count = 5});
+  cluster_->signal_node(0, SIGSTOP);
+  admit_call("first");
+  cluster_->kill_node(4);
+  cluster_->start_node(4);
+  cluster_->wait_until("the node has the call", [&] { return cluster_->fetch_status(4)["call_count"] == 1; });
+}
+
+TEST_F(NodeFaultTest, FullRestartLeavesOutAStarterThatHangs) {
+  create_cluster();
+  cluster_->kill_node(2);
+  admit_call("first");
+  kill_nodes({0, 1});
+  const auto read_last_index = [&](size_t node) {
+    return read_disk_state(cluster_->get_data_directory(node) / "etcd").value().last_index;
+  };
+  const size_t hung = read_last_index(0) <= read_last_index(1) ? 0 : 1;
+  const fs::path program = cluster_->get_directory() / "hung-etcd";
+  write_file_atomically(program, "#!/bin/sh\n[ $1 = --version ] && exec etcd $1\nexec sleep 600\n");
+  fs::permissions(program, fs::perms::owner_all);
+  insert_setting(hung, "client_listen", fmt::format("program = '{}'\n", program.string()));
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+}
+
+TEST_F(NodeFaultTest, NodeThatCannotReachItsOwnUrlBootstrapsAndRestartsTheCluster) {
+  cluster_.emplace();
+  cluster_->kill_node(0);
+  const fs::path path = get_node_file(0, ".toml");
+  write_file_atomically(
+      path, absl::StrReplaceAll(read_file(path),
+                                {{cluster_->get_url(0), get_port_url(0, ControlCluster::kUnusedClientPort)}}));
+  cluster_->start_node(0);
+  cluster_->bootstrap_nodes();
+  admit_call("first");
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+}
+
+TEST_F(NodeFaultTest, CopyOfARunningNodeDoesNotEvictItsMember) {
+  create_cluster();
+  const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  const std::string host = HttpUrl::parse_text(cluster_->get_url(follower)).value().host;
+  const std::string config = absl::StrReplaceAll(read_file(get_node_file(follower, ".toml")),
+                                                 {{".disk'", ".copy'"},
+                                                  {"admin_listen", "# admin_listen"},
+                                                  {fmt::format("'{}:{}'", host, kLabControlApiPort),
+                                                   fmt::format("'{}:{}'", host, ControlCluster::kUnusedClientPort)}});
+  write_file_atomically(get_node_file(follower, "-copy.toml"), config);
+  const ChildProcess copy(
+      {.arguments = {WOVENLINE_BINARY, "control", "--config", get_node_file(follower, "-copy.toml")},
+       .log_file = get_node_file(follower, ".log")});
+  wait_for_log_text(follower, "another process runs node");
+  EXPECT_THAT(cluster_->read_logs(), testing::Not(testing::HasSubstr("removing etcd member")));
+}
+
+TEST_F(NodeFaultTest, MembersWhosePeerPortsRanOutOfFilesAreRestarted) {
+  create_cluster({.use_tls = true});
+  admit_call("first");
+  for (size_t node : {0, 1, 2}) {
+    const pid_t pid = cluster_->fetch_status(node)["etcd_pid"];
+    rlimit limit{};
+    ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, nullptr, &limit), 0);
+    const rlimit exhausted_limit{0, limit.rlim_max};
+    ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, &exhausted_limit, nullptr), 0);
+    cluster_->get_client().fetch_response(get_port_url(node, kLabEtcdPeerPort), {}, 300ms);
+    prlimit(pid, RLIMIT_NOFILE, &limit, nullptr);
+  }
+  cluster_->kill_node(0);
+  cluster_->start_node(0);
+  expect_working_cluster();
+}
+
+TEST_F(NodeFaultTest, EtcdServesClientsOnlyInsideItsPrivateDirectory) {
+  create_cluster({.node_count = 1, .use_tls = true});
+  const HttpResult result =
+      cluster_->get_client().fetch_response(get_port_url(0, ControlCluster::kUnusedClientPort), {}, 10s);
+  EXPECT_THAT(result.error, testing::HasSubstr("refused"));
+  const fs::path directory = cluster_->get_data_directory(0) / "etcd";
+  EXPECT_TRUE(fs::is_socket(directory / "client:0"));
+  EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+}
+
+}  // namespace
+}  // namespace wovenline

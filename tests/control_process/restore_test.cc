@@ -1,0 +1,173 @@
+// Restarts from backups, on other hosts and without some nodes, and operator's commands that do not finish.
+#include <csignal>
+
+#include "control_process/supervision_fixture.h"
+#include "runtime/control/supervisor/restart_round.h"
+
+namespace wovenline {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class RestoreTest : public SupervisionTest {
+ protected:
+  void create_stopped_cluster(size_t node_count = 3) {
+    create_cluster({.node_count = node_count});
+    admit_call("first");
+    wait_until_each_node_has_all_calls();
+    for (size_t node = 0; node < node_count; ++node) cluster_->kill_node(node);
+  }
+
+  fs::path get_saved_directory(size_t node) const { return cluster_->get_data_directory(node).string() + ".saved"; }
+};
+
+TEST_F(RestoreTest, NodesThatJoinARecoveredFollowerGetItsLedger) {
+  create_cluster();
+  admit_call("first");
+  wait_until_each_node_has_all_calls();
+  const size_t leader = cluster_->wait_for_leader();
+  const size_t survivor = (leader + 1) % 3;
+  const size_t other = (leader + 2) % 3;
+  kill_nodes({leader, other});
+  run_recover_command(survivor);
+  for (size_t node : {leader, other}) {
+    cluster_->erase_disk(node);
+    cluster_->start_node(node);
+  }
+  expect_working_cluster();
+  cluster_->kill_node(survivor);
+  expect_all_calls_present();
+}
+
+TEST_F(RestoreTest, MinorityAcknowledgesNoChange) {
+  create_stopped_cluster();
+  cluster_->start_node(0);
+  run_recover_command();
+  cluster_->wait_until_ready();
+  const std::map<std::string, std::string> bodies{
+      {"DELETE", ""}, {"PATCH", R"({"participants": [{"id": "p1", "video_kbit_s": []}]})"}, {"PUT", make_call_body()}};
+  for (const auto& [method, body] : bodies)
+    EXPECT_THAT(cluster_->send_request(0, method, "/v1/calls/first", body).response.value().body,
+                HasSubstr("no_majority"))
+        << method;
+  expect_all_calls_present();
+}
+
+TEST_F(RestoreTest, BackupsWhoseLogsAreOlderThanTheirDatabasesNeedRecoverAndKeepEveryCall) {
+  create_cluster();
+  for (size_t node : {0, 1, 2}) cluster_->save_disk(node);
+  for (int index = 0; index < 20; ++index) admit_call("call-" + std::to_string(index));
+  cluster_->wait_until("the database has the last call", [&] {
+    return read_file(cluster_->get_data_directory(0) / "etcd/member/snap/db", 1 << 30).find("call-19") !=
+           std::string::npos;
+  });
+  kill_nodes({0, 1, 2});
+  for (size_t node : {0, 1, 2}) {
+    const fs::path log_directory = cluster_->get_data_directory(node) / "etcd/member/wal";
+    fs::remove_all(log_directory);
+    fs::rename(get_saved_directory(node) / "etcd/member/wal", log_directory);
+    cluster_->start_node(node);
+  }
+  wait_for_problem(0, "copies of running nodes");
+  run_recover_command();
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, DisksRestartByThemselvesUnderOtherNamesAndAddresses) {
+  create_stopped_cluster();
+  for (size_t node : {0, 1, 2}) {
+    const fs::path old_directory = cluster_->get_data_directory(node);
+    cluster_->rename_node(node);
+    fs::rename(old_directory, cluster_->get_data_directory(node));
+  }
+  start_nodes({0, 1, 2});
+  expect_working_cluster();
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, RecoverWorksWhileReplacementHostsRun) {
+  create_stopped_cluster();
+  for (size_t node : {1, 2}) cluster_->rename_node(node);
+  start_nodes({0, 1, 2});
+  run_recover_command();
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, RecoverWorksWithTheBackupOfOneNodeOnAll) {
+  create_stopped_cluster();
+  for (size_t node : {0, 2}) {
+    cluster_->save_disk(1);
+    cluster_->erase_disk(node);
+    fs::rename(get_saved_directory(1), cluster_->get_data_directory(node));
+  }
+  start_nodes({0, 1, 2});
+  run_recover_command();
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, ThreeOfFiveNodesAdmitAfterRecover) {
+  create_stopped_cluster(5);
+  start_nodes({0, 1, 2});
+  run_recover_command();
+  admit_call("second");
+  for (size_t node : {3, 4}) cluster_->erase_disk(node);
+  kill_nodes({0, 1, 2});
+  start_nodes({0, 1, 2, 3, 4});
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, DeclinedRecoverLeavesTheMembersRunning) {
+  create_cluster();
+  cluster_->kill_node(2);
+  cluster_->signal_node(1, SIGSTOP);
+  wait_for_problem(0, "a restart needs every node");
+  EXPECT_THAT(cluster_->run_command({"recover"}).output, HasSubstr("Cancelled"));
+  cluster_->signal_node(1, SIGCONT);
+  admit_call("first");
+}
+
+TEST_F(RestoreTest, BootstrapThatStartedOneNodeCanBeRepeated) {
+  cluster_.emplace();
+  wait_for_problem(0, "bootstrap");
+  const LiveConfig config(load_control_config(get_node_file(0, ".toml")));
+  PeerClient peers(config);
+  RestartRound(peers, config.get_config()->nodes, RoundOrigin::kOperator)
+      .start_member("control-0", {.mode = StartMode::kBootstrap, .cluster_token = "interrupted"});
+  cluster_->wait_until("etcd has a log",
+                       [&] { return fs::exists(cluster_->get_data_directory(0) / "etcd/member/wal"); });
+  cluster_->kill_node(0);
+  cluster_->start_node(0);
+  cluster_->bootstrap_nodes();
+  admit_call("first");
+  kill_nodes({0, 1, 2});
+  cluster_->start_node(0);
+  EXPECT_THAT(cluster_->run_command({"bootstrap"}).output, HasSubstr("already has data"));
+}
+
+TEST_F(RestoreTest, AutomaticRoundDoesNotReplaceThatOfAnOperator) {
+  create_stopped_cluster();
+  start_nodes({0, 1});
+  for (size_t node : {0, 1}) wait_for_problem(node, "a restart needs every node");
+  const LiveConfig config(load_control_config(get_node_file(0, ".toml")));
+  PeerClient peers(config);
+  const std::vector nodes{config.get_config()->nodes[0], config.get_config()->nodes[1]};
+  RestartRound round(peers, nodes, RoundOrigin::kOperator);
+  EXPECT_THROW(RestartRound(peers, nodes, RoundOrigin::kAutomatic), ClusterError);
+  round.execute_plan(plan_restart(round.get_disks()));
+  expect_all_calls_present();
+}
+
+TEST_F(RestoreTest, DataThatAppearsAfterTheStartIsUsed) {
+  create_stopped_cluster();
+  for (size_t node : {0, 1, 2}) fs::rename(cluster_->get_data_directory(node) / "etcd", get_saved_directory(node));
+  start_nodes({0, 1, 2});
+  for (size_t node : {0, 1, 2}) wait_for_problem(node, "no node has data");
+  for (size_t node : {0, 1, 2}) fs::rename(get_saved_directory(node), cluster_->get_data_directory(node) / "etcd");
+  expect_working_cluster();
+}
+
+}  // namespace
+}  // namespace wovenline

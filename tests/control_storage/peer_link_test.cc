@@ -1,0 +1,62 @@
+// Links between etcd members that are slow or drop large packets. Each test has a network namespace of its own.
+#include <fmt/format.h>
+#include <sched.h>
+
+#include "control_process/supervision_fixture.h"
+
+namespace wovenline {
+namespace {
+
+class PeerLinkTest : public SupervisionTest {
+ protected:
+  void SetUp() override {
+    // unshare moves only this thread, and an earlier test leaves the thread that starts child processes behind.
+    if (std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}) > 1)
+      GTEST_SKIP() << "needs a process of its own, as under ctest";
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+    if (!run_shell("ip link set lo up mtu 1500 && nft add table ip test && tc qdisc add dev lo root handle 1: htb"))
+      GTEST_SKIP() << "needs ip, nft and tc";
+  }
+
+  static bool run_shell(const std::string& command) {
+    return ChildProcess({.arguments = {"sh", "-c", command}}).wait_for_exit(60s) == 0;
+  }
+
+  void put_large_value(size_t node, size_t size, Duration timeout) const {
+    create_etcd_client(node)->call_method(
+        "kv/put", fmt::format(R"({{"key": "dGVzdA==", "value": "{}"}})", std::string(size / 3 * 4, 'A')), timeout);
+  }
+
+  std::string get_host(size_t node) const { return HttpUrl::parse_text(cluster_->get_url(node)).value().host; }
+};
+
+TEST_F(PeerLinkTest, RaftLeaderWhoseEntriesAreDroppedForcesAnElection) {
+  create_cluster({.election_timeout = 1s});
+  const size_t leader = cluster_->wait_for_leader();
+  ASSERT_TRUE(
+      run_shell(fmt::format("nft 'add chain ip test input {{ type filter hook input priority 0; }};"
+                            "add rule ip test input ip saddr {} tcp sport {} meta length > 1400 drop'",
+                            get_host(leader), kLabEtcdPeerPort)));
+  EXPECT_THROW(put_large_value(leader, 3000, 500ms), ClusterError);
+  cluster_->wait_until("another node leads", [&] { return cluster_->wait_for_leader() != leader; });
+  admit_call("first");
+}
+
+TEST_F(PeerLinkTest, JoinThatMakesProgressOutlastsItsTimeout) {
+  create_cluster({.election_timeout = 1s});
+  cluster_->kill_node(2);
+  admit_call("first");
+  put_large_value(1, 4 << 20, 60s);
+  force_raft_snapshot();
+  // The database then takes about 20 s, and the timeout is 17 s.
+  ASSERT_TRUE(
+      run_shell(fmt::format("tc class add dev lo parent 1: classid 1:1 htb rate 2mbit && "
+                            "tc filter add dev lo parent 1: u32 match ip dst {} match ip dport {} 0xffff flowid 1:1",
+                            get_host(2), kLabEtcdPeerPort)));
+  cluster_->start_node(2);
+  cluster_->wait_until_ready(120s);
+  wait_until_each_node_has_all_calls();
+}
+
+}  // namespace
+}  // namespace wovenline
