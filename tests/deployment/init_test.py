@@ -65,6 +65,22 @@ class InitTest(ProcessTestCase):
             self.assertIn("chmod 600", self.run_wovenline(*arguments, expected_status=2).stderr)
             (mesh / name).chmod(0o600)
 
+    def test_a_repeat_restores_a_deleted_relay_file_with_its_id(self):
+        self.initialize_mesh()
+        files = self.read_files()
+        (self.directory / "mesh/nodes/fra-0/relay.toml").unlink()
+        self.initialize_mesh()
+        self.assertEqual(self.read_files(), files)
+
+    def test_a_repeat_issues_the_certificate_that_a_failed_run_did_not(self):
+        self.initialize_mesh()
+        hosts = HOSTS.replace("192.0.2.10", "192.0.2.99")
+        offline_key = (self.directory / "mesh/ca.key").rename(self.directory / "offline.key")
+        self.initialize_mesh(hosts, expected_status=2)
+        offline_key.rename(self.directory / "mesh/ca.key")
+        self.initialize_mesh(hosts)
+        self.run_wovenline("control", "--config", "mesh/nodes/control-0/control.toml", "--check")
+
     def test_a_repeat_adds_a_relay_and_keeps_everything_else(self):
         self.initialize_mesh()
         with open(self.directory / "mesh/nodes/nyc-0/relay.toml", "a") as config:

@@ -19,7 +19,6 @@ namespace fs = std::filesystem;
 // The ports of docs/deployment.md.
 constexpr uint16_t kControlApiPort = 7401;
 constexpr uint16_t kControlAdminPort = 7402;
-constexpr uint16_t kEtcdClientPort = 7403;
 constexpr uint16_t kEtcdPeerPort = 7404;
 constexpr uint16_t kRelayAdminPort = 7501;
 constexpr WriteOptions kSecretFile{.is_private = true, .is_durable = true};
@@ -112,15 +111,21 @@ class MeshInitializer {
     write_file_atomically(root_ / "ca.pem", authority.certificate, kPublicFile);
   }
 
-  // The directories of removed relays count too, so that an ID is never given to another relay.
+  // The records and directories of removed relays count too, so that an ID is never given to another relay.
   std::vector<RelayContact> assign_relay_ids() const {
     std::map<std::string, RelayId> existing_ids;
     int64_t last_id = 0;
+    const auto record_id = [&](const std::string& name, const TomlTable& config) {
+      existing_ids[name] = config.get_integer("id", 1, UINT16_MAX);
+      last_id = std::max<int64_t>(last_id, existing_ids[name]);
+    };
+    for (const fs::path& path : fs::directory_iterator(root_ / "generated")) {
+      if (path.extension() != ".toml") continue;
+      if (const TomlTable record = TomlTable::load_file(path); record.has_key("id")) record_id(path.stem(), record);
+    }
     for (const fs::path& directory : fs::directory_iterator(root_ / "nodes")) {
-      if (!fs::exists(directory / "relay.toml")) continue;
-      const int64_t id = TomlTable::load_file(directory / "relay.toml").get_integer("id", 1, UINT16_MAX);
-      existing_ids[directory.filename()] = id;
-      last_id = std::max(last_id, id);
+      if (fs::exists(directory / "relay.toml"))
+        record_id(directory.filename(), TomlTable::load_file(directory / "relay.toml"));
     }
     std::vector<RelayContact> members;
     for (const HostEntry& host : hosts_.relays) {
@@ -150,14 +155,18 @@ class MeshInitializer {
   }
 
   // An operator may have edited the file, so only what differs from the previous run's output is applied to it.
-  // Returns whether the file has changed.
-  bool update_config(const HostEntry& host, const fs::path& path, const toml::table& generated) {
+  // prepare_change runs before the file changes, so that the next run repeats it after a failure.
+  void update_config(
+      const HostEntry& host, const fs::path& path, const toml::table& generated,
+      const std::function<void()>& prepare_change = [] {}) {
     const fs::path record_path = root_ / "generated" / (host.name + ".toml");
     const bool exists = fs::exists(path);
     toml::table config = exists ? load_toml_file(path) : generated;
     std::vector<std::string> changed_keys;
     merge_changes(fs::exists(record_path) ? load_toml_file(record_path) : remove_listed_settings(generated), generated,
                   config, changed_keys);
+    const bool has_changed = !exists || !changed_keys.empty();
+    if (has_changed) prepare_change();
     if (changed_keys.empty()) {
       output_ << (exists ? "kept  " : "wrote ") << path.string() << '\n';
     } else {
@@ -165,10 +174,8 @@ class MeshInitializer {
       output_ << "changed " << path.string() << " (" << absl::StrJoin(changed_keys, ", ")
               << "); install the directory and restart the node\n";
     }
-    const bool has_changed = !exists || !changed_keys.empty();
     if (has_changed) write_toml_file(path, config);
     write_toml_file(record_path, generated);
-    return has_changed;
   }
 
   void write_relay_files(const HostEntry& host, const RelayContact& contact) {
@@ -187,7 +194,7 @@ class MeshInitializer {
     update_config(host, directory / "relay.toml", config);
   }
 
-  void write_control_certificate(const HostEntry& host, const fs::path& directory, bool has_new_config) const {
+  void write_control_certificate(const HostEntry& host, const fs::path& directory) const {
     // etcd compares a peer's source address with its certificate, and loopback connections come from 127.0.0.1.
     std::vector<IpAddress> ips{host.ips[0]};
     if (host.ips[0].is_loopback()) ips.push_back(IpAddress::from_ipv4(0x7f000001));
@@ -195,7 +202,7 @@ class MeshInitializer {
     const auto is_named = [&](const IpAddress& ip) {
       return is_certificate_for_host(directory / "control.pem", ip.to_string());
     };
-    if (fs::exists(directory / "control.pem") && (!has_new_config || std::ranges::all_of(ips, is_named))) return;
+    if (fs::exists(directory / "control.pem") && std::ranges::all_of(ips, is_named)) return;
     const CertifiedKey issued =
         issue_certificate({read_file(root_ / "ca.pem"), read_file(root_ / "ca.key")}, host.name, ips);
     write_file_atomically(directory / "control.key", issued.private_key, kSecretFile);
@@ -212,7 +219,7 @@ class MeshInitializer {
                                   {"url", format_https_url(peer, kControlApiPort)},
                                   {"etcd_peer_url", format_https_url(peer, kEtcdPeerPort)}});
     }
-    const bool has_new_config = update_config(
+    update_config(
         host, directory / "control.toml",
         toml::table{
             {"name", host.name},
@@ -223,10 +230,10 @@ class MeshInitializer {
             {"admin_listen", format_private_address(host, kControlAdminPort)},
             {"tls",
              toml::table{{"certificate_file", "control.pem"}, {"key_file", "control.key"}, {"ca_file", "ca.pem"}}},
-            {"etcd", toml::table{{"client_listen", format_private_address(host, kEtcdClientPort)},
-                                 {"peer_listen", SocketAddress{host.listen_ips[0], kEtcdPeerPort}.to_string()}}},
-            {"nodes", std::move(nodes)}});
-    write_control_certificate(host, directory, has_new_config);
+            {"etcd", toml::table{{"peer_listen", SocketAddress{host.listen_ips[0], kEtcdPeerPort}.to_string()}}},
+            {"nodes", std::move(nodes)}},
+        [&] { write_control_certificate(host, directory); });
+    if (!fs::exists(directory / "control.pem")) write_control_certificate(host, directory);
   }
 
   const HostList& hosts_;
