@@ -34,6 +34,10 @@ class AttachmentSet {
   void leave_surplus_standby();
   // Lets missing standbys be dialled at once, and keeps the surplus standbys that were about to be left.
   void restore_standbys();
+  // No maintenance follows.
+  void stop_dialling() {
+    for (const auto& connection : connections_) connection->close_time = context_.now;
+  }
   void remove_all() { connections_.clear(); }
 
   bool empty() const { return connections_.empty(); }

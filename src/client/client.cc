@@ -23,6 +23,8 @@ constexpr Duration kPeerShedLifetime = 2s;
 constexpr Duration kMinReportInterval = 30ms;
 // A report this long after the last audio packet tells the peer that the silence is intended.
 constexpr Duration kMuteTime = 70ms;
+// At 15% loss, all are lost in 3 of 1,000 closes.
+constexpr int kCloseCopyCount = 3;
 
 }  // namespace
 
@@ -86,13 +88,25 @@ class Client::Implementation final : private RelayListener {
   }
 
   void close_call(DatagramSink& sink) {
-    if (has_ended_) return;
-    has_ended_ = true;
-    if (sender.can_send()) send_report();
-    attachments.poll(sink);
+    if (std::exchange(has_ended_, true)) return;
     update_heartbeat();
-    attachments.send_to_all(Detach{context.heartbeat.quality});
-    attachments.poll(sink);
+    close_time_ = context.now;
+    // A new session would displace that of an application which has opened the call again.
+    attachments.stop_dialling();
+    if (sender.can_send()) close_deadline_ = context.now + kCloseTimeout;
+    // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
+    for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
+      send_close_messages(close_time_);
+      attachments.poll(sink);
+      context.now += kDeferralLimit;
+      attachments.poll(sink);
+    }
+  }
+
+  Instant poll_close(DatagramSink& sink) {
+    if (context.now >= close_deadline_) return kNever;
+    if (context.now >= next_close_time_) send_close_messages(context.now);
+    return std::min({attachments.poll(sink), next_close_time_, close_deadline_});
   }
 
   void request_maintenance() { maintenance_time_ = kDistantPast; }
@@ -162,8 +176,11 @@ class Client::Implementation final : private RelayListener {
   void handle_relay_message(const DownlinkMessage& message) override {
     if (const auto* list = std::get_if<RelayList>(&message)) attachments.add_candidates(list->relays);
     if (const auto* location = std::get_if<CallerLocation>(&message)) peer.record_location(*location);
-    if (std::holds_alternative<CallEnded>(message)) has_ended_ = true;
-    if (std::holds_alternative<InstanceReplaced>(message)) has_ended_ = is_replaced_ = true;
+    is_replaced_ |= std::holds_alternative<InstanceReplaced>(message);
+    if (is_replaced_ || std::holds_alternative<CallEnded>(message)) {
+      has_ended_ = true;
+      close_deadline_ = kDistantPast;
+    }
     if (const auto* update = std::get_if<GrantUpdate>(&message)) handle_grant_update(*update);
   }
 
@@ -189,7 +206,7 @@ class Client::Implementation final : private RelayListener {
     update_heartbeat();
     attachments.run_maintenance();
     if (attachments.get_ticket_rejection() == RejectReason::kCallEnded) has_ended_ = true;
-    if (is_report_due() && sender.can_send()) send_report();
+    if (is_report_due() && sender.can_send()) send_report(context.now);
   }
 
   ServiceState get_service() const {
@@ -290,11 +307,20 @@ class Client::Implementation final : private RelayListener {
     return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
   }
 
-  void send_report() {
+  void send_close_messages(Instant send_time) {
+    next_close_time_ = context.now + kReportInterval;
+    if (sender.can_send()) send_report(send_time);
+    Detach detach{context.heartbeat.quality};
+    if (const std::optional<TimeBounds> time = context.clock.estimate_time(close_time_))
+      detach.final_location = {time->earliest, {}, sender.get_epoch()};
+    attachments.send_to_all(detach);
+  }
+
+  void send_report(Instant send_time) {
     last_report_ = build_report();
     last_report_time_ = context.now;
     MessageBuffer buffer;
-    sender.send_payload(context.now, Stream::kReport, encode_message(last_report_, buffer));
+    sender.send_payload(send_time, Stream::kReport, encode_message(last_report_, buffer));
   }
 
   Instant maintenance_time_;
@@ -303,6 +329,9 @@ class Client::Implementation final : private RelayListener {
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;
   bool is_replaced_ = false;
+  Instant close_time_ = kNever;
+  Instant next_close_time_ = kNever;
+  Instant close_deadline_ = kDistantPast;
   VideoAllocator allocator_;
   PeerReport last_report_;
   Instant last_report_time_ = kDistantPast;
@@ -365,6 +394,11 @@ void Client::set_layer_paused(Layer layer, bool paused) {
 void Client::close_call(Instant now, DatagramSink& sink) {
   implementation_->advance_time(now);
   implementation_->close_call(sink);
+}
+
+Instant Client::poll_close(Instant now, DatagramSink& sink) {
+  implementation_->advance_time(now);
+  return implementation_->poll_close(sink);
 }
 
 CallStatus Client::get_status() const { return implementation_->status.get_status(); }

@@ -16,6 +16,9 @@ inline constexpr Duration kApplicationClockInterval = 1s;
 // Covers the age of the samples in a link's least round trip.
 inline constexpr Duration kLocalDelayWindow = 2s;
 
+// Covers a short outage, or a few retransmission timeouts of TCP.
+inline constexpr Duration kCloseTimeout = 2s;
+
 // The driver calls poll after each batch of other calls, and again at the time that poll returns.
 class Client {
  public:
@@ -44,8 +47,10 @@ class Client {
   // Up to delay of a round trip of the last kLocalDelayWindow was spent in this device: between poll and the
   // transmission, and between the arrival and receive_datagram. A bound on the link's asymmetry does not cover that.
   void set_max_local_delay(Duration delay);
-  // Detaches from the relays. No other call follows.
+  // Tells the peer and the relays, with several copies. Only receive_datagram and poll_close may follow.
   void close_call(Instant now, DatagramSink& sink);
+  // Repeats that. Returns the next timeout, or kNever once the primary has confirmed or kCloseTimeout has passed.
+  Instant poll_close(Instant now, DatagramSink& sink);
 
   CallStatus get_status() const;
   StatusReason get_status_reason() const;

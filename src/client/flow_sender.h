@@ -20,6 +20,7 @@ class FlowSender {
   void run_maintenance();
 
   bool can_send() const { return attachments_.get_primary() != nullptr && context_.clock.estimate_time(context_.now); }
+  uint32_t get_epoch() const { return epoch_; }
   std::array<uint16_t, kLayerCount> get_last_sequences() const;
   // The part of the deadline that this caller's link and its clock bound take: at most one round trip in each
   // direction.

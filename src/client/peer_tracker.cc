@@ -75,6 +75,7 @@ void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Insta
 }
 
 void PeerTracker::record_location(const CallerLocation& location) {
+  if (location.closed_epoch == report_epoch_) report_.closed = true;
   if (location.time > location_.time && !location.relays.empty()) location_ = location;
 }
 

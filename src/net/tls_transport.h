@@ -46,6 +46,10 @@ class TlsTransport {
   void mark_authenticated(const SocketAddress& remote);
   // remote has a stream.
   bool is_authenticated(const SocketAddress& remote) const { return peers_.at(remote).is_authenticated; }
+  // Adds the open streams to the poller, after that has been replaced by an empty one.
+  void register_streams() {
+    for (const auto& [token, path] : paths_by_token_) poller_.add_fd(static_cast<int>(token), token);
+  }
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.

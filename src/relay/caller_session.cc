@@ -140,7 +140,8 @@ bool CallerSession::send_compressed_packet(Packet& packet, const MessageOptions&
 
 void CallerSession::handle_packet(Packet& packet) {
   PacketHeader& header = packet.header;
-  if (is_closed()) return;
+  // A Detach can overtake the last audio and the last report.
+  if (is_closed() && !has_detached_) return;
   if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
@@ -323,7 +324,11 @@ void CallerSession::handle_request(const Detach& detach) {
   if (is_primary()) count_quality(detach.quality);
   heartbeat_.quality = detach.quality;
   finish_recording(SessionEnd::kClosed);
-  close_connection(0s);
+  has_detached_ = true;
+  if (!detach.final_location || !is_primary()) return close_connection(0s);
+  handle_request(*detach.final_location);
+  send_message(CallEnded{});
+  close_connection(kDeliveryDeadline);
 }
 
 void CallerSession::mark_active() {

@@ -109,6 +109,7 @@ class CallerSession final : public Connection {
   CallerHeartbeat heartbeat_;
   ServiceState service_;
   bool allows_bypass_ = false;
+  bool has_detached_ = false;
   uint32_t state_sequence_ = 0;
   AttachmentList peer_relays_;
   Instant last_active_time_ = kDistantPast;

@@ -2,6 +2,7 @@
 
 #include "net/clocks.h"
 #include "sdk/background_thread.h"
+#include "sdk/close_threads.h"
 
 namespace wovenline {
 namespace {
@@ -142,9 +143,37 @@ wovenline_statistics CallDriver::close_call() {
   const wovenline_statistics statistics = get_statistics();
   const std::scoped_lock lock(mutex_);
   if (!OpenSslUser::is_available()) return statistics;
-  client_.close_call(read_clock(), sockets_);
+  const Instant now = read_clock();
+  const Duration clock_offset = now - read_unslewed_clock();
+  client_.close_call(now, sockets_);
+  const bool is_finished = client_.poll_close(now, sockets_) == kNever;
   sockets_.flush_datagrams();
+  if (is_finished) return statistics;
+  try {
+    if (!has_own_thread()) sockets_.replace_fd();
+    start_close_thread([driver = shared_from_this(), clock_offset] { driver->finish_close(clock_offset); });
+  } catch (const std::system_error&) {
+    // Without a descriptor or a thread, the copies that have been sent must do.
+  }
   return statistics;
+}
+
+void CallDriver::finish_close(Duration clock_offset) {
+  const std::scoped_lock lock(mutex_);
+  const auto read_time = [&] { return read_unslewed_clock() + clock_offset; };
+  try {
+    while (true) {
+      const Instant timeout = client_.poll_close(read_time(), sockets_);
+      sockets_.flush_datagrams();
+      if (timeout == kNever) return;
+      wait_until_readable(sockets_.get_fd(), timeout - read_time());
+      sockets_.receive_datagrams([&](const NetworkPath& source, MutableBytes datagram, Instant /*arrival_time*/) {
+        client_.receive_datagram(read_time(), source, datagram);
+      });
+    }
+  } catch (const std::exception&) {
+    // The system is out of memory or descriptors, which must not end the application.
+  }
 }
 
 void CallDriver::release_thread() {

@@ -33,16 +33,29 @@ CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
       udp_drain_time_(read_boot_clock()),
       tls_drain_time_(udp_drain_time_),
       max_wall_clock_offset_(read_wall_clock_offset()) {
-  UdpSocketOptions options{
-      .address = {bind_ip.value_or(IpAddress{})}, .dual_stack = true, .buffer_size = kSocketBufferSize};
-  if (!bind_ip && !has_kernel_support(AF_INET6)) options.address.ip = IpAddress::from_ipv4(INADDR_ANY);
-  udp_socket_.emplace(options);
-  set_socket_option(udp_socket_->get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+  IpAddress ip = bind_ip.value_or(IpAddress{});
+  if (!bind_ip && !has_kernel_support(AF_INET6)) ip = IpAddress::from_ipv4(INADDR_ANY);
+  open_udp_socket(ip);
   if (!has_tls) return;
-  poller_.emplace();
+  open_poller();
+  tls_transport_.emplace(TlsTransportConfig{.bind_ip = ip.is_unspecified() ? std::nullopt : bind_ip}, *poller_);
+}
+
+void CallSockets::open_udp_socket(const IpAddress& ip) {
+  udp_socket_.emplace(UdpSocketOptions{.address = {ip}, .dual_stack = true, .buffer_size = kSocketBufferSize});
+  set_socket_option(udp_socket_->get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+}
+
+void CallSockets::open_poller() {
+  poller_ = Poller();
   poller_->add_fd(udp_socket_->get_fd(), udp_socket_->get_fd());
-  tls_transport_.emplace(TlsTransportConfig{.bind_ip = options.address.ip.is_unspecified() ? std::nullopt : bind_ip},
-                         *poller_);
+}
+
+void CallSockets::replace_fd() {
+  // Links follow the new port.
+  if (!poller_) return open_udp_socket(IpAddress(udp_socket_->get_local_address().ip));
+  open_poller();
+  tls_transport_->register_streams();
 }
 
 bool CallSockets::can_reach(const IpAddress& remote) const {

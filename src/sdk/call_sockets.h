@@ -23,6 +23,8 @@ class CallSockets final : public DatagramSink {
 
   // Readable while receive_datagrams has work.
   int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }
+  // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
+  void replace_fd();
   bool can_reach(const IpAddress& remote) const;
   uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
 
@@ -34,6 +36,8 @@ class CallSockets final : public DatagramSink {
   void flush_datagrams();
 
  private:
+  void open_udp_socket(const IpAddress& ip);
+  void open_poller();
   bool receive_from_streams(const DatagramHandler& handle_datagram);
 
   std::optional<UdpSocket> udp_socket_;

@@ -160,14 +160,19 @@ struct RelayList {
 struct CallerLocation {
   MeshTime time;
   AttachmentList relays;
+  // Set, with no relays, if the caller has closed the call: the epoch of its last packets.
+  std::optional<uint32_t> closed_epoch;
 
-  auto tie_fields() { return std::tie(time, relays); }
+  auto tie_fields() { return std::tie(time, relays, closed_epoch); }
 };
 
 struct Detach {
   ReceptionCounts quality;
+  // Set if the caller closes the call. Its primary publishes this for a peer that misses the last report, and answers
+  // with CallEnded.
+  std::optional<CallerLocation> final_location;
 
-  auto tie_fields() { return std::tie(quality); }
+  auto tie_fields() { return std::tie(quality, final_location); }
 };
 
 struct CallEnded {

@@ -67,9 +67,14 @@ void MemoryMesh::block_address(const SocketAddress& address, Duration duration) 
   filter = [](const Datagram&) { return true; };
 }
 
-void MemoryMesh::close_caller(Caller& caller) {
+void MemoryMesh::begin_close(Caller& caller) {
   Sink sink(*this, caller.address);
   caller.client->close_call(now_, sink);
+  caller.is_closing = true;
+}
+
+void MemoryMesh::close_caller(Caller& caller) {
+  begin_close(caller);
   caller.client.reset();
 }
 
@@ -119,6 +124,11 @@ SendResult MemoryMesh::send_frame(Caller& caller, Layer layer, size_t packet_cou
 }
 
 void MemoryMesh::run_caller(Caller& caller) {
+  Sink sink(*this, caller.address);
+  if (caller.is_closing) {
+    if (caller.client->poll_close(now_, sink) == kNever) caller.client.reset();
+    return;
+  }
   for (Layer layer : kAllLayers) {
     const size_t size = caller.payload_sizes[to_index(layer)];
     if (size == 0 || now_.time_since_epoch() % 20ms != 0s) continue;
@@ -127,7 +137,6 @@ void MemoryMesh::run_caller(Caller& caller) {
   while (const std::optional<ReceivedPacket> packet = caller.client->pop_packet(now_)) {
     ++caller.deliveries[to_index(packet->layer)][ByteReader(packet->payload).read<uint32_t>()];
   }
-  Sink sink(*this, caller.address);
   caller.client->poll(now_, sink);
   while (const std::optional<ClientEvent> event = caller.client->pop_event()) caller.events.push_back(*event);
 }

@@ -27,6 +27,7 @@ class MemoryMesh {
     // How often each packet was delivered, by its index.
     std::array<std::map<uint32_t, int>, kLayerCount> deliveries;
     std::vector<ClientEvent> events;
+    bool is_closing = false;
   };
 
   static constexpr Duration kDelay = 5ms;
@@ -48,6 +49,9 @@ class MemoryMesh {
   void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes);
   // Runs for duration, and drops all datagrams from and to address. It resets filter.
   void block_address(const SocketAddress& address, Duration duration);
+  // The caller runs until its close is finished.
+  void begin_close(Caller& caller);
+  // The caller's process ends at once.
   void close_caller(Caller& caller);
 
   Instant get_time() const { return now_; }

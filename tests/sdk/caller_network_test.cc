@@ -152,5 +152,27 @@ TEST_F(MiddleboxTest, ReportsUnreachableIfUdpIsBlockedAndTlsIsDisabled) {
   EXPECT_EQ(middlebox.forwarded_tcp_bytes, 0);
 }
 
+TEST_F(MiddleboxTest, ClosingRemovesTheFdFromTheApplicationsEpollAndTellsThePeer) {
+  const auto is_in_call = [](Call& call) {
+    const wovenline_status status = call.get_state().status;
+    return status == WOVENLINE_STATUS_CONNECTED || status == WOVENLINE_STATUS_DEGRADED;
+  };
+  for (const bool disable_tls : {false, true}) {
+    Call caller({.ticket = encode_ticket(tickets[0]), .use_application_loop = true, .disable_tls = disable_tls});
+    Poller poller;
+    poller.add_fd(caller.get_fd(), 1);
+    ASSERT_TRUE(wait_until([&] {
+      caller.process_io();
+      return is_in_call(caller) && is_in_call(peer.call);
+    }));
+    middlebox.udp_loss_percent = 100;
+    caller.close_call();
+    std::this_thread::sleep_for(100ms);
+    middlebox.udp_loss_percent = 0;
+    EXPECT_TRUE(poller.wait_for_events(500ms).empty());
+    EXPECT_TRUE(wait_until([&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; }));
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

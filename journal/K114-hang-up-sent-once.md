@@ -1,0 +1,33 @@
+# K114: a hang-up is sent once
+
+## How it showed
+
+Model-run tests of admission, the receiver and the clients each found it. At 15% loss, a sixth to a third of peers never
+got `call_ended` and counted an outage (`clients/hang_up_is_lost.py`). On a capped TLS link, half did without any loss
+(`admission/close_on_capped_tls_link_is_not_sent.py`).
+
+## Cause
+
+Closing queued one report and one Detach, polled twice and closed the sockets. Nothing was retransmitted, and what a
+link deferred or paced never left. A relay also dropped a report that its Detach had overtaken.
+
+## Fix
+
+Three losses needed three answers. The close sends three copies at once, past the link's timers, for a process that ends
+abruptly. A background thread then repeats it until the primary confirms, for up to 2 s; that also keeps a TCP socket
+open, whose close would reset the stream. And the primary publishes the close at the rendezvous relays, which a silent
+peer asks anyway, for a peer that was offline itself.
+
+Blocking in `wovenline_close_call` was rejected: it would stall the other calls of an application's loop. The descriptor
+that the application knows is replaced before the thread starts, because programs may rely on the close to remove it
+from their epoll instance.
+
+## Test
+
+The three `HangUpTest.Survives...` cases in tests/mesh/hang_up_test.cc fail without the fix.
+`MiddleboxTest.ClosingRemovesTheFdFromTheApplicationsEpollAndTellsThePeer` covers the thread.
+
+## Cost
+
+A close starts one thread for a round trip, and `exit` waits for it: up to 2 s without a network. A caller that is
+offline for longer, or a peer that is offline for over 13 s, still gives `peer_silent`.

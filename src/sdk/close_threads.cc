@@ -1,0 +1,73 @@
+#include "sdk/close_threads.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <list>
+#include <mutex>
+#include <utility>
+
+#include "sdk/background_thread.h"
+
+namespace wovenline {
+namespace {
+
+// A close takes one round trip, so this allows thousands a second.
+constexpr size_t kMaxThreadCount = 256;
+
+struct CloseThread {
+  std::thread thread;
+  std::atomic<bool> is_done = false;
+};
+
+struct ThreadRegistry {
+  std::mutex mutex;
+  std::list<CloseThread> threads;
+  bool is_exiting = false;
+};
+
+// Never freed, because static objects may close calls.
+ThreadRegistry* registry = nullptr;
+
+void create_registry() { registry = new ThreadRegistry; }
+
+void join_threads() {
+  const std::scoped_lock lock(registry->mutex);
+  registry->is_exiting = true;
+  for (CloseThread& entry : std::exchange(registry->threads, {})) entry.thread.join();
+}
+
+void initialize_registry() {
+  create_registry();
+  // A child process has none of the threads.
+  pthread_atfork(nullptr, nullptr, create_registry);
+  std::ignore = std::atexit(join_threads);
+  OPENSSL_atexit(join_threads);
+}
+
+}  // namespace
+
+void start_close_thread(std::function<void()> task) {
+  static std::once_flag initialization;
+  std::call_once(initialization, initialize_registry);
+  std::unique_lock lock(registry->mutex);
+  if (registry->is_exiting) {
+    lock.unlock();
+    return task();
+  }
+  registry->threads.remove_if([](CloseThread& entry) {
+    if (entry.is_done) entry.thread.join();
+    return !entry.thread.joinable();
+  });
+  if (registry->threads.size() == kMaxThreadCount) return;
+  std::list<CloseThread> added(1);
+  added.front().thread = start_background_thread([task = std::move(task), &entry = added.front()]() mutable {
+    std::exchange(task, {})();
+    entry.is_done = true;
+  });
+  registry->threads.splice(registry->threads.end(), added);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <functional>
+
+namespace wovenline {
+
+// Runs task, which finishes the close of a call, on a thread of its own. An exit of the process and OpenSSL's cleanup
+// wait for that thread; after they have begun, task runs on the calling thread. task is dropped if too many are
+// running.
+void start_close_thread(std::function<void()> task);
+
+}  // namespace wovenline
