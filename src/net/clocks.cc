@@ -1,6 +1,6 @@
 #include "net/clocks.h"
 
-#include <sys/timex.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -11,11 +11,20 @@ namespace {
 std::optional<Duration> read_error_bound() {
   timex state{};
   const int clock_state = adjtimex(&state);
-  if (clock_state < 0 || clock_state == TIME_ERROR || (state.status & STA_UNSYNC) != 0) return std::nullopt;
-  return Duration{state.maxerror};
+  return get_error_bound(clock_state, state, detect_timesyncd());
 }
 
 }  // namespace
+
+std::optional<Duration> get_error_bound(int clock_state, const timex& state, bool is_timesyncd_running) {
+  if (clock_state < 0 || clock_state == TIME_ERROR || (state.status & STA_UNSYNC) != 0) return std::nullopt;
+  // An SNTP client steers the kernel's PLL and resets both errors. That shows in a container too, and after it stops.
+  const bool is_error_reset = (state.status & STA_PLL) != 0 && state.esterror == 0;
+  if (is_timesyncd_running || is_error_reset) return std::nullopt;
+  return Duration{state.maxerror};
+}
+
+bool detect_timesyncd() { return access("/run/systemd/timesync", F_OK) == 0; }
 
 Instant read_unslewed_clock() {
   // A preemption between the two readings lowers their difference, so the largest one is the most accurate.

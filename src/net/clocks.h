@@ -1,6 +1,8 @@
 // The machine's clocks.
 #pragma once
 
+#include <sys/timex.h>
+
 #include <ctime>
 #include <optional>
 
@@ -33,5 +35,10 @@ struct ClockReading {
 };
 
 ClockReading read_clocks();
+
+// The bound that the results of adjtimex prove. is_timesyncd_running is from detect_timesyncd.
+std::optional<Duration> get_error_bound(int clock_state, const timex& state, bool is_timesyncd_running);
+// Whether systemd-timesyncd runs. It tells the kernel at each update that the error is zero.
+bool detect_timesyncd();
 
 }  // namespace wovenline

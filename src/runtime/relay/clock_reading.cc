@@ -32,10 +32,9 @@ ClockReading read_relay_clocks(const std::filesystem::path& offset_file) {
 }
 
 void check_time_daemon() {
-  std::error_code error;
-  if (!std::filesystem::exists("/run/systemd/timesync", error)) return;
+  if (!detect_timesyncd()) return;
   log_warning(
-      "systemd-timesyncd reports no real clock error, so packets can be delivered late; run chrony with rtcsync");
+      "systemd-timesyncd reports no real clock error, so the clock counts as unsynchronized; run chrony with rtcsync");
 }
 
 }  // namespace wovenline

@@ -1,0 +1,33 @@
+# K22: a kernel's bound was believed although it was known to be unreliable
+
+**Found by** a model's reading of the documents. It was reasoned, not observed.
+
+**Symptom.** Under systemd-timesyncd a relay logged a warning and still proved time, so packets could be late by the host's real error.
+`gateway --system-clock` did the same without a warning.
+
+**Cause.** `manager_adjust_clock` in systemd sets `maxerror` and `esterror` to zero at each update, even while the kernel has yet to slew the offset away.
+
+**Fix.** `get_error_bound`, which relays and the gateway share, returns no bound in two cases. Both are checked at each reading.
+
+| Evidence | Why |
+|---|---|
+| `STA_PLL` with an `esterror` of zero | That is what a slew by systemd-timesyncd leaves. It shows in a container, and after the service has stopped. chrony turns the PLL off (`sys_timex.c`). |
+| `/run/systemd/timesync` exists | A step leaves no `STA_PLL`. A zero `esterror` alone would also refuse chrony with an error below 1 µs. |
+
+**Test.** `ClockErrorBoundTest`, on the kernel states of those sources. No real daemon was run, because that would change the machine's clock.
+
+**Cost.** Such a host has no precise clock. If its whole region is so, new calls with a round trip over 400 ms can get no audio until chrony runs. A
+`clock_state_file` that an earlier version wrote there still holds the old report, and should be deleted in the upgrade.
+
+## False bounds that cannot be detected
+
+Take a set of relays whose clocks are ahead by *e*, with delays *u* to the other relays and *d* from them. Each probe then shows *u* - *e* and *d* + *e*.
+Correct clocks on links of *u* - *e* and *d* + *e* give exactly the same timestamps, and for *e* < *u* those links are possible. The kernels say the same in both
+worlds, so any algorithm acts alike in both. In the second, a packet with an apparent age of 390 ms is on time; in the first it is late by *e* - 10 ms. So a
+relay either delivers that late packet, or refuses all calls with a round trip over 400 ms even when all clocks are right. Only memory of an earlier state separates the two
+worlds, and the holdover and the baselines use it. There is none at a first start or after a reboot of the whole mesh, and it fails if one direction of a link changes by just *e*.
+
+`search-faults --unreported-clock-faults` produces the last case. On ec7ab6e, seeds 51001027 and 51001457 of 2,000 have 283 and 392 late packets (simulated). In both, a
+whole region reboots with an error that matches the change of a route: about 280 ms for a rise from 57 to 335 ms, and 316 ms for one from 21 to 342 ms with jitter. They still fail.
+
+One detectable case remains: a container that cannot see `/run/systemd`, between a step by systemd-timesyncd and its next update.
