@@ -22,12 +22,14 @@ FlowReceiver::FlowReceiver(CallContext& context)
       history_start_time_(context.now),
       monitor_(context.now) {}
 
-std::optional<PacketArrival> FlowReceiver::open_packet(const Packet& packet, TimeScaleId scale) {
+std::optional<PacketArrival> FlowReceiver::open_packet(const Packet& packet, TimeScaleId scale,
+                                                       TimeScaleId sealed_scale) {
   std::optional<PacketArrival> arrival = check_send_time(packet.header.send_time_ms, scale);
   if (!arrival) return std::nullopt;
   opened_payload_.resize(packet.body.size() - kSealTagSize);
-  if (!cipher_.open_payload(packet.header, arrival->send_time, packet.body, opened_payload_, scale))
+  if (!cipher_.open_payload(packet.header, arrival->send_time, packet.body, opened_payload_, sealed_scale))
     return std::nullopt;
+  if (sealed_scale == kUnprovenScale) arrival->time_scale = kUnprovenScale;
   return arrival;
 }
 
@@ -53,13 +55,18 @@ std::optional<PacketArrival> FlowReceiver::check_send_time(uint16_t send_time_ms
 
 std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) {
   if (packet.header.stream > Stream::kReport || packet.body.size() <= kSealTagSize) return std::nullopt;
-  for (const TimeScaleId scale : context_.clock.list_scales()) {
-    if (std::optional<PacketArrival> arrival = open_packet(packet, scale)) {
-      accept_opened_packet(packet.header, *arrival);
-      return arrival;
-    }
+  const CallClock::ScaleList scales = context_.clock.list_scales();
+  std::optional<PacketArrival> arrival;
+  for (const TimeScaleId scale : scales) {
+    if (!arrival) arrival = open_packet(packet, scale, scale);
   }
-  return std::nullopt;
+  // A clock offer is sealed on kUnprovenScale but stamped like media, and that time can be far from the estimate.
+  for (const TimeScaleId scale : scales) {
+    if (!arrival && packet.header.stream == Stream::kReport && scale != kUnprovenScale)
+      arrival = open_packet(packet, scale, kUnprovenScale);
+  }
+  if (arrival) accept_opened_packet(packet.header, *arrival);
+  return arrival;
 }
 
 void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArrival& arrival) {

@@ -47,8 +47,8 @@ class FlowReceiver {
     bool awaits_observer = false;
   };
 
-  // Fills opened_payload_. nullopt unless the packet is authentic, recent and stamped on scale.
-  std::optional<PacketArrival> open_packet(const Packet& packet, TimeScaleId scale);
+  // Fills opened_payload_. nullopt unless the packet is authentic, recent, stamped on scale and sealed on sealed_scale.
+  std::optional<PacketArrival> open_packet(const Packet& packet, TimeScaleId scale, TimeScaleId sealed_scale);
   std::optional<PacketArrival> check_send_time(uint16_t send_time_ms, TimeScaleId scale) const;
   void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
   Epoch& find_or_add_epoch(uint32_t id);

@@ -126,7 +126,8 @@ void RelayConnection::record_clock_sample(Instant request_time, const RelayNotic
                      .relay_time = {state.earliest_time, state.latest_time},
                      .reply_time = context_.now,
                      .is_proven = state.is_time_proven,
-                     .is_from_primary = primary_};
+                     .is_from_primary = primary_,
+                     .is_stepping = state.is_time_stepping};
   // The backend's bound does not cover the links between regions.
   if (const Ticket& ticket = context_.ticket; ticket.max_access_asymmetry && contact_.region == ticket.region) {
     // The sample itself may have been queued or retransmitted in one direction.

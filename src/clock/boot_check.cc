@@ -33,7 +33,8 @@ std::optional<OffsetInterval> BootCheck::compare_report(const OffsetInterval& re
                                                         const BaselineComparison& comparison) {
   if (!comparison.is_repeated) return std::nullopt;
   const auto is_within_bound = [&](Duration error) {
-    return std::chrono::abs(error) <= report.get_width() / 2 + kErrorTolerance;
+    const Duration tolerance = report.get_width() / 2 + kErrorTolerance;
+    return std::chrono::abs(error) <= tolerance || comparison.baseline_error.widen_by(tolerance).contains(error);
   };
   if (std::chrono::abs(comparison.incoming_error - comparison.outgoing_error) <= kRoundTripTolerance) {
     const Duration error = (comparison.incoming_error + comparison.outgoing_error) / 2;

@@ -14,6 +14,8 @@ namespace wovenline {
 struct BaselineComparison {
   Duration incoming_error{};
   Duration outgoing_error{};
+  // The apparent errors that a correct clock can have besides zero. See ClockProbe::baseline_error.
+  OffsetInterval baseline_error;
   // The last two probes have had about the same delays. While a route changes, one can match a baseline by chance.
   bool is_repeated = false;
   // Several probes in a row have had about the same delays.

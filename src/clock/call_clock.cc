@@ -15,6 +15,16 @@ constexpr Duration kOfferTimeout = 1100ms;
 constexpr Duration kMinStampGain = 20ms;
 // Relays schedule a packet by its stamp, so an offered clock is replaced when it is this far from their time.
 constexpr Duration kMaxOfferedClockError = 20ms;
+// The peer's clock costs its delay a second time, so it bridges a step of mesh time only if that leaves time for
+// repair.
+constexpr Duration kMaxBridgedDelay = 160ms;
+
+// nullopt if second is absent or contradicts first.
+std::optional<TimeBounds> intersect_bounds(const TimeBounds& first, const std::optional<TimeBounds>& second) {
+  if (!second) return std::nullopt;
+  const TimeBounds bounds{std::max(first.earliest, second->earliest), std::min(first.latest, second->latest)};
+  return bounds.earliest <= bounds.latest ? std::optional(bounds) : std::nullopt;
+}
 
 }  // namespace
 
@@ -23,6 +33,7 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (sample.is_from_primary || !estimate_time(now)) {
     primary_clock_.add_exchange(to_exchange(sample.request_time, sample.relay_time, now));
   }
+  if (sample.is_stepping) step_notice_time_ = wide_bounds_time_ = now;
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
   if (sample.is_proven) {
@@ -40,15 +51,20 @@ void CallClock::add_sample(const ClockSample& sample) {
 }
 
 void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
-  asserted_clock_.add_sample(start_time, utc, end_time);
+  application_clock_.add_sample(start_time, utc, end_time);
 }
 
 std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
   const std::optional<TimeBounds> proven = mesh_clock_.get_bounds(local_time);
-  const std::optional<TimeBounds> asserted = asserted_clock_.get_bounds(local_time);
-  if (!proven || !asserted) return proven ? proven : asserted;
-  const TimeBounds bounds{std::max(proven->earliest, asserted->earliest), std::min(proven->latest, asserted->latest)};
-  return bounds.earliest <= bounds.latest ? bounds : proven;
+  const std::optional<TimeBounds> application_time = application_clock_.get_bounds(local_time);
+  if (!proven) return application_time;
+  const std::optional<TimeBounds> by_backend = intersect_bounds(*proven, asserted_clock_.get_bounds(local_time));
+  const std::optional<TimeBounds> by_application = intersect_bounds(*proven, application_time);
+  if (!by_backend || !by_application) return by_backend.value_or(by_application.value_or(*proven));
+  // If the two assertions contradict each other, either can be the true one.
+  return intersect_bounds(*by_backend, by_application)
+      .value_or(TimeBounds{std::min(by_backend->earliest, by_application->earliest),
+                           std::max(by_backend->latest, by_application->latest)});
 }
 
 ClockSavings CallClock::get_savings(Instant now) const {
@@ -90,9 +106,14 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
       bounds ? SendStamp{kMeshScale, bounds->earliest} : SendStamp{kUnprovenScale, estimate->latest};
   if (!peer_clock_) return mesh_stamp;
   const SendStamp peer_stamp{peer_clock_->scale, peer_clock_->get_earliest_time(offer_time)};
+  // The callers learn of a step at different times, so their mesh times cannot be compared until it is over.
+  const bool is_stepping = now - step_notice_time_ <= kWideSampleLifetime;
+  if (is_stepping && uses_peer_clock_) return peer_stamp;
   // The relays' estimate has moved since the offer, so the peer could not open this caller's offers on the old time.
   if (!estimate->widen_by(kMaxEstimateError / 2).contains(peer_stamp.time)) return mesh_stamp;
-  const Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
+  Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
+  // The width of the bounds stands for the delay of both access links, which the gain excludes.
+  if (is_stepping && bounds) min_gain = std::min(min_gain, bounds->get_width() - kMaxBridgedDelay);
   uses_peer_clock_ =
       !bounds || !peer_clock_->mesh_lead || peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time > min_gain;
   return uses_peer_clock_ ? peer_stamp : mesh_stamp;

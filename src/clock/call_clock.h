@@ -23,6 +23,8 @@ struct ClockSample {
   // What the backend's bound on the asymmetry implies for the request and for the reply, if the measured round trip was
   // all spent in the network. Zero without such a bound.
   Duration min_one_way_delay{};
+  // See MeshClockReading::is_stepping.
+  bool is_stepping = false;
 };
 
 // How much closer to the true time a stamp and a deadline check are than the relays alone could prove.
@@ -90,11 +92,13 @@ class CallClock {
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
 
   CallerClock mesh_clock_;
-  // Mesh time by the application's clock and the backend's bound. It is ignored while it contradicts mesh_clock_.
+  // Mesh time by the backend's bound, and by the application's clock. Each is ignored while it contradicts mesh_clock_.
   CallerClock asserted_clock_;
+  CallerClock application_clock_;
   Duration max_local_delay_{};
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
+  Instant step_notice_time_ = kDistantPast;
   TimeScaleId peer_scale_ = kMeshScale;
 
   // The current one, then the one that the peer may still use.

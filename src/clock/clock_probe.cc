@@ -37,6 +37,9 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
   if (probe.baseline) {
     write_duration(writer, probe.baseline->min);
     write_duration(writer, probe.baseline->max);
+    if (probe.baseline_error.get_width() == 0us) return;
+    writer.write<int32_t>(probe.baseline_error.min.count());
+    writer.write<int32_t>(probe.baseline_error.max.count());
   }
 }
 
@@ -54,6 +57,8 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   probe.claim.step_distance = reader.read<int32_t>() * 1ms;
   probe.dispute_duration = reader.read<uint8_t>() * 1s;
   if (reader.get_remaining_size() > 0) probe.baseline = {read_duration(reader), read_duration(reader)};
+  if (reader.get_remaining_size() > 0)
+    probe.baseline_error = {Duration{reader.read<int32_t>()}, Duration{reader.read<int32_t>()}};
   if (!reader.is_valid()) return std::nullopt;
   if (flags & kHasEcho) probe.echo = echo;
   if (flags & kHasInterval) probe.claim.interval = {min_offset, min_offset + width};

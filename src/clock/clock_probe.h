@@ -8,8 +8,8 @@
 
 namespace wovenline {
 
-// With a baseline; 46 bytes without.
-inline constexpr size_t kMaxClockProbeSize = 62;
+// With a baseline and its error; 46 bytes without.
+inline constexpr size_t kMaxClockProbeSize = 70;
 
 // What a relay states about mesh time, as offsets from one relay's local clock.
 struct ClockClaim {
@@ -48,6 +48,8 @@ struct ClockProbe {
   // From minus the delay to the sender to plus the delay to the receiver, by the two relays' estimates when the
   // receiver last used its own kernel. Sent only while it does not.
   std::optional<OffsetInterval> baseline;
+  // UTC minus the receiver's estimate at that time, by its kernel, beyond the least error bound.
+  OffsetInterval baseline_error;
 };
 
 // Omits an interval that is wider than kMaxProvenWidth.

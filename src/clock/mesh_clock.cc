@@ -1,6 +1,5 @@
 #include "clock/mesh_clock.h"
 
-#include <functional>
 #include <utility>
 
 #include "clock/clock_serialization.h"
@@ -23,43 +22,13 @@ constexpr Duration kMinContradictionDuration = 7s;
 constexpr Duration kDisputeDuration = 30s;
 // The largest distance of MeshClockReading::offset from the earliest possible time.
 constexpr Duration kMaxSchedulingLead = 10ms;
-// An interval from the same region is at most this much wider than at its source.
-constexpr Duration kWidthTolerance = 2ms;
-
-// Returns the candidates that the most voters support.
-template <typename Predicate>
-std::vector<OffsetInterval> select_winners(const std::vector<OffsetInterval>& candidates,
-                                           const std::vector<OffsetInterval>& voters, Predicate supports) {
-  std::vector<OffsetInterval> winners;
-  ptrdiff_t max_vote_count = 0;
-  for (const OffsetInterval& candidate : candidates) {
-    const ptrdiff_t vote_count =
-        std::count_if(voters.begin(), voters.end(), [&](const auto& voter) { return supports(voter, candidate); });
-    if (vote_count > max_vote_count) winners.clear();
-    if (vote_count >= max_vote_count) winners.push_back(candidate);
-    max_vote_count = std::max(max_vote_count, vote_count);
-  }
-  return winners;
-}
-
-// Each interval votes for those that it overlaps, so one from a distant neighbour, which cannot tell two times apart,
-// decides nothing. Returns a narrow and central winner, or the hull of the winners if they contradict each other.
-//
-// Intervals are never intersected: a slightly wrong one would leave a narrow range that excludes the true time.
-OffsetInterval vote_on_intervals(const std::vector<OffsetInterval>& intervals) {
-  std::vector<OffsetInterval> winners = select_winners(intervals, intervals, std::mem_fn(&OffsetInterval::overlaps));
-  const OffsetInterval narrowest = *std::min_element(winners.begin(), winners.end(), is_narrower);
-  OffsetInterval hull = narrowest;
-  for (const OffsetInterval& winner : winners) {
-    if (!winner.overlaps(narrowest)) hull = hull.extend_to(winner);
-  }
-  if (is_narrower(narrowest, hull)) return hull;
-  std::erase_if(winners,
-                [&](const auto& other) { return other.get_width() > narrowest.get_width() + kWidthTolerance; });
-  winners = select_winners(winners, intervals,
-                           [](const auto& voter, const auto& other) { return voter.contains(other.get_midpoint()); });
-  return *std::min_element(winners.begin(), winners.end(), is_narrower);
-}
+// Callers are told of a step for this long before and after it, which covers several heartbeats and other relays'
+// steps.
+constexpr Duration kStepNoticeDuration = 10s;
+// A smaller change of an unproven estimate makes no packet of a short path appear expired.
+constexpr Duration kMinNoticedStep = 100ms;
+// In a saved state, an entry with this ID holds the error of the baseline before it.
+constexpr RelayId kBaselineErrorId = kNoRelay;
 
 }  // namespace
 
@@ -80,7 +49,7 @@ void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optiona
   std::optional<OffsetInterval> report;
   if (error_bound) report = OffsetInterval::from_point(wall_offset_).widen_by(*error_bound);
   host_.record_report(now, report);
-  std::erase_if(baselines_, [now](const auto& entry) { return now - entry.second.time > kBaselineLifetime; });
+  std::erase_if(baselines_, [now](const auto& entry) { return now - entry.second.delays.time > kBaselineLifetime; });
   update_interval(now);
 }
 
@@ -97,7 +66,8 @@ void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) 
   probe.dispute_duration = std::max(dispute_end_time_ - now - 1s, 0us);
   const auto baseline = baselines_.find(neighbour);
   if (baseline != baselines_.end() && !clock.get_claim(now).value_or(ClockClaim{}).is_from_own_kernel()) {
-    probe.baseline = baseline->second.offset;
+    probe.baseline = baseline->second.delays.offset;
+    probe.baseline_error = baseline->second.error;
   }
   write_clock_probe(writer, probe);
 }
@@ -114,15 +84,27 @@ bool MeshClock::receive_probe(Instant now, RelayId neighbour, Bytes bytes, bool 
   if (is_from_other_region && claim.step_distance != 0us) remote_step_time_ = std::max(remote_step_time_, now);
   if (estimate && (is_from_other_region || claim.is_from_own_kernel())) boot_check_.record_join(claim.is_ready);
   update_interval(now);
-  if (estimate && claim.is_from_own_kernel()) baselines_[neighbour] = {estimate->shift_by(-estimate_), now};
+  if (estimate && claim.is_from_own_kernel())
+    baselines_[neighbour] = {{estimate->shift_by(-estimate_), now}, get_excess_error(claim)};
   return probe->requests_reply;
+}
+
+// The boot check allows for min_error_bound_ anyway. A kernel that has stepped or is outvoted excuses no error.
+OffsetInterval MeshClock::get_excess_error(const ClockClaim& claim) const {
+  if (!claim.interval || claim.step_distance != 0us || claim.is_outvoted) return {};
+  const OffsetInterval error = claim.interval->shift_by(-claim.estimate).widen_by(-min_error_bound_);
+  const OffsetInterval limited = error.intersect_with({-kMaxProvenWidth, kMaxProvenWidth});
+  return limited.get_width() > 0us ? limited : OffsetInterval{};
 }
 
 std::optional<MeshClockReading> MeshClock::get_reading(Instant now) const {
   if (!is_ready_) return std::nullopt;
-  if (!interval_) return MeshClockReading{OffsetInterval::from_point(estimate_), false, estimate_, wall_offset_};
+  const bool is_stepping = now < step_notice_end_time_;
+  if (!interval_)
+    return MeshClockReading{OffsetInterval::from_point(estimate_), false, estimate_, wall_offset_, is_stepping};
   const OffsetInterval interval = interval_->get_offset_at(now).widen_by(get_max_drift(kReadingLifetime));
-  return MeshClockReading{interval, true, std::min(estimate_, interval.min + kMaxSchedulingLead), interval.min};
+  return MeshClockReading{interval, true, std::min(estimate_, interval.min + kMaxSchedulingLead), interval.min,
+                          is_stepping};
 }
 
 Duration MeshClock::estimate_forward_delay(RelayId neighbour, Duration round_trip_time) const {
@@ -133,12 +115,15 @@ Duration MeshClock::estimate_forward_delay(RelayId neighbour, Duration round_tri
 
 ByteVector MeshClock::save_state() const {
   if (!boot_check_.has_passed() || !host_.has_report()) return {};
-  ByteVector state(HostClock::kMaxStateSize + baselines_.size() * (sizeof(RelayId) + kDriftingIntervalSize));
+  ByteVector state(HostClock::kMaxStateSize + 2 * baselines_.size() * (sizeof(RelayId) + kDriftingIntervalSize));
   ByteWriter writer(state);
   host_.write_state(writer);
   for (const auto& [id, baseline] : baselines_) {
     writer.write<RelayId>(id);
-    write_interval(writer, baseline);
+    write_interval(writer, baseline.delays);
+    if (baseline.error.get_width() == 0us) continue;
+    writer.write<RelayId>(kBaselineErrorId);
+    write_interval(writer, {baseline.error, baseline.delays.time});
   }
   state.resize(writer.get_size());
   return state;
@@ -147,10 +132,15 @@ ByteVector MeshClock::save_state() const {
 void MeshClock::restore_state(Instant now, Bytes state) {
   ByteReader reader(state);
   const HostClock host = HostClock::read_state(reader, now);
-  std::map<RelayId, DriftingInterval> baselines;
+  std::map<RelayId, Baseline> baselines;
+  RelayId neighbour = kNoRelay;
   while (reader.is_valid() && reader.get_remaining_size() > 0) {
-    const auto id = reader.read<RelayId>();
-    baselines[id] = read_interval(reader, now);
+    if (const auto id = reader.read<RelayId>(); id == kBaselineErrorId) {
+      baselines[neighbour].error = read_interval(reader, now).offset;
+    } else {
+      neighbour = id;
+      baselines[neighbour].delays = read_interval(reader, now);
+    }
   }
   if (!reader.is_valid() || !host.get_interval(now)) return;
   host_ = host;
@@ -166,16 +156,25 @@ void MeshClock::update_interval(Instant now) {
   const std::optional<OffsetInterval> baseline_interval = boot_check_.has_passed() ? std::nullopt : run_boot_check(now);
   review_step(now);
 
-  std::optional<OffsetInterval> interval = select_interval(now);
+  const std::optional<IntervalVote> vote = select_interval(now);
+  std::optional<OffsetInterval> interval;
+  if (vote) interval = vote->interval;
   if (interval && baseline_interval && baseline_interval->overlaps(*interval)) {
     interval = std::min(*interval, *baseline_interval, is_narrower);
   }
+  const bool was_unproven = is_ready_ && !interval_;
   is_ready_ = is_ready_ || interval || boot_check_.has_passed() || boot_check_.has_startup_timed_out();
+  const std::optional<OffsetInterval> host_interval = get_host_interval(now);
+  is_outvoted_ = !vote || !host_interval || !vote->majority_range.overlaps(*host_interval);
   detect_dispute(now, interval);
   if (interval && interval->get_width() <= kMaxProvenWidth && now >= dispute_end_time_) {
-    interval_ = {*interval, now};
     // The wall clock is more accurate than the midpoint of an interval that has crossed an asymmetric link.
-    set_estimate(interval->contains(wall_offset_) && !host_.get_step() ? wall_offset_ : interval->get_midpoint());
+    const Duration estimate =
+        interval->contains(wall_offset_) && !host_.get_step() ? wall_offset_ : interval->get_midpoint();
+    if (was_unproven && std::chrono::abs(estimate - estimate_) >= kMinNoticedStep)
+      step_notice_end_time_ = now + kStepNoticeDuration;
+    set_estimate(estimate);
+    interval_ = {*interval, now};
     return;
   }
   interval_.reset();
@@ -189,8 +188,6 @@ void MeshClock::update_interval(Instant now) {
 // Two parts of the mesh can each have a majority for another time. A call between them would compare the two, and its
 // relays need not be neighbours, so the whole mesh gives up its proof.
 void MeshClock::detect_dispute(Instant now, const std::optional<OffsetInterval>& interval) {
-  const std::optional<OffsetInterval> host_interval = get_host_interval(now);
-  is_outvoted_ = !interval || !host_interval || !interval->overlaps(*host_interval);
   const bool is_contradicted = interval && std::ranges::any_of(claims_, [&](const ClockClaim& claim) {
                                  return claim.interval && claim.is_from_own_kernel() && !claim.is_outvoted &&
                                         !claim.interval->overlaps(*interval);
@@ -200,12 +197,15 @@ void MeshClock::detect_dispute(Instant now, const std::optional<OffsetInterval>&
 }
 
 // Baselines are relative to estimate_. Before the boot check has passed it can jump to a wrong wall clock, and they
-// would then confirm the same error in a rebooted neighbour.
+// would then confirm the same error in a rebooted neighbour. After the check, only a correction within the last
+// interval is this relay's alone: the neighbours share an accepted step.
 void MeshClock::set_estimate(Duration estimate) {
   const Duration change = estimate - std::exchange(estimate_, estimate);
+  const bool is_correction = interval_ && interval_->offset.contains(estimate) && step_acceptance_time_ == kNever;
+  if (boot_check_.has_passed() && !is_correction) return;
   // A smaller change corrects the drift of the local clock.
-  if (boot_check_.has_passed() || std::chrono::abs(change) <= get_max_drift(kReadingLifetime)) return;
-  for (auto& [id, baseline] : baselines_) baseline.offset = baseline.offset.shift_by(-change);
+  if (std::chrono::abs(change) <= get_max_drift(kReadingLifetime)) return;
+  for (auto& [id, baseline] : baselines_) baseline.delays.offset = baseline.delays.offset.shift_by(-change);
 }
 
 std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {
@@ -244,11 +244,13 @@ void MeshClock::review_step(Instant now) {
     if (claim.interval->overlaps(*report)) ++vote_balance;
     if (claim.interval->overlaps(previous)) --vote_balance;
   }
-  if (now - step->time >= kMinSharedStepAge && 2 * shared_step_count > claims_.size() + 1 &&
-      now - remote_step_time_ < kRemoteStepTimeout) {
+  if (2 * shared_step_count > claims_.size() + 1 && now - remote_step_time_ < kRemoteStepTimeout) {
     // Across a larger step, a packet appears late or from the future, and is dropped either way.
     const Duration transition_duration = std::chrono::abs(distance) < kMaxProvenWidth ? kStepTransitionDuration : 0us;
-    step_acceptance_time_ = std::min(step_acceptance_time_, now + transition_duration);
+    if (now - step->time >= kMinSharedStepAge)
+      step_acceptance_time_ = std::min(step_acceptance_time_, now + transition_duration);
+    if (now - step->time >= kMinSharedStepAge + transition_duration - kStepNoticeDuration)
+      step_notice_end_time_ = now + kStepNoticeDuration;
   }
   if (vote_balance > 0 || now >= step_acceptance_time_) host_.accept_step();
 }
@@ -262,7 +264,7 @@ std::optional<OffsetInterval> MeshClock::get_host_interval(Instant now) const {
 }
 
 // While all kernels are truthful, every candidate contains UTC, and the vote only selects the narrowest.
-std::optional<OffsetInterval> MeshClock::select_interval(Instant now) const {
+std::optional<IntervalVote> MeshClock::select_interval(Instant now) const {
   std::vector<OffsetInterval> candidates;
   if (const std::optional<OffsetInterval> interval = get_host_interval(now); interval && boot_check_.has_passed())
     candidates.push_back(*interval);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "clock/host_clock.h"
+#include "clock/interval_vote.h"
 #include "clock/neighbour_clock.h"
 #include "clock/time_bounds.h"
 #include "common/ids.h"
@@ -37,6 +38,8 @@ struct MeshClockReading {
   Duration offset{};
   // For the expiry of tickets: the earliest proven time, or else the wall clock.
   Duration ticket_offset{};
+  // Mesh time is about to step, or has just done so. Packets may be stamped with either time.
+  bool is_stepping = false;
 
   TimeBounds get_bounds(Instant now) const { return to_time_bounds(now, interval); }
   MeshTime get_estimate(Instant now) const { return MeshTime{now.time_since_epoch() + offset}; }
@@ -66,6 +69,12 @@ class MeshClock {
   ByteVector save_state() const;
 
  private:
+  // See ClockProbe::baseline and baseline_error.
+  struct Baseline {
+    DriftingInterval delays;
+    OffsetInterval error;
+  };
+
   void restore_state(Instant now, Bytes state);
   void update_interval(Instant now);
   // Returns what the neighbours' baselines prove while the check has not passed.
@@ -74,12 +83,15 @@ class MeshClock {
   void review_step(Instant now);
   void detect_dispute(Instant now, const std::optional<OffsetInterval>& interval);
   std::optional<OffsetInterval> get_host_interval(Instant now) const;
-  std::optional<OffsetInterval> select_interval(Instant now) const;
+  std::optional<IntervalVote> select_interval(Instant now) const;
+  OffsetInterval get_excess_error(const ClockClaim& claim) const;
 
   const Duration min_error_bound_;
   HostClock host_;
   // When a step that most relays share is accepted. Until then, the host's interval covers both times.
   Instant step_acceptance_time_ = kNever;
+  // See MeshClockReading::is_stepping.
+  Instant step_notice_end_time_ = kDistantPast;
   Instant observation_time_;
   Duration wall_offset_;
   BootCheck boot_check_;
@@ -93,8 +105,8 @@ class MeshClock {
   bool is_outvoted_ = false;
 
   std::map<RelayId, NeighbourClock> neighbours_;
-  // See ClockProbe::baseline. They outlive the trunks.
-  std::map<RelayId, DriftingInterval> baselines_;
+  // They outlive the trunks.
+  std::map<RelayId, Baseline> baselines_;
   // The results of the last update_interval, on the local clock.
   std::vector<ClockClaim> claims_;
   std::optional<DriftingInterval> interval_;

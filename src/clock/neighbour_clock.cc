@@ -49,6 +49,7 @@ bool NeighbourClock::receive_probe(Instant now, const ClockProbe& probe) {
                                .reply_time = now});
   claim_ = probe.claim;
   baseline_ = probe.baseline;
+  baseline_error_ = probe.baseline_error;
   return true;
 }
 
@@ -79,6 +80,7 @@ std::optional<BaselineComparison> NeighbourClock::compare_with_baseline(Instant 
   if (!estimate || !baseline_) return std::nullopt;
   return BaselineComparison{.incoming_error = wall_offset - estimate->min - baseline_->max,
                             .outgoing_error = wall_offset - estimate->max - baseline_->min,
+                            .baseline_error = baseline_error_,
                             .is_repeated = receive_time_ > stable_start_time_,
                             .is_stable = receive_time_ - stable_start_time_ >= kMinStableDuration};
 }

@@ -39,6 +39,7 @@ class NeighbourClock {
   Instant exchange_time_ = kDistantPast;
   std::optional<ClockClaim> claim_;
   std::optional<OffsetInterval> baseline_;
+  OffsetInterval baseline_error_;
   // Since then, each round trip has been close to the one before.
   Instant stable_start_time_ = kNever;
 };

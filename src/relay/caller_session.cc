@@ -442,6 +442,7 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
     state.earliest_time = bounds.earliest;
     state.latest_time = bounds.latest;
     state.is_time_proven = worker_.clock->is_proven;
+    state.is_time_stepping = worker_.clock->is_stepping;
   }
   send_message(state);
 }

@@ -287,8 +287,8 @@ Duration Forwarder::get_time_left(const PacketHeader& header) const {
   // A send time in the future must not buy a packet more repair.
   const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
   const Duration time_left = kDeliveryDeadline - age - header.delay_ahead;
-  // An unproven estimate may be wrong by any amount, so no packet expires by it.
-  return worker_.clock->is_proven ? time_left : std::max(time_left, Duration{});
+  // An unproven estimate may be wrong by any amount, and so may a stamp during a step, so no packet expires then.
+  return worker_.clock->is_proven && !worker_.clock->is_stepping ? time_left : std::max(time_left, Duration{});
 }
 
 bool Forwarder::drop_if_expired(const PacketHeader& header) {

@@ -123,11 +123,13 @@ struct RelayNotice {
   bool has_policed_audio = false;
   // This standby has set CPU aside for the caller, whose audio is shed.
   bool invites_caller = false;
+  // See MeshClockReading::is_stepping.
+  bool is_time_stepping = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
                     route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio,
-                    invites_caller);
+                    invites_caller, is_time_stepping);
   }
 };
 

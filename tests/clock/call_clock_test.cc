@@ -195,6 +195,25 @@ TEST_F(CallClockTest, ApplicationClocksProveTheAgeWithoutAnyRelayOrOffer) {
   EXPECT_EQ(offer_count_, 0);
 }
 
+TEST(AssertedClockTest, FalseApplicationClockNeitherCancelsNorOverridesATrueAsymmetryBound) {
+  const Instant now{1s};
+  const MeshTime utc{kEpoch};
+  // The relay's proof contradicts the first error, and only the asymmetry bound the second.
+  for (const auto& [error, max_width] : {std::pair{300ms, 15ms}, {-60ms, 70ms}}) {
+    CallClock clock;
+    clock.add_sample({.request_time = now - 200ms,
+                      .relay_time = {utc - 102ms, utc - 98ms},
+                      .reply_time = now,
+                      .min_one_way_delay = 95ms});
+    for (const Duration elapsed : {0s, 1s, 2s, 3s}) {
+      clock.add_application_sample(now + elapsed, {utc + elapsed + error, utc + elapsed + error}, now + elapsed);
+      const TimeBounds bounds = clock.get_bounds(kMeshScale, now + elapsed).value();
+      EXPECT_TRUE(bounds.contains(utc + elapsed));
+      EXPECT_LE(bounds.get_width(), max_width + 4 * get_max_drift(elapsed));
+    }
+  }
+}
+
 TEST(ClockOfferTest, IsNeverMistakenForAPeerReport) {
   MessageBuffer buffer;
   EXPECT_TRUE(decode_clock_offer(encode_message(ClockOffer{}, buffer)));

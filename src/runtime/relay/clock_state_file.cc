@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kFormatVersion = 4;
 // Holds the baselines of 1,800 neighbours.
-constexpr size_t kMaxFileSize = 64 << 10;
+constexpr size_t kMaxFileSize = 128 << 10;
 
 // Throws InputError if the kernel has no boot ID. A time namespace shifts the monotonic clock within one boot.
 std::string read_monotonic_clock_id() {

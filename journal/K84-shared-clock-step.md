@@ -1,0 +1,25 @@
+# K84: a step of all relays' clocks interrupted the calls minutes later
+
+**Found by** a model-run test of clocks (`clocks/shared_clock_step.py`).
+
+**Symptom.** 150 s after a step of -1 s, as at a leap second, flows had gaps of up to 1,760 ms.
+
+**Cause.** The two callers learn of the new time at different moments. Until both have, no packet on mesh time is provable, and relays take stamps on the old time for expired.
+
+**Fix.** A relay flags its clock samples from 10 s before it follows a shared step until 10 s after, and for 10 s after it gains a proof at another time. It drops no packet as
+expired meanwhile. Callers that see the flag offer their clocks, which no step affects, and keep using them until it ends. The flag is a spare bit of `RelayNotice`.
+
+| Longest gap, simulated | Before | After |
+|---|---|---|
+| -1 s | 1,740 ms | 21 ms |
+| +1 s | 1,880 ms | 21 ms |
+| -1 h | 780 ms | 21 ms |
+| +1 h | 440 ms | 21 ms |
+| NTP reaches a mesh that is 700 ms behind | 380 ms | 21 ms |
+
+**Test.** `shared_clock_step_*.toml` and `ntp_reaches_a_slow_mesh.toml`. In the original case the longest gap is 41 ms (real processes).
+
+**Cost.** Five offers a second for 20 s, and less time for repair while the peer's clock is used.
+
+**What remains.** The peer's clock costs the return delay, so calls with a round trip over about 300 ms stay on mesh time and keep their gap. They would need the old and the
+new mesh time to be separate scales, with an ID on which all relays agree. A time source that smears leap seconds avoids the step.
