@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/input_error.h"
+#include "wire/policer.h"
 
 namespace wovenline {
 namespace {
@@ -24,6 +25,25 @@ TEST(WebRtcBundle, OnlyRtpOfOtherPayloadTypesIsVideo) {
   EXPECT_EQ(classify_prefix(0x90, 0x80 | 111), Layer::kAudio);
   EXPECT_EQ(classify_prefix(0x90, 0x80 | 96), Layer::kVideo0);
   EXPECT_EQ(classify_prefix(0x40, 0), std::nullopt);
+}
+
+TEST(WebRtcBundle, RtcpUsesOnlyThePacketRateThatAudioLeaves) {
+  for (const Duration audio_interval : {10ms, 20ms}) {
+    WebRtcBundle bundle(parse_payload_types("111"));
+    bundle.classify_datagram(kStart, kFirstSource, kStunMessage);
+    Policer policer;
+    const auto is_carried_as_audio = [&](Instant now, const ByteVector& datagram) {
+      return bundle.classify_datagram(now, kFirstSource, datagram) == Layer::kAudio &&
+             policer.admit_frame(now, Layer::kAudio, std::array{Bytes(datagram)}, {128});
+    };
+    int rtcp_count = 0;
+    for (Duration time{}; time < 10s; time += 5ms) {
+      rtcp_count += is_carried_as_audio(kStart + time, {0x81, 205, 0, 0, 0, 0, 0, 0});
+      if (time % audio_interval != 0s) continue;
+      ASSERT_TRUE(is_carried_as_audio(kStart + time, {0x80, 111, 0, 0, 0, 0, 0, 0})) << to_seconds(time);
+    }
+    EXPECT_GE(rtcp_count + 10s / audio_interval, 1090);
+  }
 }
 
 TEST(WebRtcBundle, AnotherSourceReplacesOnlyASilentEndpoint) {

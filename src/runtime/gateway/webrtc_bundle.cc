@@ -11,6 +11,10 @@ namespace {
 // Longer than the interval of an endpoint's ICE checks and RTCP reports.
 constexpr Duration kEndpointTimeout = 3s;
 constexpr size_t kMinDatagramSize = 8;
+// 110 packets a second, of the 125 that a policer tolerates.
+constexpr Duration kAudioLayerInterval = 9090us;
+// A third of the burst that a policer tolerates.
+constexpr Duration kMaxRtcpBacklog = 200ms;
 
 // The ranges of the first byte are those of RFC 7983.
 bool is_stun(Bytes datagram) { return datagram[0] <= 3 && to_text(datagram.subspan(4, 4)) == "\x21\x12\xa4\x42"; }
@@ -40,11 +44,20 @@ std::optional<Layer> WebRtcBundle::classify_datagram(Instant now, const SocketAd
   if (is_stun(datagram) && now - endpoint_receive_time_ >= kEndpointTimeout) endpoint_ = source;
   if (endpoint_ != source) return std::nullopt;
   endpoint_receive_time_ = now;
+  const std::optional<Layer> layer = select_layer(now, datagram);
+  if (layer == Layer::kAudio)
+    audio_busy_time_ = std::clamp(audio_busy_time_, now, now + 2 * kMaxRtcpBacklog) + kAudioLayerInterval;
+  return layer;
+}
+
+std::optional<Layer> WebRtcBundle::select_layer(Instant now, Bytes datagram) const {
   // The session depends on these, so they travel with audio, which is shed last.
   if (is_stun(datagram) || is_dtls(datagram)) return Layer::kAudio;
   if (!is_rtp_or_rtcp(datagram)) return std::nullopt;
   const unsigned payload_type = datagram[1] & 0x7f;
-  return is_rtcp_type(payload_type) || audio_payload_types_[payload_type] ? Layer::kAudio : Layer::kVideo0;
+  // Under loss, the feedback on video alone exceeds what audio leaves of its layer's packet rate.
+  if (is_rtcp_type(payload_type)) return audio_busy_time_ - now < kMaxRtcpBacklog ? Layer::kAudio : Layer::kVideo0;
+  return audio_payload_types_[payload_type] ? Layer::kAudio : Layer::kVideo0;
 }
 
 }  // namespace wovenline

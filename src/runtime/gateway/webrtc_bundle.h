@@ -27,9 +27,13 @@ class WebRtcBundle {
   const std::optional<SocketAddress>& get_endpoint() const { return endpoint_; }
 
  private:
+  std::optional<Layer> select_layer(Instant now, Bytes datagram) const;
+
   PayloadTypeSet audio_payload_types_;
   std::optional<SocketAddress> endpoint_;
   Instant endpoint_receive_time_ = kDistantPast;
+  // When the packets of the audio layer so far would have been sent, at the highest packet rate.
+  Instant audio_busy_time_ = kDistantPast;
 };
 
 }  // namespace wovenline
