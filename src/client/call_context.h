@@ -28,6 +28,8 @@ struct CallContext {
   CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;
+  // When the client last dropped audio above the admitted rate, which the peer reports as loss.
+  Instant excess_audio_time = kDistantPast;
   // The rise of the round trip to the primary with which the call was last whole.
   Duration harmless_delay{};
 

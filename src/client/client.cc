@@ -55,14 +55,17 @@ class Client::Implementation final : private RelayListener {
     for (const Bytes payload : payloads) frame_size += payload.size();
     const bool is_admitted = policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
     if (is_admitted && fits_uplink(frame_size)) allocator_.record_offered_bytes(layer, frame_size);
+    // While the call connects or changes its relay, the sender keeps packets for their deadline.
+    const bool is_offline = attachments.get_primary() == nullptr && status.get_status() == CallStatus::kUnreachable;
+    if (!is_admitted && layer == Layer::kAudio) context.excess_audio_time = context.now;
+    if (!is_admitted || is_offline) return skip_frame(layer, payloads.size());
     // Audio that a trunk sheds is still sent, so that it resumes at once.
-    if (layer == Layer::kAudio ? is_audio_stopped() : !is_admitted || !is_active(layer) || !fits_uplink(frame_size)) {
+    if (layer == Layer::kAudio ? is_audio_stopped() : !is_active(layer) || !fits_uplink(frame_size)) {
       return skip_frame(layer, payloads.size());
     }
-    bool is_carried = is_admitted;
+    bool is_carried = true;
     has_sent_since_poll_ = true;
     if (layer == Layer::kAudio) last_audio_time_ = context.now;
-    if (!is_admitted) router.record_excess_audio();
     for (const Bytes payload : payloads) {
       const bool is_sent = sender.send_payload(offer_time, to_stream(layer), payload);
       statistics.sent_packets[to_index(layer)] += is_sent;

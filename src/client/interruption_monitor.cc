@@ -3,6 +3,8 @@
 namespace wovenline {
 namespace {
 
+// The time in which a policer refills.
+constexpr Duration kExcessHoldTime = 1s;
 // Recovery continues for this long after the last failure.
 constexpr Duration kRecoveryHoldTime = 1s;
 // A congested route loses the probes that report its limit, and then appears free.
@@ -25,7 +27,8 @@ void InterruptionMonitor::run_maintenance() {
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
     // Any other relay would police the same audio. The replay of a failover fills a narrow link before any round trip
     // can show it.
-    if ((primary->is_answering() && primary->get_state().has_policed_audio) ||
+    if ((primary->is_answering() &&
+         (primary->get_state().has_policed_audio || now - context_.excess_audio_time < kExcessHoldTime)) ||
         (primary->get_link()->is_suspect() && !primary->is_remote() && primary->get_policy().is_narrow()))
       access_congestion_time_ = now;
   }

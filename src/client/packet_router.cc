@@ -3,8 +3,6 @@
 namespace wovenline {
 namespace {
 
-// The time in which a policer refills.
-constexpr Duration kExcessHoldTime = 1s;
 // One round trip between the callers, which shows whether a pair of relays carries the call.
 constexpr Duration kAttemptTime = 350ms;
 constexpr Duration kProbeInterval = 100ms;
@@ -40,8 +38,7 @@ bool PacketRouter::send_packet(Packet packet, const MessageOptions& options) {
   header.alternates = list_targets();
   const RelayConnection& primary = *attachments_.get_primary();
   const bool is_audio = header.stream == Stream::kAudio;
-  if (is_video(header.stream) || (is_audio && context_.now - excess_time_ < kExcessHoldTime))
-    return primary.send_packet(packet, options);
+  if (is_video(header.stream)) return primary.send_packet(packet, options);
   if (is_audio) history_.add_packet(context_.now, packet, options);
   bool is_copied = false;
   for (const RelayConnection* standby : is_audio ? list_audio_standbys() : list_report_standbys(header.sequence))

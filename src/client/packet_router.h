@@ -16,8 +16,6 @@ class PacketRouter {
 
   // Needs a primary, and sets the packet's alternates. Returns false if no link accepts the packet.
   bool send_packet(Packet packet, const MessageOptions& options);
-  // Suspends copies of audio: the ingress drops audio above the admitted rate, and other relays would not.
-  void record_excess_audio() { excess_time_ = context_.now; }
   // Sends recent audio again if the primary has just failed or either caller has moved. Returns true if so.
   bool replay_audio();
   // Called every few tens of milliseconds.
@@ -42,7 +40,6 @@ class PacketRouter {
   const InterruptionMonitor& interruption_;
   const RelaySelector& selector_;
   AudioHistory history_;
-  Instant excess_time_ = kDistantPast;
   // As of the last replay_audio.
   std::pair<RelayId, RelayId> primaries_{};
   RelayId failover_relay_ = kNoRelay;

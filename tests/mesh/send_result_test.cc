@@ -1,0 +1,62 @@
+// The result of a send says whether the packet was handed to the network.
+#include <gtest/gtest.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+class SendResultTest : public testing::Test {
+ protected:
+  SendResultTest() {
+    mesh.run_for(2s);
+    sender.payload_sizes = {};
+  }
+
+  // Sends 5 s of audio, checks that exactly the accepted packets arrive, and returns their count.
+  uint64_t send_audio(size_t payload_size) {
+    const uint64_t sent_count = sender.client->get_statistics().sent_packets[0];
+    std::map<uint32_t, SendResult> results;
+    while (results.size() < 250) {
+      const uint32_t index = sender.offered_counts[0];
+      results[index] = mesh.send_frame(sender, Layer::kAudio, 1, payload_size);
+      mesh.run_for(20ms);
+    }
+    mesh.run_for(kDeliveryDeadline);
+    uint64_t accepted_count = 0;
+    int wrong_result_count = 0;
+    for (const auto& [index, result] : results) {
+      accepted_count += result == SendResult::kAccepted;
+      wrong_result_count += (result == SendResult::kAccepted) != receiver.deliveries[0].contains(index);
+    }
+    EXPECT_EQ(wrong_result_count, 0);
+    EXPECT_EQ(sender.client->get_statistics().sent_packets[0], sent_count + accepted_count);
+    return accepted_count;
+  }
+
+  MemoryMesh mesh{std::vector<RelayConfig>(3)};
+  MemoryMesh::Caller& sender = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2, 3}));
+  MemoryMesh::Caller& receiver = mesh.add_caller(mesh.issue_ticket(5, 1, {2, 3}, {1, 3}));
+};
+
+TEST_F(SendResultTest, PacketsAreDroppedWhileNoRelayIsReachable) {
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != sender.address && datagram.destination != sender.address;
+  };
+  mesh.run_for(3s);
+  EXPECT_EQ(send_audio(120), 0);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh.run_for(3s);
+  EXPECT_EQ(send_audio(120), 250);
+}
+
+TEST_F(SendResultTest, AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery) {
+  EXPECT_NEAR(send_audio(300), 187, 3);
+  EXPECT_NEAR(send_audio(300), 180, 3);
+  EXPECT_EQ(sender.client->get_statistics().failover_count, 0);
+  EXPECT_EQ(receiver.client->get_statistics().failover_count, 0);
+  EXPECT_EQ(receiver.client->get_statistics().duplicate_packets, 0);
+}
+
+}  // namespace
+}  // namespace wovenline
