@@ -38,6 +38,7 @@ class AttachmentSet {
   void stop_dialling() {
     for (const auto& connection : connections_) connection->close_time = context_.now;
   }
+  void shorten_retry_delays(RelayId peer_primary) { dialler_.shorten_retry_delays(peer_primary); }
   void remove_all() { connections_.clear(); }
 
   bool empty() const { return connections_.empty(); }

@@ -13,6 +13,8 @@ constexpr Duration kCongestionHoldTime = 2s;
 constexpr Duration kCongestedRecoveryDelay = 250ms;
 // Relays drop late audio but no report, so only the absence of two reports is silence behind a queue.
 constexpr Duration kCongestedSilenceTime = 560ms;
+// The same if every route or relay has stopped answering. Audio behind such a queue would be late anyway.
+constexpr Duration kFaultSilenceTime = kDeliveryDeadline;
 // A queue delay is harmless once the call has been whole with it for one to two of these.
 constexpr Duration kHarmlessDelayWindow = 500ms;
 
@@ -32,6 +34,7 @@ void InterruptionMonitor::run_maintenance() {
         (primary->get_link()->is_suspect() && !primary->is_remote() && primary->get_policy().is_narrow()))
       access_congestion_time_ = now;
   }
+  track_total_silence();
   if (has_access_congestion() || attachments_.is_trunk_congested()) congestion_time_ = now;
 
   if (is_interrupted_) duration_ += now - update_time_;
@@ -47,7 +50,8 @@ void InterruptionMonitor::run_maintenance() {
   if (!needs_recovery_ && !is_silent) delay = kRerouteTime;
   needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
   // Every relay lies behind an access link's queue. While reports still arrive, nothing else has failed.
-  if (has_access_congestion() && !is_primary_bypassed() && peer_.get_silence_duration() < kCongestedSilenceTime &&
+  if (has_access_congestion() && !is_path_broken() && !is_primary_bypassed() &&
+      peer_.get_silence_duration() < kCongestedSilenceTime &&
       (!peer_.get_report().peer_silent || peer_.get_report().path_too_slow ||
        peer_.get_peer_reception() != Reception::kUnreachable))
     needs_recovery_ = false;
@@ -61,6 +65,31 @@ void InterruptionMonitor::track_harmless_delay(const LinkQuality& quality) {
     context_.harmless_delay = delay;
 }
 
+// An overload delays and sheds packets, but lets reports pass.
+void InterruptionMonitor::track_total_silence() {
+  const Instant now = context_.now;
+  const bool is_unheard = peer_.is_report_fresh() && peer_.get_report().peer_silent && peer_.is_call_settled();
+  unheard_start_time_ = is_unheard ? std::min(unheard_start_time_, now - kAudioSilenceTime) : kNever;
+  if (!peer_.has_received_from_peer() || !peer_.is_either_caller_silent()) return;
+  // A call that was already failing is a victim of the overload, and its recovery would prolong that.
+  if (duration_ >= kRecoveryHoldTime) return;
+  const Duration silence = std::max(now - unheard_start_time_, peer_.get_silence_duration());
+  if (const RelayConnection* primary = attachments_.get_primary(); primary != nullptr && primary->is_healthy()) {
+    const ServiceState& service = primary->get_state().service;
+    if (service.relay_overloaded || service.route_overloaded) return;
+    // The peer's own recovery may reach a standby, which says nothing about the primary's route.
+    const Duration primary_silence =
+        now - std::max(primary->last_delivery_time, attachments_.get_primary_change_time());
+    if ((service.route_suspect || !service.has_route) && std::max(silence, primary_silence) >= kFaultSilenceTime)
+      total_silence_time_ = now;
+  }
+  const bool has_lost_all_relays = !attachments_.has_healthy_relay() && !attachments_.is_narrow();
+  if (silence >= (has_lost_all_relays ? kFaultSilenceTime : kCongestedSilenceTime) && now - shed_time_ > silence)
+    total_silence_time_ = now;
+}
+
+bool InterruptionMonitor::is_path_broken() const { return context_.now - total_silence_time_ < kRecoveryHoldTime; }
+
 // A new silence after lasting loss is a new failure.
 bool InterruptionMonitor::is_lasting() const {
   return is_interrupted_ &&
@@ -70,10 +99,11 @@ bool InterruptionMonitor::is_lasting() const {
 bool InterruptionMonitor::is_overloaded() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr || !primary->is_healthy()) return false;
+  const ServiceState& service = primary->get_state().service;
+  if (service.relay_overloaded || service.route_overloaded) return true;
   // A relay also announces overload after one stall, which explains a silence only briefly.
-  return primary->get_state().service.relay_overloaded ||
-         context_.now - primary->get_overload_time() < kRecoveryHoldTime ||
-         context_.now - shed_time_ < kCongestionHoldTime;
+  return !is_path_broken() && (context_.now - primary->get_overload_time() < kRecoveryHoldTime ||
+                               context_.now - shed_time_ < kCongestionHoldTime);
 }
 
 bool InterruptionMonitor::has_own_access_congestion() const {
@@ -85,7 +115,9 @@ bool InterruptionMonitor::has_access_congestion() const {
          (peer_.get_report().access_congested && context_.now - peer_.get_report_time() < kCongestionHoldTime);
 }
 
-bool InterruptionMonitor::is_congested() const { return context_.now - congestion_time_ <= kCongestionHoldTime; }
+bool InterruptionMonitor::is_congested() const {
+  return !is_path_broken() && context_.now - congestion_time_ <= kCongestionHoldTime;
+}
 
 bool InterruptionMonitor::is_primary_bypassed() const {
   const RelayConnection* primary = attachments_.get_primary();

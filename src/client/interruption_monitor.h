@@ -25,6 +25,9 @@ class InterruptionMonitor {
   bool is_lasting() const;
   // Whether other relays should be tried. This outlasts an interruption, until the primaries carry the call again.
   bool needs_recovery() const { return needs_recovery_; }
+  // Whether the peer has recently been silent for longer than congestion explains. That ends every hold of recovery but
+  // an overload which the primary still reports.
+  bool is_path_broken() const;
   // Whether the primary is short of CPU or its route sheds some calls' audio. Any recovery would add to that overload.
   bool is_overloaded() const;
   Instant get_shed_time() const { return shed_time_; }
@@ -39,6 +42,7 @@ class InterruptionMonitor {
 
  private:
   void track_harmless_delay(const LinkQuality& quality);
+  void track_total_silence();
 
   CallContext& context_;
   const AttachmentSet& attachments_;
@@ -52,6 +56,9 @@ class InterruptionMonitor {
   Instant congestion_time_ = kDistantPast;
   Instant access_congestion_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
+  Instant total_silence_time_ = kDistantPast;
+  // Since when the peer has heard nothing of this caller, or kNever.
+  Instant unheard_start_time_ = kNever;
   // Of the link to the primary.
   RecentMinimum recent_queue_delay_;
 };

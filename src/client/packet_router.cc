@@ -193,7 +193,8 @@ ConnectionList PacketRouter::list_audio_standbys() const {
 ConnectionList PacketRouter::list_report_standbys(uint16_t sequence) const {
   if (selector_.is_primary_down()) return list_audio_standbys();
   if (interruption_.is_overloaded()) return {};
-  if (attachments_.is_searching() && !interruption_.has_own_access_congestion()) return list_probed_standbys();
+  if (attachments_.is_searching() && (!interruption_.has_own_access_congestion() || interruption_.is_path_broken()))
+    return list_probed_standbys();
   if (!interruption_.needs_recovery() || (interruption_.is_lasting() && sequence % kLastingReportDivisor != 0)) {
     ConnectionList standbys = attachments_.list_standbys();
     standbys.truncate(!standbys.empty() && selector_.awaits_confirmation(*standbys.front()) ? 1 : 0);

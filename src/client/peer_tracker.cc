@@ -5,8 +5,7 @@
 namespace wovenline {
 namespace {
 
-// Silence is suspicious sooner while the peer sends audio than while it sends only its four reports a second.
-constexpr Duration kAudioSilenceTime = 200ms;
+// Replaces kAudioSilenceTime while the peer sends only its four reports a second.
 constexpr Duration kReportSilenceTime = 450ms;
 // Less than any failover takes, so that the report of a new primary asks for the missing audio.
 constexpr Duration kAudioStallTime = 100ms;

@@ -8,6 +8,8 @@ namespace wovenline {
 
 // After this much silence the peer has probably left, and its return counts as a first contact.
 inline constexpr Duration kLongSilenceTime = 2s;
+// Silence is suspicious after this long while the peer sends audio.
+inline constexpr Duration kAudioSilenceTime = 200ms;
 
 class PeerTracker {
  public:

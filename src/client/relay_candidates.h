@@ -32,8 +32,12 @@ class RelayCandidates {
     }
   }
 
-  void clear_retry_delays(Instant now) {
-    for (Candidate& candidate : candidates_) candidate.retry_time = std::min(candidate.retry_time, now);
+  // Makes the contacts that is_eligible accepts due by `time`.
+  template <typename Predicate>
+  void limit_retry_times(Instant time, Predicate is_eligible) {
+    for (Candidate& candidate : candidates_) {
+      if (is_eligible(candidate.contact)) candidate.retry_time = std::min(candidate.retry_time, time);
+    }
   }
 
   void record_success(RelayId id) {

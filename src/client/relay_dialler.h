@@ -29,6 +29,9 @@ class RelayDialler {
   void record_failure(const RelayContact& contact);
   // Lets failed relays be dialled, and a new list of relays be requested, at once.
   void retry_failed_relays();
+  // Ends the backoff of the relays that are most likely to end an interruption: peer_primary, and those of the caller's
+  // region, whose dials cross no link between regions.
+  void shorten_retry_delays(RelayId peer_primary);
 
   bool is_attached_to(RelayId relay) const;
   bool has_healthy_relay() const { return std::ranges::any_of(connections_, &RelayConnection::is_healthy); }

@@ -104,6 +104,10 @@ void RelaySelector::run_maintenance() {
   }
   if (!interruption_.is_lasting() || now >= next_search_time_ + kSearchDialTime)
     next_search_time_ = now + std::clamp(interruption_.get_duration() / 4, kMinSearchInterval, kMaxSearchInterval);
+  const bool is_recovering =
+      attachments_.is_searching() || (interruption_.needs_recovery() && peer_.has_received_from_peer());
+  if (is_recovering && interruption_.is_interrupted())
+    attachments_.shorten_retry_delays(peer_.is_report_fresh() ? peer_.get_primary_relay() : kNoRelay);
   if (is_search_due()) attachments_.search_relays(peer_.get_relays());
   if (!interruption_.needs_recovery() || interruption_.is_lasting()) attachments_.leave_surplus_standby();
 }
@@ -204,10 +208,17 @@ void RelaySelector::select_primary() {
   const RelayConnection& primary = attachments_.get_first();
   const RelayScore primary_score = score_primary(primary);
   if (primary_score == 0) return;
+  // An idle standby learns that it has no route only from the packets that it cannot forward.
+  const auto get_evidence = [this](const RelayConnection& standby) {
+    return std::pair(standby.is_delivering() || peer_.list_confirmed_relays().contains(standby.get_contact().id),
+                     !standby.get_state().service.route_suspect);
+  };
   RelayConnection* best = nullptr;
   RelayScore best_score = primary_score;
   for (RelayConnection* standby : attachments_.list_standbys()) {
-    if (const RelayScore score = score_standby(*standby, primary_score); score < best_score) {
+    const RelayScore score = score_standby(*standby, primary_score);
+    if (score < best_score ||
+        (score == best_score && best != nullptr && get_evidence(*standby) > get_evidence(*best))) {
       best = standby;
       best_score = score;
     }
@@ -380,6 +391,7 @@ bool RelaySelector::is_search_due() const {
 Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
+  if (interruption_.is_path_broken()) return 0ms;
   if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
   if (context_.now - interruption_.get_shed_time() < kOverloadSearchHoldTime) return Duration::max();
   const ServiceState& service = primary->get_state().service;
@@ -387,8 +399,11 @@ Duration RelaySelector::choose_search_delay() const {
       context_.now - std::max(primary->get_health_change_time(), attachments_.get_primary_change_time());
   // A peer that has not joined yet is silent too, so only a fault of the route counts.
   if (!peer_.has_received_from_peer()) {
-    const bool has_fault = (service.route_suspect && !primary->is_home()) ||
-                           (primary->get_state().route_length == 0 && primary_age > kFirstSearchDelay);
+    const RelayNotice& notice = primary->get_state();
+    const bool has_fault =
+        (service.route_suspect && !primary->is_home()) || ((notice.route_length == 0 || notice.routes_to_standby ||
+                                                            (service.route_suspect && !interruption_.is_congested())) &&
+                                                           primary_age > kFirstSearchDelay);
     return has_fault ? kFaultSearchDelay : Duration::max();
   }
   // An overload between regions moves no caller, so an interruption after a move is a second fault.

@@ -435,7 +435,8 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
       .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
       .allows_bypass = allows_bypass_,
       .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory,
-      .invites_caller = is_invited()};
+      .invites_caller = is_invited(),
+      .routes_to_standby = !route_.empty() && !peer_relays_.empty() && route_.back() != peer_relays_.front()};
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

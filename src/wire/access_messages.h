@@ -125,11 +125,13 @@ struct RelayNotice {
   bool invites_caller = false;
   // See MeshClockReading::is_stepping.
   bool is_time_stepping = false;
+  // No route reaches the peer's primary. The route ends at one of its standbys, to which it may not be attached.
+  bool routes_to_standby = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
                     route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio,
-                    invites_caller, is_time_stepping);
+                    invites_caller, is_time_stepping, routes_to_standby);
   }
 };
 
