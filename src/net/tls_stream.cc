@@ -33,6 +33,15 @@ constexpr uint32_t kMinAbortedSegmentCount = 3;
 // neither.
 constexpr uint32_t kMinAbortedVariationUs = 20'000;
 constexpr uint32_t kMinAbortedLossCount = 5;
+// Two round trips and this margin allow for one retransmission.
+constexpr Duration kOutageMargin = 100ms;
+
+tcp_info read_tcp_info(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
 
 void install_self_signed_certificate(SSL_CTX* context) {
   constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
@@ -101,14 +110,25 @@ void TlsStream::configure_socket(Transport transport) const {
 }
 
 bool TlsStream::abort_if_backlogged() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(get_fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = read_tcp_info(get_fd());
   const uint32_t unsent_count = (info.tcpi_notsent_bytes + kMaxDatagramSize / 2) / kMaxDatagramSize;
   if (info.tcpi_unacked - info.tcpi_sacked + unsent_count < kMinAbortedSegmentCount) return false;
   if (info.tcpi_rttvar < kMinAbortedVariationUs && info.tcpi_lost < kMinAbortedLossCount) return false;
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close) == 0;
+}
+
+std::optional<Duration> TlsStream::detect_outage(Instant now) {
+  const tcp_info info = read_tcp_info(get_fd());
+  // Without its source address, TCP cannot even send. A full window only shows that the peer's process has stalled.
+  const bool is_waiting =
+      info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);
+  if (std::exchange(acknowledged_size_, info.tcpi_bytes_acked) != info.tcpi_bytes_acked) wait_start_time_ = kNever;
+  wait_start_time_ = is_waiting ? std::min(wait_start_time_, now) : kNever;
+  const Duration round_trip_time = std::chrono::microseconds(info.tcpi_rtt);
+  const Duration silence =
+      std::min<Duration>(now - wait_start_time_, std::chrono::milliseconds(info.tcpi_last_ack_recv));
+  return silence > 2 * round_trip_time + kOutageMargin ? std::optional(round_trip_time) : std::nullopt;
 }
 
 bool TlsStream::has_begun_handshake() const { return SSL_in_before(session_.get()) == 0; }

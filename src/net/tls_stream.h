@@ -33,6 +33,9 @@ class TlsStream {
   void configure_socket(Transport transport) const;
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
   bool abort_if_backlogged() const;
+  // Returns TCP's round trip time if the peer's kernel has stopped acknowledging. Called every few tens of
+  // milliseconds.
+  std::optional<Duration> detect_outage(Instant now);
   // Returns false if the datagram is dropped because the stream is backlogged.
   bool queue_datagram(Bytes datagram, Transport transport);
   void flush_output();
@@ -51,6 +54,9 @@ class TlsStream {
   ByteVector plaintext_input_;
   ByteVector plaintext_output_;
   ByteVector ciphertext_output_;
+  uint64_t acknowledged_size_ = 0;
+  // Since when acknowledged_size_ should have risen, or kNever.
+  Instant wait_start_time_ = kNever;
 };
 
 }  // namespace wovenline

@@ -14,6 +14,7 @@ namespace {
 
 // How often idle and failed streams are removed.
 constexpr Duration kSweepInterval = 250ms;
+constexpr Duration kOutageCheckInterval = 15ms;
 // A client redials an address that refuses it after half to all of an interval between these.
 constexpr Duration kMinDialInterval = 250ms;
 constexpr Duration kMaxDialInterval = 2s;
@@ -48,6 +49,7 @@ void TlsTransport::handle_event(Instant now, uint64_t token, const DatagramHandl
   if (entry == paths_by_token_.end()) return;
   NetworkPath& path = entry->second;
   Peer& peer = peers_.at(path.remote);
+  if (peer.replacement && std::cmp_equal(token, peer.replacement->get_fd())) return advance_replacement(now, path);
   const TlsStream& stream = *peer.get_stream(path.transport).tls;
   if (stream.is_established()) return receive_datagrams(now, path, handle_datagram);
   if (!stream.has_begun_handshake() && !handshake_budget_.has_budget(now, CpuWork::kHandshake)) {
@@ -137,6 +139,7 @@ void TlsTransport::flush_streams(Instant now) {
     }
   }
   peers_to_flush_.clear();
+  if (config_.endpoint == TlsEndpoint::kClient && now >= next_outage_check_time_) check_main_streams(now);
   if (now < next_sweep_time_) return;
   next_sweep_time_ = now + kSweepInterval;
   remove_idle_peers(now);
@@ -193,12 +196,60 @@ void TlsTransport::request_main_stream(Instant now, const SocketAddress& remote)
   if (entry != peers_.end() && (entry->second.get_stream().tls || now < entry->second.next_dial_time)) return;
   if (entry == peers_.end() && peers_.size() >= config_.max_stream_count) return;
   Peer& peer = add_peer(now, remote);
-  uint64_t id = 0;
-  if (RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) != 1) return;
-  peer.id = id;
-  peer.dial_interval = std::clamp(2 * peer.dial_interval, kMinDialInterval, kMaxDialInterval);
-  peer.next_dial_time = now + Random(id).draw_duration(peer.dial_interval / 2, peer.dial_interval);
+  if (!draw_peer_id(peer)) return;
+  schedule_next_dial(peer, now);
   dial_stream(now, {.remote = remote, .transport = Transport::kTls});
+}
+
+bool TlsTransport::draw_peer_id(Peer& peer) {
+  uint64_t id = 0;
+  if (RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) != 1) return false;
+  peer.id = id;
+  return true;
+}
+
+void TlsTransport::schedule_next_dial(Peer& peer, Instant start_time) {
+  peer.dial_interval = std::clamp(2 * peer.dial_interval, kMinDialInterval, kMaxDialInterval);
+  peer.next_dial_time =
+      start_time + Random(peer.id.value_or(0)).draw_duration(peer.dial_interval / 2, peer.dial_interval);
+}
+
+// A change of address, or a firewall that has lost its state, ends a connection silently. An outage looks the same, so
+// the old stream stays until a new one is established.
+void TlsTransport::check_main_streams(Instant now) {
+  next_outage_check_time_ = now + kOutageCheckInterval;
+  for (auto& [remote, peer] : peers_) {
+    TlsStream* stream = peer.get_stream().tls.get();
+    if (stream == nullptr || !stream->is_established()) continue;
+    const std::optional<Duration> round_trip_time = stream->detect_outage(now);
+    const bool has_outage = round_trip_time && now - peer.last_receive_time > *round_trip_time;
+    if (has_outage && now < peer.next_dial_time) continue;
+    close_replacement(peer);
+    if (!has_outage) continue;
+    const NetworkPath path{.remote = remote, .transport = Transport::kTls};
+    FileDescriptor socket = connect_socket(path);
+    if (!socket.is_open()) continue;
+    // The handshakes of TCP and TLS take two round trips, and the new network may be slower.
+    schedule_next_dial(peer, now + 2 * *round_trip_time + kMinDialInterval);
+    paths_by_token_[socket.get()] = path;
+    peer.replacement = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
+    peer.replacement->flush_output();
+  }
+}
+
+void TlsTransport::advance_replacement(Instant now, const NetworkPath& path) {
+  Peer& peer = peers_.at(path.remote);
+  if (!peer.replacement->receive_datagrams([](MutableBytes, Transport) {})) return close_replacement(peer);
+  peer.replacement->flush_output();
+  if (!peer.replacement->is_established()) return;
+  std::unique_ptr<TlsStream> stream = std::move(peer.replacement);
+  add_peer(now, path.remote).get_stream().tls = std::move(stream);
+  ++main_stream_count_;
+  draw_peer_id(peer) ? send_preface(path) : close_stream(peer);
+}
+
+void TlsTransport::close_replacement(Peer& peer) {
+  if (const std::unique_ptr<TlsStream> stream = std::move(peer.replacement)) paths_by_token_.erase(stream->get_fd());
 }
 
 void TlsTransport::request_stream(Instant now, const NetworkPath& path) {
@@ -210,17 +261,29 @@ void TlsTransport::dial_stream(Instant now, const NetworkPath& path) {
   Peer& peer = peers_.at(path.remote);
   close_stream(peer, path.transport);
   peer.get_stream(path.transport).open_time = now;
+  FileDescriptor socket = connect_socket(path);
+  if (!socket.is_open()) return;
+  open_stream(path, std::move(socket));
+  send_preface(path);
+}
+
+FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) const {
   const int family = get_family(path.remote.ip);
   FileDescriptor socket = open_socket(family, SOCK_STREAM);
   if (config_.bind_ip) {
     const KernelAddress local_address = to_kernel_address({*config_.bind_ip}, family);
-    if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return;
+    if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return {};
   }
   const KernelAddress address = to_kernel_address(path.remote, family);
   if (path.transport != Transport::kTlsVideo)
     set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kMaxAudioSegmentSize);
-  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return;
-  TlsStream& stream = open_stream(path, std::move(socket));
+  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return {};
+  return socket;
+}
+
+void TlsTransport::send_preface(const NetworkPath& path) {
+  Peer& peer = peers_.at(path.remote);
+  TlsStream& stream = *peer.get_stream(path.transport).tls;
   stream.configure_socket(path.transport);
   std::array<uint8_t, sizeof(uint64_t)> preface{};
   ByteWriter(preface).write<uint64_t>(peer.id.value_or(0));
@@ -255,6 +318,7 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
     stream.tls.reset();
   }
   if (transport != Transport::kTls) return;
+  close_replacement(peer);
   --main_stream_count_;
   if (peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }

@@ -72,6 +72,8 @@ class TlsTransport {
   struct Peer {
     // From Transport::kTls on.
     std::array<Stream, 3> streams;
+    // A client's next main stream, in its handshake. It exists only while the main stream has an outage.
+    std::unique_ptr<TlsStream> replacement;
     // From the preface.
     std::optional<uint64_t> id;
     Instant last_receive_time;
@@ -91,6 +93,15 @@ class TlsTransport {
   // Returns false if all streams are authenticated.
   bool evict_stream();
   void request_main_stream(Instant now, const SocketAddress& remote);
+  // Returns false if there is no entropy.
+  static bool draw_peer_id(Peer& peer);
+  static void schedule_next_dial(Peer& peer, Instant start_time);
+  // The result is closed after an error.
+  FileDescriptor connect_socket(const NetworkPath& path) const;
+  void send_preface(const NetworkPath& path);
+  void check_main_streams(Instant now);
+  void advance_replacement(Instant now, const NetworkPath& path);
+  void close_replacement(Peer& peer);
   void dial_stream(Instant now, const NetworkPath& path);
   void request_stream(Instant now, const NetworkPath& path);
   TlsStream& open_stream(const NetworkPath& path, FileDescriptor socket);
@@ -111,6 +122,7 @@ class TlsTransport {
   std::unordered_map<uint64_t, SocketAddress> remotes_by_id_;
   std::vector<Peer*> peers_to_flush_;
   Instant next_sweep_time_ = kDistantPast;
+  Instant next_outage_check_time_ = kDistantPast;
   RecoveryBudget handshake_budget_;
   uint64_t refused_handshake_count_ = 0;
   uint64_t evicted_stream_count_ = 0;

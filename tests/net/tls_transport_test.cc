@@ -5,6 +5,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "net/socket_calls.h"
 #include "support/wait_until.h"
 
@@ -336,6 +338,35 @@ TEST_F(TlsTransportQueueTest, DiscardsVideoBehindASuddenQueueAndKeepsItOffTheMai
     return server.datagrams.back() == video;
   }));
   EXPECT_LT(std::ranges::count(server.datagrams, filler), 40);
+}
+
+TEST_F(TlsTransportQueueTest, ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdleTimeout) {
+  connect_client();
+  const NetworkPath old_source = server.last_source;
+  run_command("ip rule add priority 2 lookup local && ip rule delete priority 0");
+  run_command(("ip rule add priority 1 blackhole dport " + std::to_string(old_source.remote.port)).c_str());
+  const Instant end_time = now + 900ms;
+  ASSERT_TRUE(process_until([&] {
+    now = std::min(now + 20ms, end_time);
+    client.transport.queue_datagram(now, path, to_bytes("audio"));
+    return server.last_source != old_source;
+  }));
+  EXPECT_EQ(client.transport.get_stream_count(), 1);
+  ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
+  ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
+  EXPECT_THAT(client.datagrams, testing::ElementsAre(testing::ElementsAreArray(to_bytes("reply"))));
+}
+
+TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {
+  connect_client();
+  fill_stream(path);
+  for (int index = 0; index < 15; ++index) {
+    // The kernel times acknowledgements on the real clock.
+    std::this_thread::sleep_for(20ms);
+    now += 20ms;
+    client.process_events(now);
+    ASSERT_EQ(client.transport.get_stream_count(), 1);
+  }
 }
 
 }  // namespace

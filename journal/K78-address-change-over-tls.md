@@ -1,0 +1,16 @@
+# K78: a change of address over TLS cost up to 3.6 s
+
+**Found by** a model-run test of the clients (`clients/tls_address_change_gap.py`).
+
+**Cause.** The transport kept a main stream until its idle timeout of 3 s, so every redial went into the dead TCP connection.
+
+**Fix.** The client reads `TCP_INFO`. After two round trips and 100 ms without an acknowledgement it opens a second connection, which replaces the first once its
+TLS handshake is done. The link follows it as it follows a new UDP address, without a hello. This also covers a firewall that has lost its state.
+
+**Rejected.** Closing the stream when the link becomes suspect takes half a second longer, and would turn each stall of a relay into a handshake from all its callers.
+A stalled relay's kernel still acknowledges.
+
+**Tests.** `ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdleTimeout` failed before the fix. `KeepsTheStreamToAStalledServerWhoseWindowIsFull` guards the other side.
+The original case has gaps of 332 to 381 ms.
+
+**Cost.** One `getsockopt` per main stream at most every 15 ms, and at times a needless handshake after an outage.
