@@ -123,13 +123,14 @@ void AttachmentSet::remove_failed_connections() {
   const RelayConnection* old_primary = connections_.empty() ? nullptr : connections_.front().get();
   std::erase_if(connections_, [&](const auto& connection) {
     const RelayContact& contact = connection->get_contact();
-    const std::optional<RejectReason> rejection = connection->get_rejection();
-    if (rejection && rejection != RejectReason::kUnavailable) ticket_rejection_ = rejection;
+    const std::optional<RejectReason> rejection = connection->take_rejection();
+    if (rejection && rejection != RejectReason::kUnavailable && ticket_rejection_ != RejectReason::kCallEnded)
+      ticket_rejection_ = rejection;
     if (connection->is_healthy() && connection->close_time == kNever) {
-      if (ticket_rejection_ != RejectReason::kCallEnded) ticket_rejection_.reset();
       dialler_.record_success(contact);
       return false;
     }
+    if (connection->get_link() == nullptr && dialler_.has_new_address(contact)) return true;
     const Duration timeout = connection->is_background() ? kBackgroundConnectionTimeout : kConnectionTimeout;
     const bool has_failed = !connection->is_healthy() &&
                             (connection->is_answering() || !connection->is_stream_alive()) &&
@@ -143,6 +144,12 @@ void AttachmentSet::remove_failed_connections() {
     return true;
   });
   if (!connections_.empty() && connections_.front().get() != old_primary) connections_.front()->set_primary(true);
+  // One relay's wall clock may be wrong, and a relay that has accepted the ticket renews it.
+  const auto has_accepted = [](const auto& connection) {
+    return connection->get_link() != nullptr && !connection->get_link()->is_suspect();
+  };
+  if (ticket_rejection_ == RejectReason::kTicketExpired && std::ranges::any_of(connections_, has_accepted))
+    ticket_rejection_.reset();
 }
 
 void AttachmentSet::leave_surplus_standby() {
@@ -180,14 +187,18 @@ void AttachmentSet::prefetch_links() const {
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {
-  if (std::ranges::any_of(connections_,
-                          [](const auto& connection) { return connection->is_healthy() && !connection->uses_tls(); })) {
+  if (std::ranges::any_of(connections_, [](const auto& connection) {
+        return connection->is_healthy() && !connection->uses_tls() && !connection->get_state().service.draining;
+      })) {
     udp_time_ = context_.now;
   }
   Instant timeout = kNever;
   for (const auto& connection : connections_) {
     connection->set_background(is_background(*connection));
-    const bool allow_tls = context_.now - udp_time_ > (connection == connections_.front() ? 0ms : kStandbyTlsDelay);
+    // No stall explains a relay that UDP did not reach before. A NAT in front of it may hold a stale entry.
+    const bool is_urgent =
+        connection == connections_.front() || (connection->is_retry && connection->get_link() == nullptr);
+    const bool allow_tls = context_.now - udp_time_ > (is_urgent ? 0ms : kStandbyTlsDelay);
     timeout = std::min(timeout, connection->poll(sink, allow_tls));
   }
   return timeout;

@@ -62,7 +62,7 @@ class AttachmentSet {
   bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
   Instant get_primary_change_time() const { return primary_change_time_; }
   uint32_t get_failover_count() const { return failover_count_; }
-  // The last reason for which a relay refused the ticket itself, since any relay accepted it.
+  // The last reason for which a relay refused the ticket itself. Expiry counts only while no relay holds a session.
   std::optional<RejectReason> get_ticket_rejection() const { return ticket_rejection_; }
 
  private:
@@ -76,7 +76,7 @@ class AttachmentSet {
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant search_end_time_ = kDistantPast;
-  // When a link over UDP was last healthy.
+  // When a link over UDP to a relay that is not draining was last healthy.
   Instant udp_time_ = kDistantPast;
   // In bytes.
   TokenBucket recovery_bucket_;

@@ -33,6 +33,7 @@ struct CallContext {
   // The rise of the round trip to the primary with which the call was last whole.
   Duration harmless_delay{};
 
+  bool is_call_degraded() const { return heartbeat.reason != StatusReason::kNone; }
   // The relay on which the control nodes reserved the call, and its region.
   RelayId get_assigned_relay() const { return ticket.relays.empty() ? kNoRelay : ticket.relays.front().id; }
   const std::string& get_home_region() const {

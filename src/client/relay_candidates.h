@@ -11,13 +11,14 @@ namespace wovenline {
 // The relays that a caller may attach to, in order of preference, and when each is worth another try.
 class RelayCandidates {
  public:
+  // The first contact, which is the assigned relay's, is never evicted.
   void add_contacts(const std::vector<RelayContact>& contacts) {
     for (const RelayContact& contact : contacts) {
       if (Candidate* known = find_candidate(contact.id)) {
-        known->contact = contact;
+        if (known->contact != contact) *known = {contact};
       } else if (candidates_.size() < kMaxCandidateCount) {
         candidates_.push_back({contact});
-      } else if (const auto worst = std::max_element(candidates_.begin(), candidates_.end(), has_fewer_failures);
+      } else if (const auto worst = std::max_element(candidates_.begin() + 1, candidates_.end(), has_fewer_failures);
                  worst->failure_count > 0) {
         *worst = {contact};
       }
@@ -42,6 +43,11 @@ class RelayCandidates {
 
   void record_success(RelayId id) {
     if (Candidate* candidate = find_candidate(id)) candidate->failure_count = 0;
+  }
+
+  bool has_new_address(const RelayContact& contact) {
+    const Candidate* candidate = find_candidate(contact.id);
+    return candidate != nullptr && candidate->contact.addresses != contact.addresses;
   }
 
   bool has_failed(RelayId id) {

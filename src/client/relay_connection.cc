@@ -18,8 +18,13 @@ constexpr Duration kRedialDelay = 300ms;
 constexpr Duration kMaxStreamSilence = 500ms;
 // TCP repeats a hello itself, so another is needed only if the connection has failed.
 constexpr Duration kTlsHelloInterval = 200ms;
-// How often a link over TLS checks whether UDP works again.
-constexpr Duration kUdpRetryInterval = 2s;
+// A fallback takes round trips for TCP, TLS, the hello and the first audio. With the suspicion before them and a
+// margin, they must fit into a second.
+constexpr int kFallbackRoundTripCount = 4;
+constexpr Duration kMaxFallbackTime = 750ms;
+// UDP is taken to be throttled when it degrades the call for this long, with twice the loss of a bad mobile link.
+constexpr Duration kMinThrottledTime = 2s;
+constexpr double kMinThrottledLossFraction = 0.3;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -52,9 +57,26 @@ bool RelayConnection::receive_datagram(const DatagramHeader& header, const Netwo
   if (!dial_) return true;
   if (!contact_.addresses.contains(source.remote)) return false;
   const auto reply = dial_->read_reply(context_.now, datagram);
-  if (const auto* acceptance = std::get_if<Acceptance>(&reply)) start_link(*acceptance, source);
-  if (const auto* reason = std::get_if<RejectReason>(&reply)) rejection_ = *reason;
+  if (const auto* acceptance = std::get_if<Acceptance>(&reply)) handle_acceptance(*acceptance, source);
+  if (const auto* reason = std::get_if<RejectReason>(&reply)) {
+    rejection_ = *reason;
+    was_refused_ = true;
+  }
   return !std::holds_alternative<std::monostate>(reply);
+}
+
+void RelayConnection::handle_acceptance(const Acceptance& acceptance, const NetworkPath& source) {
+  if (uses_tls() && is_healthy() && source.transport == Transport::kUdp) {
+    if (!udp_trial_.is_running()) {
+      udp_trial_address_ = source.remote;
+      next_hello_time_ = context_.now;
+    }
+    if (source.remote != udp_trial_address_ ||
+        !udp_trial_.record_answer(context_.now, acceptance.round_trip_time, context_.is_call_degraded()))
+      return;
+  }
+  udp_trial_.record_new_link(context_.now, source.transport == Transport::kTls);
+  start_link(acceptance, source);
 }
 
 void RelayConnection::record_stream_close(const NetworkPath& path) {
@@ -63,9 +85,13 @@ void RelayConnection::record_stream_close(const NetworkPath& path) {
 
 void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath& path) {
   const SessionKeys& keys = acceptance.keys;
+  // A hello over TLS has waited for two handshakes. The peer would charge that time to the deadline of its audio.
+  const Duration round_trip_time = link_ && path.transport == Transport::kTls
+                                       ? std::min(acceptance.round_trip_time, min_round_trip_time_)
+                                       : acceptance.round_trip_time;
   // The local address is left to the kernel, so that the link follows a change of network.
   const LinkSession session{
-      keys.remote_id, keys.send_key, keys.receive_key, {path.remote, {}, path.transport}, acceptance.round_trip_time};
+      keys.remote_id, keys.send_key, keys.receive_key, {path.remote, {}, path.transport}, round_trip_time};
   const LinkConfig config{LinkKind::kAccess, kAccessProbeInterval, context_.config.link_tuning};
   const uint64_t seed = context_.random();
   auto link = std::make_unique<Link>(config, session, std::make_unique<AccessPolicy>(config, context_.now, seed),
@@ -144,6 +170,9 @@ size_t RelayConnection::run_maintenance() {
   quality_.record_harmless_delay(context_.harmless_delay);
   quality_.record_measurement(context_.now, statistics.round_trip_time,
                               std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0));
+  const bool has_udp_loss = udp_trial_.has_left_tls() && primary_ && context_.is_call_degraded() &&
+                            (!is_answering() || quality_.get_loss_fraction() >= kMinThrottledLossFraction);
+  udp_loss_start_time_ = has_udp_loss ? std::min(udp_loss_start_time_, context_.now) : kNever;
   min_round_trip_time_ = statistics.min_round_trip_time;
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   // The state of a standby can be seconds old.
@@ -260,6 +289,9 @@ Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {
     update_health();
   }
   update_dial();
+  udp_trial_.check_timeout(context_.now);
+  allow_tls = context_.config.has_tls && (allow_tls || needs_early_tls());
+  if (!std::exchange(was_tls_allowed_, allow_tls) && allow_tls && !background_) next_hello_time_ = context_.now;
   if (dial_ && next_hello_time_ <= context_.now) send_hellos(sink, allow_tls);
   return std::min(link_ ? link_->get_next_timeout() : kNever, dial_ ? next_hello_time_ : kNever);
 }
@@ -271,10 +303,24 @@ void RelayConnection::update_health() {
   if (!was_healthy_) next_hello_time_ = context_.now;
 }
 
+bool RelayConnection::is_udp_throttled() const {
+  return !uses_tls() && context_.now - udp_loss_start_time_ >= kMinThrottledTime;
+}
+
+// A long access link leaves no time to redial over UDP first, or to wait until the standbys are suspect too.
+bool RelayConnection::needs_early_tls() const {
+  if (!context_.config.has_tls || !primary_ || !is_home_ || !link_ || uses_tls() || !link_->is_suspect()) return false;
+  const Duration delay =
+      kMaxFallbackTime - kFallbackRoundTripCount * std::min(get_policy().get_base_round_trip_time(), kMaxFallbackTime);
+  return delay < kRedialDelay && get_unchanged_time() >= delay;
+}
+
 void RelayConnection::update_dial() {
-  const Duration unchanged_time = context_.now - std::max(health_change_time_, link_start_time_);
+  const Duration unchanged_time = get_unchanged_time();
+  const bool is_udp_retry_due =
+      (dial_ || unchanged_time >= udp_trial_.get_retry_interval()) && !udp_trial_.is_suspended(context_.now);
   const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
-                          (uses_tls() && (dial_ || unchanged_time >= kUdpRetryInterval));
+                          needs_early_tls() || is_udp_throttled() || (uses_tls() && is_udp_retry_due);
   if (!needs_dial || close_time != kNever) return dial_.reset();
   if (dial_) return;
   const Ticket& ticket = context_.ticket;
@@ -293,14 +339,18 @@ bool RelayConnection::is_stream_alive() const {
 
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const ClientConfig& config = context_.config;
-  const bool tries_tls = allow_tls && config.has_tls && !is_healthy() && !is_stream_alive() &&
-                         (link_ || hello_count_ >= kFastHelloCount) && context_.now >= next_tls_hello_time_;
+  const bool needs_tls = is_udp_throttled() || (allow_tls && !is_healthy() && !is_stream_alive() &&
+                                                (link_ || is_retry || hello_count_ >= kFastHelloCount));
+  const bool tries_tls = needs_tls && context_.now >= next_tls_hello_time_;
+  const bool tries_udp = !link_ || uses_tls() || (link_->is_suspect() && get_unchanged_time() >= kRedialDelay);
+  const bool is_trial = is_healthy() && udp_trial_.is_running();
   if (tries_tls) next_tls_hello_time_ = context_.now + kTlsHelloInterval;
   dial_->set_credential(context_.ticket.sealed_grant);
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
     if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;
-    sink.send_datagram({address}, hello);
+    if (is_trial && address != udp_trial_address_) continue;
+    if (tries_udp) sink.send_datagram({address}, hello);
     unreported_hello_bytes_ += hello.size() + address.ip.get_header_size();
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }
@@ -311,8 +361,11 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
     interval = std::min(kSlowHelloInterval * (1 << std::min(slow_count - 1, 8)), kMaxHelloInterval);
     interval = context_.random.draw_duration(interval / 2, interval);
   }
-  next_hello_time_ = context_.now + (is_healthy() ? kUdpRetryInterval : interval);
-  if (background_) next_hello_time_ = context_.now + draw_background_interval();
+  next_hello_time_ = context_.now + (is_healthy() ? udp_trial_.get_retry_interval() : interval);
+  if (background_ && !is_healthy()) next_hello_time_ = context_.now + draw_background_interval();
+  if (!is_trial) return;
+  udp_trial_.record_hello();
+  if (udp_trial_.has_unsent_hellos()) next_hello_time_ = context_.now + UdpTrial::kHelloInterval;
 }
 
 }  // namespace wovenline

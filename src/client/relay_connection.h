@@ -5,6 +5,7 @@
 #include "client/introduction_tracker.h"
 #include "client/link_quality.h"
 #include "client/relay_fault.h"
+#include "client/udp_trial.h"
 #include "link/link.h"
 #include "link/rate/access_policy.h"
 #include "wire/handshake.h"
@@ -90,7 +91,9 @@ class RelayConnection final : private MessageHandler {
   bool is_stream_alive() const;
   bool uses_tls() const { return link_ && link_->get_path().transport == Transport::kTls; }
   const RelayNotice& get_state() const { return state_; }
-  std::optional<RejectReason> get_rejection() const { return rejection_; }
+  // The relay's newest refusal since the last call.
+  std::optional<RejectReason> take_rejection() { return std::exchange(rejection_, std::nullopt); }
+  bool is_refused() const { return !link_ && was_refused_; }
 
   // When a packet of the peer last arrived on time through this relay.
   Instant last_delivery_time = kDistantPast;
@@ -109,6 +112,10 @@ class RelayConnection final : private MessageHandler {
   Duration draw_background_interval();
   void send_echo_probe();
   void update_health();
+  void handle_acceptance(const Acceptance& acceptance, const NetworkPath& source);
+  bool is_udp_throttled() const;
+  Duration get_unchanged_time() const { return context_.now - std::max(health_change_time_, link_start_time_); }
+  bool needs_early_tls() const;
   void update_dial();
   void send_hellos(DatagramSink& sink, bool allow_tls);
 
@@ -127,6 +134,12 @@ class RelayConnection final : private MessageHandler {
   int hello_count_ = 0;
   bool background_ = false;
   std::optional<RejectReason> rejection_;
+  bool was_refused_ = false;
+  UdpTrial udp_trial_;
+  SocketAddress udp_trial_address_;
+  bool was_tls_allowed_ = false;
+  // Since when UDP has failed a call that TLS carried before, or kNever.
+  Instant udp_loss_start_time_ = kNever;
   bool primary_ = false;
   bool was_healthy_ = false;
   Instant health_change_time_;

@@ -14,6 +14,8 @@ constexpr double kMaxDialBurst = 8;
 // The first list of relays is requested after the call's set-up, so that a search can start without any relay.
 constexpr Duration kFirstListRequestDelay = 1s;
 constexpr Duration kListRequestInterval = 10s;
+// Leaves time for a dial and the delay of a return within 15 s of a relay's restart.
+constexpr Duration kContactRequestInterval = 3s;
 
 }  // namespace
 
@@ -41,6 +43,16 @@ void RelayDialler::add_connections() {
     return contact.id == context_.get_assigned_relay() && !is_attached_to(contact.id);
   });
   if (assigned != nullptr) dial_relay(*assigned);
+  request_assigned_contact();
+}
+
+// The assigned relay may have restarted with another address.
+void RelayDialler::request_assigned_contact() {
+  const RelayId assigned = context_.get_assigned_relay();
+  if (context_.now < next_contact_request_time_ || !candidates_.has_failed(assigned) || connections_.empty() ||
+      connections_.front()->get_state().service.relay_overloaded)
+    return;
+  if (send_list_request({assigned})) next_contact_request_time_ = context_.now + kContactRequestInterval;
 }
 
 // Returns false if the known relays are too few.
@@ -100,13 +112,16 @@ void RelayDialler::request_relay_list(const AttachmentList& peer_relays) {
   // A caller without a relay in its own region depends on links between regions from the start.
   const bool is_urgent = !has_requested_list_ && !connections_.empty() && connections_.front()->is_remote();
   if (context_.now < next_list_request_time_ && !is_urgent) return;
-  for (const auto& connection : connections_) {
-    if (!connection->is_answering()) continue;
-    connection->send_message(RelayListRequest{context_.get_home_region(), peer_relays});
-    next_list_request_time_ = context_.now + kListRequestInterval;
-    has_requested_list_ = true;
-    return;
-  }
+  if (!send_list_request(peer_relays)) return;
+  next_list_request_time_ = context_.now + kListRequestInterval;
+  has_requested_list_ = true;
+}
+
+bool RelayDialler::send_list_request(const AttachmentList& named_relays) {
+  const auto connection = std::ranges::find_if(connections_, &RelayConnection::is_answering);
+  if (connection == connections_.end()) return false;
+  (*connection)->send_message(RelayListRequest{context_.get_home_region(), named_relays});
+  return true;
 }
 
 void RelayDialler::record_failure(const RelayContact& contact) {

@@ -25,6 +25,7 @@ class RelayDialler {
   void add_search_connections(const AttachmentList& peer_relays);
 
   void add_candidates(const std::vector<RelayContact>& contacts) { candidates_.add_contacts(contacts); }
+  bool has_new_address(const RelayContact& contact) { return candidates_.has_new_address(contact); }
   void record_success(const RelayContact& contact) { candidates_.record_success(contact.id); }
   void record_failure(const RelayContact& contact);
   // Lets failed relays be dialled, and a new list of relays be requested, at once.
@@ -43,6 +44,9 @@ class RelayDialler {
   const RelayContact* choose_search_contact(const AttachmentList& peer_relays) const;
   bool is_home(const RelayContact& contact) const { return contact.region == context_.get_home_region(); }
   void request_relay_list(const AttachmentList& peer_relays);
+  void request_assigned_contact();
+  // Returns false if no relay answers.
+  bool send_list_request(const AttachmentList& named_relays);
 
   CallContext& context_;
   RelayListener& listener_;
@@ -50,6 +54,7 @@ class RelayDialler {
   TokenBucket dial_bucket_;
   RelayCandidates candidates_;
   Instant next_list_request_time_;
+  Instant next_contact_request_time_ = kDistantPast;
   bool has_requested_list_ = false;
 };
 

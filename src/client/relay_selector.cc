@@ -291,7 +291,7 @@ void RelaySelector::track_outage() {
   if (!has_answer || primary.is_answering()) return;
   const Duration slow_delay = kSlowPromotionDelay * (standbys.front()->uses_tls() ? kTlsPromotionFactor : 1);
   const Duration delay = std::min(kPromotionDelay + primary.get_quality().get_repair_time(), slow_delay);
-  promotion_time_ = std::min(promotion_time_, now + (is_silent ? delay : slow_delay));
+  promotion_time_ = primary.is_refused() ? now : std::min(promotion_time_, now + (is_silent ? delay : slow_delay));
 }
 
 bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) const {

@@ -8,7 +8,9 @@ class MemoryMesh::Sink final : public DatagramSink {
 
   MutableBytes begin_datagram() override { return buffer_; }
   void commit_datagram(const NetworkPath& path, size_t size) override {
-    mesh_.inject_datagram(source_, path.remote, Bytes(buffer_).first(size));
+    if (size > 0)
+      mesh_.inject_datagram(source_, path.remote, Bytes(buffer_).first(size),
+                            std::min(path.transport, Transport::kTls));
   }
 
  private:
@@ -51,9 +53,9 @@ Ticket MemoryMesh::issue_ticket(CallId call_id, ParticipantIndex participant, co
   return ticket;
 }
 
-MemoryMesh::Caller& MemoryMesh::add_caller(const Ticket& ticket) {
+MemoryMesh::Caller& MemoryMesh::add_caller(const Ticket& ticket, const ClientConfig& config) {
   const SocketAddress address{IpAddress::from_ipv4(0xc6336401), static_cast<uint16_t>(callers_.size() + 1)};
-  return callers_.emplace_back(Caller{address, std::make_unique<Client>(ClientConfig{}, ticket, now_, entropy_)});
+  return callers_.emplace_back(Caller{address, std::make_unique<Client>(config, ticket, now_, entropy_)});
 }
 
 std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> MemoryMesh::add_call(CallId call_id, const LayerRates& rates) {
@@ -78,8 +80,15 @@ void MemoryMesh::close_caller(Caller& caller) {
   caller.client.reset();
 }
 
-void MemoryMesh::inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes) {
-  Datagram datagram{now_ + kDelay, source, destination, ByteVector(bytes.begin(), bytes.end())};
+void MemoryMesh::restart_relay(RelayId id, const SocketAddress& address) {
+  RelayConfig& config = configs_[id - 1];
+  config.self.addresses = {address};
+  relays_[id - 1] = std::make_unique<Relay>(config, now_, get_wall_time(), entropy_, [](size_t) {});
+}
+
+void MemoryMesh::inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes,
+                                 Transport transport) {
+  Datagram datagram{now_ + kDelay, source, destination, ByteVector(bytes.begin(), bytes.end()), transport};
   if (!filter(datagram)) return;
   const auto position = std::partition_point(network_.begin(), network_.end(), [&](const Datagram& other) {
     return other.arrival_time <= datagram.arrival_time;
@@ -105,14 +114,14 @@ void MemoryMesh::run_for(Duration duration) {
 
 // A datagram goes to a random worker, as on a kernel that does not steer.
 void MemoryMesh::deliver_datagram(Datagram& datagram) {
+  const NetworkPath source{.remote = datagram.source, .transport = datagram.transport};
   for (size_t index = 0; index < relays_.size(); ++index) {
     if (configs_[index].self.addresses.front() != datagram.destination) continue;
-    relays_[index]->receive_datagram(random_.draw_below(configs_[index].worker_count), now_, {datagram.source},
-                                     datagram.bytes);
+    relays_[index]->receive_datagram(random_.draw_below(configs_[index].worker_count), now_, source, datagram.bytes);
   }
   for (Caller& caller : callers_) {
     if (caller.client && caller.address == datagram.destination) {
-      caller.client->receive_datagram(now_, {datagram.source}, datagram.bytes);
+      caller.client->receive_datagram(now_, source, datagram.bytes);
     }
   }
 }

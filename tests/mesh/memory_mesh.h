@@ -16,6 +16,8 @@ class MemoryMesh {
     SocketAddress source;
     SocketAddress destination;
     ByteVector bytes;
+    // The streams of TLS have no handshake, loss or congestion control here.
+    Transport transport = Transport::kUdp;
   };
 
   struct Caller {
@@ -39,20 +41,22 @@ class MemoryMesh {
   Ticket issue_ticket(CallId call_id, ParticipantIndex participant, const AttachmentList& relays,
                       const AttachmentList& peer_relays, Duration lifetime = 24h,
                       const LayerRates& rates = kDefaultRates) const;
-  Caller& add_caller(const Ticket& ticket);
+  Caller& add_caller(const Ticket& ticket, const ClientConfig& config = {});
   // A call between relay 1 and relay 2.
   std::pair<Caller&, Caller&> add_call(CallId call_id, const LayerRates& rates = kDefaultRates);
   SendResult send_frame(Caller& caller, Layer layer, size_t packet_count, size_t payload_size);
   void run_for(Duration duration);
   // Runs for duration and returns the share of sender's packets in that time that receiver got.
   std::array<double, kLayerCount> measure_delivery(const Caller& sender, const Caller& receiver, Duration duration);
-  void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes);
+  void inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes,
+                       Transport transport = Transport::kUdp);
   // Runs for duration, and drops all datagrams from and to address. It resets filter.
   void block_address(const SocketAddress& address, Duration duration);
   // The caller runs until its close is finished.
   void begin_close(Caller& caller);
   // The caller's process ends at once.
   void close_caller(Caller& caller);
+  void restart_relay(RelayId id, const SocketAddress& address);
 
   Instant get_time() const { return now_; }
   Relay& get_relay(RelayId id) { return *relays_[id - 1]; }

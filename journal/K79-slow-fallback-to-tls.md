@@ -1,0 +1,14 @@
+# K79: the fallback to TLS took over 1 s on long access links
+
+**Found by** a model-run test of the clients (`clients/tls_fallback_gap.py`): 1.2 to 1.5 s at a round trip of 200 ms.
+
+**Cause.** Four round trips followed 120 ms of suspicion, a fixed delay of 300 ms, and the wait until the standbys were suspect too.
+
+**Fix.** The delay shrinks so that four round trips fit, and a home primary on such a link does not wait for the standbys. That alone left 2 of 6 calls at 1.14 s.
+The hello's round trip includes both handshakes, and the peer charged those 600 ms to its audio. A new link over TLS now starts from its predecessor's round trip.
+
+**Test.** `RelayDialTest.FallbackOnALongLinkLeavesFourRoundTripsOfASecondForTls` failed before the fix. The original case has 900 to 920 ms.
+
+**Cost.** On links with a round trip above 110 ms, an outage of 120 to 420 ms can cause a needless TLS handshake.
+
+**Limit.** From about 220 ms, four round trips do not fit. Only a TLS connection that every UDP caller keeps open would avoid that.

@@ -1,0 +1,14 @@
+# K97: a caller left working TLS for throttled UDP
+
+**Found by** a model-run test of the clients (`clients/throttled_udp_replaces_tls.py`): 18 to 92% of audio behind a limit of 10 datagrams a second.
+
+**Cause.** One answered hello replaced a healthy link over TLS, and the same happened 2 s after each return to TLS.
+
+**Fix.** `UdpTrial` follows the first answer with 20 hellos at the rate of audio, while the call stays on TLS. A throttle with a deep bucket passes that trial. So heavy
+loss afterwards leads back to TLS, and a quick return suspends the trials for a growing time.
+
+**Tests.** `RelayDialTest.TlsCallerReturnsOnlyToUdp...` and `CallerReturnsToTlsWhenUdpIsThrottled...` failed before the fix. The original case has 100% of its audio.
+
+**Cost.** A return to UDP takes 0.4 s longer and up to 20 more hellos for each relay. On a lossy link on which TLS works, it may take a minute.
+
+**Limit.** A call that has never used TLS leaves throttled UDP only after 300 ms of unbroken suspicion, as before.

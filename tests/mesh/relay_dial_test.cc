@@ -1,0 +1,140 @@
+// How a caller reaches relays that refuse it, move, or can be reached only over TLS.
+#include <gtest/gtest.h>
+
+#include "common/token_bucket.h"
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+// The caller's ticket names relays 1 to 3, of which 1 and 2 are in its region. Relay 4 is the peer's.
+class RelayDialTest : public testing::Test {
+ protected:
+  RelayDialTest() {
+    mesh_.filter = [this](MemoryMesh::Datagram& datagram) {
+      const bool is_uplink = caller_ != nullptr && datagram.source == caller_->address;
+      if (!is_uplink && (caller_ == nullptr || datagram.destination != caller_->address)) return true;
+      datagram.arrival_time += access_delay_;
+      if (datagram.transport == Transport::kUdp) return passes_udp_(is_uplink ? datagram.destination : datagram.source);
+      first_tls_time_ = std::min(first_tls_time_, mesh_.get_time());
+      return true;
+    };
+  }
+
+  void start_call(Duration ticket_lifetime = 24h) {
+    Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}, ticket_lifetime);
+    ticket.region = "a";
+    caller_ = &mesh_.add_caller(ticket, {.has_tls = true});
+  }
+
+  void block_udp() {
+    passes_udp_ = [](const SocketAddress&) { return false; };
+  }
+
+  // Both directions share the bucket.
+  void throttle_udp(double datagrams_per_second, double burst_count) {
+    passes_udp_ = [=, this, bucket = TokenBucket()](const SocketAddress&) mutable {
+      return bucket.take_tokens_with_depth(mesh_.get_time(), 1, datagrams_per_second, burst_count);
+    };
+  }
+
+  double measure_received_audio(Duration duration) { return mesh_.measure_delivery(peer_, *caller_, duration)[0]; }
+  ClientStatistics get_statistics() const { return caller_->client->get_statistics(); }
+
+  MemoryMesh mesh_{
+      {{.self = {.region = "a"}}, {.self = {.region = "a"}}, {.self = {.region = "b"}}, {.self = {.region = "a"}}}};
+  MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {4}, {1, 2, 3}));
+  MemoryMesh::Caller* caller_ = nullptr;
+  // Gets the relay's address.
+  std::function<bool(const SocketAddress&)> passes_udp_ = [](const SocketAddress&) { return true; };
+  Duration access_delay_{};
+  Instant first_tls_time_ = kNever;
+};
+
+TEST_F(RelayDialTest, CallerReturnsToItsRelayAtANewAddress) {
+  start_call();
+  mesh_.run_for(15s);
+  mesh_.restart_relay(1, {mesh_.get_address(1).ip, 7001});
+  mesh_.run_for(1s);
+  ASSERT_NE(get_statistics().primary_relay, 1);
+  mesh_.run_for(14s);
+  EXPECT_EQ(get_statistics().primary_relay, 1);
+}
+
+TEST_F(RelayDialTest, StandbyThatRefusesTheTicketDoesNotChangeTheStatus) {
+  // The only reachable standby gets just the caller's first hello, after the grant in it has expired.
+  mesh_.filter = [this, has_passed = false](MemoryMesh::Datagram& datagram) mutable {
+    if (datagram.source != caller_->address || datagram.destination == mesh_.get_address(1)) return true;
+    datagram.arrival_time += 600ms;
+    return datagram.destination == mesh_.get_address(2) && !std::exchange(has_passed, true);
+  };
+  start_call(300ms);
+  for (int index = 0; index < 12; ++index) {
+    mesh_.run_for(500ms);
+    ASSERT_EQ(caller_->client->get_status(), CallStatus::kConnected);
+  }
+  EXPECT_EQ(mesh_.get_counter(2, RelayCounter::kRejectedHandshakes), 1U);
+}
+
+TEST_F(RelayDialTest, TlsCallerLeavesARelayThatRefusesItAtOnce) {
+  mesh_.get_relay(1).begin_drain();
+  block_udp();
+  start_call();
+  mesh_.run_for(700ms);
+  EXPECT_EQ(get_statistics().primary_relay, 2);
+}
+
+TEST_F(RelayDialTest, DrainLosesNoAudioWhenOnlyTlsReachesTheOtherRelays) {
+  passes_udp_ = [this](const SocketAddress& relay) { return relay == mesh_.get_address(1); };
+  start_call();
+  mesh_.run_for(10s);
+  mesh_.get_relay(1).begin_drain();
+  EXPECT_EQ(measure_received_audio(6s), 1);
+  EXPECT_TRUE(get_statistics().uses_tls);
+}
+
+TEST_F(RelayDialTest, CrashTakesUnderASecondWhenOnlyTlsReachesTheOtherRelays) {
+  passes_udp_ = [this](const SocketAddress& relay) { return relay == mesh_.get_address(1); };
+  start_call();
+  mesh_.run_for(10s);
+  block_udp();
+  mesh_.restart_relay(1, {mesh_.get_address(1).ip, 7001});
+  mesh_.run_for(700ms);
+  EXPECT_EQ(measure_received_audio(2s), 1);
+}
+
+TEST_F(RelayDialTest, FallbackOnALongLinkLeavesFourRoundTripsOfASecondForTls) {
+  constexpr Duration kRoundTripTime = 200ms;
+  access_delay_ = kRoundTripTime / 2 - MemoryMesh::kDelay;
+  start_call();
+  mesh_.run_for(5s);
+  ASSERT_EQ(first_tls_time_, kNever);
+  block_udp();
+  mesh_.run_for(1s - 4 * kRoundTripTime);
+  EXPECT_NE(first_tls_time_, kNever);
+}
+
+TEST_F(RelayDialTest, TlsCallerReturnsOnlyToUdpThatCarriesTheRateOfAudio) {
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  throttle_udp(20, 10);
+  EXPECT_EQ(measure_received_audio(20s), 1);
+  EXPECT_TRUE(get_statistics().uses_tls);
+  throttle_udp(1000, 1000);
+  EXPECT_EQ(measure_received_audio(20s), 1);
+  EXPECT_FALSE(get_statistics().uses_tls);
+}
+
+TEST_F(RelayDialTest, CallerReturnsToTlsWhenUdpIsThrottledAfterALongBurst) {
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  throttle_udp(20, 300);
+  mesh_.run_for(12s);
+  EXPECT_EQ(measure_received_audio(50s), 1);
+  EXPECT_TRUE(get_statistics().uses_tls);
+}
+
+}  // namespace
+}  // namespace wovenline
