@@ -209,6 +209,7 @@ void RelayConnection::send_heartbeat() {
   CallerHeartbeat heartbeat = context_.heartbeat;
   heartbeat.sequence = ++heartbeat_sequence_;
   heartbeat.primary = primary_;
+  heartbeat.is_assigned_elsewhere = contact_.id != context_.get_assigned_relay();
   heartbeat.background = background_ && !primary_;
   heartbeat.avoided_relay = heartbeat.avoided_relay.value_or(kNoRelay);
   heartbeat.grant_version = {context_.grant_revision, hash_sealed_grant(context_.ticket.sealed_grant)};

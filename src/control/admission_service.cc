@@ -330,6 +330,7 @@ void AdmissionService::become_leader(Instant now) {
   self.leader_since = self.sweep_time = now;
   self.planner.invalidate_view();
   for (const auto& [id, state] : self.registry.get_relays()) {
+    self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
     if (!state.is_silent(now)) self.register_relay(state.report.contact);
   }
   // A follower sees only the removals of relays that are in its directory.

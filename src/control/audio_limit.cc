@@ -55,8 +55,9 @@ void AudioLimit::record_reserved_rate(Instant now, double kbit_s) {
 
 double AudioLimit::get_kbit_s() const {
   const double held_kbit_s = held_rates_.empty() ? 0 : held_rates_.front().kbit_s;
-  return std::min(std::max(get_audio_share_kbit_s(measured_capacity_), held_kbit_s),
-                  get_audio_share_kbit_s(configured_capacity_));
+  return std::min(std::max(get_audio_share_kbit_s(measured_capacity_), held_kbit_s), get_configured_kbit_s());
 }
+
+double AudioLimit::get_configured_kbit_s() const { return get_audio_share_kbit_s(configured_capacity_); }
 
 }  // namespace wovenline

@@ -19,6 +19,7 @@ class AudioLimit {
   void record_reserved_rate(Instant now, double kbit_s);
   // Infinite while no capacity is known.
   double get_kbit_s() const;
+  double get_configured_kbit_s() const;
 
  private:
   struct Sample {

@@ -37,7 +37,10 @@ std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& re
     }
     regions[index] = *region;
   }
-  const auto result = place_call(map_, ledger_.get_reservations(), regions, record.call_id);
+  const std::array kbit_s{static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
+                          static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))};
+  const auto result =
+      place_call(map_, ledger_.get_reservations(), budget_, regions, std::ranges::max(kbit_s), record.call_id);
   if (const auto* failure = std::get_if<PlacementFailure>(&result)) {
     const std::string subject = "region \"" + map_.get_regions()[failure->region].name + "\" and its neighbours";
     return failure->full
@@ -45,9 +48,7 @@ std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& re
                : make_error_reply(CallOutcome::kUnavailable, "no_relay", subject + " have no live relay");
   }
   record.placement = std::get<Placement>(result);
-  return reserve_audio(now, record,
-                       {static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
-                        static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))});
+  return reserve_audio(now, record, kbit_s);
 }
 
 std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const CallRecord& current,
@@ -83,14 +84,13 @@ void CapacityPlanner::rebuild_budget(Instant now) {
 
 std::optional<CallReply> CapacityPlanner::reserve_audio(Instant now, const CallRecord& record,
                                                         std::array<double, 2> kbit_s) {
-  const std::array<std::optional<RegionIndex>, 4> path{
-      map_.find_region(record.participants[0].region), map_.find_region_of_relay(record.placement[0].front()),
-      map_.find_region_of_relay(record.placement[1].front()), map_.find_region(record.participants[1].region)};
+  const auto get_endpoint = [&](size_t index) {
+    return Reservations::Endpoint{record.placement[index].front(), record.participants[index].region};
+  };
   InlineVector<AudioDemand, 6> demands;
-  for (size_t index = 0; index + 1 < path.size(); ++index) {
-    if (!path[index] || !path[index + 1]) continue;
-    demands.push_back({*path[index], *path[index + 1], kbit_s[0]});
-    demands.push_back({*path[index + 1], *path[index], kbit_s[1]});
+  for (size_t index = 0; index < kbit_s.size(); ++index) {
+    for (const auto& demand : list_audio_demands(map_, get_endpoint(index), get_endpoint(1 - index), kbit_s[index]))
+      demands.push_back(demand);
   }
   std::optional<AudioDemand> refused = budget_.reserve_audio({demands.begin(), demands.end()});
   if (refused && now - budget_time_ >= kMinRefreshInterval) {

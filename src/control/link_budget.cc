@@ -9,10 +9,27 @@ namespace {
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 // A longer path leaves too little of the deadline for both access links.
 constexpr Duration kMaxPathDelay = 300ms;
+// Admits one cut link to a path. More would add the capacity of every cut detour.
+constexpr Duration kCutLinkDelay = kMaxPathDelay / 2;
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.
 constexpr int kMaxPathsPerDemand = 8;
 
 }  // namespace
+
+InlineVector<AudioDemand, 3> list_audio_demands(const RegionMap& map, Reservations::Endpoint source,
+                                                Reservations::Endpoint target, double kbit_s) {
+  const std::optional<RegionIndex> first = map.find_region(source.caller_region);
+  const std::optional<RegionIndex> ingress = map.find_region_of_relay(source.relay);
+  const std::optional<RegionIndex> egress = map.find_region_of_relay(target.relay);
+  const std::optional<RegionIndex> last = map.find_region(target.caller_region);
+  const std::array path{first, ingress ? ingress : first, egress ? egress : last, last};
+  InlineVector<AudioDemand, 3> demands;
+  for (size_t index = 0; index + 1 < path.size(); ++index) {
+    if (path[index] && path[index + 1] && path[index] != path[index + 1])
+      demands.push_back({*path[index], *path[index + 1], kbit_s, index != 1});
+  }
+  return demands;
+}
 
 LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, std::span<const AudioLimit> limits)
     : region_count_(map.get_regions().size()) {
@@ -20,31 +37,34 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, s
     for (size_t to = 0; to < region_count_; ++to) {
       const MeshLink& link = map.get_link(from, to);
       // Callers of a region without live relays cross a link that no trunk measures.
-      const bool usable = link.measurement.usable ||
-                          map.get_regions()[from].live_relays.empty() != map.get_regions()[to].live_relays.empty();
-      links_.push_back({.delay = usable ? link.delay : std::nullopt,
-                        .limit_kbit_s = from == to ? kUnlimited : limits[links_.size()].get_kbit_s(),
-                        .has_trunks = link.measurement.usable});
+      const bool usable = link.measurement.usable || (link.delay && map.get_regions()[from].live_relays.empty() !=
+                                                                        map.get_regions()[to].live_relays.empty());
+      const AudioLimit& limit = limits[links_.size()];
+      Link& entry = links_.emplace_back(Link{.delay = link.delay,
+                                             .is_usable = usable,
+                                             .limit_kbit_s = from == to ? kUnlimited : limit.get_kbit_s(),
+                                             .has_trunks = link.measurement.usable});
+      if (usable || from == to) continue;
+      // What the trunks measured as the link failed says nothing about it after the outage.
+      entry.limit_kbit_s = limit.get_configured_kbit_s();
+      if (link.delay || link.configured_capacity || link.was_usable) entry.delay = kCutLinkDelay;
     }
   }
   refused_kbit_s_.assign(links_.size(), kUnlimited);
 
-  std::vector<int64_t> reserved_kbit_s(links_.size());
-  const auto find_region = [&](Reservations::Endpoint endpoint) {
-    return endpoint.relay != kNoRelay ? map.find_region_of_relay(endpoint.relay)
-                                      : map.find_region(endpoint.caller_region);
-  };
+  std::vector<double> reserved_kbit_s(links_.size());
   reservations.visit_audio_rates([&](Reservations::Endpoint source, Reservations::Endpoint target, int64_t kbit_s) {
-    const std::optional<RegionIndex> from = find_region(source);
-    const std::optional<RegionIndex> to = find_region(target);
-    if (from && to && from != to) reserved_kbit_s[*from * region_count_ + *to] += kbit_s;
+    for (const AudioDemand& demand : list_audio_demands(map, source, target, kbit_s)) {
+      const size_t index = demand.from * region_count_ + demand.to;
+      (demand.is_access ? links_[index].reserved_kbit_s : reserved_kbit_s[index]) += demand.kbit_s;
+    }
   });
-  // Every pair has first claim on its direct link; what remains takes detours.
+  // After the callers that cross it, every pair has first claim on its direct link; what remains takes detours.
   std::vector<AudioDemand> remaining;
   for (size_t index = 0; index < links_.size(); ++index) {
     const double direct =
-        links_[index].delay ? std::min<double>(reserved_kbit_s[index], links_[index].limit_kbit_s) : 0;
-    links_[index].reserved_kbit_s = direct;
+        links_[index].is_usable ? std::clamp(links_[index].get_headroom_kbit_s(), 0.0, reserved_kbit_s[index]) : 0;
+    links_[index].reserved_kbit_s += direct;
     if (direct < reserved_kbit_s[index]) {
       remaining.push_back({static_cast<RegionIndex>(index / region_count_),
                            static_cast<RegionIndex>(index % region_count_), reserved_kbit_s[index] - direct});
@@ -59,14 +79,16 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
     if (demand.from == demand.to || demand.kbit_s <= 0) continue;
     const uint32_t direct = demand.from * region_count_ + demand.to;
     Path path;
-    if (links_[direct].delay && links_[direct].get_headroom_kbit_s() >= demand.kbit_s) {
+    if ((demand.is_access || links_[direct].is_usable) && links_[direct].get_headroom_kbit_s() >= demand.kbit_s) {
       path = {direct};
-    } else if (demand.kbit_s < refused_kbit_s_[direct]) {
-      path = find_path(demand.from, demand.to, demand.kbit_s);
-      if (path.empty() && find_path(demand.from, demand.to, -kUnlimited).empty()) continue;
+    } else if (!demand.is_access && demand.kbit_s < refused_kbit_s_[direct]) {
+      const bool is_cut = !has_usable_path(demand);
+      path = find_path(demand.from, demand.to, demand.kbit_s, is_cut);
+      // No link is known that the demand could overload.
+      if (path.empty() && is_cut && find_path(demand.from, demand.to, -kUnlimited, is_cut).empty()) continue;
     }
     if (path.empty()) {
-      refused_kbit_s_[direct] = std::min(refused_kbit_s_[direct], demand.kbit_s);
+      if (!demand.is_access) refused_kbit_s_[direct] = std::min(refused_kbit_s_[direct], demand.kbit_s);
       for (const auto& [reserved_path, kbit_s] : reserved) add_reserved_rate(reserved_path, -kbit_s);
       return demand;
     }
@@ -76,7 +98,8 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
   return std::nullopt;
 }
 
-LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s) const {
+LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s,
+                                       bool includes_cut_links) const {
   struct Candidate {
     Duration delay = kMaxPathDelay;
     Path path;
@@ -93,7 +116,7 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
         if (!link.delay || link.get_headroom_kbit_s() < min_headroom_kbit_s ||
             candidate.delay + *link.delay >= best[next].delay)
           continue;
-        if (!link.has_trunks && (region != from || next != to)) continue;
+        if (link.is_usable ? !link.has_trunks && (region != from || next != to) : !includes_cut_links) continue;
         best[next] = {candidate.delay + *link.delay, candidate.path};
         best[next].path.push_back(index);
       }
@@ -108,14 +131,20 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
   return best[to].path;
 }
 
+bool LinkBudget::has_usable_path(const AudioDemand& demand) const {
+  return links_[demand.from * region_count_ + demand.to].is_usable ||
+         !find_path(demand.from, demand.to, -kUnlimited).empty();
+}
+
 void LinkBudget::add_reserved_rate(const Path& path, double kbit_s) {
   for (uint32_t index : path) links_[index].reserved_kbit_s += kbit_s;
 }
 
 void LinkBudget::route_existing_demand(const AudioDemand& demand) {
+  const bool is_cut = !has_usable_path(demand);
   double remaining_kbit_s = demand.kbit_s;
   for (int path_count = 0; path_count < kMaxPathsPerDemand && remaining_kbit_s > 0; ++path_count) {
-    const Path path = find_path(demand.from, demand.to, 1);
+    const Path path = find_path(demand.from, demand.to, 1, is_cut);
     if (path.empty()) return;
     double kbit_s = remaining_kbit_s;
     for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_headroom_kbit_s());

@@ -10,7 +10,13 @@ struct AudioDemand {
   RegionIndex from = 0;
   RegionIndex to = 0;
   double kbit_s = 0;
+  // Between callers and their relay, so it cannot take a detour.
+  bool is_access = false;
 };
+
+// The legs of one direction of a call. Callers whose relay was removed count as attached in their own region.
+InlineVector<AudioDemand, 3> list_audio_demands(const RegionMap& map, Reservations::Endpoint source,
+                                                Reservations::Endpoint target, double kbit_s);
 
 class LinkBudget {
  public:
@@ -20,15 +26,19 @@ class LinkBudget {
   LinkBudget(const RegionMap& map, const Reservations& reservations, std::span<const AudioLimit> limits);
 
   // Reserves all demands, on direct links or on detours, and returns nullopt; or reserves none and returns one that
-  // does not fit. Regions with no path between them have no link to overload, so their demands fit.
+  // does not fit. Regions without a usable path are charged to the links that they will use after the outage.
   std::optional<AudioDemand> reserve_audio(std::span<const AudioDemand> demands);
+  double get_headroom_kbit_s(RegionIndex from, RegionIndex to) const {
+    return links_[from * region_count_ + to].get_headroom_kbit_s();
+  }
   // Detours through the link included.
   double get_reserved_kbit_s(size_t link_index) const { return links_[link_index].reserved_kbit_s; }
 
  private:
   struct Link {
-    // nullopt unless the link is usable.
+    // nullopt unless the link is usable or has been.
     std::optional<Duration> delay;
+    bool is_usable = false;
     double limit_kbit_s = 0;
     double reserved_kbit_s = 0;
     // False for a link that only callers cross, which is no part of a detour.
@@ -41,7 +51,8 @@ class LinkBudget {
 
   // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and the
   // deadline.
-  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s) const;
+  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s, bool includes_cut_links = false) const;
+  bool has_usable_path(const AudioDemand& demand) const;
   void add_reserved_rate(const Path& path, double kbit_s);
   void route_existing_demand(const AudioDemand& demand);
 

@@ -16,15 +16,21 @@ constexpr uint32_t kCrossPlaneCallers = 8;
 
 class Placer {
  public:
-  Placer(const RegionMap& map, const Reservations& reservations, uint64_t hash)
-      : map_(map), regions_(map.get_regions()), reservations_(reservations), hash_(hash) {}
+  Placer(const RegionMap& map, const Reservations& reservations, const LinkBudget& budget, double audio_kbit_s,
+         uint64_t hash)
+      : map_(map),
+        regions_(map.get_regions()),
+        reservations_(reservations),
+        budget_(budget),
+        audio_kbit_s_(audio_kbit_s),
+        hash_(hash) {}
 
   std::variant<Placement, PlacementFailure> place_call(std::array<RegionIndex, 2> caller_regions) const {
     std::array<RegionIndex, 2> serving{};
     for (size_t index = 0; index < serving.size(); ++index) {
       const MeshRegion& home = regions_[caller_regions[index]];
-      const std::optional<RegionIndex> region =
-          find_serving_region(caller_regions[index], index == 1 ? std::optional(serving[0]) : std::nullopt);
+      const std::optional<RegionIndex> region = find_serving_region(
+          caller_regions[index], caller_regions[1 - index], index == 1 ? std::optional(serving[0]) : std::nullopt);
       if (!region)
         return PlacementFailure{caller_regions[index], !home.live_relays.empty() || !home.neighbours.empty()};
       serving[index] = *region;
@@ -52,7 +58,8 @@ class Placer {
   }
 
   // peer_region already serves the other caller, whose reservation does not exist yet.
-  std::optional<RegionIndex> find_serving_region(RegionIndex home, std::optional<RegionIndex> peer_region) const {
+  std::optional<RegionIndex> find_serving_region(RegionIndex home, RegionIndex peer_home,
+                                                 std::optional<RegionIndex> peer_region) const {
     const auto has_headroom = [&](RegionIndex index) {
       uint64_t headroom = 0;
       for (const RegionRelay& relay : regions_[index].relays) headroom += get_headroom(relay);
@@ -60,11 +67,20 @@ class Placer {
     };
     if (has_headroom(home)) return home;
     const bool home_is_live = !regions_[home].live_relays.empty();
+    std::optional<RegionIndex> behind_full_link;
     for (RegionIndex neighbour : regions_[home].neighbours) {
       if (home_is_live && map_.get_link(home, neighbour).delay > kMaxSpillDelay) break;
-      if (has_headroom(neighbour)) return neighbour;
+      // Of the regions at an unknown distance, only the peer's is certain not to lengthen the path.
+      if (!map_.find_delay(home, neighbour) && !map_.find_delay(home, peer_home) && has_headroom(peer_home))
+        neighbour = peer_home;
+      if (!has_headroom(neighbour)) continue;
+      const double kbit_s = audio_kbit_s_ * (peer_home == home && peer_region == neighbour ? 2 : 1);
+      if (std::min(budget_.get_headroom_kbit_s(home, neighbour), budget_.get_headroom_kbit_s(neighbour, home)) >=
+          kbit_s)
+        return neighbour;
+      if (!behind_full_link) behind_full_link = neighbour;
     }
-    return std::nullopt;
+    return behind_full_link;
   }
 
   RelayId find_least_loaded(const MeshRegion& region, uint32_t needed_headroom, RelayId excluded = kNoRelay) const {
@@ -161,14 +177,18 @@ class Placer {
   const RegionMap& map_;
   const std::vector<MeshRegion>& regions_;
   const Reservations& reservations_;
+  const LinkBudget& budget_;
+  double audio_kbit_s_;
   uint64_t hash_;
 };
 
 }  // namespace
 
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
-                                                     std::array<RegionIndex, 2> caller_regions, uint64_t hash) {
-  return Placer(map, reservations, hash).place_call(caller_regions);
+                                                     const LinkBudget& budget,
+                                                     std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
+                                                     uint64_t hash) {
+  return Placer(map, reservations, budget, audio_kbit_s, hash).place_call(caller_regions);
 }
 
 }  // namespace wovenline

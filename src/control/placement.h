@@ -3,8 +3,7 @@
 
 #include <variant>
 
-#include "control/region_map.h"
-#include "control/reservations.h"
+#include "control/link_budget.h"
 
 namespace wovenline {
 
@@ -14,8 +13,11 @@ struct PlacementFailure {
   bool full = false;
 };
 
+// A caller spills, if possible, over a link with headroom for audio_kbit_s.
 // hash is uniform per call, and spreads each relay's callers evenly over the standbys.
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
-                                                     std::array<RegionIndex, 2> caller_regions, uint64_t hash);
+                                                     const LinkBudget& budget,
+                                                     std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
+                                                     uint64_t hash);
 
 }  // namespace wovenline

@@ -51,6 +51,7 @@ RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRe
   links_.resize(regions_.size() * regions_.size());
   add_measured_links(now, registry);
   for (const ConfiguredLink& link : configured_links) add_configured_link(link);
+  add_former_links(registry);
   for (size_t index = 0; index < regions_.size(); ++index) list_neighbours(index);
 }
 
@@ -88,7 +89,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
     if (state->report.cpu_load < kSaturatedCpuLoad) {
-      relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->unreserved_caller_count);
+      relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->count_unreserved_callers());
     }
   }
   for (MeshRegion& region : regions_) {
@@ -127,6 +128,23 @@ void RegionMap::add_measured_links(Instant now, const RelayRegistry& registry) {
   }
 }
 
+// A node that has started since an outage began has only these.
+void RegionMap::add_former_links(const RelayRegistry& registry) {
+  for (const auto& [id, state] : registry.get_relays()) {
+    const std::optional<RegionIndex> from = find_region_of_relay(id);
+    if (!from) continue;
+    for (const std::string& name : state.report.linked_regions) {
+      if (const std::optional<RegionIndex> to = find_region(name))
+        get_mutable_link(*from, *to).was_usable = get_mutable_link(*to, *from).was_usable = true;
+    }
+    for (const FormerNeighbour& neighbour : state.report.former_neighbours) {
+      const std::optional<RegionIndex> to = find_region_of_relay(neighbour.relay);
+      if (to && regions_[*to].live_relays.empty() && !get_link(*from, *to).delay)
+        get_mutable_link(*from, *to).delay = neighbour.delay;
+    }
+  }
+}
+
 void RegionMap::add_configured_link(const ConfiguredLink& configured) {
   const std::optional<RegionIndex> first = find_region(configured.regions[0]);
   const std::optional<RegionIndex> second = find_region(configured.regions[1]);
@@ -141,8 +159,7 @@ void RegionMap::list_neighbours(RegionIndex index) {
   MeshRegion& region = regions_[index];
   std::vector<std::pair<Duration, RegionIndex>> by_delay;
   for (size_t other = 0; other < regions_.size(); ++other) {
-    const MeshLink& outgoing = get_link(index, other);
-    const std::optional<Duration> delay = outgoing.delay ? outgoing.delay : get_link(other, index).delay;
+    const std::optional<Duration> delay = find_delay(index, other);
     if (other != index && delay) by_delay.emplace_back(*delay, other);
   }
   std::sort(by_delay.begin(), by_delay.end());
@@ -151,6 +168,10 @@ void RegionMap::list_neighbours(RegionIndex index) {
     // Without a live relay nothing measures the region's links, so the last measurement stands.
     const bool is_reachable = region.live_relays.empty() || get_link(index, other).measurement.usable;
     if (is_reachable && !regions_[other].live_relays.empty()) region.neighbours.push_back(other);
+  }
+  if (!region.live_relays.empty() || !region.neighbours.empty()) return;
+  for (size_t other = 0; other < regions_.size(); ++other) {
+    if (!regions_[other].live_relays.empty()) region.neighbours.push_back(other);
   }
 }
 

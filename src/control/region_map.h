@@ -47,6 +47,8 @@ struct MeshLink {
   // The lowest that was last measured or configured, whether or not the link is usable now.
   std::optional<Duration> delay;
   std::optional<DataRate> configured_capacity;
+  // A relay of either region has had a trunk to the other.
+  bool was_usable = false;
 };
 
 class RegionMap {
@@ -59,6 +61,10 @@ class RegionMap {
   std::optional<RegionIndex> find_region(std::string_view name) const;
   std::optional<RegionIndex> find_region_of_relay(RelayId relay) const;
   const MeshLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
+  // That of the reverse link if the link itself has none.
+  std::optional<Duration> find_delay(RegionIndex from, RegionIndex to) const {
+    return get_link(from, to).delay ? get_link(from, to).delay : get_link(to, from).delay;
+  }
   // Row by row: the link from `from` to `to` has the index from * region count + to.
   const std::vector<MeshLink>& get_links() const { return links_; }
   bool has_same_regions(const RegionMap& other) const { return region_indexes_ == other.region_indexes_; }
@@ -74,6 +80,7 @@ class RegionMap {
   std::optional<RegionIndex> add_region(const std::string& name);
   void add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry);
   void add_measured_links(Instant now, const RelayRegistry& registry);
+  void add_former_links(const RelayRegistry& registry);
   void add_configured_link(const ConfiguredLink& configured);
   void list_neighbours(RegionIndex index);
 

@@ -32,6 +32,12 @@ size_t RelayState::count_usable_links() const {
   return std::count_if(report.links.begin(), report.links.end(), [](const auto& link) { return link.usable; });
 }
 
+// A ticket that was fetched after its primary's removal names another relay first, without a reservation there.
+uint32_t RelayState::count_unreserved_callers() const {
+  return std::max(report.moved_caller_count,
+                  report.primary_caller_count - std::min(report.primary_caller_count, reserved_caller_count));
+}
+
 Instant RelayState::get_coverage_time() const {
   Instant time = kNever;
   for (const ReportSeries& entry : series) time = std::min(time, std::ranges::min(entry.slice_report_times));
@@ -58,8 +64,6 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   state.report.ended_calls = {};
   state.report_time = now;
   state.reserved_caller_count = reserved_caller_count;
-  state.unreserved_caller_count =
-      report.primary_caller_count - std::min(report.primary_caller_count, reserved_caller_count);
   for (const LinkMeasurement& link : report.links) {
     if (link.usable && std::exchange(reachable_times_[link.neighbour], now) == kDistantPast)
       reached_relays_.insert(link.neighbour);

@@ -27,13 +27,14 @@ struct RelayState {
   // Without its lists of calls.
   LoadReport report;
   Instant report_time;
-  // The relay's reservations when it reported, and its callers beyond them, such as those of a failed relay.
+  // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
-  uint32_t unreserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.
   std::vector<ReportSeries> series;
 
   bool is_silent(Instant now) const { return now - report_time > kSilenceTimeout; }
+  // Those without a reservation here, such as the callers of a failed relay.
+  uint32_t count_unreserved_callers() const;
   size_t count_usable_links() const;
   // Every slice of calls has been reported at or after this time.
   Instant get_coverage_time() const;
@@ -47,6 +48,8 @@ class RelayRegistry {
  public:
   // Returns false if the registry is full.
   bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
+  // For a report that arrived before the ledger was complete. The relay has reported.
+  void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
   void remove_relay(RelayId relay);
 
   const std::map<RelayId, RelayState>& get_relays() const { return relays_; }

@@ -14,7 +14,7 @@ uint32_t get_reserved_audio_kbit_s(const Participant& participant);
 
 class Reservations {
  public:
-  // Either a relay or, if relay is kNoRelay, the callers of a region.
+  // The callers of one region that have one primary.
   struct Endpoint {
     RelayId relay = kNoRelay;
     std::string_view caller_region;
@@ -31,16 +31,15 @@ class Reservations {
   void visit_audio_rates(const std::function<void(Endpoint from, Endpoint to, int64_t kbit_s)>& visit) const;
 
  private:
-  // A RelayId, or kFirstRegionEndpoint plus an index into caller_regions_.
-  using EndpointId = uint32_t;
-  static constexpr EndpointId kFirstRegionEndpoint = UINT16_MAX + 1;
+  // The relay, and an index into caller_regions_.
+  using EndpointId = std::pair<RelayId, uint32_t>;
 
   void adjust_totals(const CallRecord& record, int sign);
-  EndpointId get_region_endpoint(const std::string& region);
+  EndpointId get_endpoint_id(const CallRecord& record, size_t participant_index);
 
   std::vector<uint32_t> caller_counts_;
   std::vector<std::string> caller_regions_;
-  absl::flat_hash_map<std::string, EndpointId> region_endpoints_;
+  absl::flat_hash_map<std::string, uint32_t> region_indexes_;
   absl::flat_hash_map<std::pair<EndpointId, EndpointId>, int64_t> audio_kbit_s_;
 };
 

@@ -52,6 +52,7 @@ class CallerSession final : public Connection {
   const Grant& get_grant() const { return grant_; }
   const std::shared_ptr<ParticipantState>& get_participant() const { return participant_; }
   bool is_primary() const { return heartbeat_.primary; }
+  bool is_assigned_elsewhere() const { return heartbeat_.is_assigned_elsewhere; }
   // Whether the control nodes hear of the call from this relay. A caller cannot avoid that by never claiming a primary.
   bool is_active() const;
   bool is_degraded() const {

@@ -102,7 +102,15 @@ LoadReport StatusBoard::take_load_report() {
   for (const auto& [region, bytes] : status.trunk_bytes) report.linked_regions.push_back(region);
   report.links = std::move(status.links);
   report.routes = std::move(status.routes);
+  for (const LinkMeasurement& link : report.links) {
+    if (link.usable) neighbour_delays_[link.neighbour] = link.delay;
+  }
+  for (const auto& [relay, delay] : neighbour_delays_) {
+    const auto link = std::ranges::find(report.links, relay, &LinkMeasurement::neighbour);
+    if (link == report.links.end() || !link->usable) report.former_neighbours.push_back({relay, delay});
+  }
   for (const WorkerStatus& worker : workers_) {
+    report.moved_caller_count += worker.moved_caller_count;
     std::copy_if(worker.active_calls.begin(), worker.active_calls.end(), std::back_inserter(report.active_calls),
                  [&](const ActiveCall& call) { return call.call_id % kCallSliceCount == report.slice_index; });
   }

@@ -16,6 +16,7 @@ struct WorkerStatus {
   // The calls with a caller whose primary is this worker, or who sends through it.
   std::vector<ActiveCall> active_calls;
   std::optional<MeshTime> ticket_time;
+  uint32_t moved_caller_count = 0;
 };
 
 class StatusBoard {
@@ -40,6 +41,7 @@ class StatusBoard {
   mutable std::mutex mutex_;
   std::vector<WorkerStatus> workers_;
   LoadReport next_report_;
+  std::map<RelayId, Duration> neighbour_delays_;
 };
 
 }  // namespace wovenline

@@ -62,6 +62,8 @@ struct CallerHeartbeat {
   // The caller's link and its deadline check take this much less than one round trip.
   Duration clock_savings{};
   ReceptionCounts quality;
+  // The call's reservation is on another relay.
+  bool is_assigned_elsewhere = false;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   // It must be set, if only to kNoRelay, for a later field to be set.
   std::optional<RelayId> avoided_relay;
@@ -71,7 +73,8 @@ struct CallerHeartbeat {
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, clock_savings, quality, avoided_relay, grant_version, introduction);
+                    downlink_kbit_s, clock_savings, quality, is_assigned_elsewhere, avoided_relay, grant_version,
+                    introduction);
   }
 };
 

@@ -106,7 +106,7 @@ struct LoadReport {
   std::optional<MeshTime> ticket_time;
   // The primary callers whose tickets assign them to another relay.
   uint32_t moved_caller_count = 0;
-  // Those that `links` no longer lists.
+  // Those that `links` no longer lists as usable.
   std::vector<FormerNeighbour> former_neighbours;
 };
 

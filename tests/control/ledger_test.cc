@@ -61,7 +61,7 @@ void expect_equal_state(const Ledger& ledger, const LedgerModel& model) {
   for (const auto& [name, record] : model.calls) {
     for (const RelayList& relays : record.placement) ++caller_counts[relays.front()];
     for (const Participant& participant : record.participants)
-      expected_kbit_s += 3 * get_reserved_audio_kbit_s(participant);
+      expected_kbit_s += get_reserved_audio_kbit_s(participant);
   }
   for (RelayId relay = 1; relay <= 8; ++relay)
     ASSERT_EQ(ledger.get_reservations().get_caller_count(relay), caller_counts[relay]);

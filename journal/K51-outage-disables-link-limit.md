@@ -1,0 +1,23 @@
+# K51: An outage of a link switched its configured capacity off
+
+Found by a model-run test of admission. During an outage of 2 s, 60 to 66 calls were admitted on a link that holds 24.
+
+## Cause
+
+A demand without a usable path was admitted without any limit. So was one on a full link of 300 ms or more, and one
+whose path crossed a limited link behind the cut one.
+
+## Fix
+
+Without a usable path, old and new demands are charged to a path with one cut link, at that link's configured capacity.
+A usable direct link always counts as a path. Paths with several cut links are left out, because each cut detour would
+add its capacity.
+
+## Test
+
+`CapacityUnderFaultsTest.ConfiguredCapacityApplies*` in tests/control. The original case is
+`admission/link_outage_disables_capacity_limit.py`.
+
+## Cost and limits
+
+A capacity that was only measured still refuses nothing during an outage, and neither does a path with two cut links.
