@@ -429,15 +429,8 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   Implementation& self = *implementation_;
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
-  for (const CallQuality& quality : report.ended_calls) {
-    if (quality.session.end == SessionEnd::kOngoing) continue;
-    self.call_histories.add_session(now, report.contact.id, quality);
-    if (quality.session.end == SessionEnd::kMoved) continue;
-    if (const CallEntry* entry = self.ledger.get_calls().find_by_id(quality.call_id)) {
-      self.quality_store.add_call(entry->get_record());
-    }
-    self.quality_store.add_record(quality);
-  }
+  for (const CallQuality& quality : report.ended_calls)
+    add_session(now, {report.contact.id, now - quality.session.age_ms * 1ms, quality});
   if (!is_leader()) return std::nullopt;
   self.register_relay(report.contact);
   self.match_active_calls(now, report);
@@ -451,7 +444,30 @@ void AdmissionService::poll(Instant now) {
 }
 
 EndedCalls AdmissionService::take_ended_calls(Instant now) {
-  return implementation_->call_histories.take_ended_calls(now, get_ledger());
+  Implementation& self = *implementation_;
+  EndedCalls ended = self.call_histories.take_ended_calls(now, self.ledger, self.registry);
+  // The last primary of a participant may have crashed, or reported before this node had loaded the call.
+  for (const CallHistory& call : ended.calls) {
+    for (const ParticipantIndex index : {0, 1}) {
+      if (const auto total = call.qualities[index].get_total())
+        self.quality_store.add_record(call.record->call_id, index, *total);
+    }
+  }
+  return ended;
+}
+
+void AdmissionService::add_session(Instant now, const ReportedSession& session) {
+  Implementation& self = *implementation_;
+  const std::optional<ReceptionCounts> total = self.call_histories.add_session(now, session);
+  if (!total) return;
+  const CallId call_id = session.quality.call_id;
+  if (const CallEntry* entry = self.ledger.get_calls().find_by_id(call_id))
+    self.quality_store.add_call(entry->get_record());
+  self.quality_store.add_record(call_id, session.quality.participant, *total);
+}
+
+std::vector<ReportedSession> AdmissionService::list_live_sessions() const {
+  return implementation_->call_histories.list_live_sessions();
 }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }

@@ -79,6 +79,8 @@ class AdmissionService {
   const QualityStore& get_quality_store() const;
   // See CallHistoryTable.
   EndedCalls take_ended_calls(Instant now);
+  void add_session(Instant now, const ReportedSession& session);
+  std::vector<ReportedSession> list_live_sessions() const;
 
  private:
   class Implementation;

@@ -5,23 +5,34 @@ namespace {
 
 // A relay ends the session of a silent caller after 10 s, and then reports it.
 constexpr Duration kSessionWaitTime = 15s;
-// A leader applies a deletion before it is committed.
-constexpr Duration kCommitWaitTime = 1s;
+// From a deletion to its commit, the revocation in the reply to one report, and the sessions in the next.
+constexpr Duration kRevocationWaitTime = 2s;
 // A node that reloads its ledger can miss a deletion, so the entry of a live call is checked this often.
 constexpr Duration kLiveCheckInterval = 5min;
 // Bounds the time for which one take_ended_calls holds the service's lock to about a millisecond.
 constexpr size_t kMaxChecksPerCall = 1000;
 
+size_t count_unreported_sessions(const CallHistory& history) {
+  const size_t expected_count = history.qualities[0].count_sessions() + history.qualities[1].count_sessions();
+  return expected_count - std::min(expected_count, history.sessions.size() + history.omitted_session_count);
+}
+
 // A primary that a caller has lost may report after the one on which it closed the call.
 bool has_all_sessions(const CallHistory& history) {
-  std::array<size_t, 2> session_counts{};
-  std::array<size_t, 2> expected_counts{SIZE_MAX, SIZE_MAX};
-  for (const auto& [relay, end_time, quality] : history.sessions) {
-    ++session_counts[quality.participant];
-    if (quality.session.end == SessionEnd::kClosed)
-      expected_counts[quality.participant] = quality.counts.failover_count + size_t{1};
-  }
-  return session_counts[0] >= expected_counts[0] && session_counts[1] >= expected_counts[1];
+  std::array<bool, 2> has_closed{};
+  for (const auto& [relay, end_time, quality] : history.sessions)
+    has_closed[quality.participant] |= quality.session.end == SessionEnd::kClosed;
+  return has_closed[0] && has_closed[1] && count_unreported_sessions(history) == 0;
+}
+
+// A participant that closed the call may have opened it again, which only the end of that session shows.
+bool has_all_reports(const CallHistory& history, const RelayRegistry& registry) {
+  const auto has_reported = [&](RelayId relay) {
+    const RelayState* state = registry.find_relay(relay);
+    return state != nullptr && state->report_time >= history.deletion_time + kRevocationWaitTime;
+  };
+  return std::ranges::all_of(history.sessions, has_reported, &ReportedSession::relay) &&
+         has_reported(history.record->placement[0].front()) && has_reported(history.record->placement[1].front());
 }
 
 }  // namespace
@@ -32,28 +43,43 @@ CallHistoryTable::Entry* CallHistoryTable::find_or_add_entry(CallId call_id) {
   return nullptr;
 }
 
-void CallHistoryTable::schedule_check(Instant now, CallId call_id, Entry& entry) {
+void CallHistoryTable::schedule_check(Instant earliest_time, CallId call_id, Entry& entry) {
   checks_.erase({entry.check_time, call_id});
   const CallHistory& history = entry.history;
-  entry.check_time = !history.record
-                         ? now + kLiveCheckInterval
-                         : history.deletion_time + (has_all_sessions(history) ? kCommitWaitTime : kSessionWaitTime);
+  const Duration wait_time = has_all_sessions(history) ? kRevocationWaitTime : kSessionWaitTime;
+  entry.check_time =
+      history.record ? std::max(earliest_time, history.deletion_time + wait_time) : earliest_time + kLiveCheckInterval;
   checks_.emplace(entry.check_time, call_id);
 }
 
-void CallHistoryTable::add_session(Instant now, RelayId relay, const CallQuality& quality) {
+std::optional<ReceptionCounts> CallHistoryTable::add_session(Instant now, const ReportedSession& session) {
+  const CallQuality& quality = session.quality;
   Entry* entry = find_or_add_entry(quality.call_id);
-  if (entry == nullptr) return;
+  if (entry == nullptr) return ParticipantQuality().add_record(quality) ? std::optional(quality.counts) : std::nullopt;
+  ParticipantQuality& participant = entry->history.qualities[quality.participant];
+  const bool has_left = participant.add_record(quality);
   std::vector<ReportedSession>& sessions = entry->history.sessions;
-  const auto is_same_record = [&](const auto& session) { return session.quality.record_id == quality.record_id; };
-  if (quality.record_id != 0 && std::ranges::any_of(sessions, is_same_record)) return;
-  const auto is_same_caller = [&](const auto& session) { return session.quality.participant == quality.participant; };
-  if (std::count_if(sessions.begin(), sessions.end(), is_same_caller) == kMaxSessionsPerParticipant) {
-    sessions.erase(std::find_if(sessions.begin(), sessions.end(), is_same_caller));
-    ++entry->history.omitted_session_count;
+  const auto is_same_record = [&](const auto& other) {
+    return quality.record_id != 0 && other.quality.record_id == quality.record_id;
+  };
+  if (quality.session.end != SessionEnd::kOngoing && std::ranges::none_of(sessions, is_same_record)) {
+    const auto is_same_caller = [&](const auto& other) { return other.quality.participant == quality.participant; };
+    if (std::count_if(sessions.begin(), sessions.end(), is_same_caller) == kMaxSessionsPerParticipant) {
+      sessions.erase(std::find_if(sessions.begin(), sessions.end(), is_same_caller));
+      ++entry->history.omitted_session_count;
+    }
+    sessions.push_back(session);
   }
-  sessions.push_back({relay, now - quality.session.age_ms * 1ms, quality});
   schedule_check(now, quality.call_id, *entry);
+  return has_left ? participant.get_total() : std::nullopt;
+}
+
+std::vector<ReportedSession> CallHistoryTable::list_live_sessions() const {
+  std::vector<ReportedSession> sessions;
+  for (const auto& [call_id, entry] : entries_) {
+    if (!entry.history.record) std::ranges::copy(entry.history.sessions, std::back_inserter(sessions));
+  }
+  return sessions;
 }
 
 void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
@@ -65,7 +91,7 @@ void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
   schedule_check(last_take_time_, record.call_id, *entry);
 }
 
-EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger) {
+EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry) {
   EndedCalls ended{.overflow_count = overflow_count_};
   last_take_time_ = now;
   for (size_t check_count = 0; !checks_.empty() && checks_.begin()->first <= now; ++check_count) {
@@ -79,9 +105,15 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger)
       schedule_check(now, call_id, entry);
       continue;
     }
+    CallHistory& history = entry.history;
+    if (history.record && now < history.deletion_time + kSessionWaitTime && !has_all_reports(history, registry)) {
+      schedule_check(now + kLoadReportInterval, call_id, entry);
+      continue;
+    }
+    history.omitted_session_count += count_unreported_sessions(history);
     const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
-    if (entry.history.record && (entry.was_leader || std::ranges::any_of(entry.history.sessions, is_recent)))
-      ended.calls.push_back(std::move(entry.history));
+    if (history.record && (entry.was_leader || std::ranges::any_of(history.sessions, is_recent)))
+      ended.calls.push_back(std::move(history));
     entries_.erase(call_id);
   }
   return ended;

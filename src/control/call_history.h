@@ -5,7 +5,8 @@
 #include <set>
 
 #include "control/ledger.h"
-#include "wire/call_quality.h"
+#include "control/participant_quality.h"
+#include "control/relay_registry.h"
 
 namespace wovenline {
 
@@ -21,7 +22,9 @@ struct CallHistory {
   Instant deletion_time;
   // The newest of both participants, in the order of their arrival.
   std::vector<ReportedSession> sessions;
+  // Past the limit. Once the call has ended, also those that no relay has reported.
   uint32_t omitted_session_count = 0;
+  std::array<ParticipantQuality, 2> qualities;
 };
 
 struct EndedCalls {
@@ -39,13 +42,15 @@ class CallHistoryTable {
 
   explicit CallHistoryTable(Instant now) : start_time_(now), last_take_time_(now) {}
 
-  // A repeated record is ignored.
-  void add_session(Instant now, RelayId relay, const CallQuality& quality);
+  // A repeated record counts once. Returns the participant's total if the session shows that it has left.
+  std::optional<ReceptionCounts> add_session(Instant now, const ReportedSession& session);
+  // Of the calls that are not deleted.
+  std::vector<ReportedSession> list_live_sessions() const;
   // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
   // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
   void add_deletion(const CallRecord& record, bool is_leader);
   // The deleted calls whose sessions are complete, or are no longer expected. Called several times a second.
-  EndedCalls take_ended_calls(Instant now, const Ledger& ledger);
+  EndedCalls take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry);
 
  private:
   struct Entry {
@@ -56,7 +61,7 @@ class CallHistoryTable {
 
   // Null if the table is full.
   Entry* find_or_add_entry(CallId call_id);
-  void schedule_check(Instant now, CallId call_id, Entry& entry);
+  void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);
 
   // A hash map would hold the service's lock for tens of milliseconds when it grows.
   std::map<CallId, Entry> entries_;

@@ -1,5 +1,7 @@
 #include "control/quality_store.h"
 
+#include "control/participant_quality.h"
+
 namespace wovenline {
 
 CallQualityEntry make_quality_entry(const CallRecord& record) {
@@ -27,11 +29,10 @@ void QualityStore::add_call(const CallRecord& record) {
   by_name_.emplace(entry.call_name, &entry);
 }
 
-void QualityStore::add_record(const CallQuality& quality) {
-  if (auto found = by_id_.find(quality.call_id); found != by_id_.end()) {
-    // A primary that the caller has left reports its older counts when the session times out, which can be later.
-    std::optional<ReceptionCounts>& record = found->second->records[quality.participant % 2];
-    if (!record || record->expected_packets <= quality.counts.expected_packets) record = quality.counts;
+void QualityStore::add_record(CallId call_id, ParticipantIndex participant, const ReceptionCounts& total) {
+  if (auto found = by_id_.find(call_id); found != by_id_.end()) {
+    std::optional<ReceptionCounts>& record = found->second->records[participant];
+    if (!record || get_reception_progress(*record) <= get_reception_progress(total)) record = total;
   }
 }
 

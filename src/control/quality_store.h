@@ -28,8 +28,8 @@ class QualityStore {
 
   // Remembers the call's names, which its quality records lack. A call that is already known is ignored.
   void add_call(const CallRecord& record);
-  // A record of an unknown call is ignored.
-  void add_record(const CallQuality& quality);
+  // Replaces an older total. That of an unknown call is ignored.
+  void add_record(CallId call_id, ParticipantIndex participant, const ReceptionCounts& total);
   // The call of that name that was added last.
   const CallQualityEntry* find_entry(std::string_view call_name) const;
 

@@ -18,6 +18,14 @@ ValidationError check_text(std::string_view field, std::string_view text, size_t
   return std::nullopt;
 }
 
+// U+0080 to U+009F are refused only in a new call, because a stored call may have them and must stay reachable.
+ValidationError check_new_text(std::string_view field, std::string_view text, size_t max_size) {
+  const auto is_control = [](unsigned char first, unsigned char second) { return first == 0xc2 && second < 0xa0; };
+  if (std::ranges::adjacent_find(text, is_control) != text.end())
+    return std::string(field) + " must not contain control characters";
+  return check_text(field, text, max_size);
+}
+
 ValidationError check_audio_rate(uint32_t rate) {
   if (rate >= 1 && rate <= kMaxAudioKbitS) return std::nullopt;
   return "audio_kbit_s must be from 1 to " + std::to_string(kMaxAudioKbitS) + ", not " + std::to_string(rate);
@@ -37,7 +45,7 @@ ValidationError check_video_rates(std::span<const uint32_t> rates) {
 }
 
 ValidationError check_participant(const Participant& participant) {
-  if (ValidationError error = check_text("id", participant.id, kMaxParticipantIdSize)) return error;
+  if (ValidationError error = check_new_text("id", participant.id, kMaxParticipantIdSize)) return error;
   if (ValidationError error = check_text("region", participant.region, kMaxNameSize)) return error;
   if (ValidationError error = check_audio_rate(participant.rates_kbit_s[0])) return error;
   return check_video_rates(std::span(participant.rates_kbit_s).subspan(1));
@@ -66,7 +74,8 @@ ValidationError check_participant_list(const List& list, Check check_element, Id
 }  // namespace
 
 std::optional<std::string> find_invalid_field(const CallRequest& request) {
-  if (ValidationError error = check_text("call_id", request.call_name, kMaxCallNameSize)) return error;
+  const auto check_name = request.method == CallMethod::kPut ? check_new_text : check_text;
+  if (ValidationError error = check_name("call_id", request.call_name, kMaxCallNameSize)) return error;
   if (request.method == CallMethod::kPut) {
     return check_participant_list(request.participants, check_participant, &Participant::id);
   }

@@ -130,6 +130,31 @@ class ApiTest : public testing::Test {
     std::filesystem::remove(path);
   }
 
+  // Each of the concurrent requests has other rates than those near it, so that each counts as a change.
+  void expect_limit_of_rate_changes() {
+    const auto make_patch = [](int index) {
+      return fmt::format(R"({{"participants": [{{"id": "p1", "video_kbit_s": [{}]}}]}})", 1 + index % 50'000);
+    };
+    expect_status(201, "PUT", "/v1/calls/changing", make_call_body());
+    std::atomic<int> reply_count = 0;
+    std::atomic<bool> has_conflict = false;
+    HttpClient client({.max_connections_per_origin = 256});
+    for (int request_count = 0; !has_conflict && request_count < 2 * UINT16_MAX;) {
+      const std::string url = cluster_.get_url(cluster_.wait_for_leader());
+      for (int index = 0; index < 8192; ++index) {
+        const HttpHeaders headers{{"Authorization", std::string("Bearer ") + ControlCluster::kApiToken}};
+        client.send_request(url, {"PATCH", "/v1/calls/changing", headers, make_patch(request_count++)}, 50s,
+                            [&](const HttpResult& result) {
+                              if (result.has_status(409)) has_conflict = true;
+                              ++reply_count;
+                            });
+      }
+      cluster_.wait_until("every PATCH is answered", [&] { return reply_count == request_count; });
+    }
+    expect_status(409, "PATCH", "/v1/calls/changing", R"({"participants": [{"id": "p1", "audio_kbit_s": 32}]})");
+    expect_status(204, "DELETE", "/v1/calls/changing");
+  }
+
   static Ticket get_ticket(const json& call, size_t index) {
     return decode_ticket(call["participants"][index]["ticket"].get<std::string>());
   }
@@ -181,6 +206,7 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   EXPECT_EQ(records[0]["participants"][1]["quality"], quality["participants"][1]["quality"]);
   expect_status(400, "GET", "/v1/call-records");
   expect_refusal_while_searches_wait();
+  expect_limit_of_rate_changes();
 
   EXPECT_EQ(expect_status(200, "GET", "/v1/calls")["calls"].size(), 1);
   expect_status(400, "GET", "/v1/calls?limit=0");
@@ -253,6 +279,9 @@ TEST_F(ApiTest, InvalidRequestsNameTheirCause) {
   expect_invalid_put(make_body(R"({"id": "p2", "region": "b", "audio_kbit_s": 1e999})"), "too large");
   expect_status(400, "PUT", "/v1/calls/" + std::string(129, 'x'), make_call_body());
   expect_status(400, "PUT", "/v1/calls/", make_call_body());
+  expect_status(400, "PUT", "/v1/calls/next%C2%85line", make_call_body());
+  expect_invalid_put(make_call_body() + '\0' + "text", "not valid JSON");
+  for (const std::string parameter : {"limit", "cursor"}) expect_status(400, "GET", "/v1/calls?" + parameter + "=%zz");
   expect_status(404, "GET", "/v1/calls/bad");
   EXPECT_TRUE(cluster_.send_request(node_, "POST", "/v1/calls/bad").has_status(405));
   EXPECT_TRUE(cluster_.send_request(node_, "GET", "/v1/other").has_status(404));

@@ -1,6 +1,7 @@
 // The files in which a real control node records ended calls.
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <thread>
 
 #include "control_support/control_cluster.h"
@@ -14,6 +15,54 @@ using nlohmann::json;
 
 size_t count_records(ControlCluster& cluster, const std::string& call_name) {
   return json::parse(cluster.send_until_decided("GET", "/v1/call-records?call_id=" + call_name).body)["records"].size();
+}
+
+CallId admit_call(ControlCluster& cluster, const std::string& call_name) {
+  const json call = json::parse(cluster.send_until_decided("PUT", "/v1/calls/" + call_name, make_call_body()).body);
+  return decode_ticket(call["participants"][0]["ticket"].get<std::string>()).call_id;
+}
+
+// Repeats the record until the node has it, as a relay does.
+void close_session(ControlCluster& cluster, const std::string& call_name, ParticipantIndex participant) {
+  const CallQuality record{
+      .call_id = admit_call(cluster, call_name), .participant = participant, .record_id = 1U + participant};
+  cluster.wait_until("the session is reported", [&] {
+    cluster.modify_mesh([&](SyntheticMesh& mesh) { mesh.get_report(1).ended_calls = {record}; });
+    const json call = json::parse(cluster.send_until_decided("GET", "/v1/calls/" + call_name + "/quality").body);
+    return !call["participants"][participant]["quality"].is_null();
+  });
+  cluster.modify_mesh([](SyntheticMesh& mesh) { mesh.get_report(1).ended_calls.clear(); });
+}
+
+json delete_and_fetch_record(ControlCluster& cluster, const std::string& call_name) {
+  cluster.send_until_decided("DELETE", "/v1/calls/" + call_name);
+  cluster.wait_until(
+      "the record of " + call_name, [&] { return count_records(cluster, call_name) == 1; }, 30s);
+  return json::parse(cluster.send_until_decided("GET", "/v1/call-records?call_id=" + call_name).body)["records"][0];
+}
+
+TEST(CallRecordTest, RecordsContinueInAFileThatWasReplaced) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  const fs::path path = cluster.get_data_directory(0) / "call-records/calls.jsonl";
+  for (const std::string call_name : {"before", "after"}) {
+    for (const ParticipantIndex participant : {0, 1}) close_session(cluster, call_name, participant);
+    EXPECT_EQ(delete_and_fetch_record(cluster, call_name)["call_id"], call_name);
+    write_file_atomically(path, read_file(path));
+  }
+}
+
+TEST(CallRecordTest, SessionsOfALiveCallOutlastARestart) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  close_session(cluster, "long", 0);
+  cluster.get_process(0).send_signal(SIGTERM);
+  ASSERT_EQ(cluster.get_process(0).wait_for_exit(60s), 0);
+  cluster.start_node(0);
+  cluster.wait_until_ready();
+  close_session(cluster, "long", 1);
+  const json record = delete_and_fetch_record(cluster, "long");
+  for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
 }
 
 TEST(CallRecordTest, RotationDropsOnlyTheOldestRecordsAndStaysWithinTheLimit) {

@@ -19,6 +19,9 @@ constexpr int kMaxNestingDepth = 8;
 std::string dump_json(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
 
 json parse_document(std::string_view body) try {
+  // The parser takes NUL for the end of the input.
+  if (const size_t index = body.find('\0'); index != std::string_view::npos)
+    throw InputError(fmt::format("the body is not valid JSON: NUL at byte {}", index + 1));
   return json::parse(body, [](int depth, json::parse_event_t, const json&) {
     if (depth > kMaxNestingDepth)
       throw InputError(fmt::format("the body is nested deeper than {} levels", kMaxNestingDepth));

@@ -64,14 +64,24 @@ struct RecordFormatter {
   }
 
   void add_sessions(const CallHistory& history, ParticipantIndex index, json& participant) const {
-    std::multimap<Instant, const ReportedSession*> by_start_time;
+    // Times are only good to a report interval, so the sessions of one instance are ordered by their counts.
+    std::map<uint32_t, Instant> instance_start_times;
+    std::vector<const ReportedSession*> ordered;
     for (const ReportedSession& session : history.sessions) {
-      if (session.quality.participant == index) by_start_time.emplace(get_start_time(session), &session);
+      if (session.quality.participant != index) continue;
+      ordered.push_back(&session);
+      instance_start_times.try_emplace(session.quality.instance_id, get_start_time(session));
     }
+    std::ranges::stable_sort(ordered, {}, [&](const ReportedSession* session) {
+      const CallQuality& quality = session->quality;
+      return std::tuple(instance_start_times.at(quality.instance_id),
+                        get_reception_progress(quality.instance_id != 0 ? quality.counts : ReceptionCounts()),
+                        get_start_time(*session));
+    });
     json& sessions = participant["sessions"] = json::array();
-    for (const auto& [start_time, session] : by_start_time) sessions.push_back(describe_session(*session));
-    participant["quality"] =
-        sessions.empty() ? json() : describe_reception(by_start_time.rbegin()->second->quality.counts);
+    for (const ReportedSession* session : ordered) sessions.push_back(describe_session(*session));
+    const std::optional<ReceptionCounts> total = history.qualities[index].get_total();
+    participant["quality"] = total ? describe_reception(*total) : json();
   }
 };
 

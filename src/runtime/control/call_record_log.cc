@@ -7,6 +7,7 @@
 #include "net/clocks.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_json.h"
+#include "runtime/control/live_session_file.h"
 #include "runtime/operator/call_record_files.h"
 #include "runtime/support/logging.h"
 
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr Duration kWriteInterval = 200ms;
 constexpr Duration kLossLogInterval = 1min;
 constexpr size_t kFileCount = 8;
+constexpr std::string_view kLiveSessionFileName = "live-sessions";
 // A search reads every file, which takes about a second per gigabyte.
 constexpr int kMaxWaitingSearchCount = 4;
 
@@ -35,7 +37,27 @@ CallRecordLog::CallRecordLog(const ControlConfig& config, LedgerReplicator& repl
       // Records stop well before admissions do.
       min_free_disk_bytes_(2 * config.min_free_disk_bytes),
       replicator_(replicator),
-      write_thread_([this] { return write_ended_calls(); }) {}
+      write_thread_([this] { return write_ended_calls(); }) {
+  try {
+    const std::vector<ReportedSession> sessions = take_live_sessions(config_.directory / kLiveSessionFileName);
+    replicator_.modify_service([&](AdmissionService& service, Instant now) {
+      for (const ReportedSession& session : sessions) service.add_session(now, session);
+    });
+  } catch (const std::exception& error) {
+    log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
+  }
+}
+
+CallRecordLog::~CallRecordLog() {
+  try {
+    const std::vector<ReportedSession> sessions =
+        replicator_.read_service([](const AdmissionService& service, Instant) { return service.list_live_sessions(); });
+    if (!sessions.empty() && config_.max_bytes > 0)
+      save_live_sessions(config_.directory / kLiveSessionFileName, sessions);
+  } catch (const std::exception& error) {
+    log_warning("the sessions of live calls were not saved", {{"error", error.what()}});
+  }
+}
 
 Duration CallRecordLog::write_ended_calls() {
   EndedCalls ended;
@@ -47,7 +69,6 @@ Duration CallRecordLog::write_ended_calls() {
   try {
     if (!ended.calls.empty() && config_.max_bytes > 0) write_records(ended.calls, *relays);
   } catch (const std::exception& error) {
-    file_.reset();
     unwritten_count_ += ended.calls.size();
     last_error_ = error.what();
   }
@@ -65,22 +86,19 @@ Duration CallRecordLog::write_ended_calls() {
 
 void CallRecordLog::write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays) {
   const fs::path path = config_.directory / "calls.jsonl";
-  // An operator may have moved or deleted the open file.
-  if (!file_ || !fs::exists(path)) {
-    terminate_last_line(path);
-    file_ =
-        std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, config_.max_bytes / kFileCount, kFileCount - 1);
-    file_->set_pattern("%v");
-  }
+  // It is opened for each write, because an operator may have moved, replaced or deleted it.
+  terminate_last_line(path);
+  spdlog::sinks::rotating_file_sink_st file(path, config_.max_bytes / kFileCount, kFileCount - 1);
+  file.set_pattern("%v");
   if (fs::space(config_.directory).available < min_free_disk_bytes_)
     throw std::runtime_error(config_.directory.string() + " has less than twice min_free_disk_mib free");
   const Instant now = read_monotonic_clock();
   const MeshTime wall_time = read_wall_clock();
   for (const CallHistory& call : calls) {
     const std::string line = format_call_record(call, relays, now, wall_time);
-    file_->log({"", spdlog::level::info, line});
+    file.log({"", spdlog::level::info, line});
   }
-  file_->flush();
+  file.flush();
 }
 
 void CallRecordLog::search_records(const HttpRequest& request, const HttpResponder& respond) {

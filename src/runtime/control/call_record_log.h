@@ -7,10 +7,6 @@
 #include "runtime/control/worker_pool.h"
 #include "runtime/http/http_server.h"
 
-namespace spdlog::sinks {
-class sink;
-}
-
 namespace wovenline {
 
 inline constexpr std::string_view kCallRecordsPath = "/v1/call-records";
@@ -18,6 +14,8 @@ inline constexpr std::string_view kCallRecordsPath = "/v1/call-records";
 class CallRecordLog {
  public:
   CallRecordLog(const ControlConfig& config, LedgerReplicator& replicator);
+  // Saves the sessions of live calls, which the next start loads.
+  ~CallRecordLog();
 
   // Answers GET kCallRecordsPath from another thread.
   void search_records(const HttpRequest& request, const HttpResponder& respond);
@@ -32,8 +30,6 @@ class CallRecordLog {
   const CallRecordConfig config_;
   const uint64_t min_free_disk_bytes_;
   LedgerReplicator& replicator_;
-  // Null before the first write and after a failed one.
-  std::shared_ptr<spdlog::sinks::sink> file_;
   uint64_t unwritten_count_ = 0;
   uint64_t logged_loss_count_ = 0;
   std::string last_error_;

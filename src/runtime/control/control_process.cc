@@ -71,7 +71,7 @@ class ControlNode {
         supervisor_(config_),
         replicator_(config_, supervisor_),
         call_records_(*config_.get_config(), replicator_),
-        leader_api_(config_, replicator_, workers_),
+        leader_api_(config_, replicator_, workers_, read_workers_),
         peer_exchange_(config_),
         status_pages_(config_, supervisor_, replicator_, peer_exchange_),
         forwarder_(config_, replicator_, [this](const HttpRequest& request, const HttpResponder& respond) {
@@ -104,6 +104,7 @@ class ControlNode {
     server_.reset();
     call_records_.stop_searches();
     workers_.stop_threads();
+    read_workers_.stop_threads();
     supervisor_workers_.stop_threads();
   }
 
@@ -166,7 +167,7 @@ class ControlNode {
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
     if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
-    workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
+    read_workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
       respond(make_json_response(status_pages_.describe_mesh_view(include_details)));
     });
   }
@@ -222,6 +223,8 @@ class ControlNode {
 
   LiveConfig config_;
   WorkerPool workers_;
+  // For listings and views of the mesh.
+  WorkerPool read_workers_{1};
   WorkerPool supervisor_workers_;
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;

@@ -81,6 +81,7 @@ void LeaderApi::submit_call_request(CallMethod method, std::string call_name, co
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the analyzer loses a std::function that a lambda owns.
 
 void LeaderApi::list_calls(const HttpRequest& request, const HttpResponder& respond) {
+  if (!decode_percent_escapes(request.target)) throw InputError("limit or cursor has a malformed percent escape");
   size_t limit = kDefaultPageSize;
   if (const std::optional<std::string> text = request.find_query_parameter("limit");
       text && (!absl::SimpleAtoi(*text, &limit) || limit == 0 || limit > kMaxPageSize)) {
@@ -91,7 +92,7 @@ void LeaderApi::list_calls(const HttpRequest& request, const HttpResponder& resp
   if (!absl::WebSafeBase64Unescape(request.find_query_parameter("cursor").value_or(""), &after_name)) {
     throw InputError("cursor is not the next_cursor of an earlier page");
   }
-  read_linearizably(respond, [&](const AdmissionService& service, Instant) -> ResponseBuilder {
+  read_linearizably(respond, limit, [&](const AdmissionService& service, Instant) -> ResponseBuilder {
     std::vector<CallRecord> records;
     for (const CallEntry* entry : service.get_ledger().get_calls().list_entries(after_name, limit + 1))
       records.push_back(entry->get_record());
@@ -107,19 +108,20 @@ void LeaderApi::list_calls(const HttpRequest& request, const HttpResponder& resp
 }
 
 void LeaderApi::describe_diagnostics(const std::string& call_name, const HttpResponder& respond) {
-  read_linearizably(respond, [&](const AdmissionService& service, Instant now) -> ResponseBuilder {
-    const CallEntry* entry = service.get_ledger().get_calls().find_by_name(call_name);
-    if (entry == nullptr) return make_not_found_response;
-    return [this, snapshot = take_mesh_snapshot(service, now), record = entry->get_record(), activity = entry->activity,
-            now] {
-      return make_json_response(describe_call_diagnostics(snapshot, record, activity,
-                                                          call_inspector_.inspect_call(now, record.call_id), now));
-    };
-  });
+  read_linearizably(respond, ReadBudget::kMeshViewUnits,
+                    [&](const AdmissionService& service, Instant now) -> ResponseBuilder {
+                      const CallEntry* entry = service.get_ledger().get_calls().find_by_name(call_name);
+                      if (entry == nullptr) return make_not_found_response;
+                      return [this, snapshot = take_mesh_snapshot(service, now), record = entry->get_record(),
+                              activity = entry->activity, now] {
+                        return make_json_response(describe_call_diagnostics(
+                            snapshot, record, activity, call_inspector_.inspect_call(now, record.call_id), now));
+                      };
+                    });
 }
 
 void LeaderApi::describe_call_quality(const std::string& call_name, const HttpResponder& respond) {
-  read_linearizably(respond, [&](const AdmissionService& service, Instant) -> ResponseBuilder {
+  read_linearizably(respond, 0, [&](const AdmissionService& service, Instant) -> ResponseBuilder {
     const CallQualityEntry* stored = service.get_quality_store().find_entry(call_name);
     const CallEntry* live_call = service.get_ledger().get_calls().find_by_name(call_name);
     if (live_call == nullptr && stored == nullptr) return make_not_found_response;
@@ -140,14 +142,23 @@ void LeaderApi::remove_relay(std::string_view relay_text, const HttpResponder& r
       [&](AdmissionService& service, Instant now) { service.remove_relay(now, relay, make_reply_callback(respond)); });
 }
 
-void LeaderApi::read_linearizably(const HttpResponder& respond,
+void LeaderApi::read_linearizably(const HttpResponder& respond, size_t unit_count,
                                   const std::function<ResponseBuilder(const AdmissionService&, Instant)>& read) {
+  ReadBudget::Reservation reservation;
+  if (unit_count > 0) {
+    reservation = read_budget_.reserve_units(unit_count);
+    if (!reservation)
+      return respond(make_error_response(503, "overloaded", "too many listings and diagnostics are in progress"));
+  }
+  WorkerPool* workers = unit_count > 0 ? &read_workers_ : &workers_;
   replicator_.modify_service([&](AdmissionService& service, Instant now) {
-    service.request_confirmation([this, respond, build_response = read(service, now)](bool confirmed) mutable {
-      if (!confirmed)
-        return respond(make_error_response(503, "leader_changed", "the leader changed during the request"));
-      workers_.post_task([respond, build_response = std::move(build_response)] { respond(build_response()); });
-    });
+    service.request_confirmation(
+        [workers, respond, reservation, build_response = read(service, now)](bool confirmed) mutable {
+          if (!confirmed)
+            return respond(make_error_response(503, "leader_changed", "the leader changed during the request"));
+          workers->post_task(
+              [respond, reservation, build_response = std::move(build_response)] { respond(build_response()); });
+        });
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include "runtime/control/call_inspector.h"
 #include "runtime/control/ledger_replicator.h"
+#include "runtime/control/read_budget.h"
 #include "runtime/control/worker_pool.h"
 #include "runtime/http/http_server.h"
 
@@ -12,8 +13,8 @@ namespace wovenline {
 class LeaderApi {
  public:
   // Tickets and JSON are built on workers, outside the service's lock. The references outlive the API.
-  LeaderApi(const LiveConfig& config, LedgerReplicator& replicator, WorkerPool& workers)
-      : config_(config), replicator_(replicator), workers_(workers) {}
+  LeaderApi(const LiveConfig& config, LedgerReplicator& replicator, WorkerPool& workers, WorkerPool& read_workers)
+      : config_(config), replicator_(replicator), workers_(workers), read_workers_(read_workers) {}
 
   // Never throws, and always answers.
   void execute_request(const HttpRequest& request, const HttpResponder& respond);
@@ -31,15 +32,18 @@ class LeaderApi {
   void describe_call_quality(const std::string& call_name, const HttpResponder& respond);
   void remove_relay(std::string_view relay_text, const HttpResponder& respond);
 
-  // Answers with what read returns, once the state that it saw has proved current.
-  void read_linearizably(const HttpResponder& respond,
+  // Answers with what read returns, once the state that it saw has proved current. A read with a unit_count of
+  // ReadBudget is bounded by it, and built on read_workers, so that no ticket waits for it.
+  void read_linearizably(const HttpResponder& respond, size_t unit_count,
                          const std::function<ResponseBuilder(const AdmissionService&, Instant)>& read);
   ReplyCallback make_reply_callback(const HttpResponder& respond);
 
   const LiveConfig& config_;
   LedgerReplicator& replicator_;
   WorkerPool& workers_;
+  WorkerPool& read_workers_;
   CallInspector call_inspector_;
+  ReadBudget read_budget_;
 };
 
 enum class ApiRoute : uint8_t { kUnknown, kCallList, kCall, kCallDiagnostics, kCallQuality, kRelay };

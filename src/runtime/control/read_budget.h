@@ -4,8 +4,6 @@
 #include <atomic>
 #include <memory>
 
-#include "runtime/http/http_server.h"
-
 namespace wovenline {
 
 // Thread-safe. The unit is one listed call, which takes about 1 KB.
@@ -16,14 +14,11 @@ class ReadBudget {
   // A snapshot of 320 relays.
   static constexpr size_t kMeshViewUnits = 1000;
 
-  // Answers 503 and returns null if the units are not available.
-  Reservation reserve_units(size_t unit_count, const HttpResponder& respond) {
+  // Returns null if the units are not available.
+  Reservation reserve_units(size_t unit_count) {
     const bool is_available = (*used_units_ += unit_count) <= kMaxUnits;
     Reservation reservation(used_units_.get(), [used = used_units_, unit_count](void*) { *used -= unit_count; });
-    if (is_available) return reservation;
-    reservation.reset();
-    respond(make_error_response(503, "overloaded", "too many listings and views are in progress"));
-    return nullptr;
+    return is_available ? reservation : nullptr;
   }
 
  private:

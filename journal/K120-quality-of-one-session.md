@@ -1,0 +1,26 @@
+# K120: `quality` was that of one session, and appeared in mid-call
+
+Found by model-run tests of admission and of the clocks. After an outage of 2 s, participants had a record while they
+still talked. After a restart, the API gave 100% for a call whose last session got 91%.
+
+## Cause
+
+Every lost session was published, and the store kept the one with the most packets, although counts restart with each
+SDK instance.
+
+## Fix
+
+A redial continues its session's record at the relay. Records name their instance, and `ParticipantQuality` sums the
+newest counts of each. A new primary reports the caller's arrival with its failover count, so a timeout with a lower
+count is not the end. Listing each participant's primary in every slice was rejected, because it costs memory for every
+call on every node.
+
+## Test
+
+`CallQualityTest` in tests/control. The original cases are `admission/quality_is_published_in_mid_call.py`,
+`admission/quality_omits_session_after_restart.py` and `clocks/quality_record_of_ended_session.py`.
+
+## Cost and limits
+
+One more record for each failover. A participant that closes or times out and then rejoins shows its total so far. Older
+SDKs send no instance, so their restarts are not summed.

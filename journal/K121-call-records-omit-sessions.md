@@ -1,0 +1,28 @@
+# K121: Call records omitted sessions, or vanished
+
+Found by a model-run test of the operator's tools. A record lacked the session of a participant that rejoined, or took
+its quality from the first fraction of a second. A rolling restart of the control nodes erased earlier sessions. After
+`sed -i` on the file, no later record was kept.
+
+## Cause
+
+The first closed session was taken for the last. Sessions were ordered by times that are only good to a report interval.
+Sessions of live calls were only in memory. The node kept writing to the replaced file.
+
+## Fix
+
+A record waits until the call's relays have reported 2 s after the deletion, or for 15 s. Its quality is the total of
+K120-quality-of-one-session.md, and an instance's sessions are ordered by their counts. A node saves the sessions of
+live calls when it stops, and `omitted_sessions` counts those that the failover counts show to be missing. The file is
+opened for each write.
+
+## Test
+
+`CallQualityTest` in tests/control and `CallRecordTest` in tests/control_process. The original cases are
+`operator/call_record_omits_session_after_rejoin.py`, `call_record_takes_quality_from_earlier_session.py`,
+`control_restart_erases_earlier_sessions.py` and `replaced_record_file_loses_later_records.py`.
+
+## Cost and limits
+
+A record comes 2 to 3 s after the deletion at the earliest, instead of 1 s. A node that crashes still loses the earlier
+sessions of live calls, and with them the counts of earlier instances; the other nodes keep them.

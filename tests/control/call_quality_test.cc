@@ -1,0 +1,100 @@
+// A participant's quality and record, from the sessions of several relays and SDK instances.
+#include <nlohmann/json.hpp>
+
+#include "admission_fixture.h"
+#include "runtime/control/call_record_json.h"
+
+namespace wovenline {
+namespace {
+
+using enum SessionEnd;
+
+ReceptionCounts make_counts(uint32_t expected_count, uint32_t on_time_count, uint32_t failover_count = 0) {
+  return {.expected_packets = {expected_count}, .on_time_packets = {on_time_count}, .failover_count = failover_count};
+}
+
+class CallQualityTest : public AdmissionFixture {
+ protected:
+  void SetUp() override {
+    add_two_regions();
+    start_leader();
+    call_id_ = execute_request(make_put("one")).record.call_id;
+  }
+
+  void report_session(RelayId relay, SessionEnd end, const ReceptionCounts& counts, uint32_t instance_id = 1,
+                      uint32_t duration_ms = 0) {
+    mesh_.get_report(relay).ended_calls = {{call_id_, 0, counts, {end, duration_ms}, instance_id}};
+    run_for(kLoadReportInterval);
+  }
+
+  std::optional<ReceptionCounts> find_quality() const {
+    const CallQualityEntry* entry = service_->get_quality_store().find_entry("one");
+    return entry != nullptr ? entry->records[0] : std::nullopt;
+  }
+
+  void delete_call() {
+    service_->take_ended_calls(now_);
+    execute_request({CallMethod::kDelete, "one"});
+  }
+
+  // Null if none is due.
+  nlohmann::json take_record_after(Duration duration) {
+    run_for(duration);
+    const std::vector<CallHistory> calls = service_->take_ended_calls(now_).calls;
+    return calls.empty() ? nlohmann::json() : nlohmann::json::parse(format_call_record(calls[0], {}, now_, kWallTime));
+  }
+
+  CallId call_id_ = 0;
+};
+
+TEST_F(CallQualityTest, TimeoutAtAFormerPrimaryIsNotTheEnd) {
+  report_session(2, kOngoing, make_counts(110, 100, 1));
+  report_session(1, kLost, make_counts(100, 100));
+  EXPECT_EQ(find_quality(), std::nullopt);
+  report_session(2, kLost, make_counts(900, 850, 1));
+  EXPECT_EQ(find_quality(), make_counts(900, 850, 1));
+}
+
+TEST_F(CallQualityTest, LastKnownCountsAreKeptIfTheLastPrimaryCrashes) {
+  report_session(2, kOngoing, make_counts(110, 105, 1));
+  report_session(1, kLost, make_counts(100, 100));
+  delete_call();
+  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 1);
+  EXPECT_EQ(find_quality(), make_counts(110, 105, 1));
+}
+
+TEST_F(CallQualityTest, InstancesAreSummedOnce) {
+  report_session(1, kReplaced, make_counts(1000, 1000));
+  EXPECT_EQ(find_quality(), std::nullopt);
+  report_session(2, kClosed, make_counts(300, 200, 1), 2);
+  report_session(1, kLost, make_counts(350, 100), 2);
+  EXPECT_EQ(find_quality(), make_counts(1300, 1200, 1));
+  delete_call();
+  EXPECT_EQ(take_record_after(15s)["participants"][0]["quality"]["layers"]["audio"]["expected_packets"], 1300);
+  report_session(2, kClosed, make_counts(300, 200, 1), 2);
+  EXPECT_EQ(find_quality(), make_counts(1300, 1200, 1));
+}
+
+TEST_F(CallQualityTest, ShortFirstSessionThatIsReportedLateStaysFirst) {
+  report_session(1, kMoved, make_counts(5, 5, 1), 1, 100);
+  report_session(2, kClosed, make_counts(50, 50, 1), 1, 900);
+  delete_call();
+  nlohmann::json participant = take_record_after(15s)["participants"][0];
+  EXPECT_EQ(participant["sessions"][0]["end"], "moved");
+  EXPECT_EQ(participant["quality"]["layers"]["audio"]["expected_packets"], 50);
+}
+
+TEST_F(CallQualityTest, RecordWaitsForTheSessionOfAParticipantThatRejoined) {
+  mesh_.get_report(3).ended_calls = {{call_id_, 1}};
+  report_session(1, kClosed, make_counts(90, 90));
+  delete_call();
+  EXPECT_TRUE(take_record_after(1s).is_null());
+  silent_relays_ = {1};
+  EXPECT_TRUE(take_record_after(4s).is_null());
+  silent_relays_ = {};
+  report_session(1, kClosed, make_counts(500, 500), 2);
+  EXPECT_EQ(take_record_after(3s)["participants"][0]["sessions"].size(), 2);
+}
+
+}  // namespace
+}  // namespace wovenline
