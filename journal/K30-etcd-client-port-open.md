@@ -23,3 +23,6 @@ never writes, still exposes the ledger on the peer port, where etcd also serves 
 ## Rejected
 
 Client certificates would put TLS on every append, and need keys in configurations without `[tls]`.
+
+The first fix kept etcd's JSON gateway for the supervisor's requests. By their source, releases of 3.4 from 3.4.28 on pass
+`unix://NAME` to a gRPC version that rejects that form. The supervisor therefore uses gRPC, and the gateway is off.

@@ -16,11 +16,11 @@ constexpr size_t kSectorSize = 512;
 std::string build_log(std::initializer_list<uint64_t> entry_counts) {
   LogFileWriter writer;
   writer.add_record(kChecksumRecord, {});
-  writer.add_record(kMetadataRecord, {1, 7});
+  writer.add_record(kMetadataRecord, {1U, 7U});
   uint64_t index = 0;
   for (const uint64_t entry_count : entry_counts) {
-    for (uint64_t count = 0; count < entry_count; ++count) writer.add_record(kEntryRecord, {0, 2, ++index});
-    writer.add_record(kStateRecord, {2, 1, index - entry_count});
+    for (uint64_t count = 0; count < entry_count; ++count) writer.add_record(kEntryRecord, {0U, 2U, ++index});
+    writer.add_record(kStateRecord, {2U, 1U, index - entry_count});
   }
   return writer.get_bytes() + std::string(4 * kSectorSize, '\0');
 }

@@ -1,5 +1,4 @@
 // Damage to the files of stopped and running etcd members.
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 
 #include <csignal>
@@ -51,9 +50,17 @@ class DamagedDiskTest : public SupervisionTest {
     const fs::path path = cluster_->get_data_directory(node) / "etcd/member/snap/db";
     cluster_->wait_until("the database has " + text,
                          [&] { return read_file(path, 1 << 30).find(text) != std::string::npos; });
-    // etcd may copy a page meanwhile.
-    for (size_t offset = 0; (offset = read_file(path, 1 << 30).find(text)) != std::string::npos;)
-      std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << replacement;
+    // A commit in progress may have copied the text. Each commit changes the file's first pages.
+    std::set<std::string> headers_without_text;
+    cluster_->wait_until("two commits have kept the replacement", [&] {
+      const std::string bytes = read_file(path, 1 << 30);
+      headers_without_text.insert(bytes.substr(0, 2 * static_cast<size_t>(getpagesize())));
+      for (size_t offset = bytes.find(text); offset != std::string::npos; offset = bytes.find(text, offset + 1)) {
+        std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << replacement;
+        headers_without_text.clear();
+      }
+      return headers_without_text.size() > 2;
+    });
   }
 
   void expect_unaided_recovery() {
@@ -157,11 +164,8 @@ TEST_F(DamagedDiskTest, MemberThatMissesAppendsIsReplaced) {
   admit_call("first");
   wait_until_each_node_has_all_calls();
   const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
-  const nlohmann::json request{{"key", absl::Base64Escape("wovenline/v1/leader")}};
-  const std::string encoded_claim =
-      create_etcd_client(follower)->call_method("kv/range", request.dump())["kvs"][0]["value"];
-  std::string claim;
-  ASSERT_TRUE(absl::Base64Unescape(encoded_claim, &claim));
+  const std::string response = create_etcd_client(follower)->call_method("KV/Range", {"wovenline/v1/leader"});
+  const std::string claim(ProtobufMessage(response).get_message(2).get_bytes(5));
   nlohmann::json other_claim{{"incarnation", 1}, {"node", ""}, {"raft_term", 1}};
   other_claim["node"] = std::string(claim.size() - other_claim.dump().size(), 'x');
   replace_in_running_database(follower, claim, other_claim.dump());
@@ -176,8 +180,7 @@ TEST_F(DamagedDiskTest, HeadThatHidesBatchesIsReportedAsDamage) {
   for (const char* head :
        {R"({"first":3,"last":3})", R"({"first":1,"last":1})", R"({"checksum":1,"first":1,"last":3})"}) {
     cluster_->get_process(0).send_signal(SIGSTOP);
-    const nlohmann::json request{{"key", absl::Base64Escape("wovenline/v1/head")}, {"value", absl::Base64Escape(head)}};
-    create_etcd_client(0)->call_method("kv/put", request.dump());
+    create_etcd_client(0)->call_method("KV/Put", {"wovenline/v1/head", head});
     cluster_->kill_node(0);
     cluster_->start_node(0);
     wait_for_problem(0, "ledger is damaged");

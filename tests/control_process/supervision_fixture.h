@@ -69,7 +69,7 @@ class SupervisionTest : public testing::Test {
       writers.emplace_back([&, client = create_etcd_client(1)] {
         for (int count = 0; count < 330; ++count) {
           try {
-            client->call_method("kv/put", R"({"key": "dGVzdA==", "value": "AA=="})");
+            client->call_method("KV/Put", {"test", "value"});
           } catch (const ClusterError&) {
             --count;
           }

@@ -303,8 +303,9 @@ TEST_F(SupervisionTest, SpaceAlarmOfAFormerMemberIsCleared) {
   cluster_->kill_node(2);
   cluster_->start_node(2);
   wait_for_voter_count(3);
-  const nlohmann::json alarm{{"action", "ACTIVATE"}, {"memberID", std::to_string(former_id)}, {"alarm", "NOSPACE"}};
-  ASSERT_THAT(create_etcd_client(0)->call_method("maintenance/alarm", alarm.dump()).dump(), HasSubstr("NOSPACE"));
+  // ACTIVATE and NOSPACE are both 1. The response lists the alarm with its member.
+  const std::string response = create_etcd_client(0)->call_method("Maintenance/Alarm", {1U, former_id, 1U});
+  ASSERT_EQ(ProtobufMessage(response).get_message(2).get_integer(1), former_id);
   admit_call("first");
 }
 
@@ -324,8 +325,7 @@ TEST_F(SupervisionTest, ClusterStartsFromTheKeysOfTheReleasedLedger) {
   const ReleasedLedger released = load_released_ledger();
   const auto etcd = create_etcd_client(0);
   const auto put_value = [&](const std::string& key, const std::string& value) {
-    etcd->call_method("kv/put",
-                      nlohmann::json{{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}.dump());
+    etcd->call_method("KV/Put", {key, value});
   };
   for (size_t node = 0; node < 3; ++node) cluster_->get_process(node).send_signal(SIGSTOP);
   // This fences an append that is still in flight.

@@ -23,8 +23,7 @@ class PeerLinkTest : public SupervisionTest {
   }
 
   void put_large_value(size_t node, size_t size, Duration timeout) const {
-    create_etcd_client(node)->call_method(
-        "kv/put", fmt::format(R"({{"key": "dGVzdA==", "value": "{}"}})", std::string(size / 3 * 4, 'A')), timeout);
+    create_etcd_client(node)->call_method("KV/Put", {"test", std::string(size, 'x')}, timeout);
   }
 
   std::string get_host(size_t node) const { return HttpUrl::parse_text(cluster_->get_url(node)).value().host; }

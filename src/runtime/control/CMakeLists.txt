@@ -1,4 +1,3 @@
 find_package(Boost 1.74 REQUIRED)
-find_library(NGHTTP2_LIBRARY nghttp2 REQUIRED)
 add_subdirectory(supervisor)
-wovenline_add_library(control_node wovenline_supervisor wovenline_dashboard wovenline_operator Boost::headers ${NGHTTP2_LIBRARY})
+wovenline_add_library(control_node wovenline_supervisor wovenline_dashboard wovenline_operator Boost::headers)

@@ -10,8 +10,8 @@
 
 #include "control/ledger.h"
 #include "runtime/control/etcd_transaction.h"
-#include "runtime/control/grpc_client.h"
 #include "runtime/control/supervisor/etcd_client.h"
+#include "runtime/control/supervisor/grpc_client.h"
 
 namespace wovenline {
 

@@ -1,5 +1,6 @@
 find_library(ISAL_LIBRARY isal REQUIRED)
+find_library(NGHTTP2_LIBRARY nghttp2 REQUIRED)
 find_path(PROTOZERO_INCLUDE_DIRECTORY protozero/pbf_reader.hpp REQUIRED)
-wovenline_add_library(supervisor wovenline_control wovenline_http ${ISAL_LIBRARY})
+wovenline_add_library(supervisor wovenline_control wovenline_http ${ISAL_LIBRARY} ${NGHTTP2_LIBRARY})
 target_link_libraries(wovenline_supervisor PRIVATE Boost::headers)
 target_compile_definitions(wovenline_supervisor PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW)

@@ -2,58 +2,55 @@
 
 #include <fmt/format.h>
 
+#include "runtime/control/supervisor/grpc_client.h"
 #include "runtime/control/supervisor/unix_socket_client.h"
 
 namespace wovenline {
+namespace {
 
-using nlohmann::json;
+// The field numbers of etcd's etcdserverpb/rpc.proto.
+enum HeaderField : uint8_t { kClusterId = 1, kOwnMemberId, kRevision };
+enum StatusField : uint8_t {
+  kHeader = 1,
+  kDatabaseSize = 3,
+  kLeaderId,
+  kRaftIndex,
+  kRaftTerm,
+  kAppliedIndex,
+  kErrors,
+  kUsedDatabaseSize,
+  kIsLearner
+};
+enum MemberField : uint8_t { kMemberId = 1, kMemberName, kMemberPeerUrl, kMemberIsLearner = 5 };
+// In the responses of MemberAdd and MemberList.
+constexpr size_t kResponseMember = 2;
 
-uint64_t get_etcd_integer(const json& object, const char* key) {
-  const auto found = object.find(key);
-  if (found == object.end()) return 0;
-  return found->is_string() ? std::stoull(found->get<std::string>()) : found->get<uint64_t>();
-}
-
-std::string format_member_id(MemberId member_id) { return json{{"ID", std::to_string(member_id)}}.dump(); }
-
-std::vector<EtcdMember> parse_etcd_members(const json& members) {
-  std::vector<EtcdMember> result;
-  for (const json& member : members) {
-    result.push_back({get_etcd_integer(member, member.contains("ID") ? "ID" : "id"), member.value("name", ""),
-                      member.at("peerURLs").at(0), member.value("isLearner", false)});
-  }
-  return result;
-}
+}  // namespace
 
 EtcdClient::EtcdClient(const EtcdConfig& config)
     : socket_path_(config.client_socket), write_timeout_(config.get_write_timeout()) {}
 
-json EtcdClient::call_method(std::string_view path, std::string body, std::optional<Duration> timeout) {
-  const HttpResult result = fetch_unix_socket_response(
-      socket_path_, {.method = "POST", .target = fmt::format("/v3/{}", path), .body = std::move(body)},
-      timeout.value_or(write_timeout_));
-  if (!result.response) throw ClusterError(fmt::format("etcd {}: {}", path, result.error));
-  json reply = json::parse(result.response->body, nullptr, false);
-  if (!reply.is_object())
-    throw ClusterError(fmt::format("etcd {}: status {} without JSON", path, result.response->status));
-  if (!result.has_status(200)) throw ClusterError(fmt::format("etcd {}: {}", path, reply.value("message", "failed")));
-  return reply;
+std::string EtcdClient::call_method(std::string_view method, ProtobufFields request, std::optional<Duration> timeout) {
+  return GrpcClient(socket_path_)
+      .call_method(fmt::format("/etcdserverpb.{}", method), encode_protobuf(request), timeout.value_or(write_timeout_));
 }
 
 EtcdStatus EtcdClient::fetch_status() {
-  const json reply = call_method("maintenance/status", "{}");
-  const json& header = reply.at("header");
-  return {.cluster_id = get_etcd_integer(header, "cluster_id"),
-          .member_id = get_etcd_integer(header, "member_id"),
-          .leader_id = get_etcd_integer(reply, "leader"),
-          .is_learner = reply.value("isLearner", false),
-          .raft_term = get_etcd_integer(reply, "raftTerm"),
-          .raft_index = get_etcd_integer(reply, "raftIndex"),
-          .applied_index = get_etcd_integer(reply, "raftAppliedIndex"),
-          .revision = get_etcd_integer(header, "revision"),
-          .database_bytes = get_etcd_integer(reply, "dbSize"),
-          .used_database_bytes = get_etcd_integer(reply, "dbSizeInUse"),
-          .has_space_alarm = reply.value("errors", json()).dump().find("NOSPACE") != std::string::npos};
+  const std::string response = call_method("Maintenance/Status", {});
+  const ProtobufMessage status(response);
+  const ProtobufMessage header = status.get_message(kHeader);
+  const auto is_space_alarm = [](std::string_view error) { return error.find("NOSPACE") != std::string_view::npos; };
+  return {.cluster_id = header.get_integer(kClusterId),
+          .member_id = header.get_integer(kOwnMemberId),
+          .leader_id = status.get_integer(kLeaderId),
+          .is_learner = status.get_integer(kIsLearner) != 0,
+          .raft_term = status.get_integer(kRaftTerm),
+          .raft_index = status.get_integer(kRaftIndex),
+          .applied_index = status.get_integer(kAppliedIndex),
+          .revision = header.get_integer(kRevision),
+          .database_bytes = status.get_integer(kDatabaseSize),
+          .used_database_bytes = status.get_integer(kUsedDatabaseSize),
+          .has_space_alarm = std::ranges::any_of(status.get_repeated_bytes(kErrors), is_space_alarm)};
 }
 
 std::string EtcdClient::fetch_metrics() {
@@ -62,11 +59,23 @@ std::string EtcdClient::fetch_metrics() {
   return std::move(result.response->body);
 }
 
-// Any key will do; "AA==" is one zero byte.
-void EtcdClient::confirm_quorum() { call_method("kv/range", R"({"key": "AA=="})"); }
+void EtcdClient::confirm_quorum() { call_method("KV/Range", {"any key"}); }
 
 std::vector<EtcdMember> EtcdClient::list_members() {
-  return parse_etcd_members(call_method("cluster/member/list", "{}").at("members"));
+  const std::string response = call_method("Cluster/MemberList", {});
+  const ProtobufMessage list(response);
+  std::vector<EtcdMember> members;
+  for (const std::string_view bytes : list.get_repeated_bytes(kResponseMember)) {
+    const ProtobufMessage member(bytes);
+    members.push_back({member.get_integer(kMemberId), std::string(member.get_bytes(kMemberName)),
+                       std::string(member.get_bytes(kMemberPeerUrl)), member.get_integer(kMemberIsLearner) != 0});
+  }
+  return members;
+}
+
+MemberId EtcdClient::add_member(const std::string& peer_url, bool is_learner) {
+  const std::string response = call_method("Cluster/MemberAdd", {peer_url, uint64_t{is_learner}});
+  return ProtobufMessage(response).get_message(kResponseMember).get_integer(kMemberId);
 }
 
 }  // namespace wovenline

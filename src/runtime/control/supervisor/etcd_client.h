@@ -1,9 +1,10 @@
-// Blocking calls to the local etcd member, through its JSON gateway.
+// Blocking calls to the local etcd member, through gRPC.
 #pragma once
 
 #include <nlohmann/json.hpp>
 
 #include "runtime/control/supervisor/control_config.h"
+#include "runtime/control/supervisor/protobuf_message.h"
 #include "runtime/http/http_client.h"
 
 namespace wovenline {
@@ -40,20 +41,14 @@ struct EtcdMember {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, name, peer_url, is_learner)
 
-// The gateway writes 64-bit integers as strings and omits zeros.
-uint64_t get_etcd_integer(const nlohmann::json& object, const char* key);
-// The body of a request that names one member.
-std::string format_member_id(MemberId member_id);
-// Accepts the member lists of both the gateway and the peer port.
-std::vector<EtcdMember> parse_etcd_members(const nlohmann::json& members);
-
 // Thread-safe. Every method throws ClusterError.
 class EtcdClient {
  public:
   explicit EtcdClient(const EtcdConfig& config);
 
-  // path follows "/v3/". Without a timeout, that of a write applies.
-  nlohmann::json call_method(std::string_view path, std::string body, std::optional<Duration> timeout = {});
+  // method is "SERVICE/METHOD" of etcd's etcdserverpb/rpc.proto, and the result is a serialized protocol buffer.
+  // Without a timeout, that of a write applies.
+  std::string call_method(std::string_view method, ProtobufFields request, std::optional<Duration> timeout = {});
 
   EtcdStatus fetch_status();
   // In the Prometheus text format.
@@ -61,6 +56,8 @@ class EtcdClient {
   // A linearizable read: it succeeds only if a quorum has a leader that has committed an entry of its own term.
   void confirm_quorum();
   std::vector<EtcdMember> list_members();
+  MemberId add_member(const std::string& peer_url, bool is_learner);
+  void remove_member(MemberId member_id) { call_method("Cluster/MemberRemove", {member_id}); }
 
  private:
   std::filesystem::path socket_path_;

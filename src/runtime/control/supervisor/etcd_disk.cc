@@ -221,7 +221,7 @@ void create_empty_log(const fs::path& etcd_directory, uint64_t cluster_id, Membe
   LogFileWriter writer;
   writer.add_record(kChecksumRecord, {});
   writer.add_record(kMetadataRecord, {member_id, cluster_id});
-  writer.add_record(kSnapshotRecord, {0, 0});
+  writer.add_record(kSnapshotRecord, {0U, 0U});
   const fs::path member_directory = etcd_directory / "member";
   const fs::path path = member_directory / fmt::format("wal/{0:016x}-{0:016x}.wal", 0);
   fs::create_directories(path.parent_path());

@@ -2,8 +2,7 @@
 
 #include <isa-l/crc.h>
 
-#include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
+#include <protozero/exception.hpp>
 
 #include "common/bytes.h"
 
@@ -25,20 +24,6 @@ uint32_t extend_checksum(uint32_t checksum, std::string_view data) {
 bool is_all_zeros(std::string_view bytes) { return bytes.find_first_not_of('\0') == std::string_view::npos; }
 
 }  // namespace
-
-ProtobufMessage::ProtobufMessage(std::string_view bytes) {
-  for (protozero::pbf_reader reader(bytes.data(), bytes.size()); reader.next();) {
-    const uint32_t tag = reader.tag();
-    if (tag < kFieldCount && reader.wire_type() == protozero::pbf_wire_type::varint) {
-      integers_[tag].push_back(reader.get_uint64());
-    } else if (tag < kFieldCount && reader.wire_type() == protozero::pbf_wire_type::length_delimited) {
-      const protozero::data_view view = reader.get_view();
-      bytes_[tag] = {view.data(), view.size()};
-    } else {
-      reader.skip();
-    }
-  }
-}
 
 std::optional<EtcdLogRecord> LogFileReader::read_record() {
   const std::optional<Frame> frame = parse_valid_frame(position_);
@@ -98,16 +83,10 @@ std::optional<LogFileReader::Frame> LogFileReader::parse_valid_frame(EtcdLogPosi
   return is_valid ? frame : std::nullopt;
 }
 
-void LogFileWriter::add_record(RecordType type, std::initializer_list<uint64_t> integers) {
-  std::string data;
-  protozero::pbf_tag_type tag = 0;
-  for (const uint64_t integer : integers) protozero::pbf_writer(data).add_uint64(++tag, integer);
+void LogFileWriter::add_record(RecordType type, ProtobufFields fields) {
+  const std::string data = encode_protobuf(fields);
   checksum_ = extend_checksum(checksum_, data);
-  std::string record;
-  protozero::pbf_writer writer(record);
-  writer.add_uint64(1, type);
-  writer.add_uint32(2, checksum_);
-  writer.add_bytes(3, data);
+  const std::string record = encode_protobuf({type, checksum_, data});
   const uint64_t padding_size = -record.size() % kFrameHeaderSize;
   const uint64_t header = record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
   bytes_.append(reinterpret_cast<const char*>(&header), sizeof header).append(record).append(padding_size, '\0');

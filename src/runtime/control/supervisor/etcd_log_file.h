@@ -1,32 +1,13 @@
 // The records of one file of etcd's write-ahead log. The numbers are those of etcd's walpb/record.proto.
 #pragma once
 
-#include <array>
-#include <cstdint>
 #include <optional>
-#include <string>
-#include <string_view>
-#include <vector>
+
+#include "runtime/control/supervisor/protobuf_message.h"
 
 namespace wovenline {
 
 enum RecordType : uint8_t { kMetadataRecord = 1, kEntryRecord, kStateRecord, kChecksumRecord, kSnapshotRecord };
-
-// The integer and byte fields of one protocol buffer. It refers to its input. Throws protozero::exception.
-class ProtobufMessage {
- public:
-  explicit ProtobufMessage(std::string_view bytes);
-
-  uint64_t get_integer(size_t tag) const { return integers_[tag].empty() ? 0 : integers_[tag].back(); }
-  const std::vector<uint64_t>& get_integers(size_t tag) const { return integers_[tag]; }
-  std::string_view get_bytes(size_t tag) const { return bytes_[tag]; }
-  ProtobufMessage get_message(size_t tag) const { return ProtobufMessage(bytes_[tag]); }
-
- private:
-  static constexpr size_t kFieldCount = 5;
-  std::array<std::vector<uint64_t>, kFieldCount> integers_;
-  std::array<std::string_view, kFieldCount> bytes_;
-};
 
 struct EtcdLogRecord {
   uint64_t type = 0;
@@ -72,8 +53,7 @@ class LogFileWriter {
   // checksum is that of the position at which the records will be written.
   explicit LogFileWriter(uint32_t checksum = 0) : checksum_(checksum) {}
 
-  // The record's data is a protocol buffer with integers as its fields 1, 2 and so on.
-  void add_record(RecordType type, std::initializer_list<uint64_t> integers);
+  void add_record(RecordType type, ProtobufFields fields);
   const std::string& get_bytes() const { return bytes_; }
 
  private:

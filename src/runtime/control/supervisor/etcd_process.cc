@@ -112,6 +112,8 @@ std::vector<std::string> build_arguments(const ControlConfig& config, const Star
       fmt::format("--initial-cluster-state={}", order.mode == StartMode::kBootstrap ? "new" : "existing"),
       fmt::format("--election-timeout={}", etcd.election_timeout / 1ms),
       fmt::format("--heartbeat-interval={}", etcd.election_timeout / 10ms),
+      // From 3.4.28 on, the JSON gateway of etcd 3.4 cannot dial a Unix socket.
+      "--enable-grpc-gateway=false",
       // A member that returns from a partition then does not depose the leader.
       "--pre-vote=true",
       // That check refuses membership changes for 5 s after any member connects, and while one is down.
@@ -204,13 +206,12 @@ void complete_sole_start(const ControlConfig& config, EtcdClient& etcd) {
   const MemberId own_id = etcd.fetch_status().member_id;
   // --force-new-cluster keeps a learner that only the snapshot lists.
   for (const EtcdMember& member : etcd.list_members()) {
-    if (member.id != own_id) etcd.call_method("cluster/member/remove", format_member_id(member.id));
+    if (member.id != own_id) etcd.remove_member(member.id);
   }
-  const nlohmann::json update{{"ID", std::to_string(own_id)}, {"peerURLs", {config.get_own_node().etcd_peer_url}}};
   const uint64_t update_index = etcd.fetch_status().raft_index + 1;
   for (const Instant deadline = read_monotonic_clock() + kSnapshotTimeout; read_monotonic_clock() < deadline;) {
     // Each repetition adds an entry, and every second entry causes a snapshot.
-    etcd.call_method("cluster/member/update", update.dump(), kSnapshotTimeout);
+    etcd.call_method("Cluster/MemberUpdate", {own_id, config.get_own_node().etcd_peer_url}, kSnapshotTimeout);
     std::this_thread::sleep_for(kSnapshotPollInterval);
     const std::optional<RaftDiskState> disk = read_disk_state(get_etcd_directory(config));
     if (disk && disk->snapshot_index >= update_index) return end_sole_start(get_etcd_directory(config));

@@ -397,7 +397,7 @@ void MemberSupervisor::transfer_leadership() {
     if (!status.member || !status.member->can_lead() || member == members.end()) continue;
     log_warning("transferring the leadership because of a storage fault", {{"node", status.node.name}});
     next_transfer_time_ = read_monotonic_clock() + kMinTransferInterval;
-    etcd_.call_method("maintenance/transfer-leadership", json{{"targetID", std::to_string(member->id)}}.dump());
+    etcd_.call_method("Maintenance/MoveLeader", {member->id});
     return;
   }
 }

@@ -8,8 +8,6 @@
 namespace wovenline {
 namespace {
 
-using nlohmann::json;
-
 // A node reports that it is joining within this time after its grant.
 constexpr Duration kGrantTimeout = 2s;
 // A node that runs asks to join within this time, which makes a placeholder needless.
@@ -55,18 +53,15 @@ LearnerGrant MembershipEditor::add_learner(const std::string& node_name, uint64_
     if (member.id == own_status.member_id) throw ClusterError("a node cannot replace its own running member");
     remove_member(member, count_voters(members));
   }
-  const json reply =
-      etcd_.call_method("cluster/member/add", json{{"peerURLs", {node->etcd_peer_url}}, {"isLearner", true}}.dump());
+  const MemberId member_id = etcd_.add_member(node->etcd_peer_url, /*is_learner=*/true);
   granted_node_name_ = node_name;
   grant_time_ = read_monotonic_clock();
-  return {.member_id = get_etcd_integer(reply.at("member"), "ID"),
-          .members = parse_etcd_members(reply.at("members")),
-          .target_index = etcd_.fetch_status().raft_index};
+  return {.member_id = member_id, .members = etcd_.list_members(), .target_index = etcd_.fetch_status().raft_index};
 }
 
 void MembershipEditor::promote_learner(MemberId member_id) {
   const std::scoped_lock lock(mutex_);
-  etcd_.call_method("cluster/member/promote", format_member_id(member_id));
+  etcd_.call_method("Cluster/MemberPromote", {member_id});
   voter_count_ = count_voters(etcd_.list_members());
 }
 
@@ -113,7 +108,7 @@ void MembershipEditor::update_placeholder_voters() {
     if (std::ranges::any_of(members, [&](const auto& member) { return belongs_to_node(member, node.name, *config); }))
       continue;
     log_info("adding a placeholder voter", {{"node", node.name}});
-    etcd_.call_method("cluster/member/add", json{{"peerURLs", {node.etcd_peer_url}}}.dump());
+    etcd_.add_member(node.etcd_peer_url, /*is_learner=*/false);
     return;
   }
 }
@@ -131,7 +126,7 @@ std::vector<EtcdMember> MembershipEditor::list_current_members() {
 void MembershipEditor::remove_member(const EtcdMember& member, size_t voter_count) {
   if (!member.is_learner) voter_count_ = voter_count - 1;
   log_info("removing etcd member", {{"name", member.name}, {"peer_url", member.peer_url}});
-  etcd_.call_method("cluster/member/remove", format_member_id(member.id));
+  etcd_.remove_member(member.id);
 }
 
 // One node at a time loses its vote, so that a quorum of the voters stays a majority of the nodes.

@@ -89,8 +89,12 @@ json PeerClient::send_command(const ControlNodeAddress& node, std::string_view c
 
 std::vector<EtcdMember> PeerClient::fetch_etcd_members(const ControlNodeAddress& node) {
   const Duration timeout = get_query_timeout(*config_.get_config());
-  return parse_etcd_members(
-      parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)));
+  std::vector<EtcdMember> members;
+  for (const json& member :
+       parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)))
+    members.push_back(
+        {member.at("id"), member.value("name", ""), member.at("peerURLs").at(0), member.value("isLearner", false)});
+  return members;
 }
 
 uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls) {

@@ -5,7 +5,11 @@
 namespace wovenline {
 namespace {
 
-using nlohmann::json;
+// The numbers of etcd's etcdserverpb/rpc.proto.
+enum AlarmAction : uint8_t { kListAlarms = 0, kClearAlarm = 2 };
+enum AlarmField : uint8_t { kAlarmMemberId = 1, kAlarmType };
+constexpr size_t kResponseAlarms = 2;
+constexpr uint64_t kSpaceAlarmType = 1;
 
 // Admissions stop at this share of etcd's quota. Releases are writes too, and the log is truncated only after its
 // checkpoints have copied the whole ledger, so the database may still double before it shrinks.
@@ -28,15 +32,16 @@ double parse_metric(const std::string& page, const std::string& name) {
 
 // Clears the alarms of own_id and of members that have been removed. Every other member clears its own.
 void clear_space_alarms(EtcdClient& etcd, MemberId own_id) {
-  const json alarms = etcd.call_method("maintenance/alarm", R"({"action": "GET"})").value("alarms", json::array());
+  const std::string response = etcd.call_method("Maintenance/Alarm", {kListAlarms});
+  const ProtobufMessage alarms(response);
   const std::vector<EtcdMember> members = etcd.list_members();
-  for (const json& alarm : alarms) {
-    const MemberId id = get_etcd_integer(alarm, "memberID");
+  for (const std::string_view bytes : alarms.get_repeated_bytes(kResponseAlarms)) {
+    const ProtobufMessage alarm(bytes);
+    const MemberId id = alarm.get_integer(kAlarmMemberId);
     const bool is_member =
         std::any_of(members.begin(), members.end(), [&](const EtcdMember& member) { return member.id == id; });
-    if (alarm.value("alarm", "") != "NOSPACE" || (is_member && id != own_id)) continue;
-    etcd.call_method("maintenance/alarm",
-                     json{{"action", "DEACTIVATE"}, {"memberID", std::to_string(id)}, {"alarm", "NOSPACE"}}.dump());
+    if (alarm.get_integer(kAlarmType) != kSpaceAlarmType || (is_member && id != own_id)) continue;
+    etcd.call_method("Maintenance/Alarm", {kClearAlarm, id, kSpaceAlarmType});
   }
 }
 
@@ -53,7 +58,7 @@ void recover_from_space_alarm(EtcdClient& etcd, const EtcdConfig& config, const 
   if (status.database_bytes < clearing_bytes) {
     clear_space_alarms(etcd, status.member_id);
   } else if (status.used_database_bytes < clearing_bytes) {
-    etcd.call_method("maintenance/defragment", "{}", kDefragmentTimeout);
+    etcd.call_method("Maintenance/Defragment", {}, kDefragmentTimeout);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "runtime/control/grpc_client.h"
+#include "runtime/control/supervisor/grpc_client.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
