@@ -375,6 +375,10 @@ std::optional<ReceivedPacket> Client::pop_packet(Instant now) {
   return implementation_->receiver.pop_packet();
 }
 
+void Client::discard_popped_packet(const ReceivedPacket& packet) {
+  implementation_->receiver.discard_popped_packet(packet.send_time);
+}
+
 std::optional<ClientEvent> Client::pop_event() { return implementation_->pop_event(); }
 
 void Client::request_key_frame(Instant now, Layer layer) {

@@ -37,6 +37,8 @@ class Client {
 
   // Returns the next packet that is provably within its deadline at now, so now is read just before each call.
   std::optional<ReceivedPacket> pop_packet(Instant now);
+  // Counts packet, the last result of pop_packet, as late. No datagram may have been received since.
+  void discard_popped_packet(const ReceivedPacket& packet);
   std::optional<ClientEvent> pop_event();
 
   // Asks the other participant for a key frame.

@@ -40,6 +40,8 @@ struct ReceivedPacket {
   uint16_t sequence = 0;
   // On the local clock, the earliest time at which the packet can have been sent.
   Instant send_time;
+  // On the local clock, the latest time at which it may be handed to the application.
+  Instant latest_handoff_time;
 };
 
 struct ClientEvent {

@@ -140,8 +140,9 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
     if (handoff_time && queued.send_time <= handoff_time->latest &&
         handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
       monitor_.record_delivered(context_.now, queued.layer, queued.sequence);
-      return ReceivedPacket{queued.layer, queued.payload, queued.route, queued.sequence,
-                            context_.now - (handoff_time->latest - queued.send_time)};
+      const Instant send_time = context_.now - (handoff_time->latest - queued.send_time);
+      return ReceivedPacket{queued.layer,    queued.payload, queued.route,
+                            queued.sequence, send_time,      send_time + kDeliveryDeadline - kHandoffMargin};
     }
     ++late_packets_;
     queued.awaits_observer = true;
@@ -149,6 +150,13 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
   // The observer may take any time, so no packet is checked against context_.now after it.
   if (context_.config.observe_discarded_packet) report_discarded_packets();
   return std::nullopt;
+}
+
+void FlowReceiver::discard_popped_packet(Instant send_time) {
+  QueuedPacket& queued = queue_.at(queue_start_ - 1);
+  monitor_.revoke_delivery(queued.layer, queued.sequence, send_time);
+  ++late_packets_;
+  queued.awaits_observer = true;
 }
 
 void FlowReceiver::report_discarded_packets() {

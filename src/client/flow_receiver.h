@@ -26,6 +26,8 @@ class FlowReceiver {
 
   std::optional<PacketArrival> receive_packet(const Packet& packet);
   std::optional<ReceivedPacket> pop_packet();
+  // See Client::discard_popped_packet.
+  void discard_popped_packet(Instant send_time);
 
   ReceptionMonitor& get_monitor() { return monitor_; }
   void fill_statistics(ClientStatistics& statistics) const;

@@ -127,6 +127,14 @@ void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t seque
   gap_start_time_ = now;
 }
 
+void ReceptionMonitor::revoke_delivery(Layer layer, uint16_t sequence, Instant send_time) {
+  --counts_.on_time_packets[to_index(layer)];
+  if (layer != Layer::kAudio) return;
+  const auto is_later = [&](const MissingPacket& packet) { return packet.latest_send_time > send_time; };
+  missing_audio_.insert(std::find_if(missing_audio_.begin(), missing_audio_.end(), is_later),
+                        {sequence, send_time, send_time});
+}
+
 double ReceptionMonitor::get_max_loss_count(Instant now) const {
   const double rate = sent_[kAudioIndex].get_rate(now - kMaxUndecidedAge).value_or(1s / kAssumedAudioInterval);
   return kMaxLossFraction * rate * to_seconds(SentPacketCounter::kRateWindow);

@@ -24,6 +24,8 @@ class ReceptionMonitor {
   // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
   void record_peer_uptime(Instant send_time, uint8_t uptime);
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
+  // The packet of the last record_delivered has missed its deadline after all.
+  void revoke_delivery(Layer layer, uint16_t sequence, Instant send_time);
   // The mesh could not carry the call for duration. Before the first contact, only this tells an outage from a peer
   // that has not joined.
   void record_blocked_time(Duration duration);

@@ -257,8 +257,11 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
     packet.sequence_number = received->sequence;
     packet.send_time_us = (application_time - (now - received->send_time)).time_since_epoch().count();
     lock.unlock();
-    options_.on_packet(options_.user_data, &packet);
+    // A thread that has waited for the lock can preempt this one as it wakes.
+    const bool is_on_time = read_clock() <= received->latest_handoff_time;
+    if (is_on_time) options_.on_packet(options_.user_data, &packet);
     lock.lock();
+    if (!is_on_time) client_.discard_popped_packet(*received);
   }
 }
 
