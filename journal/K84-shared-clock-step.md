@@ -17,6 +17,10 @@ expired meanwhile. Callers that see the flag offer their clocks, which no step a
 | +1 h | 440 ms | 21 ms |
 | NTP reaches a mesh that is 700 ms behind | 380 ms | 21 ms |
 
+**What failed.** The first version assumed a symmetric path, and never went back to mesh time during the flag. The fault search showed it: the scenarios of seeds 51001254 and 51001670
+of `--clock-faults` failed on 17 and 22 of 24 seeds, against 0 and 2 on ec7ab6e. Offers now carry each side's cost, and the round trip is checked for each stamp. The second scenario then
+still failed on 24 of 60, because a replaced offered clock discarded the peer's bound from a shorter route. Offers now also relate the new clock to the previous one: 4 of 60, as on ec7ab6e.
+
 **Test.** `shared_clock_step_*.toml` and `ntp_reaches_a_slow_mesh.toml`. In the original case the longest gap is 41 ms (real processes).
 
 **Cost.** Five offers a second for 20 s, and less time for repair while the peer's clock is used.

@@ -17,7 +17,9 @@ constexpr Duration kMinStampGain = 20ms;
 constexpr Duration kMaxOfferedClockError = 20ms;
 // The peer's clock costs its delay a second time, so it bridges a step of mesh time only if that leaves time for
 // repair.
-constexpr Duration kMaxBridgedDelay = 160ms;
+constexpr Duration kMaxBridgedRoundTrip = 360ms;
+// An offer that appears older was made on the other side of a step too large for CallerClock to cover both times.
+constexpr Duration kMaxOfferDelay = 1500ms;
 
 // nullopt if second is absent or contradicts first.
 std::optional<TimeBounds> intersect_bounds(const TimeBounds& first, const std::optional<TimeBounds>& second) {
@@ -33,7 +35,10 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (sample.is_from_primary || !estimate_time(now)) {
     primary_clock_.add_exchange(to_exchange(sample.request_time, sample.relay_time, now));
   }
-  if (sample.is_stepping) step_notice_time_ = wide_bounds_time_ = now;
+  if (sample.is_stepping) {
+    if (now - step_notice_time_ > kWideSampleLifetime) step_access_cost_ = get_uncertainty(now);
+    step_notice_time_ = wide_bounds_time_ = now;
+  }
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
   if (sample.is_proven) {
@@ -108,14 +113,20 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
   const SendStamp peer_stamp{peer_clock_->scale, peer_clock_->get_earliest_time(offer_time)};
   // The callers learn of a step at different times, so their mesh times cannot be compared until it is over.
   const bool is_stepping = now - step_notice_time_ <= kWideSampleLifetime;
-  if (is_stepping && uses_peer_clock_) return peer_stamp;
-  // The relays' estimate has moved since the offer, so the peer could not open this caller's offers on the old time.
-  if (!estimate->widen_by(kMaxEstimateError / 2).contains(peer_stamp.time)) return mesh_stamp;
-  Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
-  // The width of the bounds stands for the delay of both access links, which the gain excludes.
-  if (is_stepping && bounds) min_gain = std::min(min_gain, bounds->get_width() - kMaxBridgedDelay);
-  uses_peer_clock_ =
-      !bounds || !peer_clock_->mesh_lead || peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time > min_gain;
+  const bool is_bridging = is_stepping && uses_peer_clock_;
+  // The relays' estimate has moved since the offer, so they would misjudge the age of packets on the old time.
+  if (!is_bridging && !estimate->widen_by(kMaxEstimateError / 2).contains(peer_stamp.time)) return mesh_stamp;
+  if (bounds && peer_clock_->mesh_lead) {
+    const Duration gain = peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time;
+    const Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
+    if (gain > -kMaxOfferDelay) peer_clock_cost_ = std::max(-gain, 0us);
+    const bool can_bridge =
+        is_stepping && peer_clock_cost_ && peer_clock_->return_cost &&
+        *peer_clock_cost_ + *peer_clock_->return_cost + 2 * step_access_cost_ + min_gain <= kMaxBridgedRoundTrip;
+    uses_peer_clock_ = gain > min_gain || can_bridge;
+  } else {
+    uses_peer_clock_ = true;
+  }
   return uses_peer_clock_ ? peer_stamp : mesh_stamp;
 }
 
@@ -145,6 +156,9 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
+  if (offer.latest_mesh_time) offer.peer_clock_cost = peer_clock_cost_;
+  if (const OfferedClock& previous = offered_clocks_.back(); offer.peer_clock_cost && previous.scale != offer.scale)
+    offer.previous_clock = ClockOffer::Reading{previous.scale, MeshTime{now.time_since_epoch() + previous.offset}};
   return offer;
 }
 
@@ -154,12 +168,18 @@ void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
   const bool is_new_clock = !peer_clock_ || peer_clock_->scale != offer.scale;
   // A peer that has just joined has missed the earlier offers.
   if (is_new_clock) next_offer_time_ = now;
+  if (peer_clock_ && offer.previous_clock && offer.previous_clock->scale == peer_clock_->scale) {
+    peer_clock_->scale = offer.scale;
+    peer_clock_->min_offset += offer.time - offer.previous_clock->time;
+    if (!is_in_clock_range(peer_clock_->min_offset)) peer_clock_.reset();
+  }
   // The offer with the least delay gives the best bound.
-  if (!peer_clock_ || is_new_clock || offer.time > peer_clock_->get_earliest_time(now)) {
+  if (!peer_clock_ || peer_clock_->scale != offer.scale || offer.time > peer_clock_->get_earliest_time(now)) {
     peer_clock_ = {offer.scale, offer.time.time_since_epoch() - now.time_since_epoch(), now};
   }
   peer_clock_->mesh_lead = offer.latest_mesh_time ? std::optional(*offer.latest_mesh_time - offer.time) : std::nullopt;
   peer_clock_->receive_time = now;
+  peer_clock_->return_cost = offer.peer_clock_cost;
 }
 
 MeshTime CallClock::PeerClock::get_earliest_time(Instant local_time) const {

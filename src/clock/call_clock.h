@@ -85,6 +85,8 @@ class CallClock {
     // The peer's latest possible mesh time minus its clock. Absent if it has no proof.
     std::optional<Duration> mesh_lead;
     Instant receive_time;
+    // The peer's ClockOffer::peer_clock_cost.
+    std::optional<Duration> return_cost;
 
     MeshTime get_earliest_time(Instant local_time) const;
   };
@@ -99,6 +101,8 @@ class CallClock {
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
   Instant step_notice_time_ = kDistantPast;
+  // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
+  Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;
 
   // The current one, then the one that the peer may still use.
@@ -109,6 +113,8 @@ class CallClock {
   Instant next_offer_time_ = kDistantPast;
 
   std::optional<PeerClock> peer_clock_;
+  // See ClockOffer::peer_clock_cost.
+  std::optional<Duration> peer_clock_cost_;
   bool uses_peer_clock_ = false;
 };
 

@@ -10,6 +10,13 @@ struct ClockOffer {
   // No PeerReport starts with this byte.
   static constexpr uint8_t kMarker = 0xff;
 
+  struct Reading {
+    TimeScaleId scale;
+    MeshTime time;
+
+    auto tie_fields() { return std::tie(scale, time); }
+  };
+
   uint8_t marker = kMarker;
   // The offered clock, and its reading before the message was sent.
   TimeScaleId scale = kMeshScale;
@@ -18,8 +25,15 @@ struct ClockOffer {
   bool requests_offer = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
+  // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
+  std::optional<Duration> peer_clock_cost;
+  // The clock that scale replaces, read at the same instant, so that the receiver keeps its bound. Needs
+  // peer_clock_cost.
+  std::optional<Reading> previous_clock;
 
-  auto tie_fields() { return std::tie(marker, scale, time, requests_offer, latest_mesh_time); }
+  auto tie_fields() {
+    return std::tie(marker, scale, time, requests_offer, latest_mesh_time, peer_clock_cost, previous_clock);
+  }
 };
 
 inline bool is_clock_offer(Bytes message) { return !message.empty() && message[0] == ClockOffer::kMarker; }

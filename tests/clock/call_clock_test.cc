@@ -147,6 +147,17 @@ TEST_F(CallClockTest, OffersReplaceAWideIntervalForHours) {
   }
 }
 
+TEST_F(CallClockTest, BoundFromAShorterRouteOutlivesTheReplacementOfAnOfferedClock) {
+  for (Caller& caller : callers_) caller.relays = {kWideRelay};
+  run_for(1s);
+  const TimeScaleId scale = create_stamp(0).scale;
+  path_delay_ = 300ms;
+  callers_[1].relays = {{true, {-300ms, 200ms}}};
+  run_for(1s);
+  EXPECT_NE(create_stamp(0).scale, scale);
+  expect_proof_cost(21ms);
+}
+
 TEST_F(CallClockTest, MeshTimeReturnsWhenOffersStop) {
   for (Caller& caller : callers_) caller.relays = {kWideRelay};
   run_for(1s);
