@@ -60,6 +60,8 @@ constexpr double kMinSecondFlowShare = 0.85;
 // call's start.
 constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
 constexpr Duration kFirstProbeDelay = 1500ms;
+// Of the highest rate so far. Comfort noise takes less.
+constexpr double kMaxMutedAudioShare = 0.25;
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
 constexpr uint32_t kMaxOutageRepeatCount = 6;
 // Holds the audio of a caller that is muted at the moment.
@@ -171,6 +173,10 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
              .copy_rate = requested_copies_.rate,
              .video_rate = video_rate * get_video_repair_factor(),
              .carried_video_rate = carried_video_.rate * get_video_repair_factor()};
+  if (offered_audio_.averaged_time == kDemandAveragingTime)
+    peak_audio_rate_ = std::max(peak_audio_rate_, offered_audio_.rate);
+  demand_.is_muted = carried_video_.rate == DataRate() &&
+                     offered_audio_.rate < std::max(kMinProbingAudioRate, peak_audio_rate_ * kMaxMutedAudioShare);
   if (role_ != AccessRole::kPrimary || offered_audio_.rate < kMinProbingAudioRate) audio_start_time_ = summary.now;
   if (summary.now - audio_start_time_ >= kFirstProbeDelay && summary.is_repairable)
     demand_.recovery_rate = kMinSpareRepairRate;

@@ -77,6 +77,7 @@ class AccessPolicy final : public LinkPolicy {
   DataRate video_demand_;
   std::optional<DataRate> video_payload_rate_;
   RateAverage offered_audio_;
+  DataRate peak_audio_rate_;
   RateAverage offered_video_;
   RateAverage carried_video_;
   RateAverage requested_copies_;

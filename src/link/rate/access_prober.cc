@@ -43,7 +43,8 @@ void AccessProber::start_pulse(Instant now, DataRate capacity, bool is_limited) 
   if (now - hold_start_time_ > kMinHoldTime) success_count_ = 0;
   const size_t index = std::min<size_t>(is_limited ? success_count_ : SIZE_MAX, kPulseGains.size() - 1);
   const DataRate rate = std::max(capacity * kPulseGains[index], capacity + kMinPulseRateStep);
-  pulse_ = {now, now + std::max(kPulseDurations[index], rate.get_time_for(kMinPulseBytes)), capacity, rate, index};
+  const double min_size = kMinPulseBytes * (needs_longer_pulse_ ? 2 : 1);
+  pulse_ = {now, now + std::max(kPulseDurations[index], rate.get_time_for(min_size)), capacity, rate, index};
 }
 
 void AccessProber::postpone_pulses(Instant now, bool has_capacity_changed) {
@@ -73,6 +74,7 @@ std::optional<AccessProbeResult> AccessProber::add_sample(Instant now, const Acc
   }
 
   const AccessProbeResult result = evaluate_pulse(pulse, sample, path);
+  needs_longer_pulse_ = !result.is_conclusive || (needs_longer_pulse_ && result.has_succeeded);
   const int previous_success_count = success_count_;
   postpone_pulses(now, result.has_succeeded && previous_success_count > 0);
   if (result.has_succeeded) {

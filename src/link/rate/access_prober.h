@@ -72,6 +72,8 @@ class AccessProber {
   // Consecutive pulses of either outcome.
   int success_count_ = 0;
   int failure_count_ = 0;
+  // Near the rate of audio, the shortest pulse can end without any padding, every time.
+  bool needs_longer_pulse_ = false;
   Instant hold_start_time_ = kDistantPast;
   double hold_factor_ = 1;
   Random random_;

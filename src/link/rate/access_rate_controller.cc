@@ -99,7 +99,14 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
     cross_traffic_.add_sample(now, {previous, sample_}, get_excess_delay(), std::max(capacity_, kMinCapacity));
     has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
   }
+  shared_link_.add_sample(now, sample_, delay_.get_queue_delay() - 2 * get_jitter());
   process_sample(now, previous, path);
+}
+
+std::optional<DataRate> AccessRateController::get_confirmed_capacity() const {
+  const std::optional<DataRate> capacity = loss_test_ ? loss_test_->former_capacity : get_capacity();
+  const std::optional<DataRate> limit = shared_link_.get_limit();
+  return limit ? std::min(*limit, capacity.value_or(*limit)) : capacity;
 }
 
 AccessPathState AccessRateController::get_path_state(Instant now) const {
@@ -144,14 +151,15 @@ void AccessRateController::raise_capacity() {
 }
 
 void AccessRateController::detect_congestion(Instant now, const AccessSample& previous) {
-  if (const auto start = delay_.find_growth_start(); start && is_own_queue(now, {*start, sample_})) {
+  if (const auto start = delay_.find_growth_start();
+      start && !demand_.is_muted && is_own_queue(now, {*start, sample_})) {
     loss_test_.reset();
     is_policed_ = false;
     start_measurement(now,
                       {.start = *start, .min_capacity = demand_.essential_rate * kAudioHeadroom, .needs_queue = true});
   } else if (loss_test_) {
     continue_loss_test(now);
-  } else if (const auto run_start = loss_.add_sample(previous, sample_)) {
+  } else if (const auto run_start = loss_.add_sample(previous, sample_); run_start && !demand_.is_muted) {
     loss_test_ = {.former_capacity = get_capacity()};
     is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
     start_measurement(now, {.start = *run_start, .min_capacity = get_min_lossy_capacity()});
@@ -284,6 +292,9 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
 void AccessRateController::update_probing(Instant now) {
   if (prober_.is_active() || measurement_ || loss_test_ || now < drain_end_time_) return;
   if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now)) return;
+  // A pulse adds no delay to a queue that is already full, and would pass.
+  if (const auto limit = shared_link_.get_limit(); limit && capacity_ >= std::max(*limit, get_min_lossy_capacity()))
+    return;
   const bool has_video = demand_.video_rate > DataRate();
   const bool needs_recovery_rate = demand_.recovery_rate > DataRate();
   DataRate goal = needs_recovery_rate ? demand_.essential_rate + demand_.recovery_rate : DataRate();

@@ -7,6 +7,7 @@
 #include "link/rate/access_prober.h"
 #include "link/rate/cross_traffic_detector.h"
 #include "link/rate/frame_smoother.h"
+#include "link/rate/shared_link_limiter.h"
 
 namespace wovenline {
 
@@ -22,6 +23,8 @@ struct AccessDemand {
   DataRate carried_video_rate;
   // What a failover could add. A link is probed up to that, even if it has shown no limit.
   DataRate recovery_rate;
+  // The call sends next to nothing, so its throughput says nothing about the capacity.
+  bool is_muted = false;
 };
 
 struct AccessRate {
@@ -58,10 +61,9 @@ class AccessRateController {
   std::optional<DataRate> get_capacity() const { return is_limited_ ? std::optional(capacity_) : std::nullopt; }
   // The capacity, or without one the highest throughput so far.
   DataRate get_proven_rate() const { return capacity_; }
-  // As get_capacity, but a reduction for loss counts only once the loss has proven to depend on the rate.
-  std::optional<DataRate> get_confirmed_capacity() const {
-    return loss_test_ ? loss_test_->former_capacity : get_capacity();
-  }
+  // What decides the rate of video. It differs from get_capacity in that a reduction for loss counts only once the
+  // loss has proven to depend on the rate, and that the limit of a shared link applies.
+  std::optional<DataRate> get_confirmed_capacity() const;
   // Whether each acknowledgement is needed as a sample of its own.
   bool is_measuring() const { return prober_.is_active() || delay_.has_queue(); }
   bool has_cross_traffic() const { return has_cross_traffic_; }
@@ -128,6 +130,7 @@ class AccessRateController {
   AccessDelayDetector delay_;
   AccessLossDetector loss_;
   CrossTrafficDetector cross_traffic_;
+  SharedLinkLimiter shared_link_;
   FrameSmoother smoother_;
   AccessProber prober_;
   std::optional<Measurement> measurement_;

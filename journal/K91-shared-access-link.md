@@ -1,0 +1,42 @@
+# K91: Video calls behind one link did not shed
+
+## Found by
+
+A model-run test of the media path.
+
+## How it showed
+
+Eight calls behind 5 Mbit/s kept sending video, and the worst flow had 32 to 62% of its audio
+(`media/shared_access_link.py`). A relay host's narrowed link did the same (`media/relay_host_link_cap.py`).
+
+## Cause
+
+Confirmed in simulation, once the lab's encoders could follow the target: one sender's slowdown does not change a shared
+queue's loss, so each learned up to 45% as random loss and added repair. A pulse adds no delay to a queue that is
+already full, so each pulse passed. One traced caller sent 4.4 Mbit/s at 78% loss for good.
+
+## Fix
+
+`SharedLinkLimiter` needs no test of its own sending. Its limit falls to 80% of the throughput while the loss is 5
+points above the link's loss without a queue and a queue stands, or above 35% in any case, and grows otherwise. It
+bounds only video and pulses, never audio or its copies.
+
+## Tests
+
+`SharedAccessLinkTest` fails without the fix, with worst flows of 80 and 86%. Both original cases pass, with worst flows
+of 99.3 and 99.5%; an earlier version of the fix had 97.5% in the second.
+
+On 60 new simulated links (2 to 16 calls, 0.2 to 1.3 Mbit/s a call, queues of 0 to 200 ms, 0 to 8% loss), links with a
+flow under 98% fell from 21 to 5, and bad windows from 5.6 to 1.1%. Complete frames of video0 rose from 65 to 77%. The
+remaining five are K161.
+
+## Cost
+
+On 80 new seeds of each of the six scorecard families with access links, breaches (1) and bad windows (0.75%) are the
+same. Video beside TCP fell from 91.3 to 90.1% of what fits. Random loss above 35% now sheds video.
+
+## What failed
+
+A first limit at 20% without a queue shed video at 30% of random loss, which `UncongestedLinkTest` forbids. Also pacing
+audio copies to the limit, or capping the learned random loss, gave no gain beyond noise (5 against 6 breaches of 100),
+and one more breach in `mobile_failover`. A threshold of 4 points cost 4 points of video beside TCP.

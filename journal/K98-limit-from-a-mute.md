@@ -1,0 +1,32 @@
+# K98: After an unmute, audio was dropped on a healthy link
+
+## Found by
+
+A model-run test of the media path.
+
+## How it showed
+
+After 4 s of loss during a mute, 9 of 48 flows were under 98% in the 5 s after the unmute
+(`media/unmute_after_loss.py`).
+
+## Cause
+
+Confirmed: the loss set the capacity to the muted throughput, and nothing lifted it without media.
+
+## Fix
+
+A link without video whose audio is under 12 kbit/s, or under a quarter of its highest rate, starts no measurement for
+loss or delay.
+
+## Tests
+
+`UnmuteTest.LossDuringAMuteDoesNotLimitTheAudioThatFollows` fails without the fix. The original case has every flow at
+100%.
+
+## Cost
+
+A real fall of capacity during a mute is found only after it.
+
+## What failed
+
+Nothing.
