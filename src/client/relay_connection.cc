@@ -28,6 +28,8 @@ constexpr double kMinThrottledLossFraction = 0.3;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
+// An attachment is complete only with the first notice, and a failover may be waiting for it.
+constexpr Duration kFirstHeartbeatRepeatInterval = 75ms;
 constexpr Duration kPrimaryHeartbeatInterval = 500ms;
 constexpr Duration kStandbyHeartbeatInterval = 1s;
 // Heartbeats and hellos of a background connection, which share the links between regions with the calls themselves.
@@ -222,6 +224,8 @@ void RelayConnection::send_heartbeat() {
                                          : background_ ? draw_background_interval()
                                                        : kStandbyHeartbeatInterval) *
                                             (state_.service.relay_overloaded ? kOverloadHeartbeatFactor : 1);
+  if (state_.sequence == 0 && !primary_ && !background_ && heartbeat.sequence < kFastHeartbeatCount)
+    next_heartbeat_time_ = context_.now + kFirstHeartbeatRepeatInterval;
 }
 
 // Without jitter, the connections of a burst of calls would stay in phase.

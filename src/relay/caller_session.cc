@@ -209,7 +209,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
     return true;
   }
   PacketHeader& header = packet.header;
-  if (header.stream == Stream::kAudio && !recent_audio_.record_packet(header)) return true;
+  if (header.stream == Stream::kAudio && !recent_audio_.record_packet(worker_.now, header)) return true;
   // By this session's rank, so that both directions of a call are shed together.
   const Priority priority = is_video(header.stream) ? header.get_priority() : participant_->rank.get_audio_rank();
   if (header.stream != Stream::kReport && !worker_.cpu.admit_packet(priority, grant_.call_id)) {
@@ -234,6 +234,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
   }
   // Between its updates the policy is out of the cache, and its rate does not change.
   if (!is_video(header.stream) && link_.take_policy_update()) {
+    round_trip_time_ = get_policy().get_base_round_trip_time();
     ServiceState service = service_;
     service.downlink_video_limit = encode_rate_limit(get_policy().get_video_payload_rate());
     update_service(service);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <utility>
 
 #include "wire/packet.h"
 
@@ -11,9 +12,9 @@ namespace wovenline {
 class RecentAudio {
  public:
   // Returns false if the packet has certainly been seen.
-  bool record_packet(const PacketHeader& header) {
+  bool record_packet(Instant now, const PacketHeader& header) {
     const int advance = static_cast<int16_t>(header.sequence - highest_);
-    if (header.epoch != epoch_ || advance <= -kWindowSize) {
+    if (now - std::exchange(packet_time_, now) > kLifetime || header.epoch != epoch_ || advance <= -kWindowSize) {
       epoch_ = header.epoch;
       highest_ = header.sequence;
       seen_ = 1;
@@ -32,7 +33,10 @@ class RecentAudio {
  private:
   // Over a deadline's worth at 100 packets a second.
   static constexpr int kWindowSize = 64;
+  // No copy arrives this late, and sequence numbers may have wrapped after a longer pause.
+  static constexpr Duration kLifetime = 1s;
 
+  Instant packet_time_ = kDistantPast;
   std::bitset<kWindowSize> seen_;
   uint32_t epoch_ = 0;
   uint16_t highest_ = 0;
