@@ -23,8 +23,9 @@ struct CallContext {
   const Instant start_time = now;
   // As of the last introduction.
   CallerInstance instance;
-  // See CallerIntroduction.
+  // See CallerIntroduction for both.
   ReceptionCounts counted_quality;
+  AttachmentList relays;
   CallClock clock;
   // The next heartbeat to any relay, apart from its sequence number and role.
   CallerHeartbeat heartbeat;

@@ -262,6 +262,7 @@ class Client::Implementation final : private RelayListener {
   }
 
   void update_heartbeat() {
+    context.relays = attachments.list_relays();
     context.heartbeat.reason = status.get_reason();
     context.heartbeat.peer_rates_kbit_s = peer.get_report().rates_kbit_s;
     context.heartbeat.audio_shed = get_service().route_layer_count == 0 || selector.is_call_starved_of_cpu();

@@ -9,7 +9,7 @@ namespace wovenline {
 class IntroductionTracker {
  public:
   void complete_heartbeat(CallContext& context, CallerHeartbeat& heartbeat) {
-    if (!is_introduced_) heartbeat.introduction = {context.counted_quality, describe_instance(context)};
+    if (!is_introduced_) heartbeat.introduction = {context.counted_quality, context.relays, describe_instance(context)};
     if (unanswered_) return;
     unanswered_ = {heartbeat.sequence, context.instance.start_time.has_value(),
                    heartbeat.primary ? std::optional(heartbeat.quality) : std::nullopt};

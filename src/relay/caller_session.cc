@@ -172,8 +172,13 @@ void CallerSession::handle_packet(Packet& packet) {
   const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
   // The caller's recovery would cross the queue of a direct route too, but may avoid one hop of a longer route.
   service.route_overloaded = limit < kFirstCopyRank || (result.has_long_queue && result.route.size() == 2);
-  service.trunk_congested = worker_.has_congested_trunk() || limit < kNoPriorityLimit;
+  service.trunk_congested = has_congested_trunk_to(route_) || has_congested_trunk_to(peer_relays_) ||
+                            has_congested_trunk_to(caller_relays_) || limit < kNoPriorityLimit;
   update_service(apply_cpu_state(service));
+}
+
+bool CallerSession::has_congested_trunk_to(std::span<const RelayId> relays) const {
+  return worker_.trunk_congestion.is_congested(worker_.now, worker_.topology->get_directory(), relays);
 }
 
 uint8_t CallerSession::count_route_layers() const {
@@ -203,7 +208,7 @@ void CallerSession::echo_probe(const Packet& packet) {
 bool CallerSession::deliver_packet(Packet& packet) {
   prefetch_state();
   if (link_.is_suspect() && worker_.now - link_.get_last_receive_time() > kDeliveryTimeout) return false;
-  if (heartbeat_.background && worker_.has_congested_trunk()) {
+  if (heartbeat_.background && has_congested_trunk_to(caller_relays_)) {
     // This path may cross the congested link, and bypasses its shedding.
     worker_.increment_counter(RelayCounter::kShedPackets);
     return true;
@@ -261,7 +266,10 @@ bool CallerSession::handle_control_message(Bytes message) {
 
 void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
   if (heartbeat.sequence <= heartbeat_.sequence) return;
-  if (heartbeat.introduction) instance_start_.record_instance(worker_.now, heartbeat.introduction->instance);
+  if (heartbeat.introduction) {
+    instance_start_.record_instance(worker_.now, heartbeat.introduction->instance);
+    caller_relays_ = heartbeat.introduction->relays;
+  }
   if (attachment_deadline_ != kNever && !replace_attached_session()) return;
   if (heartbeat.primary) {
     mark_active();
@@ -417,8 +425,10 @@ void CallerSession::send_grant() {
 }
 
 void CallerSession::update_service(const ServiceState& service) {
-  const bool allows_bypass = parts_.callers.has_only_bottlenecks_below(
-      route_limit_ < kFirstCopyRank ? kMaxOverloadedBypassRate : kMaxBypassRate);
+  const bool allows_bypass =
+      route_.size() > 1 &&
+      worker_.trunk_congestion.has_bottleneck_below(
+          worker_.now, route_[1], route_limit_ < kFirstCopyRank ? kMaxOverloadedBypassRate : kMaxBypassRate);
   if (std::exchange(allows_bypass_, allows_bypass) == allows_bypass && service == service_) return;
   service_ = service;
   send_state(0);

@@ -87,6 +87,8 @@ class CallerSession final : public Connection {
   void start_recording();
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);
+  // Whether a trunk to the region of any of relays is congested.
+  bool has_congested_trunk_to(std::span<const RelayId> relays) const;
   uint8_t count_route_layers() const;
   ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
@@ -113,6 +115,8 @@ class CallerSession final : public Connection {
   bool has_detached_ = false;
   uint32_t state_sequence_ = 0;
   AttachmentList peer_relays_;
+  // As of the last introduction.
+  AttachmentList caller_relays_;
   Instant last_active_time_ = kDistantPast;
   Priority route_limit_ = kNoPriorityLimit;
   Route route_;

@@ -18,8 +18,6 @@ constexpr size_t kMaxRecentParticipantCount = 32'768;
 constexpr Duration kParticipantLifetime = 10s;
 // No caller receives this many packets between two heartbeats; a larger step is a false report.
 constexpr uint32_t kMaxPacketCountStep = 100'000;
-// Several measurements of a busy trunk.
-constexpr Duration kBottleneckMemory = 1s;
 
 }  // namespace
 
@@ -102,17 +100,6 @@ InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) 
     if (CallerSession* session = find_session(call_id, participant)) sessions.push_back(session);
   }
   return sessions;
-}
-
-void CallerTable::record_bottleneck(DataRate rate) {
-  bottleneck_time_ = worker_.now;
-  if (rate < widest_bottleneck_rate_ && worker_.now - widest_bottleneck_time_ < kBottleneckMemory) return;
-  widest_bottleneck_rate_ = rate;
-  widest_bottleneck_time_ = worker_.now;
-}
-
-bool CallerTable::has_only_bottlenecks_below(DataRate max_rate) const {
-  return worker_.now - bottleneck_time_ < kBottleneckMemory && widest_bottleneck_rate_ <= max_rate;
 }
 
 void CallerTable::revoke_call(CallId call_id) {

@@ -27,11 +27,6 @@ class CallerTable {
   InlineVector<CallerSession*, 2> list_call_sessions(CallId call_id) const;
   bool is_empty() const { return sessions_.empty(); }
 
-  // A trunk sheds, and the trunks between its two regions carry rate.
-  void record_bottleneck(DataRate rate);
-  // Whether a trunk of this worker sheds, and no region pair of such a trunk carries over max_rate.
-  bool has_only_bottlenecks_below(DataRate max_rate) const;
-
   void revoke_call(CallId call_id);
   void announce_drain();
   // A shed caller sends little, so it would learn of a higher limit late, and the worker would restore too much.
@@ -49,9 +44,6 @@ class CallerTable {
   ExpiringTable<CallId, bool> revoked_calls_;
   // Those of which a session has recently closed.
   ExpiringTable<std::pair<CallId, ParticipantIndex>, std::shared_ptr<ParticipantState>> recent_participants_;
-  Instant bottleneck_time_ = kDistantPast;
-  DataRate widest_bottleneck_rate_;
-  Instant widest_bottleneck_time_ = kDistantPast;
   std::array<uint64_t, kLayerCount> expected_packets_{};
   std::array<uint64_t, kLayerCount> on_time_packets_{};
 };

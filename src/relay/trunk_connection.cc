@@ -62,7 +62,7 @@ void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
   if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;
   if (allocation.ack_delay == AckDelayState::kGrowing) growing_queue_time_ = worker_.now;
   // Callers would take the silence for a failure, and search across the queue.
-  if (allocation.ack_delay >= AckDelayState::kLate) worker_.trunk_congestion_time = worker_.now;
+  if (allocation.ack_delay >= AckDelayState::kLate) worker_.announce_congestion(session_.key.neighbour, std::nullopt);
   link_.update_policy(worker_.now);
   parts_.connections.mark_connection(*this);
 }
@@ -161,9 +161,8 @@ double TrunkConnection::estimate_loss(const LinkStatistics& statistics) const {
 void TrunkConnection::report_measurement() {
   const LinkStatistics statistics = link_.get_statistics();
   if (link_.get_priority_limit() < kNoPriorityLimit) {
-    worker_.trunk_congestion_time = worker_.now;
-    parts_.callers.record_bottleneck(
-        std::max(policy_.get_allocation().capacity, policy_.get_allocation().load.capacity));
+    worker_.announce_congestion(session_.key.neighbour,
+                                std::max(policy_.get_allocation().capacity, policy_.get_allocation().load.capacity));
   }
   const bool had_long_queue = worker_.now - growing_queue_time_ < kQueueFeedbackTime;
   round_trip_time_ =

@@ -40,6 +40,13 @@ void WorkerContext::request_path(RelayId destination) {
       0, [destination](Worker& worker) { worker.coordinator->access_router().request_path(worker.now, destination); });
 }
 
+void WorkerContext::announce_congestion(RelayId neighbour, std::optional<DataRate> bottleneck_rate) {
+  post_to_all([neighbour, bottleneck_rate](Worker& worker) {
+    worker.trunk_congestion.record_congestion(worker.now, worker.topology->get_directory(), neighbour);
+    if (bottleneck_rate) worker.trunk_congestion.record_bottleneck(worker.now, neighbour, *bottleneck_rate);
+  });
+}
+
 Instant WorkerContext::align_timeout(Instant timeout) const {
   return grid_origin_ + (timeout - grid_origin_ + kTimerGrid / 2) / kTimerGrid * kTimerGrid;
 }

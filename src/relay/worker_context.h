@@ -5,6 +5,7 @@
 #include "relay/expiring_table.h"
 #include "relay/hello_limiter.h"
 #include "relay/shared_state.h"
+#include "relay/trunk_congestion.h"
 #include "routing/path_selector.h"
 #include "wire/packet.h"
 
@@ -30,8 +31,9 @@ struct WorkerContext {
 
   // Rate-limited, so it may be called for every unroutable packet.
   void request_path(RelayId destination);
+  // Tells every worker's trunk_congestion. bottleneck_rate is set if the trunk sheds.
+  void announce_congestion(RelayId neighbour, std::optional<DataRate> bottleneck_rate);
   bool is_draining() const { return drain_start_time != kNever; }
-  bool has_congested_trunk() const { return now - trunk_congestion_time < kCongestionMemory; }
 
   // Rounds a periodic timeout to this relay's 100 ms grid, so that an idle relay wakes rarely.
   Instant align_timeout(Instant timeout) const;
@@ -46,8 +48,7 @@ struct WorkerContext {
   MeshKeys keys;
   // When keys last changed.
   Instant keys_time;
-  // When a trunk of this worker last had a priority limit.
-  Instant trunk_congestion_time = kDistantPast;
+  TrunkCongestion trunk_congestion;
   // nullopt until the relay has mesh time, and while the last reading is too old to be a proof.
   std::optional<MeshClockReading> clock;
   std::shared_ptr<const Topology> topology;
@@ -62,9 +63,6 @@ struct WorkerContext {
   std::vector<MailBatch> outboxes;
 
  private:
-  // Outlasts a redial, after which a trunk has forgotten its limit.
-  static constexpr Duration kCongestionMemory = 5s;
-
   const Instant grid_origin_;
   ExpiringTable<RelayId, bool> path_requests_;
 };

@@ -39,9 +39,11 @@ struct CallerInstance {
 struct CallerIntroduction {
   // What the caller's primaries have added to their metrics.
   ReceptionCounts counted_quality;
+  // The links to these cross the same bottlenecks as the trunks to their regions.
+  AttachmentList relays;
   CallerInstance instance;
 
-  auto tie_fields() { return std::tie(counted_quality, instance); }
+  auto tie_fields() { return std::tie(counted_quality, relays, instance); }
 };
 
 // Sent about once a second and when the role changes. The relay answers with a RelayNotice.
@@ -86,7 +88,8 @@ struct ServiceState {
   bool route_suspect = false;
   // The route sheds some flows' audio or is direct and has a long queue, so silence is no reason to try other relays.
   bool route_overloaded = false;
-  // A trunk of the relay is shedding. The path to a relay in another region may cross the same bottleneck.
+  // The route sheds, or a trunk to a region that the call uses. The path to a relay in another region may cross the
+  // same bottleneck.
   bool trunk_congested = false;
   // The relay is short of CPU.
   bool relay_overloaded = false;

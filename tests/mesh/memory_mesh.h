@@ -58,6 +58,14 @@ class MemoryMesh {
   void close_caller(Caller& caller);
   void restart_relay(RelayId id, const SocketAddress& address);
 
+  // For a filter: queues datagram for up to 50 ms at a bottleneck that is busy until idle_time, or returns false.
+  bool pass_bottleneck(Datagram& datagram, Duration time_per_byte, Instant& idle_time) const {
+    if (idle_time > now_ + 50ms) return false;
+    idle_time = std::max(idle_time, now_) + std::ssize(datagram.bytes) * time_per_byte;
+    datagram.arrival_time = idle_time + kDelay;
+    return true;
+  }
+
   Instant get_time() const { return now_; }
   Relay& get_relay(RelayId id) { return *relays_[id - 1]; }
   const SocketAddress& get_address(RelayId id) const { return configs_[id - 1].self.addresses.front(); }

@@ -157,10 +157,7 @@ TEST_P(CallAgeTest, OldCallKeepsItsAudioAfterARedialWhileNewerCallsAreShed) {
     if (datagram.source == address && is_sender_offline) return false;
     if (datagram.source.ip == address.ip) return datagram.destination == mesh.get_address(2 - datagram.source.port % 2);
     if (datagram.source != mesh.get_address(1) || datagram.destination != mesh.get_address(2)) return true;
-    if (trunk_idle_time > mesh.get_time() + 50ms) return false;
-    trunk_idle_time = std::max(trunk_idle_time, mesh.get_time()) + std::ssize(datagram.bytes) * 8us;
-    datagram.arrival_time = trunk_idle_time + MemoryMesh::kDelay;
-    return true;
+    return mesh.pass_bottleneck(datagram, 8us, trunk_idle_time);
   };
   mesh.run_for(8s);
   ASSERT_GE(mesh.measure_delivery(sender, receiver, 2s)[0], 0.98);
