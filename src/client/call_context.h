@@ -35,6 +35,7 @@ struct CallContext {
   Duration harmless_delay{};
 
   bool is_call_degraded() const { return heartbeat.reason != StatusReason::kNone; }
+  uint32_t get_uptime_ms() const { return std::min<int64_t>((now - start_time) / 1ms, UINT32_MAX); }
   // The relay on which the control nodes reserved the call, and its region.
   RelayId get_assigned_relay() const { return ticket.relays.empty() ? kNoRelay : ticket.relays.front().id; }
   const std::string& get_home_region() const {

@@ -19,6 +19,8 @@ constexpr Duration kReportInterval = 250ms;
 constexpr Duration kShedReportInterval = 400ms;
 // An overloaded relay loses reports too, which must not make the peer of a shed call send again.
 constexpr Duration kPeerShedLifetime = 2s;
+// Above the round trip after which the peer withdraws its request.
+constexpr Duration kTotalsInterval = 1s;
 // Relays police reports to 35 a second.
 constexpr Duration kMinReportInterval = 30ms;
 // A report this long after the last audio packet tells the peer that the silence is intended.
@@ -210,6 +212,11 @@ class Client::Implementation final : private RelayListener {
     attachments.run_maintenance();
     if (attachments.get_ticket_rejection() == RejectReason::kCallEnded) has_ended_ = true;
     if (is_report_due() && sender.can_send()) send_report(context.now);
+    if (peer.get_report().requests_totals && peer.is_report_fresh() && sender.can_send() &&
+        context.now >= next_totals_time_) {
+      next_totals_time_ = context.now + kTotalsInterval;
+      sender.send_totals();
+    }
   }
 
   ServiceState get_service() const {
@@ -264,6 +271,7 @@ class Client::Implementation final : private RelayListener {
   void update_heartbeat() {
     context.relays = attachments.list_relays();
     context.heartbeat.reason = status.get_reason();
+    context.heartbeat.awaits_peer = !peer.has_received_from_peer();
     context.heartbeat.peer_rates_kbit_s = peer.get_report().rates_kbit_s;
     context.heartbeat.audio_shed = get_service().route_layer_count == 0 || selector.is_call_starved_of_cpu();
     context.heartbeat.quality = receiver.get_monitor().get_counts(context.now);
@@ -282,6 +290,7 @@ class Client::Implementation final : private RelayListener {
             .path_too_slow = status.is_receive_path_too_slow(),
             .call_shed = get_service().is_call_shed(),
             .access_congested = interruption.has_own_access_congestion(),
+            .requests_totals = receiver.get_monitor().needs_totals(),
             .downlink_video_limit = get_service().downlink_video_limit,
             .rates_kbit_s = get_enabled_rates(),
             .access_round_trip_time = sender.get_downlink_cost(),
@@ -339,6 +348,7 @@ class Client::Implementation final : private RelayListener {
   VideoAllocator allocator_;
   PeerReport last_report_;
   Instant last_report_time_ = kDistantPast;
+  Instant next_totals_time_ = kDistantPast;
   Instant last_audio_time_ = kDistantPast;
   // Events of one kind are merged, so they need no queue.
   bool has_status_event_ = false;

@@ -85,6 +85,8 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
     queue_opened_packet(header, arrival);
   } else if (const std::optional<ClockOffer> offer = decode_clock_offer(opened_payload_)) {
     if (is_current_epoch) context_.clock.receive_offer(context_.now, *offer);
+  } else if (const std::optional<SendTotals> totals = decode_send_totals(opened_payload_)) {
+    if (is_current_epoch) monitor_.record_totals(context_.now, arrival.local_send_time, *totals);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     monitor_.record_peer_uptime(arrival.local_send_time, arrival.report->uptime);
     for (Layer layer : kAllLayers) {

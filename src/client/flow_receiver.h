@@ -30,6 +30,7 @@ class FlowReceiver {
   void discard_popped_packet(Instant send_time);
 
   ReceptionMonitor& get_monitor() { return monitor_; }
+  const ReceptionMonitor& get_monitor() const { return monitor_; }
   void fill_statistics(ClientStatistics& statistics) const;
 
  private:

@@ -24,11 +24,19 @@ FlowSender::FlowSender(CallContext& context, AttachmentSet& attachments, const P
 
 bool FlowSender::send_payload(Instant offer_time, Stream stream, Bytes payload) {
   const uint16_t sequence = ++last_sequences_[static_cast<size_t>(stream)];
+  if (stream != Stream::kReport) ++packet_counts_[to_index(get_stream_layer(stream))];
   flush_pending();
   if (const auto result = seal_and_send(offer_time, stream, sequence, payload)) return result == SendResult::kAccepted;
   if (pending_.size() >= kMaxPendingPackets) return false;
   pending_.push_back({offer_time, stream, sequence, ByteVector(payload.begin(), payload.end())});
   return true;
+}
+
+void FlowSender::send_totals() {
+  const SendTotals totals{
+      .uptime_ms = context_.get_uptime_ms(), .last_sequences = get_last_sequences(), .packet_counts = packet_counts_};
+  MessageBuffer buffer;
+  send_payload(context_.now, Stream::kReport, encode_message(totals, buffer));
 }
 
 void FlowSender::flush_pending() {

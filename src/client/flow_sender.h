@@ -13,7 +13,11 @@ class FlowSender {
   // Returns false if the packet can be neither sent nor kept.
   bool send_payload(Instant offer_time, Stream stream, Bytes payload);
   // Uses sequence numbers for packets that are not sent, so that the receiver counts them as missed.
-  void skip_packets(Layer layer, size_t count) { last_sequences_[to_index(layer)] += count; }
+  void skip_packets(Layer layer, size_t count) {
+    last_sequences_[to_index(layer)] += count;
+    packet_counts_[to_index(layer)] += count;
+  }
+  void send_totals();
   // Sends the packets that waited for a relay and for mesh time.
   void flush_pending();
   // Called every few tens of milliseconds.
@@ -46,6 +50,7 @@ class FlowSender {
   uint32_t epoch_;
   MeshTime newest_send_time_;
   std::array<uint16_t, kSealedStreamCount> last_sequences_{};
+  std::array<uint32_t, kLayerCount> packet_counts_{};
   std::vector<PendingPacket> pending_;
   // As of the last maintenance.
   Duration uplink_cost_{};

@@ -15,8 +15,15 @@ class FreezeCounter {
   void record_counts(Instant now, const ReceptionCounts& counts) {
     const int64_t delivered_count = sum_video_packets(counts.on_time_packets);
     const int64_t missed_count = sum_video_packets(counts.expected_packets) - delivered_count;
-    if (now - delivery_time_ > kMinFreezeDuration && missed_count > missed_count_) {
+    if (missed_count <= earlier_missed_count_) confirmation_time_ = kNever;
+    if (now >= confirmation_time_) {
       ++freeze_count_;
+      confirmation_time_ = kNever;
+    }
+    // A report can overtake a frame that follows a pause, so the missing packets get their time to arrive.
+    if (now - delivery_time_ > kMinFreezeDuration && missed_count > missed_count_) {
+      confirmation_time_ = now + kDeliveryDeadline;
+      earlier_missed_count_ = missed_count_;
       delivery_time_ = kNever;
     }
     if (delivered_count == delivered_count_) return;
@@ -38,6 +45,9 @@ class FreezeCounter {
   Instant delivery_time_ = kNever;
   int64_t delivered_count_ = 0;
   int64_t missed_count_ = 0;
+  // When a suspected freeze counts, and missed_count_ before it.
+  Instant confirmation_time_ = kNever;
+  int64_t earlier_missed_count_ = 0;
   uint32_t freeze_count_ = 0;
 };
 

@@ -34,7 +34,7 @@ class IntroductionTracker {
     const std::optional<TimeBounds> bounds = context.clock.estimate_time(context.start_time);
     if (bounds && !instance.start_time)
       instance.start_time = bounds->earliest + (bounds->latest - bounds->earliest) / 2;
-    instance.age_ms = std::min<int64_t>((context.now - context.start_time) / 1ms, UINT32_MAX);
+    instance.age_ms = context.get_uptime_ms();
     return instance;
   }
 

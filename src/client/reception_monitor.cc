@@ -44,13 +44,14 @@ constexpr Duration kMinSlowDuration = 500ms;
 void ReceptionMonitor::start_epoch(Instant now) {
   for (SentPacketCounter& counter : sent_) counter.start_epoch(end_time_);
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
+  has_epoch_changed_ = first_contact_time_ != kNever;
   // New sequence numbers cannot show that the time before them was an outage and not a pause.
-  counts_.longest_audio_gap_ms = get_counts(now).longest_audio_gap_ms;
+  counts_.longest_audio_gap_ms = get_longest_gap_ms(now);
 }
 
 void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
   if (layer == Layer::kAudio && first_contact_time_ == kNever) record_first_contact(now, send_time, sequence);
-  if (!has_estimated_ && now - first_contact_time_ >= kRateSampleTime) estimate_initial_loss(now);
+  if (!initial_loss_counts_ && now - first_contact_time_ >= kRateSampleTime) estimate_initial_loss(now);
   SentPacketCounter& counter = sent_[to_index(layer)];
   const Instant previous_send_time = counter.get_update_time();
   const int64_t previous_count = counter.get_count();
@@ -93,13 +94,49 @@ void ReceptionMonitor::record_first_contact(Instant now, Instant send_time, uint
     missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time});
 }
 
+Duration ReceptionMonitor::get_initial_outage() const {
+  const Duration min_outage = is_peer_start_known_ ? 0us : blocked_time_;
+  if (first_contact_time_ == kNever || latest_peer_start_time_ == kNever) return min_outage;
+  const bool has_own_set_up = latest_peer_start_time_ - start_time_ > kMaxStartSkew;
+  return std::max(min_outage,
+                  first_contact_time_ - (has_own_set_up ? latest_peer_start_time_ : start_time_) - kSetUpTime);
+}
+
 void ReceptionMonitor::estimate_initial_loss(Instant now) {
-  has_estimated_ = true;
-  if (latest_peer_start_time_ == kNever) return;
-  const Duration time_before_contact =
-      first_contact_time_ - std::max(start_time_, latest_peer_start_time_) - kSetUpTime - blocked_time_;
-  const double ratio = std::max(0.0, to_seconds(time_before_contact) / to_seconds(now - first_contact_time_));
-  for (SentPacketCounter& counter : sent_) counter.add_estimated_packets(std::lround(counter.get_count() * ratio));
+  const double ratio = to_seconds(get_initial_outage()) / to_seconds(now - first_contact_time_);
+  std::ranges::transform(sent_, initial_loss_counts_.emplace().begin(),
+                         [&](const SentPacketCounter& counter) { return std::lround(counter.get_count() * ratio); });
+}
+
+void ReceptionMonitor::record_totals(Instant now, Instant send_time, const SendTotals& totals) {
+  const bool is_first = !has_epoch_changed_ && !sent_[kAudioIndex].get_uncounted_count();
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    record_sent(now, send_time, kAllLayers[index], totals.last_sequences[index]);
+    sent_[index].record_total(totals.last_sequences[index], totals.packet_counts[index]);
+  }
+  if (!is_first) return;
+  is_peer_start_known_ = true;
+  latest_peer_start_time_ = std::min(latest_peer_start_time_, send_time - totals.uptime_ms * 1ms);
+  // The earlier packets are taken to be spread evenly over the peer's time before the first contact.
+  const double share = to_seconds(get_initial_outage()) /
+                       to_seconds(std::max(first_contact_time_ - latest_peer_start_time_, kSetUpTime));
+  std::ranges::transform(sent_, initial_loss_counts_.emplace().begin(), [&](const SentPacketCounter& counter) {
+    return std::lround(counter.get_uncounted_count().value_or(0) * share);
+  });
+}
+
+void ReceptionMonitor::add_initial_loss(Instant now, ReceptionCounts& counts) const {
+  const Duration outage = get_initial_outage();
+  if (outage == 0us) return;
+  const auto loss_counts = initial_loss_counts_.value_or(
+      std::array<uint32_t, kLayerCount>{static_cast<uint32_t>(outage / kAssumedAudioInterval)});
+  for (size_t index = 0; index < kLayerCount; ++index) counts.expected_packets[index] += loss_counts[index];
+  if (loss_counts[kAudioIndex] == 0) return;
+  counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, outage / 1ms);
+  // update_counts judges the window of the first contact.
+  const Duration outage_end = std::min(now, first_contact_time_) - start_time_ - kSetUpTime;
+  const int64_t end_index = std::min(judged_window_count_, outage_end / kWindowDuration);
+  counts.bad_window_count += std::max<int64_t>(end_index - (outage_end - outage) / kWindowDuration, 0);
 }
 
 void ReceptionMonitor::record_blocked_time(Duration duration) {
@@ -110,7 +147,9 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
   const Instant start_time = send_time - uptime * kUptimeUnit;
   latest_peer_start_time_ = std::min(latest_peer_start_time_, start_time);
   if (uptime == UINT8_MAX) return;
-  peer_start_time_ = start_time;
+  is_peer_start_known_ = is_peer_start_known_ || !has_epoch_changed_;
+  // The peer's first send times come from its first clock sample, and can precede start_time.
+  if (has_epoch_changed_) peer_start_time_ = start_time;
   const std::optional<Instant> change_time = std::exchange(epoch_change_time_, std::nullopt);
   if (change_time && start_time - latest_peer_start_time_ > kSetUpTime)
     peer_restart_time_ = std::max(*change_time, send_time);
@@ -153,15 +192,17 @@ void ReceptionMonitor::update_counts(Instant now) {
   };
   double loss_count = static_cast<double>(std::count_if(missing_audio_.begin(), missing_audio_.end(), is_in_window));
   loss_count += sent_[kAudioIndex].estimate_unreported_count(window_end);
-  const bool was_blocked = blocked_time_ > 0s && first_contact_time_ > window_start;
-  if (loss_count > get_max_loss_count(now) || was_blocked) ++counts_.bad_window_count;
+  if (loss_count > get_max_loss_count(now)) ++counts_.bad_window_count;
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
+  // The first report tells whether the peer had joined before the first contact.
+  const bool has_report = latest_peer_start_time_ != kNever;
+  if (!has_report && now - first_contact_time_ < kMaxUndecidedAge) return false;
   // Send times are lower bounds, so after a set-up that overran they could excuse losses that followed it.
   const bool excuses_set_up = !has_slow_set_up_ || set_up_end_time_ > start_time_ + kSetUpTime;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
-    return now - packet.latest_send_time > kLossLifetime ||
+    return now - packet.latest_send_time > kLossLifetime || (has_report && packet.assumed_age > get_initial_outage()) ||
            (excuses_set_up && packet.sequence && packet.latest_send_time >= peer_start_time_ &&
             packet.latest_send_time < set_up_end_time_);
   });
@@ -185,19 +226,24 @@ bool ReceptionMonitor::is_path_too_slow(Instant now) const {
 ReceptionCounts ReceptionMonitor::get_counts(Instant now) const {
   const Instant end_time = std::min(now, end_time_);
   ReceptionCounts counts = counts_;
-  counts.expected_packets[kAudioIndex] = blocked_time_ / kAssumedAudioInterval;
+  counts.longest_audio_gap_ms = get_longest_gap_ms(now);
+  add_initial_loss(end_time, counts);
   for (size_t index = 0; index < kLayerCount; ++index) {
     const SentPacketCounter& counter = sent_[index];
     // Counting starts at the first sequence number seen, and earlier packets can still arrive.
-    counts.expected_packets[index] += std::max(counter.get_count(), counts.on_time_packets[index]);
+    counts.expected_packets[index] =
+        std::max(counts.expected_packets[index] + counter.get_count(), counts.on_time_packets[index]);
     if (end_time - counter.get_update_time() >= kMaxNewestPacketAge)
       counts.expected_packets[index] += counter.estimate_unreported_count(end_time - kDeliveryDeadline);
   }
+  return counts;
+}
+
+uint32_t ReceptionMonitor::get_longest_gap_ms(Instant now) const {
+  const Instant end_time = std::min(now, end_time_);
   Duration open_gap = end_time - std::min(end_time, gap_start_time_);
   if (open_gap < kMaxNewestPacketAge || sent_[kAudioIndex].get_rate(end_time) == 0) open_gap = {};
-  counts.longest_audio_gap_ms =
-      std::max<uint32_t>(counts.longest_audio_gap_ms, std::max(open_gap, blocked_time_) / 1ms);
-  return counts;
+  return std::max<uint32_t>(counts_.longest_audio_gap_ms, open_gap / 1ms);
 }
 
 }  // namespace wovenline

@@ -1,11 +1,13 @@
 // Counts what the peer sent against what was delivered, and tells when too much audio is missing.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "client/freeze_counter.h"
 #include "client/sent_packet_counter.h"
 #include "wire/reception_counts.h"
+#include "wire/send_totals.h"
 
 namespace wovenline {
 
@@ -23,6 +25,8 @@ class ReceptionMonitor {
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
   // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
   void record_peer_uptime(Instant send_time, uint8_t uptime);
+  void record_totals(Instant now, Instant send_time, const SendTotals& totals);
+  bool needs_totals() const { return std::ranges::any_of(sent_, &SentPacketCounter::needs_total); }
   void record_delivered(Instant now, Layer layer, uint16_t sequence);
   // The packet of the last record_delivered has missed its deadline after all.
   void revoke_delivery(Layer layer, uint16_t sequence, Instant send_time);
@@ -47,10 +51,17 @@ class ReceptionMonitor {
     std::optional<uint16_t> sequence;
     Instant earliest_send_time;
     Instant latest_send_time;
+    // For a packet that is only assumed to have been sent: how long before the first contact.
+    Duration assumed_age{};
   };
 
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
+  // From the end of both callers' set-up to the first contact, as far as the peer's start is known.
+  Duration get_initial_outage() const;
   void estimate_initial_loss(Instant now);
+  void add_initial_loss(Instant now, ReceptionCounts& counts) const;
+  // Since the first contact.
+  uint32_t get_longest_gap_ms(Instant now) const;
   void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
   // The most audio packets that the window which is judged at now may miss.
   double get_max_loss_count(Instant now) const;
@@ -70,7 +81,11 @@ class ReceptionMonitor {
   Duration blocked_time_{};
   // No audio was delivered within this caller's own set-up time.
   bool has_slow_set_up_ = false;
-  bool has_estimated_ = false;
+  // latest_peer_start_time_ is more than a bound.
+  bool is_peer_start_known_ = false;
+  bool has_epoch_changed_ = false;
+  // The packets of the initial outage.
+  std::optional<std::array<uint32_t, kLayerCount>> initial_loss_counts_;
   std::array<SentPacketCounter, kLayerCount> sent_;
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;

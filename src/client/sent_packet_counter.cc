@@ -25,13 +25,22 @@ std::optional<int> SentPacketCounter::record_sequence(Instant send_time, uint16_
     estimated_count = static_cast<int>(estimate_unreported_count(std::min(send_time, *epoch_end_time)));
   } else if (send_time - update_time_ > kMaxReorderTime) {
     const int shortfall = static_cast<int>(estimate_unreported_count(send_time)) - advance;
-    estimated_count = (shortfall + kSequenceRange / 2) / kSequenceRange * kSequenceRange;
+    may_have_wrapped_ = true;
+    // The peer may have paused, so its rate decides only if no total will.
+    if (!uncounted_count_) estimated_count = (shortfall + kSequenceRange / 2) / kSequenceRange * kSequenceRange;
   } else if (advance >= kSequenceRange / 2) {
     return std::nullopt;
   }
   highest_sequence_ = sequence;
   add_packets(send_time, advance + estimated_count);
   return advance;
+}
+
+void SentPacketCounter::record_total(uint16_t sequence, uint32_t total_count) {
+  total_count += static_cast<uint16_t>(highest_sequence_.value_or(sequence) - sequence);
+  uncounted_count_ = uncounted_count_.value_or(total_count - count_);
+  count_ = total_count - *uncounted_count_;
+  may_have_wrapped_ = false;
 }
 
 // The packets are spread over the buckets since the last update, so that an outage does not appear as a burst.

@@ -17,11 +17,18 @@ class SentPacketCounter {
 
   // The peer has restarted, so its sequence numbers start anew, or its time scale has changed, and they continue.
   // The previous epoch sent nothing after end_time.
-  void start_epoch(Instant end_time) { epoch_end_time_ = end_time; }
+  void start_epoch(Instant end_time) {
+    epoch_end_time_ = end_time;
+    uncounted_count_.reset();
+  }
   // The peer had used every sequence number up to this one at send_time. Returns how many of them are new, or nullopt
   // if a later one is known.
   std::optional<int> record_sequence(Instant send_time, uint16_t sequence);
-  void add_estimated_packets(uint32_t count) { count_ += count; }
+  // Follows record_sequence for sequence, up to which the peer had used total_count numbers.
+  void record_total(uint16_t sequence, uint32_t total_count);
+  // The packets that the peer sent before get_count began. Known from the first record_total of an epoch.
+  std::optional<uint32_t> get_uncounted_count() const { return uncounted_count_; }
+  bool needs_total() const { return highest_sequence_ && (!uncounted_count_ || may_have_wrapped_); }
 
   uint32_t get_count() const { return count_; }
   // The time up to which get_count is complete.
@@ -45,6 +52,8 @@ class SentPacketCounter {
   Instant first_time_;
   Instant update_time_;
   uint32_t count_ = 0;
+  std::optional<uint32_t> uncounted_count_;
+  bool may_have_wrapped_ = false;
   // A ring of packet counts, up to the bucket of update_time_.
   std::array<float, kBucketCount> buckets_{};
 };

@@ -58,7 +58,10 @@ StatusMonitor::StatusWithReason StatusMonitor::compute_status() const {
   const ServiceState& service = attachments_.get_primary()->get_state().service;
   if (service.route_layer_count == 0) return {status, StatusReason::kCongestion};
   if (is_receive_path_too_slow_ || is_send_path_too_slow()) return {status, StatusReason::kPathTooSlow};
-  if (!service.has_route) return {status, StatusReason::kNoRoute};
+  // A route to a standby of the peer is of no use if the peer is cut off from that standby.
+  const bool is_peer_cut_off =
+      attachments_.get_primary()->get_state().routes_to_standby && status == CallStatus::kUnreachable;
+  if (!service.has_route || is_peer_cut_off) return {status, StatusReason::kNoRoute};
   if (reception_ != worst) return {status, StatusReason::kSendLoss};
   return {status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};
 }

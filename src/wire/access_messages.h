@@ -66,6 +66,8 @@ struct CallerHeartbeat {
   ReceptionCounts quality;
   // The call's reservation is on another relay.
   bool is_assigned_elsewhere = false;
+  // Nothing has arrived from the peer yet, as while the call rings.
+  bool awaits_peer = false;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   // It must be set, if only to kNoRelay, for a later field to be set.
   std::optional<RelayId> avoided_relay;
@@ -75,8 +77,8 @@ struct CallerHeartbeat {
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, clock_savings, quality, is_assigned_elsewhere, avoided_relay, grant_version,
-                    introduction);
+                    downlink_kbit_s, clock_savings, quality, is_assigned_elsewhere, awaits_peer, avoided_relay,
+                    grant_version, introduction);
   }
 };
 

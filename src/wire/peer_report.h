@@ -66,6 +66,8 @@ struct PeerReport {
   bool call_shed = false;
   // This caller's own link has recently had a queue, which explains late and lost audio in both directions.
   bool access_congested = false;
+  // Asks for SendTotals.
+  bool requests_totals = false;
   RateLimit downlink_video_limit = kNoRateLimit;
   // Of the layers that this caller has to send, whether or not they are carried.
   LayerRates rates_kbit_s{};
@@ -82,8 +84,8 @@ struct PeerReport {
 
   auto tie_fields() {
     return std::tie(relays, delivering_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
-                    access_congested, downlink_video_limit, rates_kbit_s, access_round_trip_time, last_sequences,
-                    key_frame_counters, uptime, audio_loss);
+                    access_congested, requests_totals, downlink_video_limit, rates_kbit_s, access_round_trip_time,
+                    last_sequences, key_frame_counters, uptime, audio_loss);
   }
 };
 

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+class CallStatisticsTest : public testing::Test {
+ protected:
+  MemoryMesh::Caller& add_sender(const LayerRates& rates = MemoryMesh::kDefaultRates) {
+    return mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}, 24h, rates));
+  }
+
+  void cut_off_receivers_region() {
+    mesh.filter = [this](const MemoryMesh::Datagram& datagram) {
+      const std::array region{receiver.address, mesh.get_address(1)};
+      return std::ranges::count(region, datagram.source) == std::ranges::count(region, datagram.destination);
+    };
+  }
+
+  ReceptionCounts close_receiver() {
+    Relay& primary = mesh.get_relay(receiver.client->get_statistics().primary_relay);
+    mesh.close_caller(receiver);
+    mesh.run_for(100ms);
+    return primary.build_load_report().ended_calls.back().counts;
+  }
+
+  MemoryMesh mesh{{{}, {}}};
+  MemoryMesh::Caller& receiver = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+};
+
+TEST_F(CallStatisticsTest, CallerIsDegradedAtItsRelayOnlyOnceThePeerHasJoined) {
+  mesh.run_for(5s);
+  EXPECT_EQ(mesh.get_relay(1).get_status().degraded_caller_count, 0);
+  MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(3s);
+  sender.client.reset();
+  mesh.run_for(2s);
+  const RelayId primary = receiver.client->get_statistics().primary_relay;
+  EXPECT_EQ(mesh.get_relay(primary).get_status().degraded_caller_count, 1);
+}
+
+TEST_F(CallStatisticsTest, CutBeforeThePeerJoinsIsNoLoss) {
+  cut_off_receivers_region();
+  mesh.run_for(12s);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh.run_for(15s);
+  add_sender();
+  mesh.run_for(10s);
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_GT(counts.on_time_packets[0], 450);
+  EXPECT_EQ(counts.expected_packets, counts.on_time_packets);
+  EXPECT_EQ(counts.bad_window_count, 0);
+  EXPECT_LT(counts.longest_audio_gap_ms, 100);
+}
+
+TEST_F(CallStatisticsTest, OutageAtTheStartOfThePeerIsCounted) {
+  MemoryMesh::Caller& sender = add_sender();
+  sender.payload_sizes = {120, 300};
+  mesh.block_address(sender.address, 12s);
+  mesh.run_for(10s);
+  const ReceptionCounts counts = close_receiver();
+  // The first second is not counted.
+  for (const size_t layer : {0, 1}) EXPECT_NEAR(counts.expected_packets[layer], 1050, 25);
+  EXPECT_NEAR(counts.longest_audio_gap_ms, 11'500, 600);
+  EXPECT_EQ(counts.bad_window_count, 3);
+}
+
+TEST_F(CallStatisticsTest, SuspensionOfThePeerIsNotTakenForAWrapOfItsSequenceNumbers) {
+  MemoryMesh::Caller& sender = add_sender({64, 2000});
+  const auto send_video = [&](Duration duration) {
+    for (int64_t frame_index = 0; frame_index < duration / 20ms; ++frame_index) {
+      mesh.send_frame(sender, Layer::kVideo0, 60, 20);
+      mesh.run_for(20ms);
+    }
+  };
+  send_video(6s);
+  std::unique_ptr<Client> suspended_client = std::move(sender.client);
+  mesh.run_for(15s);
+  sender.client = std::move(suspended_client);
+  send_video(3s);
+  EXPECT_NEAR(receiver.client->get_statistics().expected_packets[1], sender.offered_counts[1], 200);
+  // In this outage they do wrap.
+  cut_off_receivers_region();
+  send_video(25s);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  send_video(10s);
+  EXPECT_NEAR(receiver.client->get_statistics().expected_packets[1], sender.offered_counts[1], 200);
+}
+
+TEST_F(CallStatisticsTest, SlowVideoThatReportsOvertakeHasNoFreeze) {
+  MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(2s);
+  mesh.filter = [](MemoryMesh::Datagram& datagram) {
+    if (datagram.bytes.size() > 1000) datagram.arrival_time += 30ms;
+    return true;
+  };
+  for (int frame_index = 0; frame_index < 30; ++frame_index) {
+    mesh.send_frame(sender, Layer::kVideo0, 3, 1400);
+    mesh.run_for(1010ms);
+  }
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_EQ(counts.on_time_packets[1], 90);
+  EXPECT_EQ(counts.video_freeze_count, 0);
+}
+
+TEST_F(CallStatisticsTest, PartitionIsNoRouteAlthoughAStandbyOfThePeerIsReachable) {
+  mesh.add_caller(mesh.issue_ticket(5, 1, {2, 1}, {1}));
+  mesh.run_for(5s);
+  cut_off_receivers_region();
+  mesh.run_for(10s);
+  EXPECT_EQ(receiver.client->get_status_reason(), StatusReason::kNoRoute);
+}
+
+TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller) {
+  for (Duration delay = 100ms; delay < 500ms; delay += 37ms) {
+    MemoryMesh mesh({{}, {}});
+    const MemoryMesh::Caller& waiting = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+    mesh.run_for(4s);
+    const MemoryMesh::Caller& joining = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+    // The first clock sample is slow, so the first send times are early.
+    mesh.filter = [&, end_time = mesh.get_time() + delay](MemoryMesh::Datagram& datagram) {
+      if (datagram.destination == joining.address && mesh.get_time() < end_time) datagram.arrival_time += delay / 2;
+      return true;
+    };
+    for (int step = 0; step < 150; ++step) {
+      mesh.run_for(20ms);
+      ASSERT_NE(waiting.client->get_status(), CallStatus::kDegraded) << to_seconds(delay) << ", " << step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wovenline
