@@ -46,18 +46,25 @@ class Policer {
     const double rate = DataRate::from_kbit_s(rates_kbit_s[to_index(layer)]).to_bytes_per_second();
     if (rate == 0) return false;
     const bool is_audio = layer == Layer::kAudio;
-    // A small packet is charged a minimum, which bounds the packet rate too.
-    const double min_charge = is_audio ? rate / kMaxAudioPacketsPerSecond : kMinVideoCharge;
+    // A small video packet is charged a minimum, which bounds the packet rate too.
+    const double min_charge = is_audio ? 0 : kMinVideoCharge;
     double charge = 0;
     for (const Bytes payload : payloads) charge += std::max<double>(payload.size(), min_charge);
     const double tolerated_rate = rate * kRateTolerance;
     const double burst_size =
         std::max<double>(tolerated_rate * to_seconds(is_audio ? kAudioBurst : kVideoBurst), 2 * kMaxPayloadSize);
-    return buckets_[to_index(layer)].take_tokens_with_depth(now, charge, tolerated_rate,
-                                                            burst_size + tolerated_rate * to_seconds(extra_burst));
+    const double depth = burst_size + tolerated_rate * to_seconds(extra_burst);
+    TokenBucket packet_bucket = audio_packet_bucket_;
+    const double packet_charge = static_cast<double>(payloads.size()) * rate / kMaxAudioPacketsPerSecond;
+    if (is_audio && !packet_bucket.take_tokens_with_depth(now, packet_charge, tolerated_rate, depth)) return false;
+    if (!buckets_[to_index(layer)].take_tokens_with_depth(now, charge, tolerated_rate, depth)) return false;
+    audio_packet_bucket_ = packet_bucket;
+    return true;
   }
 
   std::array<TokenBucket, kSealedStreamCount> buckets_;
+  // Charges each packet the same share of the rate, whatever its size.
+  TokenBucket audio_packet_bucket_;
 };
 
 }  // namespace wovenline
