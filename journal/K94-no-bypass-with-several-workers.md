@@ -15,7 +15,7 @@ The lane tells every worker; see [K74](K74-unrelated-congestion-delays-failover.
 
 ## Test
 
-`TrunkBypassTest` puts the call on each of four workers, and fails without the fix. A simulated scenario with four calls
+`TrunkBypassTest` puts four calls on each of four workers, and one case fails without the fix. A simulated scenario with four calls
 did not show the bug.
 
 ## Cost

@@ -86,9 +86,17 @@ void Coordinator::redial_lane(LaneKey key) {
   const std::optional<RelayContact>& requested = entry->second.requested_contact;
   // Either end may need further lanes.
   const RelayContact* listed = key.lane_index > 0 && topology_ ? topology_->find_contact(key.neighbour) : nullptr;
-  if (const RelayContact* contact = requested ? &*requested : listed) {
-    post_to_lane(key, [contact = *contact](Worker& owner, LaneKey lane) { owner.trunks.dial_lane(lane, contact); });
-  }
+  if (const RelayContact* contact = requested ? &*requested : listed) dial_lane(key, *contact);
+}
+
+void Coordinator::rekey_lane(LaneKey key) {
+  const RelayContact* listed = topology_ ? topology_->find_contact(key.neighbour) : nullptr;
+  if (listed != nullptr) dial_lane(key, *listed);
+  redial_lane(key);
+}
+
+void Coordinator::dial_lane(LaneKey key, const RelayContact& contact) {
+  post_to_lane(key, [contact](Worker& owner, LaneKey lane) { owner.trunks.dial_lane(lane, contact); });
 }
 
 LinkMeasurement Coordinator::merge_lanes(RelayId id, const Neighbour& neighbour) const {

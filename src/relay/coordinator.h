@@ -24,6 +24,8 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   void update_lane(LaneKey key, const LinkMeasurement& measurement);
   void submit_report(const LaneReportMessage& message);
   void redial_lane(LaneKey key);
+  // Replaces a lane whose key is retired, even if only the neighbour needs it.
+  void rekey_lane(LaneKey key);
   void receive_trunk_message(RelayId neighbour, Bytes message);
 
   MeshClock& access_clock() { return clock_; }
@@ -64,6 +66,7 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   std::vector<RelayId> list_usable_neighbours(const std::string& region) const;
   void probe_region_of(RelayId id);
   void update_region_peers();
+  void dial_lane(LaneKey key, const RelayContact& contact);
   void receive_report(RelayId sender, const LaneReportMessage& message);
   void apply_allocation(const AllocationMessage& message);
   void run_heartbeats();

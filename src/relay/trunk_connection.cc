@@ -92,6 +92,8 @@ void TrunkConnection::count_sent_bytes() {
 void TrunkConnection::handle_close() {
   count_sent_bytes();
   if (!parts_.trunks.remove_lane(*this)) return;
+  // The coordinator dials again if this relay needs the lane.
+  if (worker_.keys.find_key(session_.key_id) == nullptr) parts_.trunks.cancel_dial(session_.key);
   worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.close_lane(key); });
 }
 
@@ -139,7 +141,9 @@ Instant TrunkConnection::run_maintenance() {
     close_connection(0s);
     return kNever;
   }
-  if (get_suspect_duration() >= kRedialDelay || has_retired_key) {
+  if (has_retired_key) {
+    worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.rekey_lane(key); });
+  } else if (get_suspect_duration() >= kRedialDelay) {
     worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.redial_lane(key); });
   }
   link_.set_receives_media(std::exchange(has_received_media_, false));
