@@ -27,6 +27,8 @@ constexpr Duration kMaxSchedulingLead = 10ms;
 constexpr Duration kStepNoticeDuration = 10s;
 // A smaller change of an unproven estimate makes no packet of a short path appear expired.
 constexpr Duration kMinNoticedStep = 100ms;
+// A narrower interval fits the part of the deadline that routing leaves to the callers.
+constexpr Duration kMaxPreciseWidth = 80ms;
 // In a saved state, an entry with this ID holds the error of the baseline before it.
 constexpr RelayId kBaselineErrorId = kNoRelay;
 
@@ -51,6 +53,8 @@ void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optiona
   host_.record_report(now, report);
   std::erase_if(baselines_, [now](const auto& entry) { return now - entry.second.delays.time > kBaselineLifetime; });
   update_interval(now);
+  const Duration max_width = is_precise_ ? kMaxPreciseWidth : kMaxPreciseWidth * 3 / 4;
+  is_precise_ = !is_ready_ || (interval_ && interval_->offset.get_width() <= max_width);
 }
 
 void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {

@@ -63,6 +63,8 @@ class MeshClock {
   // nullopt until the neighbours have had time to answer; the relay accepts no caller until then.
   std::optional<MeshClockReading> get_reading(Instant now) const;
   bool is_proven() const { return interval_.has_value(); }
+  // False once the relay is ready with a wide interval or none.
+  bool is_precise() const { return is_precise_; }
   // The part of round_trip_time that the way to neighbour takes; half while unknown.
   Duration estimate_forward_delay(RelayId neighbour, Duration round_trip_time) const;
   // Empty until the kernel has reported an error bound and the boot check has passed.
@@ -96,6 +98,7 @@ class MeshClock {
   Duration wall_offset_;
   BootCheck boot_check_;
   bool is_ready_ = false;
+  bool is_precise_ = true;
   // When a relay of another region last reported a step; kNever if no other region is expected.
   Instant remote_step_time_;
   // Since when a neighbour that has won its own vote contradicts the result of this relay's.

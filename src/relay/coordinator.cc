@@ -236,6 +236,7 @@ void Coordinator::run_heartbeats() {
   const double cpu_load = worker_.shared.board.get_cpu_load();
   if (cpu_load >= kSaturatedCpuLoad) saturation_time_ = worker_.now;
   access_router().set_cpu_load(worker_.now, cpu_load, worker_.now - saturation_time_ < kSaturationHoldTime);
+  access_router().set_clock_precise(worker_.now, clock_.is_precise());
   heartbeat_timeout_ = worker_.align_timeout(worker_.now + kHeartbeatInterval);
   for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
     const RelayId id = entry->first;

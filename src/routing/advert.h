@@ -75,6 +75,8 @@ struct AdvertHeader {
   bool is_saturated = false;
   // The CPU load, rounded down to a multiple of 1 / kCpuLevelCount.
   uint8_t cpu_level = 0;
+  // The relay's interval is wide or missing, so the deadline proof of its new calls costs the return delay too.
+  bool lacks_precise_clock = false;
 
   bool operator==(const AdvertHeader&) const = default;
 };

@@ -88,6 +88,10 @@ void Advertiser::set_cpu_load(Instant now, double load, bool is_saturated) {
   record_change(now, Urgency::kRoutine);
 }
 
+void Advertiser::set_clock_precise(Instant now, bool is_precise) {
+  if (std::exchange(header_.lacks_precise_clock, !is_precise) == is_precise) record_change(now, Urgency::kRoutine);
+}
+
 void Advertiser::claim_plane(Instant now, Plane plane) {
   if (header_.claimed_plane == plane) return;
   header_.claimed_plane = plane;

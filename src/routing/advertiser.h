@@ -25,6 +25,7 @@ class Advertiser {
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
   void begin_drain(Instant now);
   void set_cpu_load(Instant now, double load, bool is_saturated);
+  void set_clock_precise(Instant now, bool is_precise);
   void claim_plane(Instant now, Plane plane);
   // A neighbour holds this version of this relay's advert. If it comes from an earlier process and would hide the
   // current adverts, the next one is numbered above it.

@@ -74,7 +74,11 @@ float compute_link_cost(const LinkEstimate& link, float slack_ms) {
          kMissCost * estimate_miss_probability(link, slack_ms);
 }
 
-float compute_lateness_cost(float delay_ms) { return kLatenessFactor * std::max(0.0F, delay_ms - kMeshBudgetMs); }
+float compute_lateness_cost(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination) {
+  const float provable_delay_ms =
+      source.lacks_precise_clock || destination.lacks_precise_clock ? 2 * delay_ms : delay_ms;
+  return kLatenessFactor * std::max(0.0F, provable_delay_ms - kMeshBudgetMs);
+}
 
 float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit) {
   const uint64_t key = uint64_t{source} << 32 | uint64_t{destination} << 16 | transit.origin;
@@ -107,8 +111,12 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   metrics.usable = true;
   metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
   metrics.region_pairs = list_region_pairs(directory, route);
-  metrics.cost =
-      transit_cost + compute_lateness_cost(metrics.delay_ms) + (metrics.crosses_draining_relay ? kDrainingCost : 0);
+  metrics.cost = transit_cost + (metrics.crosses_draining_relay ? kDrainingCost : 0);
+  if (!links.empty()) {
+    metrics.cost +=
+        compute_lateness_cost(metrics.delay_ms, topology.get_advert(directory.find_node(route.front())).header,
+                              topology.get_advert(directory.find_node(route.back())).header);
+  }
   const float slack_ms = kMeshBudgetMs - metrics.delay_ms;
   for (const LinkEstimate& link : links) {
     metrics.cost += compute_link_cost(link, slack_ms);

@@ -50,7 +50,8 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
 float estimate_miss_probability(const LinkEstimate& link, float slack_ms);
 // Without risk.
 float compute_link_cost(const LinkEstimate& link, float slack_ms);
-float compute_lateness_cost(float delay_ms);
+// Without a precise clock at both ends of the path, delay_ms counts a second time, for the return.
+float compute_lateness_cost(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination);
 // Weighted rendezvous hashing: of equal transit relays, each is cheapest for a share of the pairs of source and
 // destination that is proportional to its spare CPU. It counts as risk.
 float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit);

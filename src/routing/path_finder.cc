@@ -77,6 +77,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
   const RegionGraph& regions = topology_->get_region_graph();
   const std::vector<float>& distances = get_distances(directory.nodes[destination].region);
   const Advert& advert = topology_->get_advert(label.node);
+  const AdvertHeader& source_header = topology_->get_advert(0).header;
+  const AdvertHeader& destination_header = topology_->get_advert(destination).header;
   const RegionSlot region = directory.nodes[label.node].region;
   const auto route_length = static_cast<uint8_t>(label.route_length + 1);
   const float start_cost = label.cost + (label_index != 0 && advert.header.draining ? kDrainingCost : 0) +
@@ -121,7 +123,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     for (size_t length = route_length; length <= kMaxRouteLength; ++length) {
       scratch.best_costs[length] = std::min(scratch.best_costs[length], cost);
     }
-    const float total = cost + remainder + compute_lateness_cost(delay_ms + remainder);
+    const float total =
+        cost + remainder + compute_lateness_cost(delay_ms + remainder, source_header, destination_header);
     if (next == destination && total < cost_bound_) {
       cost_bound_ = total;
       bound_label_index_ = labels_.size();

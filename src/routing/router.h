@@ -38,6 +38,7 @@ class Router {
   void begin_drain(Instant now);
   // Called on a change. Other relays prefer routes that do not transit a saturated one.
   void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }
+  void set_clock_precise(Instant now, bool is_precise) { advertiser_.set_clock_precise(now, is_precise); }
 
   // Returns the next timeout. Any other call can bring it forward, so poll follows each batch of calls.
   Instant poll(Instant now, RouterOutput& output);

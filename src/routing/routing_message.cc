@@ -14,6 +14,7 @@ constexpr uint8_t kKindMask = 3;
 constexpr uint8_t kDrainingFlag = 4;
 constexpr uint8_t kSaturatedFlag = 8;
 constexpr int kCpuLevelShift = 4;
+constexpr uint8_t kImpreciseClockFlag = 64;
 constexpr uint8_t kNoPlane = UINT8_MAX;
 
 // The low two bits of a link's flags are its flap level.
@@ -59,6 +60,7 @@ AdvertUpdate read_advert_update(ByteReader& reader) {
   update.kind = static_cast<UpdateKind>(flags & kKindMask);
   header.draining = (flags & kDrainingFlag) != 0;
   header.is_saturated = (flags & kSaturatedFlag) != 0;
+  header.lacks_precise_clock = (flags & kImpreciseClockFlag) != 0;
   header.cpu_level = (flags >> kCpuLevelShift) % kCpuLevelCount;
   if (const auto plane = reader.read<uint8_t>(); plane != kNoPlane) header.claimed_plane = plane;
   if (base_distance == 0) {
@@ -118,7 +120,8 @@ void RoutingMessageWriter::write_advert(const Advert& advert, Version base, Upda
   writer_.write<Version>(header.version);
   writer_.write<uint8_t>(is_delta ? header.version - base : 0);
   writer_.write<uint8_t>(static_cast<uint8_t>(kind) | (header.draining ? kDrainingFlag : 0) |
-                         (header.is_saturated ? kSaturatedFlag : 0) | header.cpu_level << kCpuLevelShift);
+                         (header.is_saturated ? kSaturatedFlag : 0) |
+                         (header.lacks_precise_clock ? kImpreciseClockFlag : 0) | header.cpu_level << kCpuLevelShift);
   writer_.write<uint8_t>(std::min<Plane>(header.claimed_plane.value_or(kNoPlane), kNoPlane));
   if (!is_delta) write_contact(writer_, *advert.contact);
   writer_.write<uint16_t>(std::count_if(advert.links.begin(), advert.links.end(), is_included));
