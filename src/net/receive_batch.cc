@@ -7,6 +7,8 @@ namespace {
 
 // The largest GRO message, plus 25 cache lines so that the buffers do not all start in the same cache sets.
 constexpr size_t kBufferStride = 65536 + 1600;
+// What the kernel charges a socket for a datagram beyond its payload, if the driver gives each packet a page.
+constexpr size_t kMaxDatagramOverhead = 4608;
 
 template <typename Value>
 Value read_control_value(const cmsghdr* control) {
@@ -59,6 +61,7 @@ ReceiveBatch::ReceiveBatch(size_t message_capacity)
 std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(const UdpSocket& socket) {
   datagrams_.clear();
   message_count_ = std::max(recvmmsg(socket.get_fd(), headers_.data(), headers_.size(), 0, nullptr), 0);
+  size_t freed_size = 0;
   for (size_t index = 0; index < message_count_; ++index) {
     MutableBytes payload{&buffers_[index * kBufferStride], headers_[index].msg_len};
     NetworkPath source{.remote = from_kernel_address(messages_[index].address)};
@@ -69,9 +72,11 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(const UdpSocke
     do {
       const size_t size = std::min(segment_size, payload.size());
       datagrams_.push_back({source, payload.first(size), kernel_time});
+      freed_size += size + kMaxDatagramOverhead;
       payload = payload.subspan(size);
     } while (!payload.empty());
   }
+  socket.detect_backlog(freed_size, was_full());
   return datagrams_;
 }
 

@@ -7,6 +7,16 @@
 #include "net/socket_calls.h"
 
 namespace wovenline {
+namespace {
+
+std::array<uint32_t, SK_MEMINFO_VARS> read_memory_info(int fd) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t option_size = sizeof values;
+  getsockopt(fd, SOL_SOCKET, SO_MEMINFO, values.data(), &option_size);
+  return values;
+}
+
+}  // namespace
 
 UdpSocket::UdpSocket(const UdpSocketOptions& options)
     : file_(open_socket(get_family(options.address.ip), SOCK_DGRAM)),
@@ -32,6 +42,7 @@ UdpSocket::UdpSocket(const UdpSocketOptions& options)
   if (options.use_gro) set_socket_option(fd, IPPROTO_UDP, UDP_GRO, 1);
   bind_socket(fd, options.address);
   local_address_ = get_bound_address(fd);
+  min_backlog_size_ = get_receive_buffer_size();
 }
 
 size_t UdpSocket::get_receive_buffer_size() const {
@@ -42,10 +53,22 @@ size_t UdpSocket::get_receive_buffer_size() const {
 }
 
 uint64_t UdpSocket::get_receive_drop_count() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t option_size = sizeof values;
-  getsockopt(get_fd(), SOL_SOCKET, SO_MEMINFO, values.data(), &option_size);
-  return values[SK_MEMINFO_DROPS];
+  const std::scoped_lock lock(drop_mutex_);
+  const auto memory = read_memory_info(get_fd());
+  const uint32_t previous_count = std::exchange(sampled_drop_count_, memory[SK_MEMINFO_DROPS]);
+  if (had_backlog_.exchange(false) || memory[SK_MEMINFO_RMEM_ALLOC] >= min_backlog_size_) {
+    overflow_count_ += sampled_drop_count_ - std::exchange(classified_drop_count_, sampled_drop_count_);
+  } else {
+    // The newest drops wait for the next sample, because another thread may be between its read and detect_backlog.
+    classified_drop_count_ = previous_count;
+  }
+  return overflow_count_;
+}
+
+void UdpSocket::detect_backlog(size_t freed_size, bool may_have_more) const {
+  if (had_backlog_.load(std::memory_order_relaxed)) return;
+  const size_t remaining_size = may_have_more ? read_memory_info(get_fd())[SK_MEMINFO_RMEM_ALLOC] : 0;
+  if (freed_size + remaining_size >= min_backlog_size_) had_backlog_ = true;
 }
 
 bool UdpSocket::attach_steering_program(size_t byte_offset, size_t socket_count) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "common/address.h"
 #include "net/file_descriptor.h"
@@ -35,8 +36,11 @@ class UdpSocket {
 
   // What the kernel granted of UdpSocketOptions::buffer_size.
   size_t get_receive_buffer_size() const;
-  // The messages that the kernel dropped on receipt, as a rule because the buffer was full. Thread-safe.
+  // The messages that the kernel dropped on receipt, apart from those, such as checksum errors, between calls that no
+  // backlog explains. Thread-safe.
   uint64_t get_receive_drop_count() const;
+  // Records a backlog if there was one before a read that freed up to freed_size bytes of the buffer.
+  void detect_backlog(size_t freed_size, bool may_have_more) const;
 
   // Gives each datagram to socket number datagram[byte_offset] % socket_count of this SO_REUSEPORT group, counted in
   // the order of binding. Returns false if the kernel refuses; it then spreads datagrams by their source.
@@ -50,6 +54,14 @@ class UdpSocket {
   SocketAddress local_address_;
   bool dual_stack_;
   std::atomic<bool> has_gso_ = false;
+  // Half of the kernel's limit on the receive buffer's memory.
+  size_t min_backlog_size_ = 0;
+  mutable std::atomic<bool> had_backlog_ = false;
+  mutable std::mutex drop_mutex_;
+  // The kernel's drop count at the last sample, and the part of it that has been counted or dismissed.
+  mutable uint32_t sampled_drop_count_ = 0;
+  mutable uint32_t classified_drop_count_ = 0;
+  mutable uint64_t overflow_count_ = 0;
 };
 
 }  // namespace wovenline
