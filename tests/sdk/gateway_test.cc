@@ -129,10 +129,14 @@ TEST_F(GatewayTest, WaitInTheInputSocketCountsAgainstTheDeadlineAndInThePeersSta
 }
 
 TEST_F(GatewayTest, BadArgumentsExitWithStatusTwoAndNameTheCause) {
+  const std::string address = make_address("127.0.0.1", find_free_port()).to_string();
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
       {{"--send", "video3=127.0.0.1:5004"}, "the layer must be"},
       {{"--receive", "audio=5004"}, "--receive audio=5004: the address must be"},
       {{"--send", "audio=127.0.0.1:5004", "--send", "audio=127.0.0.1:5006"}, "already has an address"},
+      {{"--bind", "192.0.2.1"}, "192.0.2.1"},
+      {{"--send", "audio=192.0.2.1:5004"}, "192.0.2.1:5004"},
+      {{"--send", "audio=" + address, "--send", "video0=" + address}, "in use"},
       {{"--bind", "eth0"}, "not an IPv4 or IPv6 address"}};
   for (const auto& [arguments, message] : cases) {
     EXPECT_EQ(ChildProcess(make_options(0, arguments)).wait_for_exit(20s), 2);

@@ -43,9 +43,24 @@ std::optional<UtcReading> read_system_utc() {
   return UtcReading{reading.wall_time.time_since_epoch(), *reading.error_bound};
 }
 
+// Throws InputError if the fault lies with address.
+const UdpSocket& bind_socket(std::optional<UdpSocket>& socket, const SocketAddress& address) {
+  try {
+    return socket.emplace(UdpSocketOptions{.address = address});
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code == EADDRNOTAVAIL || code == EADDRINUSE || code == EACCES || code == EINVAL) throw InputError(error.what());
+    throw;
+  }
+}
+
 class Gateway {
  public:
   explicit Gateway(const GatewayConfig& config) : config_(config), bundle_(config.audio_payload_types) {
+    // The SDK reports every failure to bind as an error of the system.
+    if (std::optional<UdpSocket> probe; !config.bind_ip.empty()) {
+      if (const std::optional<IpAddress> ip = IpAddress::parse_text(config.bind_ip)) bind_socket(probe, {*ip});
+    }
     if (config.webrtc_address) open_input_socket(kWebRtcSocketIndex, *config.webrtc_address);
     for (size_t index = 0; index < kLayerCount; ++index) {
       if (const auto& address = config.send_addresses[index]) open_input_socket(index, *address);
@@ -117,7 +132,7 @@ class Gateway {
       log_warning("an input address is not on loopback, so other hosts can send into the call",
                   {{"address", address.to_string()}});
     }
-    const int fd = input_sockets_[socket_index].emplace(UdpSocketOptions{.address = address}).get_fd();
+    const int fd = bind_socket(input_sockets_[socket_index], address).get_fd();
     set_socket_option(fd, SOL_SOCKET, SO_TIMESTAMP, 1);
     poller_.add_fd(fd, socket_index);
   }
