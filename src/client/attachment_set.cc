@@ -199,7 +199,7 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
     const bool is_urgent =
         connection == connections_.front() || (connection->is_retry && connection->get_link() == nullptr);
     const bool allow_tls = context_.now - udp_time_ > (is_urgent ? 0ms : kStandbyTlsDelay);
-    timeout = std::min(timeout, connection->poll(sink, allow_tls));
+    timeout = std::min(timeout, connection->poll(sink, allow_tls, get_first().uses_tls()));
   }
   return timeout;
 }
@@ -217,13 +217,22 @@ bool AttachmentSet::is_queue_beyond_last_mile() const {
   });
 }
 
+bool AttachmentSet::needs_home_standby() const {
+  const auto is_usable = [](const RelayConnection& connection) {
+    return connection.is_answering() && !connection.get_state().service.draining;
+  };
+  return get_primary() != nullptr && !is_usable(get_first()) &&
+         std::ranges::none_of(connections_,
+                              [&](const auto& connection) { return connection->is_home() && is_usable(*connection); });
+}
+
 bool AttachmentSet::is_background(const RelayConnection& connection) const {
   if (is_searching()) return false;
   const RelayConnection& primary = *connections_.front();
   // A narrow link has no room for fast hellos and probes.
   if (&connection != &primary && !connection.is_answering() && is_narrow() && has_healthy_relay()) return true;
   if (connection.is_retry && connection.get_link() == nullptr && primary.is_healthy() && !primary.is_impaired() &&
-      !list_standbys().empty())
+      !list_standbys().empty() && !needs_home_standby())
     return true;
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstDialTime;

@@ -60,6 +60,8 @@ class AttachmentSet {
   bool is_trunk_congested() const;
   AttachmentList list_relays() const;
   bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
+  // Whether the primary has failed or drains, and no relay of the home region could replace it.
+  bool needs_home_standby() const;
   Instant get_primary_change_time() const { return primary_change_time_; }
   uint32_t get_failover_count() const { return failover_count_; }
   // The last reason for which a relay refused the ticket itself. Expiry counts only while no relay holds a session.

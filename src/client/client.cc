@@ -291,6 +291,7 @@ class Client::Implementation final : private RelayListener {
             .call_shed = get_service().is_call_shed(),
             .access_congested = interruption.has_own_access_congestion(),
             .requests_totals = receiver.get_monitor().needs_totals(),
+            .move_on_trial = selector.get_fallback_relay() != kNoRelay,
             .downlink_video_limit = get_service().downlink_video_limit,
             .rates_kbit_s = get_enabled_rates(),
             .access_round_trip_time = sender.get_downlink_cost(),

@@ -41,8 +41,10 @@ bool PacketRouter::send_packet(Packet packet, const MessageOptions& options) {
   if (is_video(header.stream)) return primary.send_packet(packet, options);
   if (is_audio) history_.add_packet(context_.now, packet, options);
   bool is_copied = false;
-  for (const RelayConnection* standby : is_audio ? list_audio_standbys() : list_report_standbys(header.sequence))
-    is_copied = send_copy(*standby, packet, options) || is_copied;
+  ConnectionList standbys = is_audio ? list_audio_standbys() : list_report_standbys(header.sequence);
+  if (RelayConnection* trial_standby = find_trial_standby(); trial_standby != nullptr && standbys.empty())
+    standbys.push_back(trial_standby);
+  for (const RelayConnection* standby : standbys) is_copied = send_copy(*standby, packet, options) || is_copied;
   // A primary that is down gets what the budget leaves, like any other speculative route.
   if (is_copied && selector_.is_primary_down() &&
       (attachments_.is_narrow() || !attachments_.charge_recovery(packet.body.size())))
@@ -164,6 +166,20 @@ ConnectionList PacketRouter::list_failover_standbys() const {
   })};
 }
 
+// A new path has carried only reports, so after either caller's voluntary move, copies keep the old one in use. A
+// primary would police them.
+RelayConnection* PacketRouter::find_trial_standby() const {
+  const RelayId fallback_relay = selector_.get_fallback_relay();
+  if (fallback_relay == kNoRelay && selector_.get_peer_fallback_relay() == kNoRelay) return nullptr;
+  if (attachments_.is_narrow() || interruption_.has_access_congestion()) return nullptr;
+  for (RelayConnection* standby : attachments_.list_standbys()) {
+    if (standby->get_known_faults() <= kPlacementFaults &&
+        (fallback_relay == kNoRelay || standby->get_contact().id == fallback_relay))
+      return standby;
+  }
+  return nullptr;
+}
+
 // Audio takes one standby that the peer has confirmed, or else those that may work.
 ConnectionList PacketRouter::list_audio_standbys() const {
   if (selector_.is_primary_down()) return list_failover_standbys();
@@ -234,6 +250,14 @@ AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection
     if (context_.now - failure_time_ < kAttemptTime && targets.contains(relay)) move_to_front(targets, relay);
     return targets;
   }
+  if (&connection == find_trial_standby()) {
+    const RelayId peer_relay = selector_.get_peer_fallback_relay();
+    if (peer_relay != kNoRelay && relay != peer_.get_primary_relay()) move_to_front(targets, peer_relay);
+    return targets;
+  }
+  // This report tests the path that the call would take after a move.
+  if (selector_.awaits_confirmation(connection) && (!interruption_.needs_recovery() || !connection.is_remote()))
+    return targets;
   // The peer's own search may have found this relay, although its last report does not list it.
   const bool may_meet_peer = targets.contains(relay) || (!connection.is_delivering() && attempt % 2 == 0);
   if (attachments_.is_searching() && may_meet_peer) {

@@ -27,6 +27,7 @@ class PacketRouter {
   bool allows_speculative_copies() const;
   ConnectionList list_probed_standbys() const;
   ConnectionList list_failover_standbys() const;
+  RelayConnection* find_trial_standby() const;
   ConnectionList list_audio_standbys() const;
   ConnectionList list_report_standbys(uint16_t sequence) const;
   AttachmentList list_targets() const;

@@ -28,16 +28,18 @@ class RelayCandidates {
   // Each failure doubles the delay before the next try, from a second up to max_delay.
   void record_failure(Instant now, RelayId id, Duration max_delay) {
     if (Candidate* candidate = find_candidate(id)) {
+      candidate->failure_time = now;
       candidate->retry_time = now + std::min<Duration>(1s * (1 << candidate->failure_count), max_delay);
       candidate->failure_count = std::min(candidate->failure_count + 1, kMaxFailureCount);
     }
   }
 
-  // Makes the contacts that is_eligible accepts due by `time`.
+  // Makes the contacts that is_eligible accepts due at most max_delay after their last failure.
   template <typename Predicate>
-  void limit_retry_times(Instant time, Predicate is_eligible) {
+  void limit_retry_delays(Instant now, Duration max_delay, Predicate is_eligible) {
     for (Candidate& candidate : candidates_) {
-      if (is_eligible(candidate.contact)) candidate.retry_time = std::min(candidate.retry_time, time);
+      if (is_eligible(candidate.contact))
+        candidate.retry_time = std::min(candidate.retry_time, std::max(now, candidate.failure_time + max_delay));
     }
   }
 
@@ -72,6 +74,7 @@ class RelayCandidates {
   struct Candidate {
     RelayContact contact;
     Instant retry_time = kDistantPast;
+    Instant failure_time = kDistantPast;
     int failure_count = 0;
   };
 

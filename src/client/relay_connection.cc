@@ -288,7 +288,7 @@ void RelayConnection::set_background(bool background) {
   if (!is_healthy()) health_change_time_ = context_.now;
 }
 
-Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {
+Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls, bool is_udp_blocked) {
   if (link_ && link_->get_next_timeout() <= context_.now) {
     link_->poll(context_.now, sink);
     update_health();
@@ -297,7 +297,8 @@ Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls) {
   udp_trial_.check_timeout(context_.now);
   allow_tls = context_.config.has_tls && (allow_tls || needs_early_tls());
   if (!std::exchange(was_tls_allowed_, allow_tls) && allow_tls && !background_) next_hello_time_ = context_.now;
-  if (dial_ && next_hello_time_ <= context_.now) send_hellos(sink, allow_tls);
+  const bool has_udp_failed = link_ || is_retry || is_udp_blocked || hello_count_ >= kFastHelloCount;
+  if (dial_ && next_hello_time_ <= context_.now) send_hellos(sink, allow_tls && has_udp_failed);
   return std::min(link_ ? link_->get_next_timeout() : kNever, dial_ ? next_hello_time_ : kNever);
 }
 
@@ -344,8 +345,7 @@ bool RelayConnection::is_stream_alive() const {
 
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   const ClientConfig& config = context_.config;
-  const bool needs_tls = is_udp_throttled() || (allow_tls && !is_healthy() && !is_stream_alive() &&
-                                                (link_ || is_retry || hello_count_ >= kFastHelloCount));
+  const bool needs_tls = is_udp_throttled() || (allow_tls && !is_healthy() && !is_stream_alive());
   const bool tries_tls = needs_tls && context_.now >= next_tls_hello_time_;
   const bool tries_udp = !link_ || uses_tls() || (link_->is_suspect() && get_unchanged_time() >= kRedialDelay);
   const bool is_trial = is_healthy() && udp_trial_.is_running();

@@ -44,8 +44,9 @@ class RelayConnection final : private MessageHandler {
   // a datagram with media. Returns the IP bytes that the connection has sent since the last call.
   size_t run_maintenance();
   void send_heartbeat();
-  // Returns the next timeout. allow_tls is set while no relay answers over UDP.
-  Instant poll(DatagramSink& sink, bool allow_tls);
+  // Returns the next timeout. allow_tls is set while no relay answers over UDP. Unless is_udp_blocked, a first dial
+  // tries UDP alone for a while.
+  Instant poll(DatagramSink& sink, bool allow_tls, bool is_udp_blocked);
 
   // Needs a link. Returns false if the link refuses the packet.
   bool send_packet(const Packet& packet, const MessageOptions& options) const;

@@ -129,13 +129,13 @@ void RelayDialler::record_failure(const RelayContact& contact) {
 }
 
 void RelayDialler::shorten_retry_delays(RelayId peer_primary) {
-  candidates_.limit_retry_times(context_.now + kDialTimeout, [&](const RelayContact& contact) {
+  candidates_.limit_retry_delays(context_.now, kDialTimeout, [&](const RelayContact& contact) {
     return contact.id == peer_primary || contact.region == context_.ticket.region;
   });
 }
 
 void RelayDialler::retry_failed_relays() {
-  candidates_.limit_retry_times(context_.now, [](const RelayContact&) { return true; });
+  candidates_.limit_retry_delays(context_.now, 0ms, [](const RelayContact&) { return true; });
   next_list_request_time_ = std::min(next_list_request_time_, context_.now);
 }
 

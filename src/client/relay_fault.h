@@ -13,18 +13,20 @@ enum RelayFault : uint16_t {
   kFaultOutsideHomeRegion = 1 << 1,
   // Its route sheds or loses the audio, and the peer's own relay would need no route.
   kFaultLossyRoute = 1 << 2,
+  // It is in another region, and its link and its route together miss the deadline.
+  kFaultLongPath = 1 << 3,
   // The way to it is slow or lossy beyond the caller's last mile.
-  kFaultSlowLink = 1 << 3,
+  kFaultSlowLink = 1 << 4,
   // The callers receive each other through other relays, but not through it.
-  kFaultNotCarrying = 1 << 4,
+  kFaultNotCarrying = 1 << 5,
   // It is short of CPU. This keeps callers from coming, and only one whose call it sheds leaves.
-  kFaultOverloaded = 1 << 5,
-  kFaultDraining = 1 << 6,
-  kFaultNoRoute = 1 << 7,
+  kFaultOverloaded = 1 << 6,
+  kFaultDraining = 1 << 7,
+  kFaultNoRoute = 1 << 8,
   // It acknowledges packets but does not echo them.
-  kFaultBlackHole = 1 << 8,
+  kFaultBlackHole = 1 << 9,
   // It does not acknowledge.
-  kFaultSilent = 1 << 9,
+  kFaultSilent = 1 << 10,
 };
 
 using RelayScore = uint16_t;

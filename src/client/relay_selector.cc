@@ -39,6 +39,8 @@ constexpr Duration kMoveSettlingTime = 600ms;
 constexpr Duration kRoundTripTolerance = 20ms;
 // What two access links must leave of the deadline for jitter and the clock bounds.
 constexpr Duration kDeadlineMargin = 50ms;
+// The same for a caller that has to move.
+constexpr Duration kMinDeadlineMargin = 20ms;
 // A relay that the caller has left may have a good link and no route, so its link alone does not bring the caller back.
 constexpr Duration kDemotionHoldTime = 5s;
 
@@ -55,6 +57,8 @@ constexpr Duration kMinReturnDelay = 2s;
 constexpr Duration kMaxReturnDelay = 10s;
 // A caller that left a relay which answered but did not carry its call does not return for this long.
 constexpr Duration kReturnHoldTime = 60s;
+// A trunk that cannot hold the video of a moved call has shed it, and drained its queue, after this long.
+constexpr Duration kTrialTime = 2s;
 
 // A search starts after an interruption of this length. With a fault that the primary reports, a failover to a standby
 // has ended by then. Without one, copies have had a round trip. Loss and congestion may end by themselves.
@@ -86,7 +90,7 @@ void RelaySelector::run_maintenance() {
   if (RelayConnection* primary = attachments_.get_primary()) {
     if (!primary->get_state().service.relay_overloaded)
       primary->check_forwarding(expects_audio() ? kAudioEchoDelay : kReportEchoDelay);
-    if (primary->get_contact().id != peer_.get_primary_relay()) separation_time_ = now;
+    track_path_delay(*primary);
     const bool is_not_carrying = !interruption_.is_overloaded() &&
                                  std::ranges::any_of(attachments_.list_standbys(), [this](const auto* standby) {
                                    return carries_call_alone(*standby);
@@ -106,6 +110,7 @@ void RelaySelector::run_maintenance() {
     next_search_time_ = now + std::clamp(interruption_.get_duration() / 4, kMinSearchInterval, kMaxSearchInterval);
   const bool is_recovering =
       attachments_.is_searching() || (interruption_.needs_recovery() && peer_.has_received_from_peer());
+  if (attachments_.needs_home_standby()) attachments_.shorten_retry_delays(kNoRelay);
   if (is_recovering && interruption_.is_interrupted())
     attachments_.shorten_retry_delays(peer_.is_report_fresh() ? peer_.get_primary_relay() : kNoRelay);
   if (is_search_due()) attachments_.search_relays(peer_.get_relays());
@@ -143,6 +148,7 @@ RelayScore RelaySelector::score_primary(const RelayConnection& primary) const {
       attachments_.is_queue_beyond_last_mile())
     score |= kFaultSlowLink;
   if (interruption_.has_own_access_congestion()) score &= ~kFaultSlowLink;
+  if (context_.now - long_path_start_time_ >= kMoveSettlingTime) score |= kFaultLongPath;
   if (context_.now >= bypass_time_) score |= kFaultLossyRoute;
   return score;
 }
@@ -166,10 +172,16 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
   const bool is_peer_relay = standby.get_contact().id == peer_.get_primary_relay();
   // The relays of one region are reached over the same path.
   const bool is_other_region = standby.get_contact().region != primary.get_contact().region;
-  const Duration round_trip_time = standby.get_quality().get_round_trip_time();
-  const Duration max_route_delay =
-      kDeliveryDeadline - round_trip_time - peer_.get_report().access_round_trip_time - kDeadlineMargin;
-  const bool fits_deadline = max_route_delay >= 0ms;
+  const bool is_confirmed = peer_.list_confirmed_relays().contains(standby.get_contact().id);
+  // A relay that is no more distant than the primary costs the call nothing.
+  const bool fits_deadline =
+      get_access_delay(standby) <=
+      std::max<Duration>(kDeliveryDeadline - kDeadlineMargin, get_access_delay(primary) + kRoundTripTolerance);
+  // The peer's confirmation covers only the uplink, but has made the standby choose a route.
+  const auto has_timely_path = [&](Duration margin) {
+    return is_confirmed && get_path_delay(standby) <=
+                               std::max(kDeliveryDeadline - margin, get_path_delay(primary) + kRoundTripTolerance);
+  };
   switch (fault) {
     case kFaultSilent:
       return now >= promotion_time_ && has_answered_since_outage(standby);
@@ -192,16 +204,47 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
              (is_peer_relay || (is_other_region && standby.is_delivering() && now - bypass_time_ > kRerouteTime));
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
-      // The peer's confirmation covers only the uplink.
-      return peer_.list_confirmed_relays().contains(standby.get_contact().id) && is_return_due(standby) &&
-             (standby.get_state().route_delay <= max_route_delay ||
-              round_trip_time <= primary.get_quality().get_round_trip_time() + kRoundTripTolerance);
+      return is_return_due(standby) && has_timely_path(kDeadlineMargin);
+    case kFaultLongPath:
+      // During a search, a standby also routes to itself, in case the peer is there.
+      return (is_peer_relay || (is_confirmed && standby.get_state().route_length > 1)) &&
+             get_path_delay(standby) + kMinDeadlineMargin <
+                 std::min<Duration>(get_path_delay(primary), kDeliveryDeadline) &&
+             !standby.get_quality().is_congested() && now - standby.demotion_time >= kDemotionHoldTime &&
+             (context_.ticket.participant == 0 || !standby.is_remote() ||
+              now - long_path_start_time_ >= kMoveSettlingTime + kSecondParticipantDelay + kDeliveryDeadline);
     case kFaultOverloaded:
       return standby.get_state().invites_caller;
     case kFaultDraining:
+      // The primary carries the call meanwhile.
+      if (is_other_region && peer_.is_report_fresh() && !interruption_.is_overloaded())
+        return has_timely_path(kMinDeadlineMargin);
       break;
   }
   return fits_deadline;
+}
+
+Duration RelaySelector::get_access_delay(const RelayConnection& connection) const {
+  return connection.get_quality().get_round_trip_time() - context_.heartbeat.clock_savings +
+         peer_.get_report().access_round_trip_time;
+}
+
+Duration RelaySelector::get_path_delay(const RelayConnection& connection) const {
+  const bool is_peer_relay = connection.get_contact().id == peer_.get_primary_relay();
+  return get_access_delay(connection) + (is_peer_relay ? 0ms : connection.get_state().route_delay);
+}
+
+void RelaySelector::track_path_delay(const RelayConnection& primary) {
+  // The primary's next notice describes the route to the peer's new relay.
+  if (peer_primary_ != peer_.get_primary_relay()) {
+    former_peer_primary_ = std::exchange(peer_primary_, peer_.get_primary_relay());
+    peer_move_time_ = context_.now;
+    long_path_start_time_ = kNever;
+  }
+  const bool is_too_long = primary.is_remote() && context_.is_call_degraded() &&
+                           !interruption_.has_access_congestion() && !interruption_.is_overloaded() &&
+                           get_path_delay(primary) > kDeliveryDeadline - kMinDeadlineMargin;
+  long_path_start_time_ = is_too_long ? std::min(long_path_start_time_, context_.now) : kNever;
 }
 
 void RelaySelector::select_primary() {
@@ -238,7 +281,7 @@ void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_fault
     black_hole_ = attachments_.get_first().get_contact().id;
     black_hole_time_ = now;
     avoid_relay(black_hole_);
-  } else if ((fault & (kFaultSilent | kFaultDraining | kPlacementFaults)) == 0) {
+  } else if ((fault & (kFaultSilent | kFaultDraining | kPlacementFaults)) == 0 && attachments_.get_first().is_home()) {
     return_time_ = now + kReturnHoldTime;
   }
   if (fault == kFaultLossyRoute) {
@@ -246,9 +289,11 @@ void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_fault
     bypass_interval_ = is_repeated ? std::min(2 * bypass_interval_, kMaxBypassInterval) : kMinBypassInterval;
     next_bypass_time_ = now + bypass_interval_;
   }
-  not_carrying_start_time_ = bypass_time_ = kNever;
+  not_carrying_start_time_ = long_path_start_time_ = bypass_time_ = kNever;
   // The peer still reports the audio that the overloaded relay lost, which is no fault of the new route.
   if (fault == kFaultOverloaded) next_bypass_time_ = std::max(next_bypass_time_, now + kDemotionHoldTime);
+  const bool is_voluntary = (fault & (kPlacementFaults | kFaultLossyRoute)) != 0 && !interruption_.is_interrupted();
+  fallback_relay_ = is_voluntary ? attachments_.get_first().get_contact().id : kNoRelay;
   attachments_.promote_standby(standby);
   track_outage();
 }
@@ -316,7 +361,7 @@ bool RelaySelector::expects_audio() const {
 bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
   const RelayConnection& primary = attachments_.get_first();
   // On evidence from before the peer's move to this primary, the two callers would swap relays.
-  const Instant meeting_time = primary.get_contact().id == peer_.get_primary_relay() ? separation_time_ : kDistantPast;
+  const Instant meeting_time = primary.get_contact().id == peer_.get_primary_relay() ? peer_move_time_ : kDistantPast;
   if (peer_.get_report_time() - std::max(attachments_.get_primary_change_time(), meeting_time) < kMoveSettlingTime)
     return false;
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
@@ -361,8 +406,11 @@ bool RelaySelector::is_return_due(const RelayConnection& standby) const {
 }
 
 bool RelaySelector::awaits_confirmation(const RelayConnection& standby) const {
-  return standby.get_known_faults() < (attachments_.get_first().get_known_faults() & kPlacementFaults) &&
-         is_return_due(standby);
+  const RelayConnection& primary = attachments_.get_first();
+  if (primary.get_state().service.draining)
+    return standby.get_known_faults() < kFaultDraining && standby.get_contact().region != primary.get_contact().region;
+  return standby.get_known_faults() < (primary.get_known_faults() & kPlacementFaults) &&
+         (is_return_due(standby) || long_path_start_time_ != kNever);
 }
 
 bool RelaySelector::is_search_due() const {
@@ -419,6 +467,15 @@ void RelaySelector::avoid_relay(RelayId relay) {
   avoidance_end_time_ = context_.now + kAvoidanceTime;
   if (std::exchange(context_.heartbeat.avoided_relay, relay) != relay && attachments_.get_primary() != nullptr)
     attachments_.get_primary()->send_heartbeat();
+}
+
+RelayId RelaySelector::get_fallback_relay() const {
+  return context_.now - attachments_.get_primary_change_time() < kTrialTime ? fallback_relay_ : kNoRelay;
+}
+
+RelayId RelaySelector::get_peer_fallback_relay() const {
+  return peer_.get_report().move_on_trial && context_.now - peer_move_time_ < kTrialTime ? former_peer_primary_
+                                                                                         : kNoRelay;
 }
 
 RelayId RelaySelector::get_black_hole() const {

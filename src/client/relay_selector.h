@@ -26,6 +26,9 @@ class RelaySelector {
   void avoid_relay(RelayId relay);
   // The former primary, for a while after it was left because it did not echo; otherwise kNoRelay.
   RelayId get_black_hole() const;
+  // The former primary, for a while after it was left although it carried the call; otherwise kNoRelay.
+  RelayId get_fallback_relay() const;
+  RelayId get_peer_fallback_relay() const;
   bool is_call_starved_of_cpu() const;
 
  private:
@@ -37,6 +40,10 @@ class RelaySelector {
 
   void track_outage();
 
+  // The part of the deadline that both callers' links use, without and with the route between them.
+  Duration get_access_delay(const RelayConnection& connection) const;
+  Duration get_path_delay(const RelayConnection& connection) const;
+  void track_path_delay(const RelayConnection& primary);
   Duration get_link_cost(const RelayConnection& connection) const;
   bool expects_audio() const;
   bool carries_call_alone(const RelayConnection& standby) const;
@@ -55,11 +62,14 @@ class RelaySelector {
   Instant outage_start_time_ = kNever;
   Instant promotion_time_ = kNever;
   Instant not_carrying_start_time_ = kNever;
+  Instant long_path_start_time_ = kNever;
   Instant route_loss_start_time_ = kNever;
   Instant bypass_time_ = kNever;
   Instant last_route_loss_time_ = kDistantPast;
-  // When the two callers last had different primaries.
-  Instant separation_time_ = kDistantPast;
+  RelayId fallback_relay_ = kNoRelay;
+  RelayId peer_primary_ = kNoRelay;
+  RelayId former_peer_primary_ = kNoRelay;
+  Instant peer_move_time_ = kDistantPast;
   // When the standbys were last probed, and when that is due again.
   Instant probe_time_ = kDistantPast;
   Instant next_probe_time_ = kNever;

@@ -68,6 +68,8 @@ struct PeerReport {
   bool access_congested = false;
   // Asks for SendTotals.
   bool requests_totals = false;
+  // This caller has just left a working primary, to which the peer should copy its audio.
+  bool move_on_trial = false;
   RateLimit downlink_video_limit = kNoRateLimit;
   // Of the layers that this caller has to send, whether or not they are carried.
   LayerRates rates_kbit_s{};
@@ -84,8 +86,8 @@ struct PeerReport {
 
   auto tie_fields() {
     return std::tie(relays, delivering_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
-                    access_congested, requests_totals, downlink_video_limit, rates_kbit_s, access_round_trip_time,
-                    last_sequences, key_frame_counters, uptime, audio_loss);
+                    access_congested, requests_totals, move_on_trial, downlink_video_limit, rates_kbit_s,
+                    access_round_trip_time, last_sequences, key_frame_counters, uptime, audio_loss);
   }
 };
 

@@ -61,6 +61,26 @@ TEST_F(RelayDialTest, CallerReturnsToItsRelayAtANewAddress) {
   EXPECT_EQ(get_statistics().primary_relay, 1);
 }
 
+TEST_F(RelayDialTest, TlsCallerReturnsToARestartedRelay) {
+  block_udp();
+  start_call();
+  mesh_.run_for(5s);
+  mesh_.get_relay(1).begin_drain();
+  mesh_.run_for(5s);
+  mesh_.restart_relay(1, mesh_.get_address(1));
+  mesh_.run_for(15s);
+  EXPECT_EQ(get_statistics().primary_relay, 1);
+}
+
+TEST_F(RelayDialTest, TlsCallerHasItsOutsideStandbySoonAfterAFallback) {
+  start_call();
+  mesh_.run_for(15ms);
+  block_udp();
+  mesh_.run_for(6s);
+  // The peer is the other caller.
+  EXPECT_EQ(mesh_.get_relay(3).get_status().standby_caller_count, 2U);
+}
+
 TEST_F(RelayDialTest, StandbyThatRefusesTheTicketDoesNotChangeTheStatus) {
   // The only reachable standby gets just the caller's first hello, after the grant in it has expired.
   mesh_.filter = [this, has_passed = false](MemoryMesh::Datagram& datagram) mutable {

@@ -1,0 +1,19 @@
+# K145: a rolling restart moved long calls to a standby that was too slow
+
+**Found by** two model-run tests of operations (`record/rolling_restart_moves_callers_to_slow_standby.py`, `record/crash_after_restart_of_other_home_relay.py`,
+`operations/drain_moves_callers_to_distant_region.py`).
+
+**Symptom.** When the second home relay drained or crashed just after the first had returned, callers moved to another region, with gaps of 1.3 to 2.2 s. Some stayed there.
+
+**Cause.** The restarted relay was still in its backoff, or got a hello only every 2 s. The check of a standby's deadline omitted its route.
+
+**Fix.**
+- While the primary is silent or drains and no home standby works, failed home relays are dialled at once.
+- A draining relay is left for another region only after the peer has confirmed a report through the standby, and if that report's route fits. Such a report now
+  goes to the peer's primary, as the call would; it used to go to a standby of the peer.
+- Leaving a relay outside the home region no longer delays the return by a minute. See also [K147](K147-caller-stays-on-a-long-path.md).
+
+**Tests.** `rolling_restart_avoids_a_standby_whose_route_is_too_slow.toml` failed on 10 of 10 seeds before, and on 0 of 20 after.
+`crash_redials_a_home_relay_that_has_just_returned.toml` had a gap of 2,160 ms, and has 834. The two original restarts lose no packet, and the crash takes 0.83 s.
+
+**Cost.** A drain of a whole region takes about a report interval and a round trip longer. Callers for which no standby fits stay until the relay exits.

@@ -1,0 +1,12 @@
+# K147: after a region's loss, callers stayed on a standby whose path was too slow
+
+**Found by** a model-run test of operations (`record/region_loss_leaves_callers_on_slow_standby.py`): 80 to 84% of audio for the rest of the call.
+
+**Cause.** No fault covered a link and a route that miss the deadline only together.
+
+**Fix.** The fault "long path" does, for a remote primary of a degraded call. The peer's relay, or a confirmed standby with a shorter path, disproves it. It counts 600 ms
+after either caller's move, and later for participant 1, so that the two do not swap.
+
+**Test.** `caller_leaves_an_outside_standby_whose_route_is_too_slow.toml` failed on 10 of 10 seeds before, and on 0 of 20 after. The original case has 100% from 5 s on.
+
+**Not fixed.** In that case 3 of 20 flows still have a first gap over 1 s, at most 1.42 s. The only timely relay has a round trip of 260 ms, and must be dialled first.

@@ -1,0 +1,16 @@
+# K99: callers left a working primary with all video and no trial
+
+**Found by** model-run traces of failing seeds (`traces/return_home_over_a_narrow_link.toml`).
+
+**Symptom.** A return home sent all video into a narrow trunk, whose queue cost about 20 audio packets. The callers then chased each other between two relays.
+
+**Cause.** The new path had carried only reports, and the old one was dropped at once.
+
+**Fix.** For 2 s after a return or a bypass from a working primary, both callers copy audio and reports over the old path. A spare bit of `PeerReport` asks the peer
+to do so. The copies draw on the recovery budget. If only they arrive, the existing fault "not carrying" moves the caller back.
+
+**Rejected.** Ramping the video would freeze it at every return. Keeping the audio on the old relay alone would give it the rank of a copy and no redundancy.
+
+**Test.** `return_over_a_narrow_trunk_keeps_audio_on_the_old_path.toml` failed on 18 of 20 seeds before, and on 0 of 40 after.
+
+**Cost.** The audio is sent twice for 2 s after each such move. Callers on narrow links, and moves off a slow link, have no trial.
