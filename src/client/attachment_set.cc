@@ -30,6 +30,8 @@ constexpr double kMinRecoveryBurstBytes = 4500;
 // When UDP stops working, only the primary is dialled over TLS at first. If the cause is a stall of the relays, a TLS
 // handshake from each caller at each relay would take their CPU for seconds.
 constexpr Duration kStandbyTlsDelay = 2s;
+// One standby is dialled sooner, because TCP may not reach the primary.
+constexpr Duration kFirstStandbyTlsDelay = 400ms;
 
 }  // namespace
 
@@ -198,7 +200,8 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
     // No stall explains a relay that UDP did not reach before. A NAT in front of it may hold a stale entry.
     const bool is_urgent =
         connection == connections_.front() || (connection->is_retry && connection->get_link() == nullptr);
-    const bool allow_tls = context_.now - udp_time_ > (is_urgent ? 0ms : kStandbyTlsDelay);
+    const Duration standby_delay = &connection == connections_.data() + 1 ? kFirstStandbyTlsDelay : kStandbyTlsDelay;
+    const bool allow_tls = context_.now - udp_time_ > (is_urgent ? 0ms : standby_delay);
     timeout = std::min(timeout, connection->poll(sink, allow_tls, get_first().uses_tls()));
   }
   return timeout;

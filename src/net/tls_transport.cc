@@ -24,6 +24,8 @@ constexpr Duration kFurtherDialInterval = 3s;
 constexpr Duration kResetHoldTime = 550ms;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
 constexpr int kMaxAudioSegmentSize = 536;
+// Loss bounds TCP's rate in segments, so above this rate they grow with the audio packets, up to the path's MTU.
+constexpr uint32_t kSmallSegmentAudioKbitS = 64;
 // A caller is authenticated one round trip after its first data, and its backlog holds about a tenth of this.
 constexpr size_t kMaxUnauthenticatedDatagramCount = 1024;
 
@@ -275,8 +277,10 @@ FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) const {
     if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return {};
   }
   const KernelAddress address = to_kernel_address(path.remote, family);
+  const auto audio_segment_size = static_cast<int>(
+      kMaxAudioSegmentSize * std::max(config_.audio_kbit_s, kSmallSegmentAudioKbitS) / kSmallSegmentAudioKbitS);
   if (path.transport != Transport::kTlsVideo)
-    set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kMaxAudioSegmentSize);
+    set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, audio_segment_size);
   if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return {};
   return socket;
 }

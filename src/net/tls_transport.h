@@ -21,6 +21,8 @@ struct TlsTransportConfig {
   TlsEndpoint endpoint = TlsEndpoint::kClient;
   // A client's source address.
   std::optional<IpAddress> bind_ip;
+  // The rate of a client's audio, by which it sizes its segments.
+  uint32_t audio_kbit_s = 0;
   // A stream is closed when either direction has carried no datagram for this long.
   Duration idle_timeout = 3s;
   // At either count, a server evicts an unauthenticated stream for each new one.

@@ -76,7 +76,7 @@ wovenline_statistics convert_statistics(const ClientStatistics& source) {
 CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip)
     : options_(options),
       start_time_(read_clock()),
-      sockets_(bind_ip, options.disable_tls == 0),
+      sockets_(bind_ip, options.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)]),
       client_(make_client_config(), ticket, start_time_, entropy_),
       next_timeout_(start_time_) {
   negated_send_delay_.add_sample(start_time_, 0us, kLocalDelayWindow);

@@ -28,7 +28,7 @@ Duration read_wall_clock_offset() {
 
 }  // namespace
 
-CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
+CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls, uint32_t audio_kbit_s)
     : nat64_(bind_ip),
       udp_drain_time_(read_boot_clock()),
       tls_drain_time_(udp_drain_time_),
@@ -38,7 +38,9 @@ CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls)
   open_udp_socket(ip);
   if (!has_tls) return;
   open_poller();
-  tls_transport_.emplace(TlsTransportConfig{.bind_ip = ip.is_unspecified() ? std::nullopt : bind_ip}, *poller_);
+  tls_transport_.emplace(
+      TlsTransportConfig{.bind_ip = ip.is_unspecified() ? std::nullopt : bind_ip, .audio_kbit_s = audio_kbit_s},
+      *poller_);
 }
 
 void CallSockets::open_udp_socket(const IpAddress& ip) {

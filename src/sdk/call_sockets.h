@@ -19,7 +19,7 @@ class CallSockets final : public DatagramSink {
       std::function<void(const NetworkPath& source, MutableBytes datagram, Instant earliest_arrival_time)>;
 
   // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6.
-  CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls);
+  CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls, uint32_t audio_kbit_s);
 
   // Readable while receive_datagrams has work.
   int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }

@@ -17,7 +17,7 @@ class RelayDialTest : public testing::Test {
       datagram.arrival_time += access_delay_;
       if (datagram.transport == Transport::kUdp) return passes_udp_(is_uplink ? datagram.destination : datagram.source);
       first_tls_time_ = std::min(first_tls_time_, mesh_.get_time());
-      return true;
+      return datagram.destination != address_without_tls_;
     };
   }
 
@@ -47,6 +47,7 @@ class RelayDialTest : public testing::Test {
   MemoryMesh::Caller* caller_ = nullptr;
   // Gets the relay's address.
   std::function<bool(const SocketAddress&)> passes_udp_ = [](const SocketAddress&) { return true; };
+  SocketAddress address_without_tls_;
   Duration access_delay_{};
   Instant first_tls_time_ = kNever;
 };
@@ -120,6 +121,15 @@ TEST_F(RelayDialTest, CrashTakesUnderASecondWhenOnlyTlsReachesTheOtherRelays) {
   block_udp();
   mesh_.restart_relay(1, {mesh_.get_address(1).ip, 7001});
   mesh_.run_for(700ms);
+  EXPECT_EQ(measure_received_audio(2s), 1);
+}
+
+TEST_F(RelayDialTest, FallbackTriesAStandbyWhenTlsDoesNotReachThePrimary) {
+  address_without_tls_ = mesh_.get_address(1);
+  start_call();
+  mesh_.run_for(5s);
+  block_udp();
+  mesh_.run_for(800ms);
   EXPECT_EQ(measure_received_audio(2s), 1);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -355,6 +356,20 @@ TEST_F(TlsTransportQueueTest, ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdl
   ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
   ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
   EXPECT_THAT(client.datagrams, testing::ElementsAre(testing::ElementsAreArray(to_bytes("reply"))));
+}
+
+TEST_F(TlsTransportTest, SegmentHoldsTwoAudioPacketsOfAHighRate) {
+  constexpr int kAudioPacketSize = 640;
+  Endpoint caller({.audio_kbit_s = 256});
+  ASSERT_TRUE(caller.transport.queue_datagram(now, path, to_bytes("hello")));
+  int segment_size = 0;
+  ASSERT_TRUE(process_until([&] {
+    socklen_t size = sizeof segment_size;
+    for (const uint64_t token : caller.poller.wait_for_events(0ms))
+      getsockopt(static_cast<int>(token), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &size);
+    return segment_size != 0;
+  }));
+  EXPECT_GT(segment_size, 2 * kAudioPacketSize);
 }
 
 TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {

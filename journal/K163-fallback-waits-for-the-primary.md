@@ -1,0 +1,11 @@
+# K163: the fallback to TLS took 3.2 s if TCP did not reach the primary
+
+**Found by** a model-run test of the SDK (`sdk/tls_fallback_ignores_standbys.py`).
+
+**Cause.** Standbys were dialled over TLS only after 2 s, so that a stall of the relays does not cause three handshakes for each caller.
+
+**Fix.** One standby is dialled after 400 ms.
+
+**Test.** `RelayDialTest.FallbackTriesAStandbyWhenTlsDoesNotReachThePrimary` fails without the fix. The original case has gaps of 0.7 s.
+
+**Cost.** A stall of all a caller's relays for over 0.6 s causes two handshakes in place of one. The relays' budget of handshakes bounds their CPU.
