@@ -32,6 +32,7 @@ TEST_F(MeshClockTest, OutvotedKernelDoesNotConfirmItselfAfterAReboot) {
   cut_links_ = {{1, 2}, {1, 3}};
   reboot_node(1);
   run_for(30s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
 }
 
 class ImpreciseRegionTest : public MeshClockTest {
@@ -60,6 +61,7 @@ TEST_F(ImpreciseRegionTest, RelayDistrustsAClockOutsideItsEarlierBound) {
   nodes_[1].ntp_error_bound = 2ms;
   reboot_node(1);
   run_for(60s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
 }
 
 TEST_F(ImpreciseRegionTest, RelayBelievesItsClockAfterItsNeighboursWasCorrected) {

@@ -228,6 +228,7 @@ TEST_F(MeshClockTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
   run_for(500ms);
   cut_links_ = {};
   run_for(30s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
 }
 
 TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
@@ -241,6 +242,7 @@ TEST_F(MeshClockTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
     eastward_delay_ = delay;
     run_for(1s, [&] { expect_true_time(); });
   }
+  expect_bounds(182ms);
 }
 
 TEST_F(MeshClockTest, TwoWrongRebootsKeepTrueTime) {
@@ -263,7 +265,7 @@ TEST_F(MeshClockTest, RegionThatRebootedInIsolationJoinsTheOlderScale) {
   run_for(30s);
   are_regions_connected_ = true;
   run_for(2s);
-  run_for(200s, [&] { expect_true_time(); });
+  run_for(200s, [&] { expect_bounds(182ms); });
 }
 
 TEST_F(MeshClockTest, PartitionThatFollowedItsWrongWallClocksIsNotMistakenForTheOldScale) {
@@ -275,6 +277,7 @@ TEST_F(MeshClockTest, PartitionThatFollowedItsWrongWallClocksIsNotMistakenForThe
   are_regions_connected_ = true;
   run_for(2s);
   run_for(300s, [&] { expect_common_time(); });
+  expect_bounds(182ms);
 }
 
 TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchangedRoutes) {
@@ -288,6 +291,7 @@ TEST_F(MeshClockTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchanged
   nodes_[1].wall_error = 30ms;
   reboot_node(1);
   run_for(300s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
 }
 
 TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {

@@ -37,7 +37,7 @@ INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                                          "extra/region_without_relays"));
 
 INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
-                         testing::Values("extra/extreme_loss", "extra/severe_loss_with_jitter",
+                         testing::Values("extra/audio_overload", "extra/extreme_loss", "extra/severe_loss_with_jitter",
                                          "extra/oldest_calls_stay_whole", "extra/shared_policer",
                                          "extra/short_lossy_queue", "extra/short_packet_queue",
                                          "../tests/independent/reproductions/deep_queue"));
@@ -58,14 +58,22 @@ INSTANTIATE_TEST_SUITE_P(Clocks, BundledScenario,
                                          "extra/reboot_with_slewed_clock", "extra/mesh_without_ntp",
                                          "extra/long_access_links"));
 
-TEST(FaultSearch, ClockFaultsOnlyAppendEventsAndCauseNoLatePacket) {
+TEST(FaultSearch, ClockFaultsOnlyAppendEvents) {
   for (const ClockFaultKind kind : {ClockFaultKind::kReported, ClockFaultKind::kUnreported}) {
     for (uint64_t seed = 1; seed <= 20; ++seed) {
       const std::string text = generate_scenario(seed, kind);
       const std::string untagged_text = absl::StrReplaceAll(text, {{"kernel_status = \"unsynchronized\"\n", ""}});
       EXPECT_TRUE(untagged_text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
-      EXPECT_EQ(Simulation(parse_scenario(text, "seed.toml"), 1).finish_run().at("violations").at("late"), 0) << seed;
     }
+  }
+}
+
+TEST(FaultSearch, FirstSeedsWithClockOrCpuFaultsBreakNoPromise) {
+  const TemporaryDirectory directory;
+  for (const ClockFaultKind kind : {ClockFaultKind::kReported, ClockFaultKind::kUnreported, ClockFaultKind::kNone}) {
+    const FaultSearchOptions options{1, 20, kThreadCount, directory.get_path(), kind, kind == ClockFaultKind::kNone};
+    std::ostringstream output;
+    EXPECT_EQ(run_fault_search(options, output), 0) << output.str();
   }
 }
 

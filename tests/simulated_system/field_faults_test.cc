@@ -81,7 +81,7 @@ events = [{ at_s = 1, action = "step_clock", target = "b-0", offset_ms = -300 },
 windows = [{ name = "outvoted", from_s = 11, until_s = 14 }])"),
                                  1)
                           .finish_run();
-  expect_valid_deliveries(report);
+  EXPECT_EQ(report["exit_status"], 0) << report["violations"];
   EXPECT_EQ(get_field(report, "/windows/outvoted/audio/on_time_percent"), 100);
 }
 

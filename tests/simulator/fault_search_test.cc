@@ -109,6 +109,36 @@ TEST(PromiseChecks, FindEachBreachThatIsWrittenIntoAHealthyRecord) {
   EXPECT_THAT(check_without(Layer::kAudio, 0), ElementsAre(has_kind("late")));
 }
 
+// Removes the audio that the second caller sent in span from the record of a run with events.
+std::vector<BrokenPromise> check_without_audio(const std::string& events, const TimeSpan& span,
+                                               ExcuseCounts* excuses = nullptr) {
+  Simulation simulation(make_triangle(events), 1);
+  const Json report = simulation.finish_run();
+  RunRecord record = simulation.get_record();
+  std::vector<Arrival>& arrivals = record.callers[0].arrivals[0];
+  for (size_t index = 0; index < arrivals.size(); ++index) {
+    if (span.contains_time(Duration{record.callers[1].offered_frames[0].at(index).time_us})) arrivals[index] = {};
+  }
+  return find_broken_promises(simulation.get_scenario(), simulation.get_plan(), record, report, excuses);
+}
+
+TEST(PromiseChecks, UnrelatedEventsHideNeitherAGapNorTheLossBetweenThem) {
+  const std::string event = R"({ at_s = 8, until_s = 12, action = "kill", target = "control-follower" })";
+  EXPECT_THAT(check_without_audio(event, {7200ms, 8800ms}),
+              testing::Contains(Field(&BrokenPromise::kind, "audio_gap")));
+  EXPECT_THAT(check_without_audio(event, {10s, 10140ms}), ElementsAre(Field(&BrokenPromise::kind, "audio_share")));
+  EXPECT_THAT(check_without_audio(event, {10s, 10080ms}), IsEmpty());
+}
+
+TEST(PromiseChecks, CountTheGapsAndWindowsThatTheyExcuse) {
+  ExcuseCounts excuses;
+  const std::string outage = R"({ at_s = 7, until_s = 9, action = "set_access", group = "main", loss_percent = 100 })";
+  EXPECT_THAT(check_without_audio(outage, {}, &excuses), IsEmpty());
+  EXPECT_EQ(excuses.pathless_gap_count, 2);
+  EXPECT_EQ(excuses.unprovable_gap_count, 0);
+  EXPECT_GE(excuses.bad_window_count, 2);
+}
+
 // Under the sanitizers, these seeds also take the protocol code through crashes, restarts and damaged datagrams.
 class RandomFaults : public testing::TestWithParam<uint64_t> {};
 
@@ -116,6 +146,25 @@ TEST_P(RandomFaults, BreakNoPromise) {
   for (const BrokenPromise& breach : check_scenario(parse_scenario(generate_scenario(GetParam()), "seed.toml"))) {
     ADD_FAILURE() << breach.kind << ": " << breach.details;
   }
+}
+
+// A relay that resumes finds that its paths, sessions and samples have all expired, here after a cut that it has just
+// seen.
+TEST_P(RandomFaults, LongPauseAfterACutCausesNoViolation) {
+  const std::string text = generate_scenario(GetParam()) + R"(
+[[events]]
+at_s = 5
+action = "cut_link"
+between = ["a", "b"]
+
+[[events]]
+at_s = 5.1
+until_s = 11.1
+action = "pause"
+target = ")" + (GetParam() % 2 == 0 ? "a" : "*") +
+                           "\"\n";
+  const Json report = Simulation(parse_scenario(text, "seed.toml"), 1).finish_run();
+  EXPECT_EQ(report.at("passed"), true) << report.at("violations");
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaults, testing::Range<uint64_t>(1, 9));

@@ -17,11 +17,12 @@ constexpr uint64_t kSeedsPerProgressLine = 1000;
 
 }  // namespace
 
-std::vector<BrokenPromise> check_scenario(const Scenario& scenario) {
+std::vector<BrokenPromise> check_scenario(const Scenario& scenario, ExcuseCounts* excuses) {
   try {
     Simulation simulation(scenario, 1);
     const Json report = simulation.finish_run();
-    return find_broken_promises(simulation.get_scenario(), simulation.get_plan(), simulation.get_record(), report);
+    return find_broken_promises(simulation.get_scenario(), simulation.get_plan(), simulation.get_record(), report,
+                                excuses);
   } catch (const std::exception& error) {
     return {{"exception", error.what()}};
   }
@@ -33,6 +34,7 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
   uint64_t finished_count = 0;
   uint64_t failed_count = 0;
   std::map<std::string, uint64_t> kind_counts;
+  ExcuseCounts total_excuses;
   const auto search_seeds = [&] {
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
@@ -40,8 +42,12 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
       const std::string text = generate_scenario(seed, options.clock_faults, options.adds_cpu_faults);
       const Scenario scenario =
           options.scenario_path.empty() ? parse_scenario(text, path) : load_scenario(options.scenario_path, seed);
-      const std::vector<BrokenPromise> breaches = check_scenario(scenario);
+      ExcuseCounts excuses;
+      const std::vector<BrokenPromise> breaches = check_scenario(scenario, &excuses);
       const std::lock_guard lock(mutex);
+      total_excuses.pathless_gap_count += excuses.pathless_gap_count;
+      total_excuses.unprovable_gap_count += excuses.unprovable_gap_count;
+      total_excuses.bad_window_count += excuses.bad_window_count;
       std::string comments;
       for (const BrokenPromise& breach : breaches) {
         ++kind_counts[breach.kind];
@@ -60,6 +66,9 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
     threads.push_back(std::async(std::launch::async, search_seeds));
   }
   for (std::future<void>& thread : threads) thread.get();
+  output << fmt::format("excused: {} gaps without a path, {} gaps without a deadline proof, {} windows under 98%\n",
+                        total_excuses.pathless_gap_count, total_excuses.unprovable_gap_count,
+                        total_excuses.bad_window_count);
   output << fmt::format("{} of {} seeds broke a promise\n", failed_count, options.seed_count);
   for (const auto& [kind, count] : kind_counts) output << fmt::format("  {}: {}\n", kind, count);
   return failed_count;

@@ -19,7 +19,7 @@ struct FaultSearchOptions {
 };
 
 // Plays one scenario on one thread.
-std::vector<BrokenPromise> check_scenario(const Scenario& scenario);
+std::vector<BrokenPromise> check_scenario(const Scenario& scenario, ExcuseCounts* excuses = nullptr);
 
 // Prints each breach, then a summary. Returns the number of failing seeds.
 uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& output);

@@ -1,0 +1,25 @@
+# K140: the fault search and the clock tests hid failures
+
+**Found by** a model's review of the tests' history.
+
+**Symptom and cause.** These checks could pass while a promise was broken.
+
+| Check | Before | Now |
+|---|---|---|
+| Gaps | Cut at every event, so 1.6 s could pass as two halves | Judged whole, over adjacent intervals that have a path and a proof |
+| The share of audio | Only whole windows of 5 s between events | A shorter one, from 0.5 s, is a breach if it alone loses over 2% of 5 s |
+| Excuses | Not counted | The summary counts gaps without a path, gaps without a proof, and other bad windows |
+| The search in CI | Only `late` with clock faults, and no CPU faults | Every promise, on 20 seeds of each option |
+| Sanitizers | No long pause after a cut | Eight seeds in `RandomFaults.LongPauseAfterACutCausesNoViolation` |
+| Seven tests of `MeshClock` | Passed if a relay had no proof | Need bounds of at most a round trip |
+| `RelayThatStartsWithAWrongClockDeliversNothingLate` | Omitted `silent_starvation` | All violations |
+| Three scenarios | No `[expect]`, and `audio_overload` was not run | Bounds on their audio. That of `all_clocks_wrong` is only a floor under the measured 40%. |
+
+**Test.** `PromiseChecks.UnrelatedEventsHideNeitherAGapNorTheLossBetweenThem` and `CountTheGapsAndWindowsThatTheyExcuse`.
+
+**What it showed (simulated).** Four failover scenarios lose over 2% of their audio after the first second, and are marked as expected failures. Three of them also fail the
+old rule if they are made longer. Of 500 new seeds without options none broke a promise; 622 gaps had no path, and 1,489 windows were excused.
+
+**Cost.** 28 more seeds and one more scenario in CI.
+
+**What remains.** The share is still not judged in the second after any event or the 400 ms before it, even an unrelated one. A relay under a CPU event is still no path.
