@@ -13,7 +13,7 @@
 | Sanitizers | No long pause after a cut | Eight seeds in `RandomFaults.LongPauseAfterACutCausesNoViolation` |
 | Seven tests of `MeshClock` | Passed if a relay had no proof | Need bounds of at most a round trip |
 | `RelayThatStartsWithAWrongClockDeliversNothingLate` | Omitted `silent_starvation` | All violations |
-| Three scenarios | No `[expect]`, and `audio_overload` was not run | Bounds on their audio. That of `all_clocks_wrong` is only a floor under the measured 40%. |
+| Five scenarios | No `[expect]`, and `audio_overload` was not run | Bounds on their audio. That of `all_clocks_wrong` is only a floor under the measured 40%. |
 
 **Test.** `PromiseChecks.UnrelatedEventsHideNeitherAGapNorTheLossBetweenThem` and `CountTheGapsAndWindowsThatTheyExcuse`.
 
