@@ -58,7 +58,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   report_ = *arrival.report;
   record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
-  report_epoch_ = header.epoch;
+  if (std::exchange(report_epoch_, header.epoch) != header.epoch) report_epoch_time_ = now;
   report_sequence_ = header.sequence;
   report_local_send_time_ = arrival.local_send_time;
   report_arrival_time_ = now;
@@ -87,7 +87,11 @@ AttachmentList PeerTracker::list_confirmed_relays() const {
 Reception PeerTracker::get_peer_reception() const {
   // A peer that has been running for longer is degraded only if this caller has restarted in mid-call.
   const bool has_restarted = report_.uptime == UINT8_MAX && report_.reception == Reception::kDegraded;
-  if (report_arrival_time_ - first_arrival_time_ < kSettlingTime && !has_restarted) return Reception::kGood;
+  if (report_arrival_time_ - first_arrival_time_ < kSettlingTime && !has_restarted) {
+    // An instance of the peer that was heard before the silence has missed that much audio.
+    const bool has_resumed = report_epoch_time_ < first_arrival_time_;
+    return has_resumed ? std::min(report_.reception, Reception::kDegraded) : Reception::kGood;
+  }
   if (context_.now - peer_silence_start_time_ >= kPeerSilenceTimeout) return Reception::kUnreachable;
   return std::min(report_.reception, Reception::kUnreachable);
 }

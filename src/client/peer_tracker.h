@@ -62,6 +62,8 @@ class PeerTracker {
   CallerLocation location_;
   PeerReport report_;
   uint32_t report_epoch_ = 0;
+  // When the first report of that epoch arrived.
+  Instant report_epoch_time_ = kNever;
   uint16_t report_sequence_ = 0;
   Instant report_local_send_time_ = kDistantPast;
   Instant report_arrival_time_ = kDistantPast;

@@ -50,6 +50,8 @@ void ReceptionMonitor::start_epoch(Instant now) {
 }
 
 void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence) {
+  // After a suspension, a new sequence number would hide that the overdue windows were silent.
+  judge_windows(now);
   if (layer == Layer::kAudio && first_contact_time_ == kNever) record_first_contact(now, send_time, sequence);
   if (!initial_loss_counts_ && now - first_contact_time_ >= kRateSampleTime) estimate_initial_loss(now);
   SentPacketCounter& counter = sent_[to_index(layer)];
@@ -57,7 +59,9 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   const int64_t previous_count = counter.get_count();
   const std::optional<int> advance = counter.record_sequence(send_time, sequence);
   if (layer != Layer::kAudio) return;
-  (now - send_time > kMaxTimelyAge ? slow_arrival_time_ : timely_arrival_time_) = now;
+  const bool is_slow = now - send_time > kMaxTimelyAge;
+  slow_start_time_ = is_slow ? std::min(slow_start_time_, now) : kNever;
+  if (is_slow) slow_arrival_time_ = now;
   if (!advance) return;
   exclude_pause_from_gap(now, send_time, *advance);
   if (now - start_time_ < kSetUpTime) return;
@@ -182,17 +186,29 @@ double ReceptionMonitor::get_max_loss_count(Instant now) const {
 void ReceptionMonitor::update_counts(Instant now) {
   freezes_.record_counts(now, get_counts(now));
   counts_.video_freeze_count = freezes_.get_count();
-  const Instant window_start = start_time_ + kSetUpTime + judged_window_count_ * kWindowDuration;
+  judge_windows(now);
+}
+
+void ReceptionMonitor::judge_windows(Instant now) {
+  const int64_t due_count = (now - start_time_ - kSetUpTime - kMaxUndecidedAge) / kWindowDuration;
+  for (int step = 0; judged_window_count_ < due_count; ++step) {
+    // Nothing has arrived since the start of the third overdue window, so the rest are like it.
+    const int64_t window_count = step < 2 ? 1 : due_count - judged_window_count_;
+    if (is_window_bad(now, judged_window_count_)) counts_.bad_window_count += window_count;
+    judged_window_count_ += window_count;
+  }
+}
+
+bool ReceptionMonitor::is_window_bad(Instant now, int64_t window_index) const {
+  const Instant window_start = start_time_ + kSetUpTime + window_index * kWindowDuration;
   const Instant window_end = window_start + kWindowDuration;
-  if (now - window_end < kMaxUndecidedAge) return;
-  ++judged_window_count_;
-  if (window_end > end_time_) return;
+  if (window_end > end_time_) return false;
   const auto is_in_window = [&](const MissingPacket& packet) {
     return packet.latest_send_time >= window_start && packet.latest_send_time < window_end;
   };
   double loss_count = static_cast<double>(std::count_if(missing_audio_.begin(), missing_audio_.end(), is_in_window));
   loss_count += sent_[kAudioIndex].estimate_unreported_count(window_end);
-  if (loss_count > get_max_loss_count(now)) ++counts_.bad_window_count;
+  return loss_count > get_max_loss_count(now);
 }
 
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
@@ -220,7 +236,7 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
 }
 
 bool ReceptionMonitor::is_path_too_slow(Instant now) const {
-  return now - slow_arrival_time_ < kMaxNewestPacketAge && slow_arrival_time_ - timely_arrival_time_ > kMinSlowDuration;
+  return now - slow_arrival_time_ < kMaxNewestPacketAge && slow_arrival_time_ - slow_start_time_ > kMinSlowDuration;
 }
 
 ReceptionCounts ReceptionMonitor::get_counts(Instant now) const {

@@ -63,6 +63,8 @@ class ReceptionMonitor {
   // Since the first contact.
   uint32_t get_longest_gap_ms(Instant now) const;
   void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
+  void judge_windows(Instant now);
+  bool is_window_bad(Instant now, int64_t window_index) const;
   // The most audio packets that the window which is judged at now may miss.
   double get_max_loss_count(Instant now) const;
 
@@ -97,7 +99,8 @@ class ReceptionMonitor {
   // When the peer sent its newest audio packet, and up to when the pause after it is excluded from the gap.
   Instant audio_send_time_ = kDistantPast;
   Instant excluded_pause_end_time_ = kDistantPast;
-  Instant timely_arrival_time_ = kDistantPast;
+  // The first slow arrival since the last timely one.
+  Instant slow_start_time_ = kDistantPast;
   Instant slow_arrival_time_ = kDistantPast;
 };
 

@@ -18,6 +18,17 @@ class CallStatisticsTest : public testing::Test {
     };
   }
 
+  // Its datagrams wait in its socket.
+  void suspend_receiver(Duration duration) {
+    mesh.filter = [this, end_time = mesh.get_time() + duration](MemoryMesh::Datagram& datagram) {
+      if (datagram.destination == receiver.address) datagram.arrival_time = std::max(datagram.arrival_time, end_time);
+      return true;
+    };
+    std::unique_ptr<Client> client = std::move(receiver.client);
+    mesh.run_for(duration);
+    receiver.client = std::move(client);
+  }
+
   ReceptionCounts close_receiver() {
     Relay& primary = mesh.get_relay(receiver.client->get_statistics().primary_relay);
     mesh.close_caller(receiver);
@@ -110,6 +121,32 @@ TEST_F(CallStatisticsTest, PartitionIsNoRouteAlthoughAStandbyOfThePeerIsReachabl
   cut_off_receivers_region();
   mesh.run_for(10s);
   EXPECT_EQ(receiver.client->get_status_reason(), StatusReason::kNoRoute);
+}
+
+TEST_F(CallStatisticsTest, EveryWindowOfASuspensionIsBad) {
+  add_sender();
+  mesh.run_for(8s);
+  suspend_receiver(130s);
+  mesh.run_for(10s);
+  EXPECT_EQ(close_receiver().bad_window_count, 27);
+}
+
+TEST_F(CallStatisticsTest, BacklogAfterAStallIsNoSlowPath) {
+  add_sender();
+  mesh.run_for(5s);
+  suspend_receiver(1600ms);
+  mesh.run_for(2s);
+  EXPECT_EQ(receiver.client->get_status_reason(), StatusReason::kReceiveLoss);
+}
+
+TEST_F(CallStatisticsTest, PeerOfAStalledCallerIsNotConnectedWhileItsLossIsRecent) {
+  const MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(5s);
+  suspend_receiver(4s);
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(sender.client->get_status(), CallStatus::kConnected) << step;
+  }
 }
 
 TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller) {
