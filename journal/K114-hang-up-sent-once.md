@@ -22,6 +22,9 @@ Blocking in `wovenline_close_call` was rejected: it would stall the other calls 
 that the application knows is replaced before the thread starts, because programs may rely on the close to remove it
 from their epoll instance.
 
+The first version packed the report and the Detach into one datagram, with the Detach first. Against relays of ec7ab6e, no
+peer of 80 then got `call_ended`. The report now leaves first.
+
 ## Test
 
 The three `HangUpTest.Survives...` cases in tests/mesh/hang_up_test.cc fail without the fix.

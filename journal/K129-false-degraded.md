@@ -21,6 +21,9 @@ report. The set-up of a peer's first instance has no lower bound.
 
 `LateJoinStatusTest.PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller` fails without the fix.
 
+The calls in `world` (seed 8101) did not repeat in the simulator, with or without the fix. `world_320` and the 711 calls under
+severe faults were not run again, so they may have further causes.
+
 ## Cost
 
 None. The monitor still errs toward `degraded` by design, from 1.8% of loss; see [call status](call-status.md).

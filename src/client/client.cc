@@ -101,7 +101,7 @@ class Client::Implementation final : private RelayListener {
     if (sender.can_send()) close_deadline_ = context.now + kCloseTimeout;
     // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
     for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
-      send_close_messages(close_time_);
+      send_close_messages(close_time_, sink);
       attachments.poll(sink);
       context.now += kDeferralLimit;
       attachments.poll(sink);
@@ -110,7 +110,7 @@ class Client::Implementation final : private RelayListener {
 
   Instant poll_close(DatagramSink& sink) {
     if (context.now >= close_deadline_) return kNever;
-    if (context.now >= next_close_time_) send_close_messages(context.now);
+    if (context.now >= next_close_time_) send_close_messages(context.now, sink);
     return std::min({attachments.poll(sink), next_close_time_, close_deadline_});
   }
 
@@ -321,9 +321,11 @@ class Client::Implementation final : private RelayListener {
     return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
   }
 
-  void send_close_messages(Instant send_time) {
+  void send_close_messages(Instant send_time, DatagramSink& sink) {
     next_close_time_ = context.now + kReportInterval;
     if (sender.can_send()) send_report(send_time);
+    // In one datagram, the Detach would come first.
+    attachments.poll(sink);
     Detach detach{context.heartbeat.quality};
     if (const std::optional<TimeBounds> time = context.clock.estimate_time(close_time_))
       detach.final_location = {time->earliest, {}, sender.get_epoch()};
