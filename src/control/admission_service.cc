@@ -70,7 +70,8 @@ class AdmissionService::Implementation {
   Ledger make_empty_ledger() {
     return Ledger([this](const CallRecord& record) {
       quality_store.add_call(record);
-      call_histories.add_deletion(record, leader_since.has_value());
+      // A leader deletes before the batch is stored.
+      if (!leader_since) call_histories.add_deletion(record, false);
     });
   }
 
@@ -207,17 +208,23 @@ class AdmissionService::Implementation {
     }
     if (std::optional<CallReply> denial = planner.admit_rate_change(now, current, record)) return std::move(*denial);
     ++record.revision;
+    store_revision(entry, record);
+    return make_call_reply(CallOutcome::kOk, std::move(record));
+  }
+
+  // Invalidates entry.
+  void store_revision(const CallEntry& entry, const CallRecord& record) {
     run_when_confirmed(
         [this, relays = list_attached_relays(record, entry.activity), update = make_rate_update(record)] {
           for (RelayId relay : relays) outbox.add_rate_update(relay, update);
         });
     ledger.put_call(record);
-    return make_call_reply(CallOutcome::kOk, std::move(record));
   }
 
   void release_call(const CallEntry& entry) {
-    run_when_confirmed([this, relays = list_attached_relays(entry.get_record(), entry.activity), id = entry.call_id] {
-      for (RelayId relay : relays) outbox.add_revocation(relay, id);
+    run_when_confirmed([this, record = entry.get_record(), activity = entry.activity] {
+      for (RelayId relay : list_attached_relays(record, activity)) outbox.add_revocation(relay, record.call_id);
+      call_histories.add_deletion(record, true);
     });
     ledger.delete_call(entry);
   }
@@ -227,6 +234,18 @@ class AdmissionService::Implementation {
     const auto found = directory.find(contact.id);
     if (found == directory.end() ? directory.size() < kMaxRelayCount : found->second != contact)
       ledger.put_relay(contact);
+  }
+
+  // A restored ledger lacks the last revisions, and relays ignore any that is not above their own.
+  void supersede_lost_revision(const CallEntry& entry, const ActiveCall& call) {
+    CallRecord record = entry.get_record();
+    const auto has_rates = [&](ParticipantIndex index) {
+      return call.rates_hash == hash_rates(index, record.participants[index].rates_kbit_s);
+    };
+    const bool is_current = call.revision == record.revision && (call.rates_hash == 0 || has_rates(0) || has_rates(1));
+    if (is_current || call.revision == UINT16_MAX || write_error || is_overloaded()) return;
+    record.revision = call.revision + 1;
+    store_revision(entry, record);
   }
 
   // A call that the ledger lacks is revoked only after a confirmation: a deposed leader lacks the newest calls.
@@ -242,7 +261,11 @@ class AdmissionService::Implementation {
       CallActivity& activity = refresh_activity(now, *entry);
       activity.is_vacant = false;
       if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
-      if (call.revision < entry->revision) corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
+      if (call.revision < entry->revision) {
+        corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
+      } else if (call.revision > 0) {
+        supersede_lost_revision(*entry, call);
+      }
     }
     for (const CallQuality& quality : report.ended_calls) {
       if (quality.session.end != SessionEnd::kClosed) continue;

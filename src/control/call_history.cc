@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kSessionWaitTime = 15s;
 // From a deletion to its commit, the revocation in the reply to one report, and the sessions in the next.
 constexpr Duration kRevocationWaitTime = 2s;
+// A leader appends more often than this, even while nothing changes.
+constexpr Duration kMaxBatchInterval = 2s;
 // A node that reloads its ledger can miss a deletion, so the entry of a live call is checked this often.
 constexpr Duration kLiveCheckInterval = 5min;
 // Bounds the time for which one take_ended_calls holds the service's lock to about a millisecond.
@@ -91,9 +93,26 @@ void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
   schedule_check(last_take_time_, record.call_id, *entry);
 }
 
+void CallHistoryTable::observe_sequence(Instant now, uint64_t sequence) {
+  if (std::exchange(seen_sequence_, sequence) == sequence) return;
+  if (now - sequence_time_ > kMaxBatchInterval) {
+    lag_start_time_ = sequence_time_;
+    lag_end_time_ = now + kMaxBatchInterval;
+  }
+  sequence_time_ = now;
+}
+
+void CallHistoryTable::correct_deletion_time(CallHistory& history) const {
+  if (history.deletion_time < lag_start_time_ || history.deletion_time > lag_end_time_) return;
+  const Instant last_end_time = std::ranges::max_element(history.sessions, {}, &ReportedSession::end_time)->end_time;
+  history.deletion_time = std::clamp(last_end_time, lag_start_time_, lag_end_time_);
+  history.is_deletion_time_estimated = true;
+}
+
 EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry) {
   EndedCalls ended{.overflow_count = overflow_count_};
   last_take_time_ = now;
+  observe_sequence(now, ledger.get_applied_sequence());
   for (size_t check_count = 0; !checks_.empty() && checks_.begin()->first <= now; ++check_count) {
     ended.has_more = check_count == kMaxChecksPerCall;
     if (ended.has_more) break;
@@ -112,8 +131,10 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
     }
     history.omitted_session_count += count_unreported_sessions(history);
     const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
-    if (history.record && (entry.was_leader || std::ranges::any_of(history.sessions, is_recent)))
+    if (history.record && (entry.was_leader || std::ranges::any_of(history.sessions, is_recent))) {
+      if (!entry.was_leader) correct_deletion_time(history);
       ended.calls.push_back(std::move(history));
+    }
     entries_.erase(call_id);
   }
   return ended;

@@ -20,6 +20,8 @@ struct CallHistory {
   // Set once the call is deleted.
   std::unique_ptr<CallRecord> record;
   Instant deletion_time;
+  // The node was not following the log then, so deletion_time is the end of the last session.
+  bool is_deletion_time_estimated = false;
   // The newest of both participants, in the order of their arrival.
   std::vector<ReportedSession> sessions;
   // Past the limit. Once the call has ended, also those that no relay has reported.
@@ -61,6 +63,8 @@ class CallHistoryTable {
 
   // Null if the table is full.
   Entry* find_or_add_entry(CallId call_id);
+  void observe_sequence(Instant now, uint64_t sequence);
+  void correct_deletion_time(CallHistory& history) const;
   void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);
 
   // A hash map would hold the service's lock for tens of milliseconds when it grows.
@@ -68,6 +72,11 @@ class CallHistoryTable {
   std::set<std::pair<Instant, CallId>> checks_;
   Instant start_time_;
   Instant last_take_time_;
+  uint64_t seen_sequence_ = 0;
+  Instant sequence_time_ = start_time_;
+  // The last time in which the log did not grow here, and the time after it in which it caught up.
+  Instant lag_start_time_ = kDistantPast;
+  Instant lag_end_time_ = kDistantPast;
   uint64_t overflow_count_ = 0;
 };
 

@@ -22,6 +22,8 @@ constexpr Duration kSessionTimeout = 10s;
 // Longer than the interval of any heartbeats.
 constexpr Duration kAttachmentTimeout = 4s;
 
+// Four heartbeats. A session that has been silent for this long when its call is deleted had ended before.
+constexpr Duration kLostSessionSilence = 2s;
 // Past this silence on a suspect link, packets go to the caller's other relays.
 constexpr Duration kDeliveryTimeout = 1s;
 // The caller's heartbeats keep the link alive, so the relay's own probes are a last resort.
@@ -341,7 +343,7 @@ void CallerSession::handle_request(const Detach& detach) {
 }
 
 void CallerSession::mark_active() {
-  if (!is_active()) worker_.shared.board.add_new_call({grant_.call_id, grant_.revision});
+  if (!is_active()) worker_.shared.board.add_new_call(make_active_call(grant_));
   last_active_time_ = worker_.now;
 }
 
@@ -407,7 +409,8 @@ void CallerSession::announce_drain() {
 
 void CallerSession::end_call() {
   send_message(CallEnded{});
-  finish_recording(SessionEnd::kClosed);
+  const bool is_lost = worker_.now - link_.get_last_receive_time() > kLostSessionSilence;
+  finish_recording(is_lost ? SessionEnd::kLost : SessionEnd::kClosed);
   close_connection(kControlMessageLifetime);
 }
 

@@ -143,7 +143,7 @@ void CallerTable::fill_status(WorkerStatus& worker_status) const {
   status.expected_packets = expected_packets_;
   status.on_time_packets = on_time_packets_;
   for (const auto& [key, session] : sessions_) {
-    if (session->is_active()) worker_status.active_calls.push_back({key.first, session->get_grant().revision});
+    if (session->is_active()) worker_status.active_calls.push_back(make_active_call(session->get_grant()));
     if (!session->is_primary()) continue;
     ++status.primary_caller_count;
     worker_status.moved_caller_count += session->is_assigned_elsewhere() ? 1 : 0;

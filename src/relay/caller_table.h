@@ -28,6 +28,7 @@ class CallerTable {
   bool is_empty() const { return sessions_.empty(); }
 
   void revoke_call(CallId call_id);
+  void forget_revocations() { revoked_calls_.remove_expired(kNever); }
   void announce_drain();
   // A shed caller sends little, so it would learn of a higher limit late, and the worker would restore too much.
   void announce_cpu_limit();

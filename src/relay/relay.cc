@@ -107,6 +107,10 @@ void Relay::apply_control_update(const ControlUpdate& update) {
   });
 }
 
+void Relay::forget_revocations() {
+  implementation_->post_to_all([](Worker& worker) { worker.callers.forget_revocations(); });
+}
+
 RelayStatus Relay::get_status() const { return implementation_->shared.board.get_status(); }
 
 void Relay::describe_call(CallId call_id, std::function<void(std::vector<CallerDetails>)> callback) {

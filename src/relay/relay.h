@@ -44,6 +44,8 @@ class Relay {
   // Called once per kLoadReportInterval.
   LoadReport build_load_report();
   void apply_control_update(const ControlUpdate& update);
+  // For a new leader, whose ledger may be a restored one. It revokes any deleted call that attaches again.
+  void forget_revocations();
   // Up to 250 ms old.
   RelayStatus get_status() const;
 

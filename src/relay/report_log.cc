@@ -41,6 +41,7 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
 
 void ReportLog::record_result(size_t node_index, ReportResult result) {
   Node& node = nodes_[node_index];
+  node.reaches_leader = result == ReportResult::kAcceptedByLeader;
   if (result == ReportResult::kFailed) {
     node.slice_limit = (node.slice_limit + 1) / 2;
     return;
@@ -48,7 +49,6 @@ void ReportLog::record_result(size_t node_index, ReportResult result) {
   node.slice_limit = std::min(2 * node.slice_limit, kCallSliceCount);
   node.next_slice = node.sent_slice_end;
   node.next_record = std::max(node.next_record, node.sent_record_end);
-  node.reaches_leader = result == ReportResult::kAcceptedByLeader;
   if (node.reaches_leader && node.sent_record_start <= std::max(leader_next_record_, first_record_))
     leader_next_record_ = std::max(leader_next_record_, node.sent_record_end);
   const uint64_t first_needed =

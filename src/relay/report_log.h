@@ -25,6 +25,8 @@ class ReportLog {
   void record_result(size_t node_index, ReportResult result);
 
   bool has_backlog(size_t node_index) const;
+  // Whether the last reply of any node was the leader's.
+  bool reaches_leader() const { return std::ranges::any_of(nodes_, &Node::reaches_leader); }
   bool has_pending_records() const { return !records_.empty(); }
   // Since start: the records that were dropped before any node had them.
   uint64_t get_lost_record_count() const { return lost_record_count_; }

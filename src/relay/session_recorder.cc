@@ -51,7 +51,7 @@ void SessionRecorder::record_degradation(const Degradation& degradation) {
 }
 
 SessionSummary SessionRecorder::take_summary(Instant now, const CallerDetails& details, SessionEnd end) {
-  if (end != SessionEnd::kLost) record_state(now, details);
+  if (end != SessionEnd::kLost && end != SessionEnd::kReplaced) record_state(now, details);
   summary_.end = end;
   summary_.age_ms = (now - start_time_) / 1ms - summary_.duration_ms;
   summary_.downlink_bytes = details.downlink_bytes - initial_downlink_bytes_;

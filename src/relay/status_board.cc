@@ -114,14 +114,9 @@ LoadReport StatusBoard::take_load_report() {
     std::copy_if(worker.active_calls.begin(), worker.active_calls.end(), std::back_inserter(report.active_calls),
                  [&](const ActiveCall& call) { return call.call_id % kCallSliceCount == report.slice_index; });
   }
-  // Of two callers of one call, the older revision is reported, so that it is updated too.
   auto& calls = report.active_calls;
-  std::sort(calls.begin(), calls.end(), [](const ActiveCall& first, const ActiveCall& second) {
-    return std::tie(first.call_id, first.revision) < std::tie(second.call_id, second.revision);
-  });
-  calls.erase(std::unique(calls.begin(), calls.end(),
-                          [](const auto& first, const auto& second) { return first.call_id == second.call_id; }),
-              calls.end());
+  std::ranges::sort(calls);
+  calls.erase(std::unique(calls.begin(), calls.end()), calls.end());
   return report;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/random.h"
 #include "wire/call_quality.h"
 #include "wire/priority.h"
 #include "wire/ticket.h"
@@ -43,7 +44,22 @@ struct FormerNeighbour {
 struct ActiveCall {
   CallId call_id = 0;
   uint16_t revision = 0;
+  // hash_rates of the caller's grant, which tells two uses of one revision apart. 0 for revision 0, or if unknown.
+  uint32_t rates_hash = 0;
+
+  auto operator<=>(const ActiveCall&) const = default;
 };
+
+// Never 0.
+inline uint32_t hash_rates(ParticipantIndex participant, const LayerRates& rates_kbit_s) {
+  uint64_t hash = participant;
+  for (const uint32_t rate : rates_kbit_s) hash = combine_hashes(hash, rate);
+  return static_cast<uint32_t>(hash) | 1;
+}
+
+inline ActiveCall make_active_call(const Grant& grant) {
+  return {grant.call_id, grant.revision, grant.revision > 0 ? hash_rates(grant.participant, grant.rates_kbit_s) : 0};
+}
 
 // A route on which the reporting relay is the ingress.
 struct RouteUsage {

@@ -154,6 +154,9 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
   codec::write_fields(writer, report.slice_count, report.ticket_time.has_value(), report.ticket_time,
                       report.moved_caller_count);
   write_list(writer, report.former_neighbours, write_former_neighbour);
+  for (const ActiveCall& call : report.active_calls) {
+    if (call.revision > 0) writer.write<uint32_t>(call.rates_hash);
+  }
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -162,6 +165,9 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
   if (reader.read<uint8_t>() != 0) codec::read_value(reader, report.ticket_time.emplace());
   codec::read_value(reader, report.moved_caller_count);
   report.former_neighbours = read_list(reader, read_former_neighbour);
+  for (ActiveCall& call : report.active_calls) {
+    if (call.revision > 0) call.rates_hash = reader.read<uint32_t>();
+  }
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

@@ -3,6 +3,7 @@
 
 #include "admission_fixture.h"
 #include "runtime/control/call_record_json.h"
+#include "runtime/operator/call_record_files.h"
 
 namespace wovenline {
 namespace {
@@ -82,6 +83,32 @@ TEST_F(CallQualityTest, ShortFirstSessionThatIsReportedLateStaysFirst) {
   nlohmann::json participant = take_record_after(15s)["participants"][0];
   EXPECT_EQ(participant["sessions"][0]["end"], "moved");
   EXPECT_EQ(participant["quality"]["layers"]["audio"]["expected_packets"], 50);
+}
+
+TEST_F(CallQualityTest, DeletionThatIsNotStoredLeavesNoRecord) {
+  is_store_available_ = false;
+  submit_request({CallMethod::kDelete, "one"});
+  EXPECT_TRUE(take_record_after(20s).is_null());
+}
+
+TEST_F(CallQualityTest, LaggingFollowerDatesADeletionByItsSessionsUntilAnotherNodeKnowsBetter) {
+  const std::vector<ByteVector> earlier_batches = log_;
+  delete_call();
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : earlier_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  take_record_after(0s);
+  report_session(1, kClosed, make_counts(90, 90));
+  take_record_after(20s);
+  ASSERT_TRUE(service_->apply_batch(log_.back()));
+  take_record_after(0s);
+  nlohmann::json record = take_record_after(15s);
+  EXPECT_EQ(record["end_time"], record["participants"][0]["sessions"][0]["start_time"]);
+
+  nlohmann::json records = nlohmann::json::array({record});
+  record.erase("is_end_time_estimated");
+  record["end_time"] = "2030-01-01T00:00:00.000Z";
+  merge_call_records(records, nlohmann::json::array({record}));
+  EXPECT_EQ(records.at(0), record);
 }
 
 TEST_F(CallQualityTest, RecordWaitsForTheSessionOfAParticipantThatRejoined) {

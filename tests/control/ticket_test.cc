@@ -118,7 +118,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .expected_packets = {1, 2, 3, 4},
                     .degraded_caller_count = 2,
                     .slice_index = 15,
-                    .active_calls = {{random_(), 3}},
+                    .active_calls = {{random_(), 3, 77}, {random_()}},
                     .membership_version = 5,
                     .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, 120, 1}, {}, 11, 12}},
                     .slice_count = 3,
@@ -131,6 +131,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
   EXPECT_EQ(opened.contact, report.contact);
   EXPECT_EQ(opened.ended_calls, report.ended_calls);
   EXPECT_EQ(opened.links[0].capacity, report.links[0].capacity);
+  EXPECT_EQ(opened.active_calls, report.active_calls);
   EXPECT_EQ(opened.slice_count, 3);
   EXPECT_EQ(opened.ticket_time, report.ticket_time);
   EXPECT_EQ(opened.moved_caller_count, 4);

@@ -1,10 +1,15 @@
 // The files in which a real control node records ended calls.
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <thread>
 
 #include "control_support/control_cluster.h"
+#include "net/file_descriptor.h"
+#include "runtime/http/http_server.h"
+#include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
 
 namespace wovenline {
@@ -63,6 +68,36 @@ TEST(CallRecordTest, SessionsOfALiveCallOutlastARestart) {
   close_session(cluster, "long", 1);
   const json record = delete_and_fetch_record(cluster, "long");
   for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
+}
+
+TEST(CallRecordTest, LookupWaitsForASlowSearch) {
+  const HttpServer node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
+                        [](const HttpRequest& request, const HttpResponder& respond) {
+                          if (request.get_path() != "/v1/call-records") return respond({.status = 404});
+                          std::this_thread::sleep_for(5500ms);
+                          respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
+                        });
+  ControlClient client({{"http://" + node.get_local_address().to_string()}});
+  EXPECT_EQ(fetch_call_view(client, "one").at("records").size(), 1);
+}
+
+// A FIFO that is never closed stands for a file that takes very long to search.
+TEST(CallRecordTest, StopCancelsASearch) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  const fs::path path = cluster.get_data_directory(0) / "call-records/endless.jsonl";
+  fs::create_directories(path.parent_path());
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  const FileDescriptor fifo(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  EXPECT_FALSE(cluster.send_request(0, "GET", "/v1/call-records?call_id=one", "", 500ms).response);
+  cluster.get_process(0).send_signal(SIGTERM);
+  cluster.wait_until(
+      "the node exits",
+      [&] {
+        EXPECT_EQ(write(fifo.get(), "\n", 1), 1);
+        return cluster.get_process(0).wait_for_exit(100ms).has_value();
+      },
+      20s);
 }
 
 TEST(CallRecordTest, RotationDropsOnlyTheOldestRecordsAndStaysWithinTheLimit) {

@@ -19,6 +19,31 @@ TEST(LoadReportTest, CountsOnlyTheCallersThatWereAssignedElsewhereAsMoved) {
   EXPECT_TRUE(report.ticket_time);
 }
 
+TEST(LoadReportTest, DeletionDoesNotExtendTheSessionOfASilentCaller) {
+  MemoryMesh mesh({{}, {}});
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(3s);
+  first.client.reset();
+  mesh.run_for(8s);
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+  mesh.run_for(100ms);
+  const SessionSummary session = mesh.get_relay(1).build_load_report().ended_calls.at(0).session;
+  EXPECT_EQ(session.end, SessionEnd::kLost);
+  EXPECT_LE(session.duration_ms, 3000);
+  EXPECT_EQ(mesh.get_relay(2).build_load_report().ended_calls.at(0).session.end, SessionEnd::kClosed);
+}
+
+TEST(LoadReportTest, CallOfARestoredLedgerAttachesAfterItsRevocationIsForgotten) {
+  MemoryMesh mesh({{}, {}});
+  for (const RelayId relay : {1, 2}) {
+    mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+    mesh.get_relay(relay).forget_revocations();
+  }
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(3s);
+  EXPECT_GE(mesh.measure_delivery(first, second, 1s)[0], 0.98);
+}
+
 TEST(LoadReportTest, KeepsTheDelayOfANeighbourThatIsGone) {
   StatusBoard board(1);
   board.publish_status(0, {.status = {.links = {{.neighbour = 7, .usable = true, .delay = 20ms}}}});

@@ -68,6 +68,14 @@ TEST_F(ReportLogTest, NodeThatStartsToForwardGetsWhatTheLeaderMissed) {
   EXPECT_FALSE(log_.has_backlog(1));
 }
 
+TEST_F(ReportLogTest, LeaderIsLostWithItsFirstFailure) {
+  send_report(0, ReportResult::kAcceptedByLeader);
+  send_report(1);
+  EXPECT_TRUE(log_.reaches_leader());
+  send_report(0, ReportResult::kFailed);
+  EXPECT_FALSE(log_.reaches_leader());
+}
+
 TEST_F(ReportLogTest, SimultaneousEndsOfAFullRelayAllArrive) {
   add_report(20'000);
   CallId expected_id = 0;

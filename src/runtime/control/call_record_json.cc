@@ -97,6 +97,7 @@ std::string format_call_record(const CallHistory& history, const RelayDirectory&
   call["internal_id"] = fmt::format("{:016x}", history.record->call_id);
   call["start_time"] = start_time == kNever ? json() : json(formatter.format_time(start_time));
   call["end_time"] = formatter.format_time(history.deletion_time);
+  if (history.is_deletion_time_estimated) call["is_end_time_estimated"] = true;
   call["omitted_sessions"] = history.omitted_session_count;
   return call.dump(-1, ' ', false, json::error_handler_t::replace);
 }

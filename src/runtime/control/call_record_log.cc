@@ -112,8 +112,9 @@ void CallRecordLog::search_records(const HttpRequest& request, const HttpRespond
     --waiting_search_count_;
     try {
       respond(make_json_response(
-          {{"records", fs::exists(config_.directory) ? find_call_records(config_.directory, call_name)
-                                                     : nlohmann::json::array()}}));
+          {{"records", fs::exists(config_.directory)
+                           ? find_call_records(config_.directory, call_name, search_stop_source_.get_token())
+                           : nlohmann::json::array()}}));
     } catch (const std::exception& error) {
       respond(make_error_response(500, "internal_error", error.what()));
     }

@@ -19,7 +19,10 @@ class CallRecordLog {
 
   // Answers GET kCallRecordsPath from another thread.
   void search_records(const HttpRequest& request, const HttpResponder& respond);
-  void stop_searches() { search_thread_.stop_threads(); }
+  void stop_searches() {
+    search_stop_source_.request_stop();
+    search_thread_.stop_threads();
+  }
 
  private:
   // Returns how long to wait before the next call.
@@ -35,6 +38,7 @@ class CallRecordLog {
   std::string last_error_;
   Instant loss_log_time_ = kDistantPast;
   std::atomic<int> waiting_search_count_ = 0;
+  std::stop_source search_stop_source_;
   WorkerPool search_thread_{1};
   PeriodicThread write_thread_;
 };

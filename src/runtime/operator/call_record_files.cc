@@ -24,13 +24,20 @@ size_t count_sessions(const json& record) {
   return session_count;
 }
 
-void search_file(const fs::path& path, const std::string& call_name, json& records) {
+void merge_same_call(json& record, json other) {
+  if (count_sessions(other) > count_sessions(record)) std::swap(record, other);
+  if (!other.contains("is_end_time_estimated") && record.erase("is_end_time_estimated") > 0)
+    record["end_time"] = other.at("end_time");
+}
+
+void search_file(const fs::path& path, const std::string& call_name, const std::stop_token& stop_token, json& records) {
   std::ifstream file(path);
   if (!file) throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), std::strerror(errno)));
   // Parsing every line would take a minute per gigabyte.
   const std::string quoted_name = json(call_name).dump(-1, ' ', false, json::error_handler_t::replace);
   std::string line(kMaxLineSize, '\0');
   while (file.getline(line.data(), kMaxLineSize)) {
+    if (stop_token.stop_requested()) throw std::runtime_error("the search of " + path.string() + " was cancelled");
     if (std::strstr(line.c_str(), quoted_name.c_str()) == nullptr) continue;
     const json record = json::parse(line.c_str(), nullptr, false);
     if (record.contains("internal_id") && record.value("call_id", json()) == call_name)
@@ -42,10 +49,10 @@ void search_file(const fs::path& path, const std::string& call_name, json& recor
 
 }  // namespace
 
-json find_call_records(const fs::path& path, const std::string& call_name) try {
+json find_call_records(const fs::path& path, const std::string& call_name, const std::stop_token& stop_token) try {
   json records = json::array();
   if (!fs::is_directory(path)) {
-    search_file(path, call_name, records);
+    search_file(path, call_name, stop_token, records);
     return records;
   }
   // A rotation during the search then renames files only to names that are read later.
@@ -53,7 +60,7 @@ json find_call_records(const fs::path& path, const std::string& call_name) try {
   for (const fs::path& file : fs::directory_iterator(path)) {
     if (file.extension() == ".jsonl") files_by_stem[file.stem()] = file;
   }
-  for (const auto& [stem, file] : files_by_stem) search_file(file, call_name, records);
+  for (const auto& [stem, file] : files_by_stem) search_file(file, call_name, stop_token, records);
   return records;
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), error.code().message()));
@@ -66,8 +73,8 @@ void merge_call_records(json& records, const json& additions) {
     });
     if (same_call == records.end()) {
       records.push_back(addition);
-    } else if (count_sessions(addition) > count_sessions(*same_call)) {
-      *same_call = addition;
+    } else {
+      merge_same_call(*same_call, addition);
     }
   }
   std::stable_sort(records.begin(), records.end(),

@@ -3,15 +3,18 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <stop_token>
 
 namespace wovenline {
 
 // The records of call_name in path, which is a file or a directory of *.jsonl files; see merge_call_records. A line
-// that is not a record, such as one that a crash cut short, is skipped. Throws InputError if path is unreadable.
-nlohmann::json find_call_records(const std::filesystem::path& path, const std::string& call_name);
+// that is not a record, such as one that a crash cut short, is skipped. Throws InputError if path is unreadable, and
+// std::runtime_error once a stop is requested.
+nlohmann::json find_call_records(const std::filesystem::path& path, const std::string& call_name,
+                                 const std::stop_token& stop_token = {});
 
-// Adds additions to the array records. Of two records of one call, the one with more sessions is kept. The result is
-// sorted by end time, and holds the newest 20 calls.
+// Adds additions to the array records. Of two records of one call, the one with more sessions is kept, with an
+// end_time that is not estimated if either has one. The result is sorted by end time, and holds the newest 20 calls.
 void merge_call_records(nlohmann::json& records, const nlohmann::json& additions);
 
 }  // namespace wovenline

@@ -17,6 +17,8 @@ using nlohmann::json;
 
 // Relays answer within two load reports. The rest allows for their distance.
 constexpr int kMaxCallFetchCount = 5;
+// A node reads all its record files, and answers 503 if that takes over 30 s.
+constexpr Duration kSearchTimeout = 35s;
 
 json fetch_live_call(ControlClient& client, const std::string& call_id) {
   // The first request makes the leader ask the relays.
@@ -32,10 +34,9 @@ json fetch_live_call(ControlClient& client, const std::string& call_id) {
 // A node lacks the calls that ended while it was down, so all are asked.
 json fetch_records(ControlClient& client, const std::string& call_id) {
   json records = json::array();
-  client.fetch_json("/v1/call-records?call_id=" + encode_percent_escapes(call_id), [&](const json& reply) {
+  for (const json& reply :
+       client.fetch_all_json("/v1/call-records?call_id=" + encode_percent_escapes(call_id), kSearchTimeout))
     merge_call_records(records, reply.at("records"));
-    return 0;
-  });
   return records;
 }
 

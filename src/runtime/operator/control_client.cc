@@ -1,7 +1,5 @@
 #include "runtime/operator/control_client.h"
 
-#include <future>
-
 #include "common/input_error.h"
 #include "runtime/support/files.h"
 #include "runtime/support/toml_table.h"
@@ -58,36 +56,58 @@ OperatorConfig load_lab_operator_config(const std::filesystem::path& state_direc
 ControlClient::ControlClient(OperatorConfig config)
     : config_(std::move(config)), client_({.tls = {.ca_file = config_.ca_file}}) {}
 
-HttpResult ControlClient::fetch_response(const std::string& url, const std::string& target) {
+HttpResult ControlClient::fetch_response(const std::string& url, const std::string& target, Duration timeout) {
   return client_.fetch_response(url, {.target = target, .headers = {{"Authorization", "Bearer " + config_.api_token}}},
-                                kRequestTimeout);
+                                timeout);
 }
 
 json ControlClient::fetch_json(const std::string& target, const std::function<size_t(const json&)>& score_reply) {
   std::map<size_t, json> replies_by_score;
   std::string failures;
   for (const std::string& url : config_.control_urls) {
-    const HttpResult result = fetch_response(url, target);
+    const HttpResult result = fetch_response(url, target, kRequestTimeout);
     if (json body = parse_body(result); result.has_status(200) && body.is_object()) {
       const size_t score = score_reply ? score_reply(body) : kBestScore;
       if (score == kBestScore) return body;
       replies_by_score.emplace(score, std::move(body));
     }
     if (!replies_by_score.empty()) continue;
-    if (result.has_status(401)) throw InputError(url + " refuses the API token in " + config_.token_file.string());
-    if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
-    failures += "\n  " + url + ": " + describe_failure(result);
+    failures += describe_node_failure(url, result);
   }
   if (!replies_by_score.empty()) return replies_by_score.rbegin()->second;
   throw std::runtime_error("no control node answered:" + failures);
 }
 
-json ControlClient::fetch_node_statuses() {
+std::string ControlClient::describe_node_failure(const std::string& url, const HttpResult& result) const {
+  if (result.has_status(401)) throw InputError(url + " refuses the API token in " + config_.token_file.string());
+  if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
+  return "\n  " + url + ": " + describe_failure(result);
+}
+
+std::vector<std::future<HttpResult>> ControlClient::request_from_all(const std::string& target, Duration timeout) {
   std::vector<std::future<HttpResult>> results;
   results.reserve(config_.control_urls.size());
-  for (const std::string& url : config_.control_urls) {
-    results.push_back(std::async(std::launch::async, [this, &url] { return fetch_response(url, "/v1/status"); }));
+  for (const std::string& url : config_.control_urls)
+    results.push_back(std::async(std::launch::async, &ControlClient::fetch_response, this, url, target, timeout));
+  return results;
+}
+
+std::vector<json> ControlClient::fetch_all_json(const std::string& target, Duration timeout) {
+  std::vector<HttpResult> results;
+  std::vector<json> replies;
+  for (std::future<HttpResult>& pending : request_from_all(target, timeout)) {
+    const HttpResult& result = results.emplace_back(pending.get());
+    if (json body = parse_body(result); result.has_status(200) && body.is_object()) replies.push_back(std::move(body));
   }
+  if (!replies.empty()) return replies;
+  std::string failures;
+  for (size_t index = 0; index < results.size(); ++index)
+    failures += describe_node_failure(config_.control_urls[index], results[index]);
+  throw std::runtime_error("no control node answered:" + failures);
+}
+
+json ControlClient::fetch_node_statuses() {
+  std::vector<std::future<HttpResult>> results = request_from_all("/v1/status", kRequestTimeout);
   json statuses = json::array();
   for (size_t index = 0; index < results.size(); ++index) {
     const HttpResult result = results[index].get();

@@ -1,6 +1,7 @@
 // The operator's access to the control API.
 #pragma once
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "runtime/http/http_client.h"
@@ -28,11 +29,17 @@ class ControlClient {
   // Throws InputError for a 4xx reply, and std::runtime_error if no node answers.
   nlohmann::json fetch_json(const std::string& target,
                             const std::function<size_t(const nlohmann::json&)>& score_reply = {});
+  // Asks all nodes at once, and returns the replies of those that answer. Throws as fetch_json does.
+  std::vector<nlohmann::json> fetch_all_json(const std::string& target, Duration timeout);
   // The /v1/status of each node with its "url"; for a node that does not answer, "state" is "unreachable".
   nlohmann::json fetch_node_statuses();
 
  private:
-  HttpResult fetch_response(const std::string& url, const std::string& target);
+  HttpResult fetch_response(const std::string& url, const std::string& target, Duration timeout);
+  // In the order of control_urls.
+  std::vector<std::future<HttpResult>> request_from_all(const std::string& target, Duration timeout);
+  // Returns a line for the error message, or throws InputError for a 4xx reply.
+  std::string describe_node_failure(const std::string& url, const HttpResult& result) const;
 
   OperatorConfig config_;
   HttpClient client_;

@@ -128,6 +128,7 @@ std::string LoadReporter::apply_reply(const HttpResult& result) {
   }
   const std::optional<ControlUpdate> update = open_control_update(to_bytes(result.response->body), keys_);
   if (!update) return "the reply is not authenticated by any key in key_file";
+  if (!log_.reaches_leader()) relay_.forget_revocations();
   relay_.apply_control_update(*update);
   for (const CallId call_id : update->inspected_calls) request_description(call_id);
   return "";

@@ -1,0 +1,25 @@
+# K152: After a restore, relays refused the tickets of a call that the ledger had again
+
+Found by a model-run test of the operator's tools. A call was deleted after a backup. After the restore, PUT gave 200,
+and 10 of 10 callers got `call_ended`.
+
+## Cause
+
+Relays kept a revocation for 24 h, whatever the ledger said.
+
+## Fix
+
+A relay forgets its revocations at the first reply of a leader after it had none. A call that is really deleted is
+revoked again if it attaches. Reporting each refusal to the leader was rejected, because the refused caller has already
+ended.
+
+## Test
+
+`LoadReportTest.CallOfARestoredLedgerAttachesAfterItsRevocationIsForgotten` and
+`ReportLogTest.LeaderIsLostWithItsFirstFailure` in tests/mesh test the two parts. Only the original case,
+`operations/restored_call_stays_revoked.py`, tests them together.
+
+## Cost and limits
+
+After an election or a failed report, a deleted call can attach for about 1 s at its old relays too. A caller that dials
+in the first 0.5 s of the restored leader can still be refused.

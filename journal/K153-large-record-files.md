@@ -1,0 +1,22 @@
+# K153: Large record files broke the lookup and the handover
+
+Found by a model-run test of the operator's tools. With 30 GiB of records, `wovenline call` failed, and SIGTERM of the
+leader during a search stopped admission for 8 s.
+
+## Cause
+
+The command gave each node 5 s. A stopping node closed its API and then waited for the search, while it still led.
+
+## Fix
+
+The command asks all nodes at once and waits for as long as a node does, 30 s. A stop cancels the search.
+
+## Test
+
+`CallRecordTest.StopCancelsASearch` and `LookupWaitsForASlowSearch` in tests/control_process. The original cases are
+`operations/large_record_files_fail_lookup.py` and `record_search_delays_handover.py`.
+
+## Cost and limits
+
+A search still reads every file, so one of over 30 s gets 503 `timeout`. A node that drops packets delays the command by
+35 s instead of 5.
