@@ -34,3 +34,9 @@ The three `HangUpTest.Survives...` cases in tests/mesh/hang_up_test.cc fail with
 
 A close starts one thread for a round trip, and `exit` waits for it: up to 2 s without a network. A caller that is
 offline for longer, or a peer that is offline for over 13 s, still gives `peer_silent`.
+
+## Test of the fix
+
+A model-run test on real processes also found the fault with relays of ec7ab6e, and that a close just after the
+primary's crash was lost (`call_fixes/hang_up_is_lost_with_crashed_primary.py`). Standbys now publish the close too,
+which `HangUpAtStandbyTest` checks. The final counts of such a close reach no record.

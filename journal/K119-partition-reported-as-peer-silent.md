@@ -21,3 +21,10 @@ An unreachable call whose relay reaches only a standby of the peer has the reaso
 
 A peer that has vanished, or has not joined, while its primary is down gives `no_route` too. The two cannot be told
 apart.
+
+## Test of the fix
+
+A model-run test on real processes showed that this cost was too high: draining the callee's first relay gave a ringing
+call `no_route` and 0 of 544 packets (`call_fixes/ringing_call_degrades_when_callee_relay_stops.py`). The reason now
+needs the standby to be outside the region of the peer's primary, so the cost remains only if all the peer's relays of
+that region are down. `RingingTest` checks it.

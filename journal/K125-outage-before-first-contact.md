@@ -22,3 +22,9 @@ the reports, four a second, at their size, and an SDK of ec7ab6e ignores it.
 ## Cost
 
 One more packet per direction at a call's start, and after an outage of over 2 s.
+
+## Test of the fix
+
+A model-run test on real processes found the same mistake when a peer closes and rejoins during a cut: 99.4% in place of
+44% (`call_fixes/outage_after_rejoin_is_not_counted.py`). The first totals after a rejoin now count that loss too; see
+`CallStatisticsTest.OutageAtTheStartOfARejoinIsCounted`.

@@ -22,7 +22,8 @@ report. The set-up of a peer's first instance has no lower bound.
 `LateJoinStatusTest.PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller` fails without the fix.
 
 The calls in `world` (seed 8101) did not repeat in the simulator, with or without the fix. `world_320` and the 711 calls under
-severe faults were not run again, so they may have further causes.
+severe faults were not run again, so they may have further causes. One call in a simulated `world_mobile` (seed 6121) was
+the checker's mistake: it had lost 11 packets in its last, incomplete window, which the checker does not judge.
 
 ## Cost
 

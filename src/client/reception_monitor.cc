@@ -45,6 +45,9 @@ void ReceptionMonitor::start_epoch(Instant now) {
   for (SentPacketCounter& counter : sent_) counter.start_epoch(end_time_);
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   has_epoch_changed_ = first_contact_time_ != kNever;
+  rejoin_.reset();
+  if (end_time_ != kNever)
+    std::ranges::transform(sent_, rejoin_.emplace(Rejoin{now}).counts.begin(), &SentPacketCounter::get_count);
   // New sequence numbers cannot show that the time before them was an outage and not a pause.
   counts_.longest_audio_gap_ms = get_longest_gap_ms(now);
 }
@@ -118,15 +121,33 @@ void ReceptionMonitor::record_totals(Instant now, Instant send_time, const SendT
     record_sent(now, send_time, kAllLayers[index], totals.last_sequences[index]);
     sent_[index].record_total(totals.last_sequences[index], totals.packet_counts[index]);
   }
+  const Instant peer_start_time = send_time - totals.uptime_ms * 1ms;
+  if (const std::optional<Rejoin> rejoin = std::exchange(rejoin_, std::nullopt))
+    count_loss_before_rejoin(*rejoin, peer_start_time);
   if (!is_first) return;
   is_peer_start_known_ = true;
-  latest_peer_start_time_ = std::min(latest_peer_start_time_, send_time - totals.uptime_ms * 1ms);
+  latest_peer_start_time_ = std::min(latest_peer_start_time_, peer_start_time);
   // The earlier packets are taken to be spread evenly over the peer's time before the first contact.
   const double share = to_seconds(get_initial_outage()) /
                        to_seconds(std::max(first_contact_time_ - latest_peer_start_time_, kSetUpTime));
   std::ranges::transform(sent_, initial_loss_counts_.emplace().begin(), [&](const SentPacketCounter& counter) {
     return std::lround(counter.get_uncounted_count().value_or(0) * share);
   });
+}
+
+void ReceptionMonitor::count_loss_before_rejoin(const Rejoin& rejoin, Instant peer_start_time) {
+  const Duration outage = rejoin.contact_time - peer_start_time - kSetUpTime;
+  if (outage <= 0us) return;
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    const auto unseen_count =
+        static_cast<int32_t>(sent_[index].get_uncounted_count().value_or(0) + rejoin.counts[index]);
+    if (unseen_count <= 0) continue;
+    counts_.expected_packets[index] += std::lround(unseen_count * to_seconds(outage) / to_seconds(outage + kSetUpTime));
+    if (index != kAudioIndex) continue;
+    counts_.longest_audio_gap_ms = std::max<uint32_t>(counts_.longest_audio_gap_ms, outage / 1ms);
+    counts_.bad_window_count +=
+        std::lround(std::ceil(to_seconds(outage) / to_seconds(kWindowDuration) - kMaxLossFraction));
+  }
 }
 
 void ReceptionMonitor::add_initial_loss(Instant now, ReceptionCounts& counts) const {

@@ -55,10 +55,17 @@ class ReceptionMonitor {
     Duration assumed_age{};
   };
 
+  struct Rejoin {
+    Instant contact_time;
+    // Of sent_, at contact_time.
+    std::array<uint32_t, kLayerCount> counts{};
+  };
+
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
   // From the end of both callers' set-up to the first contact, as far as the peer's start is known.
   Duration get_initial_outage() const;
   void estimate_initial_loss(Instant now);
+  void count_loss_before_rejoin(const Rejoin& rejoin, Instant peer_start_time);
   void add_initial_loss(Instant now, ReceptionCounts& counts) const;
   // Since the first contact.
   uint32_t get_longest_gap_ms(Instant now) const;
@@ -89,6 +96,8 @@ class ReceptionMonitor {
   // The packets of the initial outage.
   std::optional<std::array<uint32_t, kLayerCount>> initial_loss_counts_;
   std::array<SentPacketCounter, kLayerCount> sent_;
+  // Set from the first packet of a peer that had closed the call until its first totals.
+  std::optional<Rejoin> rejoin_;
   // Oldest first.
   std::vector<MissingPacket> missing_audio_;
   ReceptionCounts counts_;

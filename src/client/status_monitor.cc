@@ -60,7 +60,7 @@ StatusMonitor::StatusWithReason StatusMonitor::compute_status() const {
   if (is_receive_path_too_slow_ || is_send_path_too_slow()) return {status, StatusReason::kPathTooSlow};
   // A route to a standby of the peer is of no use if the peer is cut off from that standby.
   const bool is_peer_cut_off =
-      attachments_.get_primary()->get_state().routes_to_standby && status == CallStatus::kUnreachable;
+      attachments_.get_primary()->get_state().is_peer_region_unreachable && status == CallStatus::kUnreachable;
   if (!service.has_route || is_peer_cut_off) return {status, StatusReason::kNoRoute};
   if (reception_ != worst) return {status, StatusReason::kSendLoss};
   return {status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};

@@ -336,8 +336,9 @@ void CallerSession::handle_request(const Detach& detach) {
   heartbeat_.quality = detach.quality;
   finish_recording(SessionEnd::kClosed);
   has_detached_ = true;
+  // A standby publishes it too, because the primary may have just failed.
+  if (detach.final_location) handle_request(*detach.final_location);
   if (!detach.final_location || !is_primary()) return close_connection(0s);
-  handle_request(*detach.final_location);
   send_message(CallEnded{});
   close_connection(kDeliveryDeadline);
 }
@@ -451,6 +452,9 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
       .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory,
       .invites_caller = is_invited(),
       .routes_to_standby = !route_.empty() && !peer_relays_.empty() && route_.back() != peer_relays_.front()};
+  const Directory& directory = worker_.topology->get_directory();
+  state.is_peer_region_unreachable =
+      state.routes_to_standby && directory.find_region(route_.back()) != directory.find_region(peer_relays_.front());
   if (worker_.clock) {
     const TimeBounds bounds = worker_.clock->get_bounds(worker_.now);
     state.heartbeat_sequence = heartbeat_sequence;

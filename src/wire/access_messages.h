@@ -135,11 +135,13 @@ struct RelayNotice {
   bool is_time_stepping = false;
   // No route reaches the peer's primary. The route ends at one of its standbys, to which it may not be attached.
   bool routes_to_standby = false;
+  // That standby is outside the region of the peer's primary.
+  bool is_peer_region_unreachable = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
                     route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio,
-                    invites_caller, is_time_stepping, routes_to_standby);
+                    invites_caller, is_time_stepping, routes_to_standby, is_peer_region_unreachable);
   }
 };
 
@@ -180,8 +182,8 @@ struct CallerLocation {
 
 struct Detach {
   ReceptionCounts quality;
-  // Set if the caller closes the call. Its primary publishes this for a peer that misses the last report, and answers
-  // with CallEnded.
+  // Set if the caller closes the call. Its relays publish this for a peer that misses the last report, and the primary
+  // answers with CallEnded.
   std::optional<CallerLocation> final_location;
 
   auto tie_fields() { return std::tie(quality, final_location); }

@@ -149,6 +149,28 @@ TEST_F(CallStatisticsTest, PeerOfAStalledCallerIsNotConnectedWhileItsLossIsRecen
   }
 }
 
+TEST_F(CallStatisticsTest, OutageAtTheStartOfARejoinIsCounted) {
+  MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(3s);
+  mesh.close_caller(sender);
+  mesh.run_for(4s);
+  mesh.block_address(add_sender().address, 8s);
+  mesh.run_for(6s);
+  const ReceptionCounts counts = close_receiver();
+  // The first second is not counted.
+  EXPECT_NEAR(counts.expected_packets[0], 800, 25);
+  EXPECT_NEAR(counts.longest_audio_gap_ms, 7500, 600);
+  EXPECT_EQ(counts.bad_window_count, 2);
+}
+
+TEST(RingingTest, LossOfTheFirstRelayOfTheAbsentPeerIsNoOutage) {
+  MemoryMesh mesh({{}, {.self = {.region = "b"}}, {.self = {.region = "b"}}});
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 3}));
+  mesh.block_address(mesh.get_address(2), 12s);
+  EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kPeerSilent);
+  EXPECT_EQ(caller.client->get_statistics().expected_packets[0], 0);
+}
+
 TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller) {
   for (Duration delay = 100ms; delay < 500ms; delay += 37ms) {
     MemoryMesh mesh({{}, {}});

@@ -59,5 +59,16 @@ TEST_F(HangUpTest, DoesNotEndTheCallAfterTheCallerHasRejoined) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
+TEST(HangUpAtStandbyTest, ReachesThePeerIfThePrimaryHasJustCrashed) {
+  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  mesh.run_for(3s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.destination != mesh.get_address(1); };
+  mesh.begin_close(caller);
+  mesh.block_address(mesh.get_address(1), 2s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 }  // namespace
 }  // namespace wovenline
