@@ -12,3 +12,9 @@ loss afterwards leads back to TLS, and a quick return suspends the trials for a 
 **Cost.** A return to UDP takes 0.4 s longer and up to 20 more hellos for each relay. On a lossy link on which TLS works, it may take a minute.
 
 **Limit.** A call that has never used TLS leaves throttled UDP only after 300 ms of unbroken suspicion, as before.
+
+## Test of the fix
+
+A model-run test found a regression (`media_fixes/two_udp_outages_keep_call_on_tls.py`). Two short outages of UDP suspended the trials, and at 15% loss afterwards the
+calls had 72 to 92% of their audio. A return now suspends them only if UDP still passed some datagrams, or if it is the third quick one. Any backoff ends when TLS degrades
+the call. `UdpTrialTest` covers both, and that case and the original one pass.

@@ -13,4 +13,8 @@ to do so. The copies draw on the recovery budget. If only they arrive, the exist
 
 **Test.** `return_over_a_narrow_trunk_keeps_audio_on_the_old_path.toml` failed on 18 of 20 seeds before, and on 0 of 40 after.
 
+Seed 31014101 still failed, where callers return from their own region to a remote one. `caller_does_not_return_to_a_remote_relay_behind_a_full_link.toml` failed on
+13 of 16 seeds, and on 0 of 32 after four more changes. Such a return waits while a trunk sheds. A failed trial moves back without the usual 5 s hold. A peer whose own
+primary is the old relay sends its audio there. And a standby in the caller's own region is no background one, whose deliveries a congested relay drops.
+
 **Cost.** The audio is sent twice for 2 s after each such move. Callers on narrow links, and moves off a slow link, have no trial.

@@ -237,6 +237,8 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
   if (connection.is_retry && connection.get_link() == nullptr && primary.is_healthy() && !primary.is_impaired() &&
       !list_standbys().empty() && !needs_home_standby())
     return true;
+  // This link crosses no link between regions, so a congested relay must not drop what it delivers there.
+  if (!connection.is_remote() && connection.is_healthy()) return false;
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstDialTime;
   return !connection.is_home() && primary.is_home() && (primary.is_healthy() || is_dialling);

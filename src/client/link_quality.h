@@ -20,6 +20,8 @@ class LinkQuality {
 
   // A heartbeat of request_time was answered at reply_time. An idle link's smoothed round trip lags by seconds.
   void record_heartbeat(Instant request_time, Instant reply_time) {
+    const bool is_delayed = reply_time - request_time - kMaxJitter > base_round_trip_time_.get_minimum();
+    if (is_delayed || request_time - heartbeat_request_time_ > kMaxHeartbeatInterval) lossless_start_time_ = reply_time;
     heartbeat_request_time_ = request_time;
     heartbeat_round_trip_time_ = reply_time - request_time;
   }
@@ -56,8 +58,13 @@ class LinkQuality {
   bool has_answered_within(Duration max_round_trip_time, Instant start_time) const {
     return heartbeat_request_time_ > start_time && heartbeat_round_trip_time_ < max_round_trip_time;
   }
+  // Whether the heartbeats of the last seconds were all answered without a retransmission.
+  bool has_lossless_heartbeats() const { return heartbeat_request_time_ - lossless_start_time_ > kMinLosslessTime; }
 
  private:
+  static constexpr Duration kMinLosslessTime = 3500ms;
+  // After a longer one, a heartbeat was lost, or they are too few to show loss.
+  static constexpr Duration kMaxHeartbeatInterval = 1500ms;
   // A delay that has lasted for one to two of these is a longer path and not a queue.
   static constexpr Duration kBaseWindow = 10s;
   // A queue may have existed for this long before the smoothed round trip shows it.
@@ -80,6 +87,7 @@ class LinkQuality {
   // Of the heartbeat that was answered last.
   Instant heartbeat_request_time_ = kDistantPast;
   Duration heartbeat_round_trip_time_{};
+  Instant lossless_start_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -42,13 +42,17 @@ bool PacketRouter::send_packet(Packet packet, const MessageOptions& options) {
   if (is_audio) history_.add_packet(context_.now, packet, options);
   bool is_copied = false;
   ConnectionList standbys = is_audio ? list_audio_standbys() : list_report_standbys(header.sequence);
-  if (RelayConnection* trial_standby = find_trial_standby(); trial_standby != nullptr && standbys.empty())
+  if (RelayConnection* trial_standby = find_trial_standby();
+      trial_standby != nullptr && !standbys.contains(trial_standby))
     standbys.push_back(trial_standby);
   for (const RelayConnection* standby : standbys) is_copied = send_copy(*standby, packet, options) || is_copied;
   // A primary that is down gets what the budget leaves, like any other speculative route.
   if (is_copied && selector_.is_primary_down() &&
       (attachments_.is_narrow() || !attachments_.charge_recovery(packet.body.size())))
     return true;
+  // If the callers shared this relay, the old path has no other ingress, and the copy takes the new one.
+  if (is_audio && selector_.get_peer_fallback_relay() == primary.get_contact().id)
+    move_to_front(header.alternates, primary.get_contact().id);
   return primary.send_packet(packet, options) || is_copied;
 }
 
@@ -171,7 +175,9 @@ ConnectionList PacketRouter::list_failover_standbys() const {
 RelayConnection* PacketRouter::find_trial_standby() const {
   const RelayId fallback_relay = selector_.get_fallback_relay();
   if (fallback_relay == kNoRelay && selector_.get_peer_fallback_relay() == kNoRelay) return nullptr;
-  if (attachments_.is_narrow() || interruption_.has_access_congestion()) return nullptr;
+  // The link to a remote primary may be narrow beyond the last mile.
+  if (!attachments_.get_first().is_remote() && (attachments_.is_narrow() || interruption_.has_access_congestion()))
+    return nullptr;
   for (RelayConnection* standby : attachments_.list_standbys()) {
     if (standby->get_known_faults() <= kPlacementFaults &&
         (fallback_relay == kNoRelay || standby->get_contact().id == fallback_relay))
@@ -252,7 +258,9 @@ AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection
   }
   if (&connection == find_trial_standby()) {
     const RelayId peer_relay = selector_.get_peer_fallback_relay();
-    if (peer_relay != kNoRelay && relay != peer_.get_primary_relay()) move_to_front(targets, peer_relay);
+    if (peer_relay != kNoRelay && relay != peer_.get_primary_relay() &&
+        peer_relay != attachments_.get_first().get_contact().id)
+      move_to_front(targets, peer_relay);
     return targets;
   }
   // This report tests the path that the call would take after a move.

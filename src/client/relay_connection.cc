@@ -77,7 +77,8 @@ void RelayConnection::handle_acceptance(const Acceptance& acceptance, const Netw
         !udp_trial_.record_answer(context_.now, acceptance.round_trip_time, context_.is_call_degraded()))
       return;
   }
-  udp_trial_.record_new_link(context_.now, source.transport == Transport::kTls);
+  const bool has_udp_trickle = link_ && context_.now - link_->get_last_receive_time() < kRedialDelay;
+  udp_trial_.record_new_link(context_.now, source.transport == Transport::kTls, has_udp_trickle);
   start_link(acceptance, source);
 }
 
@@ -170,8 +171,11 @@ size_t RelayConnection::run_maintenance() {
   if (!link_) return hello_bytes;
   const LinkStatistics statistics = link_->get_statistics();
   quality_.record_harmless_delay(context_.harmless_delay);
-  quality_.record_measurement(context_.now, statistics.round_trip_time,
-                              std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0));
+  // A standby's few datagrams would keep an estimate of past loss for many seconds.
+  const double loss_fraction = !primary_ && quality_.has_lossless_heartbeats()
+                                   ? 0
+                                   : std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0);
+  quality_.record_measurement(context_.now, statistics.round_trip_time, loss_fraction);
   const bool has_udp_loss = udp_trial_.has_left_tls() && primary_ && context_.is_call_degraded() &&
                             (!is_answering() || quality_.get_loss_fraction() >= kMinThrottledLossFraction);
   udp_loss_start_time_ = has_udp_loss ? std::min(udp_loss_start_time_, context_.now) : kNever;
@@ -294,7 +298,8 @@ Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls, bool is_udp_bl
     update_health();
   }
   update_dial();
-  udp_trial_.check_timeout(context_.now);
+  udp_trial_.run_maintenance(context_.now, primary_ && context_.is_call_degraded());
+  if (uses_tls()) next_hello_time_ = std::min(next_hello_time_, context_.now + udp_trial_.get_retry_interval());
   allow_tls = context_.config.has_tls && (allow_tls || needs_early_tls());
   if (!std::exchange(was_tls_allowed_, allow_tls) && allow_tls && !background_) next_hello_time_ = context_.now;
   const bool has_udp_failed = link_ || is_retry || is_udp_blocked || hello_count_ >= kFastHelloCount;

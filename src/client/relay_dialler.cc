@@ -93,9 +93,11 @@ const RelayContact* RelayDialler::choose_search_contact(const AttachmentList& pe
     return peer_relays.contains(contact.id) && !is_attached_to(contact.id);
   });
   if (peer_relay != nullptr) return peer_relay;
+  // Without any relay there is no audio that further dials could harm.
+  const Duration dial_timeout = has_healthy_relay() ? kDialTimeout : kDialTimeout / 2;
   return candidates_.choose_contact(context_.now, [&](const RelayContact& contact) {
     const auto covers_region = [&](const auto& connection) {
-      const bool is_dial_overdue = context_.now - connection->get_health_change_time() > kDialTimeout;
+      const bool is_dial_overdue = context_.now - connection->get_health_change_time() > dial_timeout;
       const bool has_failed = connection->get_link() != nullptr ? !connection->is_healthy() : is_dial_overdue;
       return connection->get_contact().region == contact.region && !has_failed && connection->close_time == kNever;
     };

@@ -172,6 +172,8 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
   const bool is_peer_relay = standby.get_contact().id == peer_.get_primary_relay();
   // The relays of one region are reached over the same path.
   const bool is_other_region = standby.get_contact().region != primary.get_contact().region;
+  const bool was_demoted =
+      now - standby.demotion_time < kDemotionHoldTime && standby.get_contact().id != fallback_relay_;
   const bool is_confirmed = peer_.list_confirmed_relays().contains(standby.get_contact().id);
   // A relay that is no more distant than the primary costs the call nothing.
   const bool fits_deadline =
@@ -195,7 +197,7 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
-      if (now - standby.demotion_time < kDemotionHoldTime) return false;
+      if (was_demoted) return false;
       if (!primary.is_remote()) return standby.is_faster_than(primary);
       return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary);
     case kFaultLossyRoute:
@@ -210,7 +212,7 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
       return (is_peer_relay || (is_confirmed && standby.get_state().route_length > 1)) &&
              get_path_delay(standby) + kMinDeadlineMargin <
                  std::min<Duration>(get_path_delay(primary), kDeliveryDeadline) &&
-             !standby.get_quality().is_congested() && now - standby.demotion_time >= kDemotionHoldTime &&
+             !standby.get_quality().is_congested() && !was_demoted &&
              (context_.ticket.participant == 0 || !standby.is_remote() ||
               now - long_path_start_time_ >= kMoveSettlingTime + kSecondParticipantDelay + kDeliveryDeadline);
     case kFaultOverloaded:
@@ -399,6 +401,8 @@ void RelaySelector::track_route_loss(const RelayConnection& primary) {
 }
 
 bool RelaySelector::is_return_due(const RelayConnection& standby) const {
+  // The link to a remote relay may cross the congested trunk's bottleneck, where nothing sheds it.
+  if (standby.is_remote() && interruption_.is_congested()) return false;
   return context_.now >= return_time_ && !attachments_.is_searching() &&
          context_.now -
                  std::max({standby.get_health_change_time(), standby.get_overload_time(), standby.demotion_time}) >=

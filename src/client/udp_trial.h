@@ -26,28 +26,33 @@ class UdpTrial {
 
   void record_hello() { --unsent_count_; }
 
-  // Ends a trial that has had too few answers.
-  void check_timeout(Instant now) {
+  // Ends a trial that has had too few answers, and any backoff while TLS degrades the call too.
+  void run_maintenance(Instant now, bool is_call_degraded) {
+    if (uses_tls_ && is_call_degraded && now - change_time_ > kDegradedStatusLifetime) {
+      hold_end_time_ = kDistantPast;
+      retry_interval_ = kMinRetryInterval;
+    }
     if (now < end_time_) return;
     end_time_ = kNever;
     retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
   }
 
-  // A throttle with a deep bucket passes the trial, so a quick return to TLS suspends further ones.
-  void record_new_link(Instant now, bool uses_tls) {
+  // A throttle with a deep bucket passes the trial, so a quick return to TLS suspends further ones. has_udp_trickle
+  // tells it from an outage, which does so only when it recurs.
+  void record_new_link(Instant now, bool uses_tls, bool has_udp_trickle) {
     end_time_ = kNever;
     if (std::exchange(uses_tls_, uses_tls) == uses_tls) return;
-    if (!uses_tls) {
-      return_time_ = now;
-    } else if (now - return_time_ < kMinHoldTime) {
-      hold_time_ = std::clamp(2 * hold_time_, kMinHoldTime, kMaxHoldTime);
-      hold_end_time_ = now + hold_time_;
-    }
+    const bool is_quick_return = now - std::exchange(change_time_, now) < kMinHoldTime;
+    if (!uses_tls) return;
+    quick_return_count_ = is_quick_return ? quick_return_count_ + 1 : 0;
+    if (quick_return_count_ < (has_udp_trickle ? 1 : kMaxQuickReturnCount)) return;
+    hold_time_ = std::clamp(2 * hold_time_, kMinHoldTime, kMaxHoldTime);
+    hold_end_time_ = now + hold_time_;
   }
 
   bool is_running() const { return end_time_ != kNever; }
   bool has_unsent_hellos() const { return unsent_count_ > 0; }
-  bool has_left_tls() const { return !uses_tls_ && return_time_ != kDistantPast; }
+  bool has_left_tls() const { return !uses_tls_ && change_time_ != kDistantPast; }
   bool is_suspended(Instant now) const { return now < hold_end_time_; }
   // The interval of single hellos.
   Duration get_retry_interval() const { return retry_interval_; }
@@ -63,14 +68,18 @@ class UdpTrial {
   static constexpr Duration kMaxRetryInterval = 64s;
   static constexpr Duration kMinHoldTime = 1min;
   static constexpr Duration kMaxHoldTime = 16min;
+  static constexpr int kMaxQuickReturnCount = 3;
+  // The losses before a change of transport degrade the call for less than this.
+  static constexpr Duration kDegradedStatusLifetime = 8s;
 
   Instant end_time_ = kNever;
   int unsent_count_ = 0;
   int answer_count_ = 0;
   Duration retry_interval_ = kMinRetryInterval;
   bool uses_tls_ = false;
-  // When UDP last replaced TLS.
-  Instant return_time_ = kDistantPast;
+  // When uses_tls_ last changed.
+  Instant change_time_ = kDistantPast;
+  int quick_return_count_ = 0;
   Duration hold_time_{};
   Instant hold_end_time_ = kDistantPast;
 };

@@ -1,0 +1,15 @@
+# K89: other failing seeds of the fault search
+
+**Found by** `search-faults`, and traced by a model with added logging.
+
+Two causes were in the caller. Their scenarios are in tests/simulated_system/failover_scenarios.
+
+| Seed | Cause | Fix | Scenario, and its failing seeds of 16 before and after |
+|---|---|---|---|
+| 18004591 | A search dialled a frozen relay, and the next one of that region 300 ms later | 150 ms while no relay answers | `search_without_any_relay...`: 15, 0 |
+| 51700785 | A standby's few datagrams kept its loss estimate high for 11 s after the loss, so the caller stayed on a relay without a route | The estimate counts only until 3.5 s of heartbeats are undelayed | `past_loss...`: 13, 0 |
+
+**Cost.** A caller whose own link is out spends its budget of dials sooner.
+
+**What failed.** When the mesh splits, callers often move to a second home relay that is equally cut off, because the peer's search makes it deliver. Preferring standbys with a
+proven route gained under one point of audio on average in 16 scenarios and shortened few gaps, so it was dropped.
