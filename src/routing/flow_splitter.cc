@@ -38,6 +38,8 @@ constexpr double kMaxPartialFraction = 0.75;
 // The time for a bottleneck's load to reflect a move of audio, and of video, which follows in a ramp.
 constexpr Duration kAudioOffloadInterval = 400ms;
 constexpr Duration kVideoOffloadInterval = 1200ms;
+// Of both directions together.
+constexpr Duration kMinOffloadQueueDelay = 2 * kLongQueueDelay;
 // Video leaves after kOffloadDelay, plus kOffloadDelayPerCost for each millisecond that its alternative costs more. So
 // the flows with the cheapest alternative leave first, and the others need not.
 constexpr Duration kOffloadDelay = 300ms;
@@ -170,6 +172,7 @@ void FlowSplitter::move_flows(Instant now, bool seeks_gain) {
     }
     std::optional<Move> move = plan_evacuation(path);
     if (!move) move = plan_offload(now, path);
+    if (!move) move = plan_queue_offload(now, path);
     if (!move && seeks_gain) move = plan_improvement(now, path);
     if (move) execute_move(now, path, *move);
   }
@@ -245,7 +248,28 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
                      "an offload moves flows only to a bottleneck with a lower utilization");
   }
   path.offload_time = now;
-  return Move{is_abandoned ? 1 : fraction, *weights, !is_for_audio};
+  if (is_abandoned || !is_for_audio) return Move{is_abandoned ? 1 : fraction, *weights, !is_for_audio};
+  // Less than a whole slot cannot leave, however small the excess.
+  const double bottleneck_slot_count =
+      std::max(std::floor(load / std::max(slots_.get_audio_rate_per_slot(), DataRate::from_kbit_s(1))), 1.0);
+  return Move{std::ceil(fraction * bottleneck_slot_count) / bottleneck_slot_count, *weights};
+}
+
+// Probes show a queue that no controller has measured, such as that of one trunk among clean ones. The excess is
+// unknown, so the region moves at most kFullSpreadRate in an interval.
+std::optional<FlowSplitter::Move> FlowSplitter::plan_queue_offload(Instant now, CandidatePath& path) const {
+  if (!path.is_healthy() || path.get_queue_delay(now) < kMinOffloadQueueDelay ||
+      now < path.offload_time + kAudioOffloadInterval) {
+    return std::nullopt;
+  }
+  const Instant late_probe_time = now - path.probes.get_latest_round_trip(now);
+  const auto weights = choose_targets(0, [&](const CandidatePath& target) {
+    return can_take_offload(now, path, target, /*is_for_audio=*/true) && can_carry_audio(now, target) &&
+           target.probes.get_answered_send_time() > late_probe_time;
+  });
+  if (!weights) return std::nullopt;
+  path.offload_time = now;
+  return Move{kFullSpreadRate / std::max(region_rate_, kFullSpreadRate), *weights, true};
 }
 
 std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, CandidatePath& path) const {
@@ -293,7 +317,10 @@ void FlowSplitter::execute_move(Instant now, CandidatePath& path, const Move& mo
   const auto path_index = static_cast<PathIndex>(&path - paths_.data());
   SlotList slots = slots_.list_slots(path_index);
   std::erase_if(slots, [&](const FlowSlot* slot) { return slot->move_time > move.latest_move_time; });
-  slots.resize(static_cast<size_t>(move.fraction * static_cast<double>(slots.size()) + random_.draw_fraction()));
+  const double slot_count =
+      move.fraction * static_cast<double>(slots.size()) + path.move_remainder.value_or(random_.draw_fraction());
+  slots.resize(std::min(static_cast<size_t>(slot_count), slots.size()));
+  path.move_remainder = slot_count - std::floor(slot_count);
   slots_.move_slots(now, slots, move.weights);
   for (FlowSlot* slot : slots) {
     if (move.needs_trial) slot->fallback_path = path_index;

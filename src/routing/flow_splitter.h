@@ -41,6 +41,7 @@ class FlowSplitter {
 
   std::optional<Move> plan_evacuation(const CandidatePath& path) const;
   std::optional<Move> plan_offload(Instant now, CandidatePath& path) const;
+  std::optional<Move> plan_queue_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_improvement(Instant now, CandidatePath& path) const;
   void execute_move(Instant now, CandidatePath& path, const Move& move);
   // Returns the slots whose move has proved wrong: the failure was a false alarm, or the new path failed its trial.
