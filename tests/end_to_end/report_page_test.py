@@ -36,6 +36,29 @@ class ReportPageTest(ProcessTestCase):
         self.assertEqual(browser.list_unreadable_texts_on_phone(), [])
         self.assertEqual(browser.list_script_errors(), [])
 
+    def test_flows_faults_and_a_narrowly_failed_bound_are_shown_as_they_were(self):
+        (self.directory / "scenario.toml").write_text("""
+duration_s = 20
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }, { name = "c", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 40 }, { between = ["b", "c"], delay_ms = 30 }]
+calls = [{ name = "long", count = 12, from = "a", to = "b", audio_frame_ms = 100 }]
+events = [{ at_s = 3, action = "set_link", between = ["b", "c"], loss_percent = 15 },
+          { at_s = 6, action = "set_link", between = ["b", "c"], loss_percent = 0 },
+          { at_s = 12, until_s = 14, action = "partition", sides = [["c"], ["a", "b"]] },
+          { at_s = 45, action = "kill", target = "a-0" }]
+expect = { "calls.admitted" = { min = 12.00001 } }""")
+        self.run_wovenline("simulate", "scenario.toml", "--out", ".", expected_status=1)
+        browser = self.enterContext(Browser())
+        browser.get((self.directory / "report.html").as_uri())
+        shown = {"flows": browser.list_texts("td[data-label=Flows]"),
+                 "bound": browser.list_texts("td[data-label=Bound]")[0].strip(),
+                 "fault_count": len(browser.list_texts("rect.fault-bar"))}
+        for time_s in (4, 8, 13):
+            browser.execute_script("selectTime(arguments[0])", time_s)
+            shown[time_s] = len(browser.list_texts("path.faulty-link"))
+        self.assertEqual(shown, {"flows": ["12", "12"], "bound": "≥ 12.00001", "fault_count": 2, 4: 1, 8: 0, 13: 1})
+        self.assertEqual(browser.execute_script("return formatNumber(99.9996)"), "99.9996")
+
 
 if __name__ == "__main__":
     unittest.main()

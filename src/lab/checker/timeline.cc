@@ -35,15 +35,16 @@ void Timeline::add_flow(const Scenario& scenario, const CallPlan& plan, const Fl
       point.group_on_time_packets[group_index][to_index(layer)] += share;
     }
   }
-  std::vector<std::vector<uint32_t>*> route_counts;
+  std::vector<std::vector<Duration>*> route_times;
   for (const std::vector<RelayId>& route : flow.receiver->routes) {
-    route_counts.push_back(&path_packet_counts[make_region_path(scenario, plan, flow.sender_index, route)]);
-    route_counts.back()->resize(points.size());
+    route_times.push_back(&path_audio_times[make_region_path(scenario, plan, flow.sender_index, route)]);
+    route_times.back()->resize(points.size());
   }
+  const Duration packet_duration = from_seconds(1 / plan.profiles[group_index].get_audio_packets_per_second());
   for (const FrameOutcome& packet : flow.get_frames(Layer::kAudio, span)) {
     if (packet.delivered_count == 0) continue;
     points[packet.send_time / interval].audio_latency.add_value(packet.latency);
-    ++(*route_counts[packet.route_index])[packet.send_time / interval];
+    (*route_times[packet.route_index])[packet.send_time / interval] += packet_duration;
   }
 }
 
@@ -56,10 +57,10 @@ void Timeline::merge_timeline(const Timeline& other) {
     }
     points[index].audio_latency.merge_histogram(other.points[index].audio_latency);
   }
-  for (const auto& [path, other_counts] : other.path_packet_counts) {
-    std::vector<uint32_t>& counts = path_packet_counts[path];
-    counts.resize(points.size());
-    for (size_t index = 0; index < counts.size(); ++index) counts[index] += other_counts[index];
+  for (const auto& [path, other_times] : other.path_audio_times) {
+    std::vector<Duration>& times = path_audio_times[path];
+    times.resize(points.size());
+    for (size_t index = 0; index < times.size(); ++index) times[index] += other_times[index];
   }
 }
 

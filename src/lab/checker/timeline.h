@@ -28,8 +28,8 @@ struct Timeline {
 
   Duration interval;
   std::vector<TimelinePoint> points;
-  // Delivered audio packets per interval.
-  std::map<RegionPath, std::vector<uint32_t>> path_packet_counts;
+  // The playing time of the delivered audio, per interval.
+  std::map<RegionPath, std::vector<Duration>> path_audio_times;
 };
 
 }  // namespace wovenline

@@ -136,11 +136,22 @@ void Cluster::apply_event(LabNodeIndex node, const Event& event, bool is_undo, d
   if (!nodes_[node]) return;
   nodes_[node]->apply_event(event, is_undo, busiest_use);
   if (is_undo) nodes_[node]->start_if_due();
-  if (event.action != EventAction::kBlackHole) return;
-  // A relay that is down or restarts has no such fault, so a failure needs no handling.
-  client_.send_request(get_admin_url(node),
-                       {"POST", nodes_[node]->is_black_hole() ? "/black_hole?enabled=1" : "/black_hole?enabled=0"},
-                       kStartTimeout, [](const HttpResult&) {});
+  update_black_hole(node);
+}
+
+// One request at a time, so that none overtakes another. A restarted relay has a new pid, and is told again.
+void Cluster::update_black_hole(LabNodeIndex node) {
+  const std::optional<pid_t> pid = nodes_[node] ? nodes_[node]->get_pid() : std::nullopt;
+  BlackHoleState& state = black_holes_[node];
+  if (!pid || state.has_pending_request) return;
+  const bool is_enabled = nodes_[node]->is_black_hole();
+  if (is_enabled == (state.enabled_pid == *pid)) return;
+  state.has_pending_request = true;
+  client_.send_request(get_admin_url(node), {"POST", is_enabled ? "/black_hole?enabled=1" : "/black_hole?enabled=0"},
+                       kStartTimeout, [&state, enabled_pid = is_enabled ? *pid : 0](const HttpResult& result) {
+                         if (result.response) state.enabled_pid = enabled_pid;
+                         state.has_pending_request = false;
+                       });
 }
 
 void Cluster::bootstrap_control_nodes() {
@@ -239,6 +250,7 @@ void Cluster::supervise_processes() {
                           std::to_string(*status));
       std::cerr << "warning: " << warnings_.back() << read_log_tail(directory_.get_log_file(node)) << '\n';
     }
+    update_black_hole(node);
   }
   next_node_check_time_ = read_monotonic_clock() + kNodeCheckInterval;
 }

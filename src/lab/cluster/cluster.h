@@ -1,6 +1,8 @@
 // This machine's share of a scenario as processes: the emulator, the control nodes and the relays.
 #pragma once
 
+#include <atomic>
+
 #include "lab/addressing/block_reservation.h"
 #include "lab/cluster/commands.h"
 #include "lab/cluster/control_monitor.h"
@@ -43,6 +45,13 @@ class Cluster {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
+  struct BlackHoleState {
+    // The process that has confirmed the fault, or 0.
+    std::atomic<pid_t> enabled_pid = 0;
+    std::atomic<bool> has_pending_request = false;
+  };
+
+  void update_black_hole(LabNodeIndex node);
   void agree_on_setup(const ClusterOptions& options);
   void start_emulator(const ClusterOptions& options);
   void start_nodes();
@@ -63,6 +72,8 @@ class Cluster {
   std::optional<EmulatorProcess> emulator_;
   std::vector<std::unique_ptr<NodeProcess>> nodes_;
   std::optional<ControlMonitor> control_monitor_;
+  // By node. The callbacks of client_ use it.
+  std::vector<BlackHoleState> black_holes_ = std::vector<BlackHoleState>(nodes_.size());
   HttpClient client_;
   ClockOffsets clock_offsets_;
   // On machine 0's monotonic clock.

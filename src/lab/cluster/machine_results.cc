@@ -138,6 +138,7 @@ void merge_machine_results(const std::vector<std::optional<std::string>>& descri
     usage.max_memory_mib = std::max(usage.max_memory_mib, description.at("max_relay_mib").get<double>());
     clock_error_ms = std::max(clock_error_ms, description.at("clock_error_ms").get<double>());
     for (const json& warning : description.at("warnings")) results.notes.push_back(warning.get<std::string>() + ".");
+    results.crashed_node_count += description.at("warnings").size();
     machines.emplace_back(description.at("usage"));
     machines.back()["emulator"] = describe_health(emulator_health);
     machines.back()["load_generator"] = describe_health(description.at("load_health").get<ToolHealth>());

@@ -59,6 +59,9 @@ int run_scenario(const ClusterOptions& options) {
   InterruptibleWaiter waiter;
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
+  // An interrupted run must not leave an earlier verdict behind.
+  for (std::error_code ignored_error; const char* name : {"report.json", "report.html"})
+    std::filesystem::remove(std::filesystem::path(options.directory) / name, ignored_error);
   WireCounters wire(scenario);
   RunResults results{.mode = "run"};
   try {

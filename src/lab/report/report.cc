@@ -138,6 +138,7 @@ Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResul
                  {"seed", plan.seed},
                  {"duration_s", to_seconds(scenario.duration)},
                  {"notes", results.notes},
+                 {"nodes", {{"crashed", results.crashed_node_count}}},
                  {"valid", valid},
                  {"passed", false},
                  {"exit_status", kExitFailed}};
@@ -145,7 +146,7 @@ Json build_report(const Scenario& scenario, const CallPlan& plan, const RunResul
   report.update(results.extra_fields);
 
   const Json expectations = evaluate_bounds(scenario.expectations, report);
-  const bool passed = valid && analysis.violations.get_total() == 0 &&
+  const bool passed = valid && results.crashed_node_count == 0 && analysis.violations.get_total() == 0 &&
                       std::all_of(expectations.begin(), expectations.end(),
                                   [](const Json& bound) { return bound.at("met").get<bool>(); });
   report["passed"] = passed;

@@ -28,6 +28,8 @@ struct RunResults {
   const WireCounters* wire = nullptr;
   ToolHealth emulator_health;
   std::optional<RelayResourceUsage> resource_usage;
+  // Exits of nodes that no event has caused.
+  size_t crashed_node_count = 0;
   // Sentences that qualify the figures, such as what a simulation skipped.
   std::vector<std::string> notes;
   // Top-level fields to add to report.json.

@@ -9,7 +9,6 @@ const LAYERS = ["audio", "video0", "video1", "video2"];
 const COLORS = ["#0072b2", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#d55e00", "#000000", "#999999"];
 // drawPage sets width to that of a section, so that a unit is a pixel and text keeps its size on any screen.
 const CHART = { width: 0, height: 170, left: 44, right: 12, top: 8, bottom: 22 };
-const AUDIO_PACKETS_PER_SECOND = 50;
 const MAX_LISTED_PATHS = 14;
 // With more regions than this, names are set radially and idle links are left out.
 const MAX_SMALL_REGION_COUNT = 12;
@@ -34,9 +33,11 @@ function createSvg(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-function formatNumber(value, unit = "") {
+// A value that is not whole is never shown as whole, so that 99.9996% does not read as no loss.
+function formatNumber(value, unit = "", digitCount = 5) {
   if (typeof value !== "number") return value === null || value === undefined ? "–" : String(value);
-  return (Number.isInteger(value) ? value : Number(value.toPrecision(5))).toLocaleString("en", { maximumFractionDigits: 6 }) + unit;
+  const rounded = Number(value.toPrecision(digitCount));
+  return (Number.isInteger(rounded) ? value : rounded).toLocaleString("en", { maximumFractionDigits: 6 }) + unit;
 }
 
 // On a narrow screen, each cell of a table with over two columns shows its data-label.
@@ -88,11 +89,12 @@ function addBounds() {
   const violations = Object.entries(report.violations).filter(([, count]) => count > 0)
     .map(([name, count]) => ({ field: `violations.${name}`, min: null, max: 0, value: count, met: false }));
   const labelBounds = (bounds, kind, failure) => bounds.map((bound) => ({ ...bound, kind, result: bound.met ? "met" : failure }));
+  const formatValue = (bound, value) => bound.met ? formatNumber(value) : formatNumber(value, "", 15);
   const rows = [...labelBounds(violations, "promise", "failed"), ...labelBounds(report.expect, "expect", "failed"),
     ...labelBounds(report.target, "target", "missed")]
     .sort((first, second) => first.met - second.met)
-    .map((bound) => [bound.field, createHtml("span", { class: bound.result }, bound.result), bound.kind, formatNumber(bound.value),
-      [bound.min === null ? "" : `≥ ${formatNumber(bound.min)}`, bound.max === null ? "" : `≤ ${formatNumber(bound.max)}`].join(" ")]);
+    .map((bound) => [bound.field, createHtml("span", { class: bound.result }, bound.result), bound.kind, formatValue(bound, bound.value),
+      [bound.min === null ? "" : `≥ ${formatValue(bound, bound.min)}`, bound.max === null ? "" : `≤ ${formatValue(bound, bound.max)}`].join(" ")]);
   if (rows.length > 0) addSection("Bounds", createTable(["Field", "Result", "Kind", "Value", "Bound"], rows));
 }
 
@@ -150,7 +152,8 @@ function drawTopology(drawing, positions, paths, faults) {
   drawing.replaceChildren(
     ...(isSmall ? timeline.links : []).map((link) => createLink(link.regions, { class: "idle-link" })),
     ...[...linkFlows].map(([key, flows]) => createLink(key.split(","), { class: "used-link", "stroke-width": 0.6 + 9 * flows / maxLinkFlows })),
-    ...faults.filter((fault) => fault.regions.length === 2).map((fault) => createLink(fault.regions, { class: "faulty-link" })),
+    ...faults.flatMap((fault) => fault.regions.length === 2 ? [fault.regions] : fault.partitioned_links)
+      .map((regions) => createLink(regions, { class: "faulty-link" })),
     ...timeline.regions.flatMap((region, index) => [
       createSvg("circle", {
         class: faultyRegions.has(index) ? "region faulty" : "region", cx: positions[index].x, cy: positions[index].y,
@@ -172,7 +175,7 @@ function addTopology() {
   timeListeners.push((time) => {
     const index = Math.floor(time / timeline.interval_s);
     const paths = timeline.paths
-      .map((path) => ({ regions: path.regions, flows: path.audio_packets[index] / AUDIO_PACKETS_PER_SECOND / timeline.interval_s }))
+      .map((path) => ({ regions: path.regions, flows: path.flows[index] }))
       .filter((path) => path.flows > 0)
       .sort((first, second) => (second.regions.length > 1) - (first.regions.length > 1) || second.flows - first.flows);
     const faults = timeline.faults.filter((fault) => fault.start_s <= time && time < fault.end_s);

@@ -57,6 +57,8 @@ std::string format_verdict(const Json& report) {
   for (const auto& violation : report.at("violations").items()) {
     if (violation.value() != 0) causes.push_back("violations." + violation.key() + " = " + violation.value().dump());
   }
+  if (const Json& count = report.at("nodes").at("crashed"); count != 0)
+    causes.push_back("nodes.crashed = " + format_value(count));
   for (const Json& bound : report.at("expect")) {
     if (bound.at("met").get<bool>()) continue;
     causes.push_back(bound.at("field").get<std::string>() + " = " + format_value(bound.at("value")));

@@ -30,15 +30,53 @@ Json list_event_regions(const Scenario& scenario, const Event& event) {
   return regions;
 }
 
+Json list_partitioned_links(const Scenario& scenario, const Event& event) {
+  const auto find_side = [&](RegionIndex region) {
+    return std::ranges::find_if(event.sides, [&](const std::vector<NodeSelector>& side) {
+      return std::ranges::count(side, NodeSelector{.index = region}) > 0;
+    });
+  };
+  Json links = Json::array();
+  for (const RegionLink& link : scenario.links) {
+    const auto first = find_side(link.regions[0]);
+    const auto second = find_side(link.regions[1]);
+    if (first != second && first != event.sides.end() && second != event.sides.end()) links.push_back(link.regions);
+  }
+  return links;
+}
+
+// Whether the set_link events together leave a link between two regions as the scenario defines it.
+bool restores_link(const Scenario& scenario, const Event& earlier, const Event& later) {
+  if (earlier.action != EventAction::kSetLink || later.action != EventAction::kSetLink) return false;
+  return std::ranges::any_of(scenario.links, [&](const RegionLink& link) {
+    std::array conditions{link.forward, link.reverse};
+    const std::array ends{NodeSelector{.index = link.regions[0]}, NodeSelector{.index = link.regions[1]}};
+    for (const Event* event : {&earlier, &later}) {
+      if (!std::ranges::is_permutation(event->between, ends)) return false;
+      const size_t forward_index = event->between == ends ? 0 : 1;
+      event->settings.apply_to(conditions[forward_index], LinkDirection::kForward);
+      if (!event->one_way) event->settings.apply_to(conditions[1 - forward_index], LinkDirection::kReverse);
+    }
+    return conditions == std::array{link.forward, link.reverse};
+  });
+}
+
 Json describe_faults(const Scenario& scenario) {
   Json faults = Json::array();
   for (const Event& event : scenario.events) {
-    const Duration end_time =
-        event.end_time.value_or(event.action == EventAction::kRebind ? event.start_time : scenario.duration);
+    if (event.start_time >= scenario.duration || restores_link(scenario, event, event)) continue;
+    Duration end_time =
+        std::min(event.end_time.value_or(event.action == EventAction::kRebind ? event.start_time : scenario.duration),
+                 scenario.duration);
+    for (const Event& later : scenario.events) {
+      if (later.start_time > event.start_time && !later.end_time && restores_link(scenario, event, later))
+        end_time = std::min(end_time, later.start_time);
+    }
     faults.push_back({{"description", event.description},
                       {"start_s", to_seconds(event.start_time)},
-                      {"end_s", to_seconds(std::min(end_time, scenario.duration))},
-                      {"regions", list_event_regions(scenario, event)}});
+                      {"end_s", to_seconds(end_time)},
+                      {"regions", list_event_regions(scenario, event)},
+                      {"partitioned_links", list_partitioned_links(scenario, event)}});
   }
   return faults;
 }
@@ -98,8 +136,11 @@ Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const
     links.push_back({{"regions", link.regions}, {"delay_ms", to_milliseconds(link.forward.delay)}});
   }
   Json paths = Json::array();
-  for (const auto& [path, counts] : timeline.path_packet_counts) {
-    paths.push_back({{"regions", path}, {"audio_packets", counts}});
+  for (const auto& [path, audio_times] : timeline.path_audio_times) {
+    Json flows = Json::array();
+    for (const Duration time : audio_times)
+      flows.push_back(round_value(to_seconds(time) / to_seconds(timeline.interval)));
+    paths.push_back({{"regions", path}, {"flows", flows}});
   }
   Json on_time_percent;
   Json latency_ms;

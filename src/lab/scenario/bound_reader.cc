@@ -46,6 +46,7 @@ const std::vector<ReportSection>& get_report_sections() {
        {"bytes_per_payload_byte", "access_bytes_per_payload_byte", "max_queue_drop_percent", "competing_share_percent",
         "relay_pairs", "max_relay_kbit_s"}},
       {{"cpu"}, false, false, {"relay_seconds", "calls_per_core"}},
+      {{"nodes"}, false, false, {"crashed"}},
       {{"memory"}, false, false, {"max_relay_mib"}},
       {{"load_generator", "emulator"}, false, false, {"lateness_p99_ms", "lateness_max_ms", "lost_percent"}},
   };

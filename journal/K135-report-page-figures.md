@@ -1,0 +1,32 @@
+# K135: The report miscounted flows, rounded a failure to 100, and marked faults wrongly
+
+## Found by
+
+A model-run test of the dashboard and the report in Chromium.
+
+## How it showed
+
+12 flows of 60 ms frames were shown as 4, and 99.9996 as "failed, 100". A restored link stayed red, a partition had no
+mark, and a kill after the end was listed.
+
+## Cause
+
+The page assumed 50 packets a second and rounded to five digits. The list of faults was the list of events.
+
+## Fix
+
+Flows are counted by the playing time of their audio. No fraction is shown as a whole number, and a failed bound is
+shown in full. A `set_link` that restores a link ends the earlier mark and gets none, a partition marks its links, and
+events after the end are left out.
+
+## Tests
+
+`ReportPageTest.flows_faults_and_a_narrowly_failed_bound_are_shown_as_they_were`, in Chromium, fails without the fix.
+
+## Cost
+
+None.
+
+## What failed
+
+Nothing.
