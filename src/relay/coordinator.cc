@@ -10,6 +10,8 @@ constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kSaturationHoldTime = 30s;
 // A trunk that neither end needs for this long is closed; that allows for a few lost heartbeats.
 constexpr Duration kUnneededTimeout = 5s;
+// Bounds the probes of all trunks to a fifth of their heartbeats.
+constexpr Duration kFullProbeInterval = 5s;
 // A MeshClockReading stays correct for a second.
 constexpr Duration kClockInterval = 250ms;
 // A smaller change of a hop's delay is not worth a message to every worker.
@@ -73,7 +75,8 @@ void Coordinator::update_lane(LaneKey key, const LinkMeasurement& measurement) {
   neighbour.lanes[key.lane_index] = measurement;
   if (measurement.audio_rate.to_kbit_s() >= 1) neighbour.last_needed_time = worker_.now;
   publish_neighbour(key.neighbour, neighbour);
-  if (was_usable && !neighbour.view.usable) probe_region_of(key.neighbour);
+  if (was_usable && !neighbour.view.usable)
+    probe_trunks_after_failure(key.neighbour, measurement.audio_rate > DataRate());
 }
 
 void Coordinator::submit_report(const LaneReportMessage& message) {
@@ -169,10 +172,15 @@ void Coordinator::update_region_peers() {
 }
 
 // Trunks to one region tend to fail together, and an idle one would take a second to notice while detours rely on it.
-void Coordinator::probe_region_of(RelayId id) {
+// The failure of a trunk with media may be a cut from many regions, which the flows would otherwise try in turn.
+void Coordinator::probe_trunks_after_failure(RelayId id, bool had_media) {
   const std::string* region = find_region(id);
   if (region == nullptr) return;
-  for (const RelayId other_id : list_usable_neighbours(*region)) {
+  const bool probes_all = had_media && worker_.now - full_probe_time_ >= kFullProbeInterval;
+  if (probes_all) full_probe_time_ = worker_.now;
+  for (const auto& [other_id, other] : neighbours_) {
+    const std::string* other_region = find_region(other_id);
+    if (!other.view.usable || other_region == nullptr || (!probes_all && *other_region != *region)) continue;
     post_to_lane({other_id, 0}, [](Worker& owner, LaneKey key) {
       if (TrunkConnection* lane = owner.trunks.find_lane(key)) lane->request_probe();
     });

@@ -64,7 +64,7 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   // Null for a relay that the topology does not list.
   const std::string* find_region(RelayId id) const;
   std::vector<RelayId> list_usable_neighbours(const std::string& region) const;
-  void probe_region_of(RelayId id);
+  void probe_trunks_after_failure(RelayId id, bool had_media);
   void update_region_peers();
   void dial_lane(LaneKey key, const RelayContact& contact);
   void receive_report(RelayId sender, const LaneReportMessage& message);
@@ -84,6 +84,7 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   std::shared_ptr<const Topology> topology_;
   Instant router_timeout_ = kDistantPast;
   Instant saturation_time_ = kDistantPast;
+  Instant full_probe_time_ = kDistantPast;
   Instant heartbeat_timeout_ = kDistantPast;
   Instant clock_timeout_ = kDistantPast;
   bool has_clock_ = false;

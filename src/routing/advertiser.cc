@@ -22,6 +22,9 @@ constexpr Version kRestartVersionGap = 64;
 // A random first version makes it unlikely that two processes of one relay publish the same version. The range is far
 // below 2^31, so wrapping comparison orders the versions of any number of processes.
 constexpr Version kFirstVersionRange = 1 << 24;
+// Half of the links that fail within this time are no lost probes, so idle ones are advertised at once too.
+constexpr Duration kWideOutageWindow = 1s;
+constexpr size_t kMinWideOutageLinkCount = 5;
 // In levels. It keeps the noise of the load from causing updates.
 constexpr double kCpuLevelHysteresis = 0.4;
 
@@ -59,10 +62,18 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
                     }) >= 2;
   }
   const Urgency urgency = link.record_measurement(now, measurement, is_trial);
+  if (was_usable && !measurement.usable && has_wide_outage(now)) record_change(now, Urgency::kUrgent);
   // An outage that ended before it was advertised leaves at most changed metrics.
   if (urgency != Urgency::kNone)
     review_link(now, measurement.neighbour, link, was_usable ? urgency : Urgency::kRoutine);
   return urgency;
+}
+
+bool Advertiser::has_wide_outage(Instant now) const {
+  const size_t failed_count = std::ranges::count_if(links_, [&](const auto& entry) {
+    return !entry.second.get_state().usable && now - entry.second.get_outage_start() < kWideOutageWindow;
+  });
+  return !expects_loss_ && failed_count >= std::max(links_.size() / 2, kMinWideOutageLinkCount);
 }
 
 void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer& link, Urgency metrics_urgency) {
@@ -145,10 +156,12 @@ std::optional<Publication> Advertiser::publish_advert(Instant now) {
     advert->oldest_delta_base = version;
     next_full_advert_time_ = now + random_.draw_duration(kFullAdvertInterval / 2, kFullAdvertInterval);
   }
+  const bool is_wide_outage = has_wide_outage(now);
   bool is_changed = is_full || header_ != advert->header;
   for (const auto& [neighbour, link] : links_) {
     const LinkAdvert* advertised = advert->find_link(neighbour);
-    if (advertised != nullptr && (now < link.get_confirmation_time(expects_loss_) || *advertised == link.get_state()))
+    if (advertised != nullptr &&
+        ((!is_wide_outage && now < link.get_confirmation_time(expects_loss_)) || *advertised == link.get_state()))
       continue;
     advert->set_link(link.get_state(), version);
     is_changed = true;

@@ -46,6 +46,7 @@ class Advertiser {
   Duration get_routine_interval() const;
   Instant get_publication_time() const;
   // Schedules the publication of link's state, or the confirmation of its outage.
+  bool has_wide_outage(Instant now) const;
   void review_link(Instant now, RelayId neighbour, const LinkQuantizer& link, Urgency metrics_urgency);
 
   Random random_;

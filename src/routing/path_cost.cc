@@ -21,6 +21,8 @@ constexpr float kFlapLevelCost = 20;
 // large mesh has few trunks across planes, and needs all of them to spread a detour.
 constexpr float kCrossPlaneCost = 1.5;
 constexpr float kFailedRegionPairRisk = 40;
+// Above the extra delay of any timely path. It is no exclusion, because the far end's advert may be stale.
+constexpr float kFailedReverseLinkRisk = 300;
 // Below kHopCost, so that it adds no hop.
 constexpr float kMaxTieBreakCost = 1.4;
 
@@ -57,6 +59,14 @@ LinkEstimate estimate_link(const Directory& directory, const RegionGraph& region
   }
   estimate.loss_fraction = loss_percent / 100;
   return estimate;
+}
+
+float get_reverse_link_risk(const Topology& topology, NodeIndex from, NodeIndex to) {
+  const auto& nodes = topology.get_directory().nodes;
+  if (from == 0 || !topology.get_region_graph().get_link(nodes[to].region, nodes[from].region).has_unusable_link)
+    return 0;
+  const LinkAdvert* reverse = topology.get_advert(to).find_link(nodes[from].id);
+  return reverse != nullptr && !reverse->usable ? kFailedReverseLinkRisk : 0;
 }
 
 // The number of rounds is fractional because the slack of real flows varies around slack_ms.
@@ -101,6 +111,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     links.push_back(estimate_link(directory, topology.get_region_graph(), from, to, *link));
     metrics.delay_ms += links.back().delay_ms;
     metrics.longest_hop_ms = std::max(metrics.longest_hop_ms, links.back().delay_ms);
+    metrics.risk += get_reverse_link_risk(topology, from, to);
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     if (hop > 0 && topology.get_advert(from).header.is_saturated) transit_cost += kSaturatedCost;

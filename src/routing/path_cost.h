@@ -74,4 +74,7 @@ struct PathMetrics {
 
 PathMetrics evaluate_path(const Topology& topology, const Route& route);
 
+// A link needs both directions, and its far end may notice a failure first. This relay knows its own links.
+float get_reverse_link_risk(const Topology& topology, NodeIndex from, NodeIndex to);
+
 }  // namespace wovenline

@@ -111,7 +111,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     const LinkEstimate estimate = estimate_link(directory, regions, label.node, next, link);
     const float delay_ms = label.delay_ms + estimate.delay_ms;
     float cost = start_cost + compute_link_cost(estimate, kMeshBudgetMs - delay_ms - remainder) + scratch.penalty +
-                 kCostPerShedRank * static_cast<float>(kNoPriorityLimit - link.get_priority_limit()) + estimate.risk;
+                 kCostPerShedRank * static_cast<float>(kNoPriorityLimit - link.get_priority_limit()) + estimate.risk +
+                 get_reverse_link_risk(*topology_, label.node, next);
     if (next != destination)
       cost += get_tie_break_cost(directory.nodes[0].id, directory.nodes[destination].id,
                                  topology_->get_advert(next).header);

@@ -16,6 +16,7 @@ void RegionGraph::add_advert(const Directory& directory, const Advert& advert) {
     RegionPairState& link = links_[region * region_count_ + directory.nodes[neighbour].region];
     link.has_failed_link |= state.has_failed_under_media();
     link.is_full |= state.carries_media && state.limit_code < kNoLimitCode;
+    link.has_unusable_link |= !state.usable;
     if (!state.usable) continue;
     link.min_delay_ms = std::min(link.min_delay_ms, decode_delay_ms(state.delay_code));
     link.delay_sum_ms += decode_delay_ms(state.delay_code);

@@ -22,6 +22,8 @@ struct RegionPairState {
   uint16_t media_link_count = 0;
   uint32_t loss_percent_sum = 0;
   bool has_failed_link = false;
+  // With or without media.
+  bool has_unusable_link = false;
   // A link with media sheds. Failed links count, because a full queue makes links suspect.
   bool is_full = false;
 
