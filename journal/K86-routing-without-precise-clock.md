@@ -13,7 +13,8 @@
 | Before | 9 | 17 |
 | The round trip in `evaluate_path` alone: the search never offers the lossy path | 8 | 8 |
 | A cost on each long link | 0 | 0 |
-| The path's delay twice, in the search too (chosen) | 0 | 7 |
+| The path's delay twice, in the search too | 0 | 7 |
+| And in the search's pruning, which had discarded the lossy path (chosen) | 0 | 0 |
 
 The cost on each link was rejected despite its result: it would replace a hop of 170 ms, which such a call can use, by two of 130 ms, which it cannot.
 
@@ -21,4 +22,4 @@ The cost on each link was rejected despite its result: it would replace a hop of
 
 **Cost.** Between such relays, calls that still have a proof from earlier also prefer a short lossy path to a long clean one.
 
-**What remains.** Those 7 seeds have a window of about 96%, which was not traced. The bug's other seeds need a round trip over 400 ms to be proven, or a rebooted kernel that its neighbours cannot confirm. docs/clocks.md states both limits.
+**What remains.** The bug's other seeds need a round trip over 400 ms to be proven, or a rebooted kernel that its neighbours cannot confirm. docs/clocks.md states both limits.

@@ -120,9 +120,13 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
       if (penalty.from == advert.header.origin && penalty.to == link.neighbour) cost += penalty.link_cost;
       if (next_region != region && directory.find_region(penalty.to) == next_region) cost += penalty.region_pair_cost;
     }
-    if (cost >= scratch.best_costs[route_length]) continue;
+    // Without a precise clock, lateness can outweigh loss, so a long clean path must not prune a short lossy one.
+    const bool has_precise_clocks = !source_header.lacks_precise_clock && !destination_header.lacks_precise_clock;
+    const float pruning_cost =
+        has_precise_clocks ? cost : cost + compute_lateness_cost(delay_ms, source_header, destination_header);
+    if (pruning_cost >= scratch.best_costs[route_length]) continue;
     for (size_t length = route_length; length <= kMaxRouteLength; ++length) {
-      scratch.best_costs[length] = std::min(scratch.best_costs[length], cost);
+      scratch.best_costs[length] = std::min(scratch.best_costs[length], pruning_cost);
     }
     const float total =
         cost + remainder + compute_lateness_cost(delay_ms + remainder, source_header, destination_header);
