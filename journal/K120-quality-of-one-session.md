@@ -24,3 +24,9 @@ call on every node.
 
 One more record for each failover. A participant that closes or times out and then rejoins shows its total so far. Older
 SDKs send no instance, so their restarts are not summed.
+
+## Test of the fix
+
+A model-run test found that a call with one primary of ec7ab6e was counted twice, and that a session which arrived after
+the call's record was not added. A record without an instance now continues the newest one, and the totals stay for 10
+minutes while a relay's reports are missing. The written record still lacks such a session.

@@ -26,3 +26,8 @@ opened for each write.
 
 A record comes 2 to 3 s after the deletion at the earliest, instead of 1 s. A node that crashes still loses the earlier
 sessions of live calls, and with them the counts of earlier instances; the other nodes keep them.
+
+## Test of the fix
+
+A model-run test found that a restart dropped the counts of sessions beyond the last 8. The saved file now has the
+counts of each instance too.

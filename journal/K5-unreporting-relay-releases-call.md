@@ -23,3 +23,8 @@ removed.
 
 No abandoned call is released while a relay without `control_urls` runs. A relay that has never reported is not in the
 ledger, so a leader that is elected while that relay is partitioned does not know it.
+
+## Test of the fix
+
+A model-run test found that a stopped relay which had never reported held calls while `status` had no problem. It now
+stays in the view as down until it is removed.

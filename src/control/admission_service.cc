@@ -229,6 +229,13 @@ class AdmissionService::Implementation {
     ledger.delete_call(entry);
   }
 
+  // A follower does not learn the ID in the removal of a relay that has never reported.
+  void forget_unlisted_relays(Instant now) {
+    for (const RelayId id : std::set(registry.get_reached_relays())) {
+      if (!ledger.get_directory()->contains(id) && !registry.is_in_contact(now, id)) registry.remove_relay(id);
+    }
+  }
+
   void register_relay(const RelayContact& contact) {
     const RelayDirectory& directory = *ledger.get_directory();
     const auto found = directory.find(contact.id);
@@ -318,6 +325,7 @@ class AdmissionService::Implementation {
   bool taken_batch_is_write = false;
   bool heartbeat_requested = false;
 
+  Instant poll_time = kDistantPast;
   Instant sweep_time;
   size_t next_sweep_shard = 0;
   uint64_t abandoned_call_count = 0;
@@ -334,6 +342,7 @@ bool AdmissionService::apply_batch(Bytes batch) {
   const std::shared_ptr<const RelayDirectory> previous = self.ledger.get_directory();
   if (!self.ledger.apply_batch(batch)) return false;
   if (previous == self.ledger.get_directory()) return true;
+  if (*previous == *self.ledger.get_directory()) self.forget_unlisted_relays(self.poll_time);
   for (const auto& [id, contact] : *previous) {
     if (!self.ledger.get_directory()->contains(id)) self.registry.remove_relay(id);
   }
@@ -356,11 +365,7 @@ void AdmissionService::become_leader(Instant now) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
     if (!state.is_silent(now)) self.register_relay(state.report.contact);
   }
-  // A follower sees only the removals of relays that are in its directory.
-  for (const RelayId id : std::set(self.registry.get_reached_relays())) {
-    if (!self.ledger.get_directory()->contains(id) && !self.registry.is_in_contact(now, id))
-      self.registry.remove_relay(id);
-  }
+  self.forget_unlisted_relays(now);
 }
 
 void AdmissionService::step_down() {
@@ -461,6 +466,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
 }
 
 void AdmissionService::poll(Instant now) {
+  implementation_->poll_time = now;
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
   if (is_leader()) implementation_->release_abandoned_calls(now);

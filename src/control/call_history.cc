@@ -79,7 +79,12 @@ std::optional<ReceptionCounts> CallHistoryTable::add_session(Instant now, const 
 std::vector<ReportedSession> CallHistoryTable::list_live_sessions() const {
   std::vector<ReportedSession> sessions;
   for (const auto& [call_id, entry] : entries_) {
-    if (!entry.history.record) std::ranges::copy(entry.history.sessions, std::back_inserter(sessions));
+    if (entry.history.record) continue;
+    for (const ParticipantIndex index : {0, 1}) {
+      for (const auto& [instance_id, counts] : entry.history.qualities[index].get_instances())
+        sessions.push_back({kNoRelay, last_take_time_, {call_id, index, counts, {SessionEnd::kOngoing}, instance_id}});
+    }
+    std::ranges::copy(entry.history.sessions, std::back_inserter(sessions));
   }
   return sessions;
 }
@@ -125,17 +130,26 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
       continue;
     }
     CallHistory& history = entry.history;
-    if (history.record && now < history.deletion_time + kSessionWaitTime && !has_all_reports(history, registry)) {
+    const bool lacks_reports = history.record && !has_all_reports(history, registry);
+    if (lacks_reports && now < history.deletion_time + kSessionWaitTime) {
       schedule_check(now + kLoadReportInterval, call_id, entry);
       continue;
     }
     history.omitted_session_count += count_unreported_sessions(history);
+    // A relay that is cut off repeats its sessions for 10 minutes, and they still add to the totals.
+    std::optional<Entry> totals;
+    if (lacks_reports && !history.sessions.empty()) totals = Entry{{.qualities = history.qualities}};
     const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
     if (history.record && (entry.was_leader || std::ranges::any_of(history.sessions, is_recent))) {
       if (!entry.was_leader) correct_deletion_time(history);
       ended.calls.push_back(std::move(history));
     }
-    entries_.erase(call_id);
+    if (totals) {
+      entry = std::move(*totals);
+      schedule_check(now + kLiveCheckInterval, call_id, entry);
+    } else {
+      entries_.erase(call_id);
+    }
   }
   return ended;
 }

@@ -46,7 +46,7 @@ class CallHistoryTable {
 
   // A repeated record counts once. Returns the participant's total if the session shows that it has left.
   std::optional<ReceptionCounts> add_session(Instant now, const ReportedSession& session);
-  // Of the calls that are not deleted.
+  // Of the calls that are not deleted, with a kOngoing entry for the counts of each instance.
   std::vector<ReportedSession> list_live_sessions() const;
   // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
   // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.

@@ -27,7 +27,11 @@ std::pair<uint64_t, uint64_t> get_reception_progress(const ReceptionCounts& coun
 
 bool ParticipantQuality::add_record(const CallQuality& record) {
   auto instance = std::ranges::find(instances_, record.instance_id, &Instance::id);
-  if (instance == instances_.end()) {
+  // A relay that does not know the instance most likely had the newest one.
+  if (instance == instances_.end() && !instances_.empty() && (record.instance_id == 0 || instances_.back().id == 0)) {
+    --instance;
+    instance->id = std::max(instance->id, record.instance_id);
+  } else if (instance == instances_.end()) {
     if (instances_.size() == kMaxInstanceCount) {
       add_counts(instances_[1].counts, instances_[0].counts);
       instances_.erase(instances_.begin());

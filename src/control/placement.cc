@@ -155,7 +155,21 @@ class Placer {
     if (!others.empty()) add_live_relay(relays, serving, others.back());
     if (!others.empty()) add_live_relay(relays, serving, others.front());
     fill_spares(relays, home);
+    for (const size_t family_index : {0, 1}) add_missing_family(relays, home, family_index);
     return relays;
+  }
+
+  // A caller learns further relays only from one that it has reached, and may have only one address family.
+  void add_missing_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
+    const auto has_family = [&](RelayId relay) { return map_.get_relay(relay).has_family[family_index]; };
+    if (!map_.has_family(family_index) || std::ranges::any_of(relays, has_family)) return;
+    std::vector<RelayId> candidates;
+    std::ranges::copy_if(home.live_relays, std::back_inserter(candidates), has_family);
+    for (size_t index = 0; candidates.empty() && index < home.neighbours.size(); ++index)
+      std::ranges::copy_if(regions_[home.neighbours[index]].live_relays, std::back_inserter(candidates), has_family);
+    if (candidates.empty()) return;
+    if (relays.size() < RelayList::kCapacity) relays.push_back(kNoRelay);
+    relays[relays.size() - 1] = candidates[hash_ % candidates.size()];
   }
 
   // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one

@@ -87,6 +87,10 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     const RelayState* state = registry.find_relay(id);
     if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
+    for (const SocketAddress& address : contact.addresses) {
+      const size_t family_index = address.ip.is_ipv4() ? 0 : 1;
+      relay.has_family[family_index] = has_family_[family_index] = true;
+    }
     relay.capacity_callers = state->report.capacity_callers;
     if (state->report.cpu_load < kSaturatedCpuLoad) {
       relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->count_unreserved_callers());

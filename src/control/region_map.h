@@ -25,6 +25,8 @@ struct RegionRelay {
   double load_scale = 1;
   // The reservations that would saturate a busy relay, by its last report.
   uint32_t cpu_caller_limit = UINT32_MAX;
+  // IPv4 and IPv6. Both are false unless it is live.
+  std::array<bool, 2> has_family{};
 };
 
 struct MeshRegion {
@@ -60,6 +62,10 @@ class RegionMap {
   const std::vector<MeshRegion>& get_regions() const { return regions_; }
   std::optional<RegionIndex> find_region(std::string_view name) const;
   std::optional<RegionIndex> find_region_of_relay(RelayId relay) const;
+  // The relay is in a region.
+  const RegionRelay& get_relay(RelayId relay) const {
+    return regions_[relay_locations_[relay].region].relays[relay_locations_[relay].index];
+  }
   const MeshLink& get_link(RegionIndex from, RegionIndex to) const { return links_[from * regions_.size() + to]; }
   // That of the reverse link if the link itself has none.
   std::optional<Duration> find_delay(RegionIndex from, RegionIndex to) const {
@@ -69,6 +75,7 @@ class RegionMap {
   const std::vector<MeshLink>& get_links() const { return links_; }
   bool has_same_regions(const RegionMap& other) const { return region_indexes_ == other.region_indexes_; }
   bool has_live_relay() const;
+  bool has_family(size_t family_index) const { return has_family_[family_index]; }
 
  private:
   struct RelayLocation {
@@ -89,6 +96,7 @@ class RegionMap {
   // Indexed by RelayId.
   std::vector<RelayLocation> relay_locations_;
   std::vector<MeshLink> links_;
+  std::array<bool, 2> has_family_{};
 };
 
 }  // namespace wovenline

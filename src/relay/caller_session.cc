@@ -488,7 +488,8 @@ CallerDetails CallerSession::get_details() const {
       .downlink_bytes = statistics.sent_bytes,
       .access_round_trip_time = statistics.round_trip_time,
       .downlink_loss_fraction = statistics.loss_fraction,
-      .quality = heartbeat_.quality};
+      .quality = heartbeat_.quality,
+      .silence_duration = worker_.now - link_.get_last_receive_time()};
 }
 
 }  // namespace wovenline

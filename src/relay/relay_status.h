@@ -99,6 +99,7 @@ struct CallerDetails {
   Duration access_round_trip_time{};
   double downlink_loss_fraction = 0;
   ReceptionCounts quality;
+  Duration silence_duration{};
 };
 
 }  // namespace wovenline

@@ -111,6 +111,37 @@ TEST_F(CallQualityTest, LaggingFollowerDatesADeletionByItsSessionsUntilAnotherNo
   EXPECT_EQ(records.at(0), record);
 }
 
+TEST_F(CallQualityTest, RecordWithoutAnInstanceIsNotAnotherInstance) {
+  report_session(1, kMoved, make_counts(100, 100, 1), 0);
+  report_session(2, kMoved, make_counts(200, 200, 2), 7);
+  report_session(1, kClosed, make_counts(300, 300, 2), 0);
+  EXPECT_EQ(find_quality(), make_counts(300, 300, 2));
+}
+
+TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {
+  for (uint32_t instance_id = 1; instance_id <= 10; ++instance_id)
+    report_session(1, kClosed, make_counts(10, 10), instance_id);
+  const std::vector<ReportedSession> sessions = service_->list_live_sessions();
+  service_.emplace(config_, now_, entropy_);
+  for (const ReportedSession& session : sessions) service_->add_session(now_, session);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->become_leader(now_);
+  delete_call();
+  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 2);
+  EXPECT_EQ(find_quality(), make_counts(100, 100));
+}
+
+TEST_F(CallQualityTest, SessionThatArrivesAfterTheRecordIsAddedToTheQuality) {
+  report_session(1, kClosed, make_counts(150, 150));
+  silent_relays_ = {1};
+  delete_call();
+  EXPECT_FALSE(take_record_after(17s).is_null());
+  silent_relays_ = {};
+  report_session(1, kClosed, make_counts(100, 100), 2);
+  EXPECT_EQ(find_quality(), make_counts(250, 250));
+  EXPECT_TRUE(take_record_after(11min).is_null());
+}
+
 TEST_F(CallQualityTest, RecordWaitsForTheSessionOfAParticipantThatRejoined) {
   mesh_.get_report(3).ended_calls = {{call_id_, 1}};
   report_session(1, kClosed, make_counts(90, 90));

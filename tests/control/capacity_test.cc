@@ -62,6 +62,13 @@ TEST_F(PlacementTest, StandbyInAnotherRegionHasATrunkToThePrimary) {
   for (const CallRecord& record : records) EXPECT_EQ(record.placement[0][2], record.placement[0].front() + 4);
 }
 
+TEST_F(PlacementTest, EachTicketHasARelayOfEachAddressFamily) {
+  add_two_regions(6);
+  mesh_.get_report(6).contact.addresses.push_back({*IpAddress::parse_text("2001:db8::6"), 7000});
+  start_leader();
+  for (const CallRecord& record : offer_calls(50)) EXPECT_THAT(record.placement, Each(testing::Contains(6)));
+}
+
 TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
   add_two_regions(5);
   start_leader();

@@ -64,8 +64,21 @@ TEST_F(ReleaseEvidenceTest, CallersMayHaveMovedToAnUnreportingRelayThatIsThenCut
   run_for(1min);
   mesh_.set_running(2, false);
   EXPECT_FALSE(wait_for_release());
+  EXPECT_THAT(list_problems(), Contains("Relay #2 is down."));
   service_->remove_relay(now_, 2, [](const CallReply&) {});
   EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, FollowerForgetsARemovedRelayThatNeverReported) {
+  silent_relays_ = {2};
+  admit_call();
+  service_->step_down();
+  mesh_.set_running(2, false);
+  run_for(3s);
+  BatchBuilder removal;
+  removal.add_delete_relay(2);
+  ASSERT_TRUE(service_->apply_batch(removal.finish_batch(service_->get_applied_sequence() + 1)));
+  EXPECT_THAT(list_problems(), Not(Contains(HasSubstr("#2"))));
 }
 
 TEST_F(ReleaseEvidenceTest, DrainedRegionMayHaveRestartedBehindAPartition) {

@@ -81,6 +81,16 @@ TEST(CallRecordTest, LookupWaitsForASlowSearch) {
   EXPECT_EQ(fetch_call_view(client, "one").at("records").size(), 1);
 }
 
+TEST(CallRecordTest, LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded) {
+  const HttpServer node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
+                        [](const HttpRequest& request, const HttpResponder& respond) {
+                          if (request.get_path() != "/v1/call-records") return respond({.status = 503});
+                          respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
+                        });
+  ControlClient client({{"http://" + node.get_local_address().to_string()}});
+  EXPECT_EQ(fetch_call_view(client, "one")["problems"].size(), 1);
+}
+
 // A FIFO that is never closed stands for a file that takes very long to search.
 TEST(CallRecordTest, StopCancelsASearch) {
   ControlCluster cluster({.node_count = 1});

@@ -42,7 +42,12 @@ def make_mesh(poll_count):
 class MeshHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         status, content_type = 200, "application/json"
-        if not self.path.startswith("/v1/mesh"):
+        if self.path.startswith("/v1/calls/"):
+            status, body = 503, '{"error": {"message": "no leader"}}'
+        elif self.path.startswith("/v1/call-records"):
+            body = json.dumps({"records": [{"call_id": "one", "end_time": "2027-01-01T00:00:00.000Z",
+                                            "participants": [], "omitted_sessions": 1}]})
+        elif not self.path.startswith("/v1/mesh"):
             name = "dashboard.html" if self.path == "/dashboard" else self.path.rpartition("/")[2]
             content_type = "text/" + name.rpartition(".")[2].replace("js", "javascript")
             body = (SOURCE_DIRECTORY / "src/runtime/dashboard" / name).read_text()
@@ -53,7 +58,9 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
         else:
             self.server.is_running.wait()
             self.server.poll_count += 1
-            body = json.dumps(make_mesh(self.server.poll_count))
+            mesh = make_mesh(self.server.poll_count)
+            mesh["relays"][-1].update(self.server.last_relay_fields)
+            body = json.dumps(mesh)
         self.send_response(status)
         self.send_header("Content-Type", f"{content_type}; charset=utf-8")
         self.end_headers()
@@ -64,6 +71,7 @@ class DashboardTest(ProcessTestCase):
     def open_dashboard(self, token, max_poll_count=None):
         self.server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), MeshHandler))
         self.server.poll_count, self.server.max_poll_count = 0, max_poll_count
+        self.server.last_relay_fields = {}
         self.server.is_running = threading.Event()
         self.server.is_running.set()
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
@@ -106,6 +114,28 @@ class DashboardTest(ProcessTestCase):
         browser = self.open_dashboard(TOKEN, max_poll_count=1)
         browser.wait_for_text("#connection", "No current data: node is down")
         self.assertTrue(browser.list_texts("main.stale"))
+
+    def test_no_figure_spans_an_outage_or_omits_a_relay(self):
+        browser = self.open_dashboard(TOKEN, max_poll_count=1)
+        browser.wait_for_text("#connection", "No current data")
+        self.server.last_relay_fields = {"state": "unknown", "degraded_callers": None}
+        self.server.max_poll_count = 2
+        browser.wait_for_text("#tiles", "318 of 320")
+        self.assertEqual(browser.list_texts(".tile strong")[3:5], ["–", "–"])
+
+    def test_a_lookup_without_a_leader_says_that_the_call_may_be_live(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        browser.submit_text("call-id", "one")
+        browser.wait_for_text("#call", "Whether one is live now is unknown: no leader")
+        browser.wait_for_text("#call", "1 sessions or short degradations are not in the record")
+
+    def test_a_node_that_refuses_connections_is_named(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        self.server.shutdown()
+        self.server.server_close()
+        browser.wait_for_text("#connection", "No current data: control-0 does not answer")
 
     def test_old_data_is_marked_before_a_request_to_a_paused_node_times_out(self):
         browser = self.open_dashboard(TOKEN)

@@ -39,8 +39,7 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
   json addresses = json::array();
   for (const SocketAddress& address : relay.contact.addresses) addresses.push_back(address.to_string());
   const LoadReport& report = relay.report;
-  const bool is_known =
-      validity.can_detect_failures ? relay.state != "unknown" : is_current(relay) && relay.state != "down";
+  const bool is_known = relay.state == "down" ? validity.can_detect_failures : is_current(relay);
   return {{"id", relay.contact.id},
           {"name", relay.contact.name},
           {"region", relay.contact.region},
@@ -78,7 +77,7 @@ json describe_route(const MeshSnapshot& snapshot, const RouteUsage& usage) {
   return {{"relays", list_relay_names(snapshot, usage.route)}, {"flow_count", usage.flow_count}};
 }
 
-json describe_region_links(const MeshSnapshot& snapshot) {
+json describe_region_links(const MeshSnapshot& snapshot, ViewValidity validity) {
   std::map<std::pair<std::string_view, std::string_view>, TrunkTotals> links;
   for (const auto& [id, relay] : snapshot.relays) {
     if (!is_current(relay)) continue;
@@ -90,9 +89,12 @@ json describe_region_links(const MeshSnapshot& snapshot) {
   }
   // A relay stops reporting a trunk that stays down, but a cut link must remain visible.
   std::set<std::string_view> live_regions;
+  std::set<std::string_view> known_regions;
   std::set<std::pair<std::string_view, std::string_view>> linked_pairs;
   for (const auto& [id, relay] : snapshot.relays) {
     if (is_current(relay)) live_regions.insert(relay.contact.region);
+    if (is_current(relay) || (relay.state == "down" && validity.can_detect_failures))
+      known_regions.insert(relay.contact.region);
     for (const std::string& region : relay.report.linked_regions)
       linked_pairs.insert({{relay.contact.region, region}, {region, relay.contact.region}});
   }
@@ -100,6 +102,11 @@ json describe_region_links(const MeshSnapshot& snapshot) {
     for (const std::string_view to : live_regions) {
       if (from != to) links.try_emplace({from, to});
     }
+  }
+  for (const auto& [from, to] : linked_pairs) {
+    if (from != to && known_regions.contains(from) && known_regions.contains(to) &&
+        (live_regions.contains(from) || live_regions.contains(to)))
+      links.try_emplace({from, to});
   }
   json result = json::array();
   for (const auto& [regions, totals] : links) {
@@ -137,6 +144,45 @@ std::set<RelayId> list_carrying_relays(const CallRecord& record, const CallActiv
   return relays;
 }
 
+// The routes of the callers or, until a relay has described one, those between the call's relays.
+std::vector<RouteUsage> list_call_routes(const MeshSnapshot& snapshot, const std::set<RelayId>& carrying_relays,
+                                         const json& callers) {
+  std::vector<RouteUsage> routes;
+  for (const json& caller : callers) {
+    Route route;
+    for (const RelayId relay : caller.value("route", std::vector<RelayId>())) route.push_back(relay);
+    if (caller.value("primary", false) && route.size() >= 2) routes.push_back({route, 1});
+  }
+  for (const auto& [id, ingress] : snapshot.relays) {
+    if (!is_current(ingress)) continue;
+    for (const RouteUsage& usage : ingress.report.routes) {
+      if (const auto own = std::ranges::find(routes, usage.route, &RouteUsage::route); own != routes.end()) {
+        *own = usage;
+      } else if (callers.empty() && usage.route.size() >= 2 && carrying_relays.contains(id) &&
+                 carrying_relays.contains(usage.route.back())) {
+        routes.push_back(usage);
+      }
+    }
+  }
+  return routes;
+}
+
+// A former trunk may have been closed as unneeded, but not if one of its ends has no other.
+std::vector<LinkMeasurement> list_lost_trunks(const MeshSnapshot& snapshot, const MeshSnapshot::Relay& relay) {
+  const auto is_isolated = [](const MeshSnapshot::Relay& end) {
+    return end.state == "down" || (is_current(end) && std::ranges::none_of(end.report.links, &LinkMeasurement::usable));
+  };
+  std::vector<LinkMeasurement> trunks;
+  for (const auto& [id, delay] : relay.report.former_neighbours) {
+    const auto neighbour = snapshot.relays.find(id);
+    if (neighbour != snapshot.relays.end() && (is_isolated(relay) || is_isolated(neighbour->second)) &&
+        std::ranges::count(relay.report.links, id, &LinkMeasurement::neighbour) == 0) {
+      trunks.push_back({.neighbour = id, .delay = delay});
+    }
+  }
+  return trunks;
+}
+
 }  // namespace
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
@@ -144,7 +190,7 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
   for (const RelayId id : registry.get_reached_relays()) {
-    if (registry.is_reachable(now, id))
+    if (registry.is_reachable(now, id) || registry.find_relay(id) == nullptr)
       snapshot.relays.insert({id, {.contact = {id, get_relay_name(snapshot, id), "(unknown)"}}});
   }
   for (const auto& [id, state] : registry.get_relays()) {
@@ -172,11 +218,13 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
     relays.back().update(describe_inventory(relay.report.inventory));
     if (!include_details || !is_current(relay)) continue;
     for (const LinkMeasurement& link : relay.report.links) trunks.push_back(describe_trunk(snapshot, relay, link));
+    for (const LinkMeasurement& link : list_lost_trunks(snapshot, relay))
+      trunks.push_back(describe_trunk(snapshot, relay, link));
     for (const RouteUsage& usage : relay.report.routes) routes.push_back(describe_route(snapshot, usage));
   }
   json mesh{{"call_count", make_optional_value(validity.has_current_ledger, snapshot.call_count)},
             {"relays", std::move(relays)},
-            {"region_links", describe_region_links(snapshot)},
+            {"region_links", describe_region_links(snapshot, validity)},
             {"region_routes", describe_region_routes(snapshot)}};
   if (include_details) {
     mesh["links"] = std::move(trunks);
@@ -202,23 +250,18 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
     call["callers"].push_back(std::move(caller));
   }
   call["routes"] = json::array();
-  const std::set<RelayId> carrying_relays = list_carrying_relays(record, activity);
-  for (const auto& [id, ingress] : snapshot.relays) {
-    if (!carrying_relays.contains(id) || !is_current(ingress)) continue;
-    for (const RouteUsage& usage : ingress.report.routes) {
-      if (usage.route.size() < 2 || !carrying_relays.contains(usage.route.back())) continue;
-      json route = describe_route(snapshot, usage);
-      route["links"] = json::array();
-      for (size_t hop = 0; hop + 1 < usage.route.size(); ++hop) {
-        const auto from = snapshot.relays.find(usage.route[hop]);
-        if (from == snapshot.relays.end()) continue;
-        for (const LinkMeasurement& link : from->second.report.links) {
-          if (link.neighbour == usage.route[hop + 1])
-            route["links"].push_back(describe_trunk(snapshot, from->second, link));
-        }
+  for (const RouteUsage& usage : list_call_routes(snapshot, list_carrying_relays(record, activity), callers)) {
+    json route = describe_route(snapshot, usage);
+    route["links"] = json::array();
+    for (size_t hop = 0; hop + 1 < usage.route.size(); ++hop) {
+      const auto from = snapshot.relays.find(usage.route[hop]);
+      if (from == snapshot.relays.end()) continue;
+      for (const LinkMeasurement& link : from->second.report.links) {
+        if (link.neighbour == usage.route[hop + 1])
+          route["links"].push_back(describe_trunk(snapshot, from->second, link));
       }
-      call["routes"].push_back(std::move(route));
     }
+    call["routes"].push_back(std::move(route));
   }
   call["findings"] = list_call_findings(call);
   return call;

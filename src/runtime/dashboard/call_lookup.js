@@ -36,7 +36,9 @@ function describeRecord(record) {
   const sessions = record.participants.flatMap(({id, sessions}) => sessions.map((session) => ({id, ...session})));
   const degradations = sessions.flatMap(({id, degradations}) => degradations.map((degradation) => ({id, ...degradation})))
       .sort((first, second) => first.start_time.localeCompare(second.start_time));
+  const omittedCount = sessions.reduce((total, session) => total + session.omitted_degradations, record.omitted_sessions);
   return [createElement("h3", {}, `${record.call_id} ended on ${formatTime(record.end_time)}`),
+    ...omittedCount > 0 ? [createParagraph(`${omittedCount} sessions or short degradations are not in the record.`)] : [],
     createTable(["Receiver", "Audio on time", "video0 on time", "Bad windows", "Longest gap", "Freezes", "Failovers"], record.participants,
         ({id, quality}) => [quality?.bad_window_count > 0 ? "bad" : "", id, formatPercent(quality?.layers.audio.on_time_percent),
           formatPercent(quality?.layers.video0.on_time_percent), formatCount(quality?.bad_window_count),
@@ -56,7 +58,9 @@ async function describeCall(callId) {
   } catch (error) {
     // Records need no leader, so they are searched after any failure.
     const {records} = await fetchJson(`/v1/call-records?call_id=${encodeURIComponent(callId)}`);
-    if (records.length > 0) return records.reverse().flatMap(describeRecord);
+    const problems = error.status === 404 ? [] :
+      [createElement("p", {class: "bad"}, `Whether ${callId} is live now is unknown: ${error.message}`)];
+    if (records.length > 0) return [...problems, ...records.reverse().flatMap(describeRecord)];
     if (error.status !== 404) throw error;
     return [createParagraph(`${callId} is not a live call, and this control node has no record of it. ` +
       "A record is written within 15 s of a call's deletion. `wovenline call` searches all nodes and exported files.")];

@@ -9,6 +9,7 @@ import {LAYER_NAMES, LINK_STATES, buildModel, compareLinks, computeOnTimePercent
 const POLL_INTERVAL_MS = 2000;
 // The page is marked as old when a reply is overdue by a second, long before its request times out.
 const MAX_DATA_AGE_MS = POLL_INTERVAL_MS + 1000;
+const MAX_SHARE_SPAN_MS = 5 * POLL_INTERVAL_MS;
 const HISTORY_LENGTH = 60;
 const MAX_PROBLEM_COUNT = 6;
 const MAX_MAP_LINK_COUNT = 160;
@@ -28,11 +29,12 @@ let onTimeHistory = [];
 let pollTimer = 0;
 let pollCount = 0;
 let stalenessTimer = 0;
+let updateTimeMs = 0;
 let updateTimeText = "";
 
 const countCallers = (relays, key) => sumValues(relays.filter((relay) => relay.state !== "down"), (relay) => relay[key] ?? 0);
 const isKnown = (relay) => relay.state !== "unknown";
-const formatCallers = (relays, key) => formatCount(relays.some(isKnown) ? countCallers(relays, key) : null);
+const formatCallers = (relays, key) => formatCount(relays.length > 0 && relays.every(isKnown) ? countCallers(relays, key) : null);
 const countReady = (relays) => relays.filter((relay) => relay.state === "ready").length;
 const drawTable = (id, ...content) => fillTable(findElement(id), ...content);
 const matchesFilter = (...regions) => !findElement("region-filter").value || regions.includes(findElement("region-filter").value);
@@ -162,11 +164,11 @@ function drawTables() {
         formatPercent(computeOnTimePercents(region.relays, previousRelaysById)[0], 2),
         formatHighestCpuLoad(region.relays)]);
   const relays = regions.flatMap((region) => region.relays)
-      .filter((relay) => relay.state !== "ready" || relay.is_stale || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
+      .filter((relay) => relay.state !== "ready" || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
       .sort((first, second) => (first.state === "ready") - (second.state === "ready") || second.degraded_callers - first.degraded_callers);
   drawTable("relays", ["Relay", "State", "Callers", "Degraded", "CPU"], relays,
       (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name,
-        relay.state === "ready" && relay.is_stale ? "not reporting" : relay.state,
+        relay.state,
         formatCallers([relay], "primary_callers"), formatCallers([relay], "degraded_callers"), formatHighestCpuLoad([relay])]);
   drawTable("control-nodes", ["Node", "State", "Role", "Calls", "Version"], model.controlNodes,
       (node) => [node.state === "serving" && !node.problem ? "" : "bad", node.name === model.nodeName ? `${node.name} (this page)` : node.name,
@@ -205,7 +207,10 @@ function showFailure(cause) {
 }
 
 function showMesh(mesh) {
-  previousRelaysById = model?.relaysById ?? new Map();
+  // A share is not computed over an outage of this node, or over the time in which the tab slept.
+  const isContinuous = model && !findElement("mesh").classList.contains("stale") && Date.now() - updateTimeMs < MAX_SHARE_SPAN_MS;
+  previousRelaysById = isContinuous ? model.relaysById : new Map();
+  updateTimeMs = Date.now();
   model = buildModel(mesh);
   onTimeHistory = [...onTimeHistory, computeOnTimePercents(mesh.relays, previousRelaysById)].slice(-HISTORY_LENGTH);
   drawPage();
@@ -224,7 +229,7 @@ async function pollMesh() {
     const mesh = await fetchJson("/v1/mesh?details=false");
     if (pollIndex === pollCount) showMesh(mesh);
   } catch (error) {
-    if (pollIndex === pollCount) showFailure(error.message);
+    if (pollIndex === pollCount) showFailure(error.status || !model ? error.message : `${model.nodeName} does not answer (${error.message})`);
   }
   if (pollIndex === pollCount) pollTimer = setTimeout(pollMesh, POLL_INTERVAL_MS);
 }

@@ -12,12 +12,24 @@ namespace {
 
 using nlohmann::json;
 
-void add_link_findings(const json& link, std::set<std::string>& findings) {
+// Four heartbeats.
+constexpr double kNotableSilenceMs = 2000;
+
+bool has_layer(const json& participants, const json& layer_name) {
+  for (const json& participant : participants) {
+    for (size_t index = 0; index <= participant.at("video_kbit_s").size(); ++index) {
+      if (layer_name == get_layer_name(kAllLayers.at(index))) return true;
+    }
+  }
+  return false;
+}
+
+void add_link_findings(const json& link, const json& participants, std::set<std::string>& findings) {
   const std::string name =
       fmt::format("The trunk from {} to {}", format_cell(link.at("from")), format_cell(link.at("to")));
   if (!link.at("usable")) {
     findings.insert(name + " is down.");
-  } else if (!link.at("shed_layer").is_null()) {
+  } else if (has_layer(participants, link.at("shed_layer"))) {
     findings.insert(fmt::format("{} sheds {} and above, because its capacity is {} kbit/s.", name,
                                 format_cell(link.at("shed_layer")), format_cell(link.at("capacity_kbit_s"))));
   } else if (link.at("loss_percent") >= kNotableLossPercent) {
@@ -37,6 +49,13 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
   add_shed_finding("uplink_layer_count", participants.at(index), "the uplink of " + name + " lacks capacity");
   add_shed_finding("route_layer_count", participants.at(index), "its route through the mesh lacks bandwidth or CPU");
   add_shed_finding("downlink_layer_count", participants.at(1 - index), "the downlink of " + name + " lacks capacity");
+  if (const double silence_ms = caller.value("silence_ms", 0.0); silence_ms >= kNotableSilenceMs) {
+    findings.insert(fmt::format("{} has been silent at {} for {:.0f} s, so its figures there are old.", name,
+                                format_cell(caller.value("relay", json())), silence_ms / 1000));
+  } else if (caller.value("downlink_loss_percent", 0.0) >= kNotableLossPercent) {
+    findings.insert(fmt::format("The downlink of {} loses {}% before repair.", name,
+                                format_cell(caller.at("downlink_loss_percent"))));
+  }
   if (caller.at("policed_packets") > 0)
     findings.insert(name + " has sent more than its ticket allows, and the excess was dropped.");
   if (caller.at("degraded"))
@@ -48,7 +67,7 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
 json list_call_findings(const json& call) try {
   std::set<std::string> findings;
   for (const json& route : call.at("routes")) {
-    for (const json& link : route.at("links")) add_link_findings(link, findings);
+    for (const json& link : route.at("links")) add_link_findings(link, call.at("participants"), findings);
   }
   size_t primary_count = 0;
   for (const json& caller : call.at("callers")) {

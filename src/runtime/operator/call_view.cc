@@ -111,7 +111,7 @@ void print_record(std::ostream& output, const json& record) {
                {"POLICED", "policed_packets"},
                {"ROUTES", "routes"}},
               sessions);
-  if (omitted_count > 0) output << omitted_count << " early sessions or short degradations are not in the record.\n";
+  if (omitted_count > 0) output << omitted_count << " sessions or short degradations are not in the record.\n";
   if (degradations.empty()) return print_sentences(output, {}, "In these sessions, nothing was shed or degraded.");
   std::stable_sort(degradations.begin(), degradations.end(), [](const json& first, const json& second) {
     return first.at("start_time") < second.at("start_time");
@@ -133,8 +133,13 @@ json fetch_call_view(ControlClient& client, const std::string& call_id) try {
 } catch (const std::exception& error) {
   // Records need no leader, so they are searched after any failure.
   json records = fetch_records(client, call_id);
+  if (dynamic_cast<const InputError*>(&error) == nullptr) {
+    if (records.empty()) throw;
+    const std::string problem =
+        fmt::format("Whether {} is live now is unknown: {}", format_cell(call_id), error.what());
+    return {{"records", std::move(records)}, {"problems", json::array({problem})}};
+  }
   if (!records.empty()) return {{"records", std::move(records)}};
-  if (dynamic_cast<const InputError*>(&error) == nullptr) throw;
   throw InputError(
       fmt::format("{}, and no running control node has its record. A record is written within 15 s of a call's "
                   "deletion; for older ones, pass --records",
@@ -154,6 +159,7 @@ void print_call_view(std::ostream& output, const json& view) {
     output << std::exchange(separator, "\n");
     print_record(output, record);
   }
+  print_sentences(output, view.value("problems", json()), nullptr);
 }
 
 }  // namespace wovenline

@@ -26,6 +26,7 @@ Json describe_caller(const CallerDetails& caller) {
           {"expected_packets", caller.quality.expected_packets},
           {"on_time_packets", caller.quality.on_time_packets},
           {"longest_audio_gap_ms", to_milliseconds(caller.quality.longest_audio_gap_ms * 1ms)},
+          {"silence_ms", to_milliseconds(caller.silence_duration)},
           {"failovers", caller.quality.failover_count}};
 }
 

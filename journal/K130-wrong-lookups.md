@@ -1,0 +1,27 @@
+# K130: A lookup showed a live call as ended, or the wrong hops, and cut links vanished
+
+Found by a model-run test of the operator's tools and a model-run test of the dashboard. After a failover, `call` listed
+other calls' hops. Without a leader, it showed an earlier call of the same ID with exit status 0. A cut relay's trunks
+and a dead region's links left the views.
+
+## Cause
+
+Hops were guessed from the relays that last listed the call. Any failure fell back to the records. Relays stop listing a
+trunk that stays down.
+
+## Fix
+
+The hops are those of the callers' own routes, and a shed layer is a finding only if the call has it. Without a leader,
+both lookups say that the live state is unknown, and the command exits with 1. Former trunks of a dead or isolated
+relay, and the links of a dead region, are shown as down.
+
+## Test
+
+`MeshViewTest` in tests/control, `CallRecordTest.LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded` and
+`DashboardTest`. The original cases are `operator/call_lists_wrong_hops_after_failover.py`, `links_omits_cut_trunks.py`
+and `call_shows_live_call_as_ended.py`.
+
+## Cost and limits
+
+Not fixed: one cut trunk between relays that have others still leaves `links --relays`, and a link that is cut while all
+its relays restart counts as never linked.

@@ -1,0 +1,22 @@
+# K132: The dashboard and `status` showed stale or partial figures as current
+
+Found by a model-run test of the dashboard. Figures of a relay that had not reported for 34 s were current. A share
+covered a whole outage of the page's node. Partial sums were totals, a killed node was not named, and omitted sessions
+had no note.
+
+## Cause
+
+A relay counted as known while the mesh reached it, and the page kept its previous counters at any age.
+
+## Fix
+
+A running relay without a current report is `unknown`, with null figures. The page shows no sum over an unknown relay
+and no share across an outage. It names its node on any connection error, and has the note.
+
+## Test
+
+`MeshViewTest.FiguresOfARelayWithoutACurrentReportAreUnknown` in tests/control, and `DashboardTest` in Chromium.
+
+## Cost and limits
+
+Such a relay's `state` in `/v1/mesh` was `ready`. Not tried: the loss figure of an idle link follows a change slowly.

@@ -1,0 +1,69 @@
+// The operator's views show nothing that is old or of another call, and keep what is down.
+#include "admission_fixture.h"
+#include "runtime/control/mesh_json.h"
+
+namespace wovenline {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class MeshViewTest : public AdmissionFixture {
+ protected:
+  void SetUp() override {
+    add_two_regions();
+    start_leader();
+  }
+
+  json describe_view() { return describe_mesh(take_mesh_snapshot(*service_, now_), {true, true}, true); }
+
+  // Both callers are attached, and the first sends from relay 2 to relay 4.
+  json describe_diagnostics(const json& first_caller_fields) {
+    const CallRecord record = execute_request(make_put("one")).record;
+    json first{{"participant", 0},       {"primary", true},           {"degraded", false},   {"uplink_layer_count", 4},
+               {"route_layer_count", 4}, {"downlink_layer_count", 4}, {"policed_packets", 0}};
+    json second = first;
+    second["participant"] = 1;
+    first["route"] = {2, 4};
+    first.update(first_caller_fields);
+    return describe_call_diagnostics(take_mesh_snapshot(*service_, now_), record, {}, {first, second}, now_);
+  }
+};
+
+TEST_F(MeshViewTest, DiagnosticsHaveOnlyTheRoutesAndLayersOfTheCall) {
+  mesh_.get_report(1).routes = {{{1, 3}, 5}};
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) {
+    link.loss_fraction = 0.15;
+    link.priority_limit = make_priority(Layer::kVideo2, 0);
+  });
+  run_for(1s);
+  const json call = describe_diagnostics(json::object());
+  ASSERT_EQ(call["findings"].size(), 1);
+  EXPECT_THAT(call["findings"].dump(), HasSubstr("The trunk from a-1 to b-1 loses 15"));
+}
+
+TEST_F(MeshViewTest, SilentCallerAndLossyDownlinkAreFindings) {
+  EXPECT_THAT(describe_diagnostics({{"silence_ms", 4000}})["findings"].dump(), HasSubstr("p1 has been silent"));
+  EXPECT_THAT(describe_diagnostics({{"downlink_loss_percent", 13}})["findings"].dump(), HasSubstr("p1 loses 13"));
+}
+
+TEST_F(MeshViewTest, LinksOfADeadRegionStayAsDown) {
+  mesh_.get_report(1).linked_regions = {"b"};
+  mesh_.get_report(1).former_neighbours = {{3, 30ms}};
+  for (const RelayId relay : {1, 2}) mesh_.get_report(relay).links.resize(1);
+  for (const RelayId relay : {3, 4}) mesh_.set_running(relay, false);
+  run_for(3s);
+  const json view = describe_view();
+  ASSERT_EQ(view["region_links"].size(), 2);
+  for (const json& link : view["region_links"]) EXPECT_TRUE(link["was_usable"] && !link["usable"]);
+  EXPECT_EQ(std::ranges::count_if(view["links"], [](const json& link) { return link["to"] == "b-0"; }), 1);
+}
+
+TEST_F(MeshViewTest, FiguresOfARelayWithoutACurrentReportAreUnknown) {
+  silent_relays_ = {1};
+  run_for(3s);
+  EXPECT_EQ(describe_view()["relays"][0]["degraded_callers"], nullptr);
+}
+
+}  // namespace
+}  // namespace wovenline
