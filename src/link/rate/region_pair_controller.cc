@@ -44,6 +44,8 @@ constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
 // From this delay on, a queue may be one that TCP is about to overflow.
 constexpr Duration kMinFillingDelay = 25ms;
+// Audio of up to this share of what arrived then gets parity, with which it still fits the rate of the backoff.
+constexpr double kMaxProtectedAudioShare = 0.45;
 // The lanes take this long to learn the round trip of a longer path.
 constexpr Duration kRoundTripMemory = 1s;
 // All lanes keep reporting for this long after the last evidence of congestion.
@@ -91,7 +93,8 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const bool is_queue_filling =
       estimator_.is_backing_off() && queue_delay > kMinFillingDelay && queue_delay < kLateQueueDelay;
   allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
-  allocation_.expects_overflow = estimator_.is_competing() || (is_queue_filling && is_audio_share_low);
+  allocation_.expects_overflow =
+      estimator_.is_competing() || (is_queue_filling && audio_rate < deliverable_rate * kMaxProtectedAudioShare);
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
   allocation_.load = {deliverable_rate, audio_rate, media_rate, allocation_.has_capacity() ? queue_delay : 0us,
                       pool_.is_bottleneck_shared()};

@@ -236,7 +236,8 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
 
 void TrunkPolicy::decide_stall(RateDecision& decision) const {
   decision.max_unacknowledged_time = -1us;
-  if (!allocation_.is_policed) decision.batch_delay = kStalledBatchDelay;
+  // A policer or a full queue drops the tail of each batch.
+  if (!allocation_.is_policed && !allocation_.expects_overflow) decision.batch_delay = kStalledBatchDelay;
   decision.control_waits_for_audio = true;
   decision.min_probe_interval = kSlowProbeInterval;
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
