@@ -294,7 +294,9 @@ void LinkSender::run_probe_timers(Instant now) {
 }
 
 bool LinkSender::can_wait_for_audio(Instant time) const {
-  return decision_.rate.control_waits_for_audio && time - last_media_time_ < kMaxAudioGap;
+  // Over TLS, video has a stream of its own, which carries nothing else.
+  const Instant carrier_time = builder_.is_repairable() ? last_media_time_ : last_audio_time_;
+  return decision_.rate.control_waits_for_audio && time - carrier_time < kMaxAudioGap;
 }
 
 bool LinkSender::is_window_full(Instant now) const {
@@ -314,7 +316,7 @@ Instant LinkSender::get_ack_time() const {
   Instant ack_time = acks_.get_ack_time(decision_.acks.sends_redundant_acks);
   if (ack_time == kNever) return kNever;
   if (can_wait_for_audio(ack_time) && !decision_.acks.reports_gaps_at_once)
-    ack_time = std::max(ack_time, last_flush_time_ + kDeferralLimit);
+    ack_time = std::max(ack_time, (builder_.is_repairable() ? last_flush_time_ : last_audio_time_) + kDeferralLimit);
   ack_time = std::max(ack_time, last_flush_time_ + decision_.rate.control_interval);
   if (!decision_.acks.paces_acks) return ack_time;
   return std::clamp(pacers_.get_total_pacer().get_ready_time(), ack_time, ack_time + kMaxAckDelay);

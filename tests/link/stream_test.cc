@@ -67,6 +67,21 @@ TEST_F(StreamLinkTest, CopiesCoverAStallWhenARetransmissionWouldBeLate) {
   EXPECT_EQ(get_on_time_percent(chain_, Layer::kAudio, stall_time), 100);
 }
 
+TEST(MutedStreamLinkTest, PacedVideoDoesNotDeferAcknowledgements) {
+  LinkChain chain({.hops = {{"delay_ms = 20\ncapacity_mbit_s = 0.7\nreverse_capacity_mbit_s = 50", LinkKind::kAccess}},
+                   .transport = Transport::kTls});
+  dynamic_cast<AccessPolicy&>(chain.get_link().get_policy())
+      .adopt_capacity(chain.get_local_time(), DataRate::from_kbit_s(700));
+  chain.add_flows(1, {500}, kReverse);
+  for (int packet_index = 0; packet_index < 500; ++packet_index) {
+    chain.send_message(make_priority(Layer::kVideo1, 0), 500);
+    chain.run_for(15ms);
+  }
+  run_and_drain(chain, 0ms);
+  EXPECT_EQ(get_on_time_percent(chain, Layer::kVideo0), 100);
+  EXPECT_LT(chain.count_deliveries(Layer::kVideo0).get_latency_quantile(0.99), 100ms);
+}
+
 TEST_F(StreamLinkTest, SuspicionWaitsForATimeoutOfTcp) {
   chain_.set_conditions("loss_percent = 100");
   chain_.run_for(450ms);
