@@ -12,8 +12,7 @@
 namespace wovenline {
 namespace {
 
-// Two large video frames. Anything queued behind more than that would miss its deadline, and dropping it here lets
-// the link's congestion controller shed video.
+// Audio that is queued behind more than this would miss its deadline.
 constexpr size_t kMaxBacklogSize = 64 << 10;
 // Bounds the unsent bytes in the kernel, which could otherwise queue seconds of media.
 constexpr int kMaxKernelBacklogSize = 16 << 10;
@@ -27,6 +26,8 @@ constexpr int kMinTimeoutOption = 45;
 constexpr int kMinTimeoutUs = 50'000;
 // A stream fails when a byte stays unacknowledged for this long, for example because a NAT has dropped an idle one.
 constexpr int kMaxUnacknowledgedTimeMs = 3000;
+// Keeps the state of an idle stream in NATs and firewalls. The main stream is never idle.
+constexpr int kKeepaliveIntervalS = 2;
 // Fewer segments hardly delay audio, even on a thin link.
 constexpr uint32_t kMinAbortedSegmentCount = 3;
 // A sudden queue shows in the variation of the round trip, and a policer in a run of losses. Random loss causes
@@ -99,10 +100,15 @@ TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller
 // Closing alone would leave it registered if the application has forked.
 TlsStream::~TlsStream() { poller_.remove_fd(get_fd()); }
 
-void TlsStream::configure_socket(Transport transport) const {
+void TlsStream::configure_socket(Transport transport) {
+  is_video_stream_ = transport == Transport::kTlsVideo;
   set_socket_option(get_fd(), IPPROTO_TCP, kMinTimeoutOption, kMinTimeoutUs);
-  if (transport != Transport::kTls)
+  if (transport != Transport::kTls) {
     set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
+    set_socket_option(get_fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
+    set_socket_option(get_fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+    set_socket_option(get_fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  }
   // BBR, the default of some hosts, is better for audio only under heavy random loss: it overflows a short queue, and
   // keeps too small a window for a long one. The default stays if the host does not allow CUBIC.
   constexpr std::string_view kName = "cubic";
@@ -136,7 +142,8 @@ bool TlsStream::has_begun_handshake() const { return SSL_in_before(session_.get(
 bool TlsStream::is_established() const { return SSL_is_init_finished(session_.get()) != 0; }
 
 bool TlsStream::queue_datagram(Bytes datagram, Transport transport) {
-  if (plaintext_output_.size() + ciphertext_output_.size() > kMaxBacklogSize) return false;
+  const size_t max_size = is_video_stream_ ? kMaxTlsVideoBacklogSize : kMaxBacklogSize;
+  if (plaintext_output_.size() + ciphertext_output_.size() > max_size) return false;
   const size_t offset = plaintext_output_.size();
   plaintext_output_.resize(offset + kLengthSize + datagram.size());
   ByteWriter writer(MutableBytes(plaintext_output_).subspan(offset));

@@ -17,6 +17,9 @@ namespace wovenline {
 
 enum class TlsEndpoint { kClient, kServer };
 
+// The largest key frame that a link queues. The link sends no more video while that is unacknowledged.
+inline constexpr size_t kMaxTlsVideoBacklogSize = 1536 << 10;
+
 class TlsStream {
  public:
   using DatagramHandler = std::function<void(MutableBytes datagram, Transport transport)>;
@@ -29,8 +32,8 @@ class TlsStream {
   int get_fd() const { return socket_.get(); }
   bool has_begun_handshake() const;
   bool is_established() const;
-  // Sets the options of TCP for what the stream will carry.
-  void configure_socket(Transport transport) const;
+  // Sets the options of TCP and the limit of the backlog for what the stream will carry.
+  void configure_socket(Transport transport);
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
   bool abort_if_backlogged() const;
   // Returns TCP's round trip time if the peer's kernel has stopped acknowledging. Called every few tens of
@@ -50,6 +53,7 @@ class TlsStream {
   FileDescriptor socket_;
   Poller& poller_;
   bool watches_output_ = false;
+  bool is_video_stream_ = false;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
   ByteVector plaintext_input_;
   ByteVector plaintext_output_;

@@ -26,6 +26,14 @@ constexpr Duration kResetHoldTime = 550ms;
 constexpr int kMaxAudioSegmentSize = 536;
 // Loss bounds TCP's rate in segments, so above this rate they grow with the audio packets, up to the path's MTU.
 constexpr uint32_t kSmallSegmentAudioKbitS = 64;
+// Fits an MTU of 1,280 over IPv6, since a network that blocks UDP may block the ICMP of path MTU discovery too.
+constexpr int kMaxVideoSegmentSize = 1220;
+// A video stream that fails this soon after its dial may have met a smaller MTU, so the next one fits 576 bytes.
+constexpr Duration kMinVideoStreamLifetime = 6s;
+constexpr int kMinSegmentSize = 536;
+// Three round trips of a slow path. A network may allow no second connection, so video then takes the main stream.
+constexpr Duration kVideoStreamTimeout = 1500ms;
+constexpr size_t kMaxPendingDatagramCount = kMaxTlsVideoBacklogSize / kMaxDatagramSize;
 // A caller is authenticated one round trip after its first data, and its backlog holds about a tenth of this.
 constexpr size_t kMaxUnauthenticatedDatagramCount = 1024;
 
@@ -87,7 +95,14 @@ void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const Datag
       request_stream(now, {.remote = path.remote, .transport = transport});
     if (!datagram.empty()) handle_datagram({.remote = path.remote, .transport = Transport::kTls}, datagram);
   });
-  if (is_open && is_valid) return stream.flush_output();
+  if (is_open && is_valid) {
+    if (Stream& entry = peers_.at(path.remote).get_stream(path.transport); stream.is_established()) {
+      entry.wait_end_time = kNever;
+      for (const ByteVector& datagram : std::exchange(entry.pending_datagrams, {}))
+        stream.queue_datagram(datagram, path.transport);
+    }
+    return stream.flush_output();
+  }
   if (config_.endpoint == TlsEndpoint::kClient && path.transport == Transport::kTls) handle_datagram(path, {});
   close_stream(peers_.at(path.remote), path.transport);
 }
@@ -105,7 +120,7 @@ bool TlsTransport::read_preface(NetworkPath& path, Bytes preface, Transport tran
   path = {.remote = entry->second, .transport = transport};
   Peer& owner = peers_.at(path.remote);
   close_stream(owner, transport);
-  owner.get_stream(transport) = std::move(accepted.get_stream());
+  owner.get_stream(transport).tls = std::move(accepted.get_stream().tls);
   --main_stream_count_;
   return true;
 }
@@ -125,8 +140,19 @@ bool TlsTransport::queue_datagram(Instant now, const NetworkPath& path, Bytes da
   if (!stream) request_stream(now, path);
   if (stream && stream->is_established()) return stream->queue_datagram(datagram, path.transport);
   // The main stream cannot discard what it has taken, so after a reset it carries only the request for another.
-  const bool is_dropped = now - peer.get_stream(path.transport).reset_time < kResetHoldTime;
-  return peer.get_stream().tls->queue_datagram(is_dropped ? Bytes() : datagram, path.transport) && !is_dropped;
+  Stream& closed_stream = peer.get_stream(path.transport);
+  TlsStream& main_stream = *peer.get_stream().tls;
+  const bool is_dropped = now - closed_stream.reset_time < kResetHoldTime;
+  closed_stream.wait_end_time = std::min(closed_stream.wait_end_time, is_dropped ? now : now + kVideoStreamTimeout);
+  // The link has not measured its capacity yet, so its first video could delay audio for seconds.
+  if (path.transport == Transport::kTlsVideo && now < closed_stream.wait_end_time) {
+    if (closed_stream.pending_datagrams.size() >= kMaxPendingDatagramCount) return false;
+    closed_stream.pending_datagrams.emplace_back(datagram.begin(), datagram.end());
+    main_stream.queue_datagram({}, path.transport);
+    return true;
+  }
+  closed_stream.pending_datagrams.clear();
+  return main_stream.queue_datagram(is_dropped ? Bytes() : datagram, path.transport) && !is_dropped;
 }
 
 void TlsTransport::mark_authenticated(const SocketAddress& remote) {
@@ -262,14 +288,25 @@ void TlsTransport::request_stream(Instant now, const NetworkPath& path) {
 void TlsTransport::dial_stream(Instant now, const NetworkPath& path) {
   Peer& peer = peers_.at(path.remote);
   close_stream(peer, path.transport);
-  peer.get_stream(path.transport).open_time = now;
   FileDescriptor socket = connect_socket(path);
+  peer.get_stream(path.transport).open_time = now;
   if (!socket.is_open()) return;
   open_stream(path, std::move(socket));
   send_preface(path);
 }
 
-FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) const {
+int TlsTransport::choose_segment_size(const NetworkPath& path) {
+  if (path.transport != Transport::kTlsVideo) {
+    return static_cast<int>(kMaxAudioSegmentSize * std::max(config_.audio_kbit_s, kSmallSegmentAudioKbitS) /
+                            kSmallSegmentAudioKbitS);
+  }
+  const Stream& previous = peers_.at(path.remote).get_stream(path.transport);
+  const bool has_failed_soon =
+      previous.reset_time != kDistantPast && previous.reset_time - previous.open_time < kMinVideoStreamLifetime;
+  return has_failed_soon ? kMinSegmentSize : kMaxVideoSegmentSize;
+}
+
+FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) {
   const int family = get_family(path.remote.ip);
   FileDescriptor socket = open_socket(family, SOCK_STREAM);
   if (config_.bind_ip) {
@@ -277,10 +314,7 @@ FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) const {
     if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return {};
   }
   const KernelAddress address = to_kernel_address(path.remote, family);
-  const auto audio_segment_size = static_cast<int>(
-      kMaxAudioSegmentSize * std::max(config_.audio_kbit_s, kSmallSegmentAudioKbitS) / kSmallSegmentAudioKbitS);
-  if (path.transport != Transport::kTlsVideo)
-    set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, audio_segment_size);
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, choose_segment_size(path));
   if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return {};
   return socket;
 }

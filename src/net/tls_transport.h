@@ -1,5 +1,5 @@
 // Carries datagrams over TLS. Each remote address has a main TlsStream for Transport::kTls. A client adds a stream for
-// another Transport once either end has a datagram for it; until then such datagrams take the main stream.
+// another Transport once either end has a datagram for it. Meanwhile video waits, and copies take the main stream.
 //
 // A client's first datagram in each stream is a preface, marked with the stream's Transport: 8 random bytes that are
 // the same in all streams of one path.
@@ -69,6 +69,9 @@ class TlsTransport {
     Instant open_time = kDistantPast;
     // When it was last closed after its handshake.
     Instant reset_time = kDistantPast;
+    // The video that waits for the handshake, and the end of that wait, or kNever before it.
+    std::vector<ByteVector> pending_datagrams;
+    Instant wait_end_time = kNever;
   };
   // On a server, each stream is the main stream of a peer of its own until its preface arrives.
   struct Peer {
@@ -99,7 +102,8 @@ class TlsTransport {
   static bool draw_peer_id(Peer& peer);
   static void schedule_next_dial(Peer& peer, Instant start_time);
   // The result is closed after an error.
-  FileDescriptor connect_socket(const NetworkPath& path) const;
+  FileDescriptor connect_socket(const NetworkPath& path);
+  int choose_segment_size(const NetworkPath& path);
   void send_preface(const NetworkPath& path);
   void check_main_streams(Instant now);
   void advance_replacement(Instant now, const NetworkPath& path);

@@ -59,6 +59,7 @@ class TlsTransportTest : public testing::Test {
 
   void connect_video_stream() {
     connect_client();
+    server.transport.mark_authenticated(server.last_source.remote);
     ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), to_bytes("first")));
     // Each round trip of the main stream advances the other's handshake too.
     for (int index = 0; index < 10; ++index) {
@@ -136,8 +137,54 @@ TEST_F(TlsTransportTest, ClientOpensTheVideoStreamThatTheServerNeeds) {
   connect_client();
   EXPECT_EQ(client.transport.get_stream_count(), 1);
   ASSERT_TRUE(server.transport.queue_datagram(now, to_video_path(server.last_source), filler));
-  EXPECT_TRUE(process_until([&] { return server.transport.get_stream_count() == 2; }));
+  EXPECT_TRUE(process_until([&] { return server.transport.get_stream_count() == 2 && !client.datagrams.empty(); }));
   EXPECT_THAT(client.datagrams, testing::ElementsAre(filler));
+}
+
+TEST_F(TlsTransportTest, AudioDoesNotWaitBehindTheFirstVideo) {
+  connect_client();
+  const ByteVector audio(100, 2);
+  ASSERT_TRUE(server.transport.queue_datagram(now, to_video_path(server.last_source), filler));
+  ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, audio));
+  ASSERT_TRUE(process_until([&] { return client.datagrams.size() == 2; }));
+  EXPECT_THAT(client.datagrams, testing::ElementsAre(audio, filler));
+}
+
+TEST_F(TlsTransportTest, VideoTakesTheMainStreamIfItsOwnDoesNotOpen) {
+  connect_client();
+  ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), to_bytes("expired")));
+  now += 2s;
+  ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), filler));
+  client.transport.flush_streams(now);
+  // The client does not continue its handshake.
+  ASSERT_TRUE(wait_until([&] {
+    server.process_events(now);
+    return server.datagrams.back() == filler;
+  }));
+}
+
+TEST_F(TlsTransportTest, LargeKeyFrameArrivesWholeBeforeAndAfterItsStreamOpens) {
+  constexpr size_t kPacketCount = 300;
+  connect_client();
+  for (int frame_index = 0; frame_index < 2; ++frame_index) {
+    server.datagrams.clear();
+    for (size_t index = 0; index < kPacketCount; ++index)
+      ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), filler));
+    ASSERT_TRUE(process_until([&] { return server.datagrams.size() == kPacketCount; }));
+  }
+}
+
+TEST_F(TlsTransportTest, IdleVideoStreamExchangesKeepalives) {
+  Poller poller;
+  TlsStream stream(open_idle_connection(INADDR_LOOPBACK), TlsEndpoint::kClient, poller);
+  stream.configure_socket(Transport::kTlsVideo);
+  uint32_t silence_ms = 0;
+  EXPECT_TRUE(wait_until([&] {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(stream.get_fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_last_ack_recv < std::exchange(silence_ms, info.tcpi_last_ack_recv);
+  }));
 }
 
 TEST_F(TlsTransportTest, DiscardsNoVideoWithoutCongestion) {
@@ -339,6 +386,29 @@ TEST_F(TlsTransportQueueTest, DiscardsVideoBehindASuddenQueueAndKeepsItOffTheMai
     return server.datagrams.back() == video;
   }));
   EXPECT_LT(std::ranges::count(server.datagrams, filler), 40);
+}
+
+TEST_F(TlsTransportQueueTest, VideoPassesAnMtuOf1280WithoutIcmp) {
+  connect_video_stream();
+  // The filter drops frames above its burst size.
+  run_command("tc qdisc add dev lo root tbf rate 8mbit burst 1300 limit 100000");
+  const ByteVector video(kMaxDatagramSize, 3);
+  ASSERT_TRUE(server.transport.queue_datagram(now, to_video_path(server.last_source), video));
+  EXPECT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
+}
+
+TEST_F(TlsTransportQueueTest, VideoStreamThatFailsSoonReopensWithSmallSegments) {
+  connect_video_stream();
+  run_command("tc qdisc add dev lo root tbf rate 8mbit burst 600 limit 100000");
+  ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), filler));
+  ASSERT_TRUE(process_until([&] { return client.transport.get_stream_count() == 1; }));
+  now += 2s;
+  ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
+  ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
+  connect_client();
+  now += 2s;
+  ASSERT_TRUE(client.transport.queue_datagram(now, to_video_path(path), filler));
+  ASSERT_TRUE(process_until([&] { return server.datagrams.back() == filler; }));
 }
 
 TEST_F(TlsTransportQueueTest, ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdleTimeout) {

@@ -1,0 +1,29 @@
+# K96: The first video over TLS delayed audio
+
+## Found by
+
+A model-run test of the clients.
+
+## How it showed
+
+On 500 kbit/s, 14 of 16 new calls had under 98% of their audio, with gaps of up to 1.4 s
+(`clients/tls_first_video_delays_audio.py`).
+
+## Cause
+
+Until its own stream was open, video took the main stream, before the link had measured any capacity.
+
+## Fix
+
+Both ends hold video until its stream is open. After 1.5 s it takes the main stream, since a network may allow no second
+connection.
+
+## Tests
+
+`TlsTransportTest.AudioDoesNotWaitBehindTheFirstVideo` fails without the fix. The original case has 100% of audio in 8
+of 8 calls, with gaps under 50 ms.
+
+## Cost
+
+The first video on a connection waits about three round trips, so by arithmetic part of it is late from a round trip of
+about 100 ms.
