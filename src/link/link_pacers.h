@@ -16,7 +16,7 @@ class LinkPacers {
     total_.record_sent_bytes(std::exchange(decision.external_bytes, 0));
     total_.limit_debt(decision.max_debt_bytes);
     if (const DataRate rate = decision.optional_traffic_rate; rate > DataRate() || optional_.is_active()) {
-      optional_.set_rate(now, rate, rate.get_bytes_in(kMaxBurst));
+      optional_.set_rate(now, rate, std::max(rate.get_bytes_in(kMaxBurst), decision.optional_burst_bytes));
       optional_.limit_debt(2 * PathMtu::kMaxPacketSize + rate.get_bytes_in(kMaxOptionalDebt));
     }
     if (const DataRate rate = decision.padding_rate; rate > DataRate() || padding_.is_active()) {

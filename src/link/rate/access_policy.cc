@@ -74,6 +74,12 @@ constexpr double kMinExternalShare = 0.2;
 constexpr Duration kMaxExternalDebt = 200ms;
 // Absorbs a wake-up that is 2 ms late.
 constexpr Duration kBurstTime = 3ms;
+// Without a known capacity, a frame leaves at once up to this long of the admitted rates. The rest is paced, so that
+// late acknowledgements stop it before its queue makes audio late: at a multiple of those rates that sends the largest
+// frame in 250 ms, or at a multiple of the rate at which bursts have arrived.
+constexpr Duration kMaxUnpacedFrameTime = 250ms;
+constexpr double kLargeFrameGain = 6;
+constexpr double kBurstRateGain = 2;
 // Audio may run ahead of the pacer by one datagram of video and this much.
 constexpr double kAudioLeadBytes = 300;
 // Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
@@ -156,8 +162,10 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   refill_copy_credit(now, rate);
   decide_repair(summary, decision);
   stream_.adjust_decision(summary, get_video_rate() == DataRate(), decision);
-  const bool is_unconstrained =
-      rate.pacing_rate == DataRate() && !controller_.is_measuring() && !window_.is_feedback_overdue();
+  const bool is_unconstrained = rate.pacing_rate == DataRate() && !controller_.is_measuring() &&
+                                !window_.is_feedback_overdue() &&
+                                (decision.rate.optional_traffic_rate == DataRate() ||
+                                 static_cast<double>(summary.backlog_bytes) <= decision.rate.optional_burst_bytes);
   decision.update_interval = is_unconstrained ? kUnconstrainedUpdateInterval : kUpdateInterval;
   decision.deferred_feedback_tolerance = is_unconstrained ? kDeferredFeedbackTolerance : 0ms;
 }
@@ -229,6 +237,12 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, const AccessRate& rat
     decision.audio_lead_bytes =
         static_cast<double>(std::min(decision.max_datagram_size, kMaxDatagramSize)) + kAudioLeadBytes;
   decision.max_debt_bytes = 2 * kMaxDatagramSize;
+  const DataRate media_rate = demand_.essential_rate + demand_.copy_rate + video_demand_;
+  decision.optional_burst_bytes = media_rate.get_bytes_in(kMaxUnpacedFrameTime);
+  decision.optional_traffic_rate =
+      video_demand_ > DataRate() && !decision.capacity
+          ? std::max(media_rate * kLargeFrameGain, controller_.get_burst_rate() * kBurstRateGain)
+          : DataRate();
   // Recovery must not starve the primary, whose silence would then sustain it.
   const DataRate max_external_rate =
       std::max(rate.pacing_rate - demand_.essential_rate, rate.pacing_rate * kMinExternalShare);

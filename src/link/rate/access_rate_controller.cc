@@ -18,6 +18,8 @@ constexpr double kHoldGain = 0.93;
 // Audio above the capacity never leaves the link idle, so only a lower rate ends a standing queue.
 constexpr double kOverloadedHoldGain = 0.77;
 constexpr Duration kThroughputSpan = 200ms;
+// Several intervals between key frames.
+constexpr Duration kBurstRateMemory = 30s;
 
 // A queue is the link's own if throughput falls this far below the send rate, or the send rate is this near the
 // capacity. TCP in congestion avoidance fills a queue more slowly, and backing off would only hand it the link.
@@ -95,8 +97,11 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   delay_.add_sample(sample_, feedback.round_trip_time - std::min(base_round_trip_time, feedback.round_trip_time));
   delay_.record_burst(feedback.burst_bytes);
   if (is_first) return restart_detection();
+  const AccessSpan span(previous, sample_);
+  const double decay = std::min(to_seconds(span.send_duration) / to_seconds(kBurstRateMemory), 1.0);
+  burst_rate_ = std::max(burst_rate_ * (1 - decay), span.get_throughput(0));
   if (!measurement_) {
-    cross_traffic_.add_sample(now, {previous, sample_}, get_excess_delay(), std::max(capacity_, kMinCapacity));
+    cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
     has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
   }
   shared_link_.add_sample(now, sample_, delay_.get_queue_delay() - 2 * get_jitter());

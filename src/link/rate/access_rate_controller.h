@@ -61,6 +61,8 @@ class AccessRateController {
   std::optional<DataRate> get_capacity() const { return is_limited_ ? std::optional(capacity_) : std::nullopt; }
   // The capacity, or without one the highest throughput so far.
   DataRate get_proven_rate() const { return capacity_; }
+  // The highest recent throughput between two samples.
+  DataRate get_burst_rate() const { return burst_rate_; }
   // What decides the rate of video. It differs from get_capacity in that a reduction for loss counts only once the
   // loss has proven to depend on the rate, and that the limit of a shared link applies.
   std::optional<DataRate> get_confirmed_capacity() const;
@@ -121,6 +123,7 @@ class AccessRateController {
   Instant external_time_ = kDistantPast;
   AccessDemand demand_;
   DataRate capacity_;
+  DataRate burst_rate_;
   bool is_limited_ = false;
   bool is_policed_ = false;
   // As of the newest sample.

@@ -9,8 +9,8 @@
 namespace wovenline {
 
 // Decides how many layers of one flow fit a rate. For each video layer it keeps the backlog that this layer and those
-// below it would have at that rate. A layer is shed when its backlog would miss the deadline, so a key frame or a brief
-// dip of the rate sheds nothing, and an encoder that follows the rate keeps its layer.
+// below it would have at that rate. A layer is shed when its backlog would miss the deadline and keeps growing, so a
+// key frame or a brief dip of the rate sheds nothing, and an encoder that follows the rate keeps its layer.
 class LayerShedder {
  public:
   // Call for shed layers too.
@@ -21,8 +21,18 @@ class LayerShedder {
   uint8_t get_layer_count() const { return layer_count_; }
 
  private:
-  // By layer; that of audio stays zero.
-  std::array<double, kLayerCount> backlog_bytes_{};
+  struct Backlog {
+    double size = 0;
+    // Since when size has exceeded the deadline, or kNever, and its peak while that could be one frame.
+    Instant excess_start_time = kNever;
+    double frame_size = 0;
+
+    // Returns whether the layer must be shed.
+    bool detect_overload(Instant now, DataRate video_rate);
+  };
+
+  // By layer; that of audio stays empty.
+  std::array<Backlog, kLayerCount> backlogs_{};
   Instant update_time_ = kDistantPast;
   uint8_t layer_count_ = kLayerCount;
 };

@@ -1,0 +1,34 @@
+# K157: A large key frame made audio late
+
+## Found by
+
+A model-run test of the clients and connectors.
+
+## How it showed
+
+On a constant 3 Mbit/s with a queue of 600 ms, each frame of 200 KB interrupted audio for 580 ms
+(`sdk/key_frame_makes_audio_late.py`).
+
+## Cause
+
+A link without a known limit sent a whole frame at once, before any acknowledgement could be late. It forgot the
+capacity that the frame revealed after 8 s.
+
+## Fix
+
+A token bucket lets 250 ms of the admitted rates leave at once, and the rest at six times those rates, or twice the
+highest recent throughput. The existing wait for late acknowledgements then stops the frame. A layer that is admitted
+far above the capacity gains little.
+
+## Tests
+
+`KeyFrameTest.FrameBeyondTheCapacityLeavesAudioOnTime` fails without the fix. The original case has 100% of audio after
+12 of 12 frames, with gaps of at most 132 ms.
+
+## Cost
+
+The largest frame takes up to 250 ms on a link that has not shown its speed. With K158, on 30 seeds of each of the six
+families with access links, bad windows were 0.46% against 0.40%, and fitting video of `cellular` 94.7 against 95.1%. On
+100 more of `access_fall` and `packet_queue` they were 2.15 against 2.12%, with one breach against none. In that seed,
+`access_fall` 772035, copies of audio filled a queue that the link took for cross traffic, long after its video had
+stopped.
