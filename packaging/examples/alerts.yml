@@ -52,10 +52,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No control node leads, so no call can be admitted."}
       - alert: WovenlineControlRedundancyLost
-        expr: sum(wovenline_control_has_quorum) < max(wovenline_control_nodes)
+        expr: >-
+          sum(wovenline_control_has_quorum) < max(wovenline_control_nodes)
+          or max(wovenline_control_voters) > max(wovenline_control_nodes)
+          or max(wovenline_control_has_problem) == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A control node is not a voting member."}
+        annotations: {summary: "A control node cannot serve, or a former node still has a vote."}
       - alert: WovenlineControlStorageFull
         expr: wovenline_control_storage_full == 1
         for: 1m

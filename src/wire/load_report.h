@@ -84,6 +84,8 @@ struct NodeInventory {
   std::vector<KeyId> key_ids;
   // In seconds since 1970: when the node's TLS with control nodes stops working. 0 if it has no certificate.
   uint64_t certificate_expiry_s = 0;
+  // A hash of the secrets of key_ids; 0 if the node does not report one.
+  uint32_t key_fingerprint = 0;
 };
 
 struct LoadReport {

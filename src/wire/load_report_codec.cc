@@ -157,6 +157,7 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
   for (const ActiveCall& call : report.active_calls) {
     if (call.revision > 0) writer.write<uint32_t>(call.rates_hash);
   }
+  codec::write_fields(writer, report.inventory.key_fingerprint);
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -168,6 +169,7 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
   for (ActiveCall& call : report.active_calls) {
     if (call.revision > 0) call.rates_hash = reader.read<uint32_t>();
   }
+  codec::read_value(reader, report.inventory.key_fingerprint);
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

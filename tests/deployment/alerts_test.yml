@@ -49,3 +49,21 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples: [{value: 14}]
+  - name: former node that votes
+    interval: 1m
+    input_series:
+      - {series: 'wovenline_control_nodes', values: 3x20}
+      - {series: 'wovenline_control_voters', values: 4x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="WovenlineControlRedundancyLost"})
+        eval_time: 15m
+        exp_samples: [{value: 1}]
+  - name: node that cannot serve
+    interval: 1m
+    input_series:
+      - {series: 'wovenline_control_nodes', values: 3x20}
+      - {series: 'wovenline_control_has_problem', values: 1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="WovenlineControlRedundancyLost"})
+        eval_time: 15m
+        exp_samples: [{value: 1}]

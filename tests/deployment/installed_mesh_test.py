@@ -161,6 +161,9 @@ class InstalledMeshTest(ProcessTestCase):
             self.nodes[name].send_signal(signal.SIGHUP)
         version = self.run_wovenline("--version").stdout.split()[1]
         self.wait_for_status(rf"(?s){version} +1 +b-1\n.*are \[1\] on b-1 but \[1,2\] on 6 other nodes")
+        self.run_wovenline("keys", "add", "mesh/nodes/b-1/mesh.keys")
+        self.nodes["b-1"].send_signal(signal.SIGHUP)
+        self.wait_for_status(r"keys \[1,2\] have other secrets on b-1 than on 6 other nodes")
 
         for name, path, port in nodes:
             url = f"http://{self.ips[name]}:{port}"
@@ -174,12 +177,28 @@ class InstalledMeshTest(ProcessTestCase):
             wait_until(lambda: "certificate_expired" in fetch_error_body(f"{url}/readyz"), f"{name} not to be ready")
         self.wait_for_status("is unreachable: .*certificate has expired")
 
-    def test_key_rotation_after_cmake_install_loses_no_audio(self):
+    def restore_control_nodes_from_one_backup(self):
+        for name in CONTROLS:
+            self.nodes[name].terminate()
+            self.nodes[name].wait(30)
+        member_directory = self.directory / "mesh/nodes/control-2/data/etcd/member"
+        backup_directory = member_directory.rename(self.directory / "backup")
+        for name in CONTROLS:
+            shutil.rmtree(self.directory / "mesh/nodes" / name / "data")
+        shutil.copytree(backup_directory, member_directory)
+        for name in CONTROLS:
+            self.start_node(name)
+        self.wait_for_status("only 1 of 3 voting members")
+        self.run_wovenline("control", "recover", "--yes", "--config", "mesh/nodes/control-0/control.toml")
+        self.wait_for_healthy_mesh()
+
+    def test_a_restore_and_a_key_rotation_after_cmake_install_lose_no_audio(self):
         self.install_with_cmake()
         self.start_mesh()
         old_call = self.admit_test_call("unused")
         stream = self.start_test_audio(self.admit_test_call("before"), 5004)
         first_number = stream.wait_for_audio()
+        self.restore_control_nodes_from_one_backup()
         secrets = {self.token, old_call["participants"][0]["ticket"]}
         for step in ["add", "activate", "retire"]:
             self.run_wovenline("keys", step, "mesh/mesh.keys")

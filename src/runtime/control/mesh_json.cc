@@ -6,6 +6,7 @@
 
 #include "control/trunk_totals.h"
 #include "runtime/control/call_json.h"
+#include "runtime/control/mesh_components.h"
 #include "runtime/operator/call_findings.h"
 #include "runtime/operator/node_inventory.h"
 
@@ -210,12 +211,14 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
 }
 
 json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool include_details) {
+  const std::map<RelayId, RelayId> component_ids = find_mesh_components(snapshot);
   json relays = json::array();
   json trunks = json::array();
   json routes = json::array();
   for (const auto& [id, relay] : snapshot.relays) {
     relays.push_back(describe_relay(relay, validity));
     relays.back().update(describe_inventory(relay.report.inventory));
+    relays.back()["component_id"] = make_optional_value(is_current(relay), component_ids.at(id));
     if (!include_details || !is_current(relay)) continue;
     for (const LinkMeasurement& link : relay.report.links) trunks.push_back(describe_trunk(snapshot, relay, link));
     for (const LinkMeasurement& link : list_lost_trunks(snapshot, relay))

@@ -12,13 +12,6 @@ using nlohmann::json;
 
 json make_optional_text(const std::string& text) { return make_optional_value(!text.empty(), text); }
 
-std::string describe_problem(const MemberStatus& member, bool has_current_ledger) {
-  if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
-  if (!member.has_raft_leader) return "its etcd member has no leader";
-  if (member.ledger_state == LedgerState::kLoading) return "it is loading the ledger";
-  return has_current_ledger ? "" : "its copy of the ledger is not current";
-}
-
 }  // namespace
 
 struct NodeStatusPages::Summary {
@@ -68,8 +61,25 @@ NodeStatusPages::Summary NodeStatusPages::read_summary() const {
 
 NodeInventory NodeStatusPages::get_inventory() const {
   NodeInventory inventory = initial_inventory_;
-  inventory.key_ids = list_key_ids(config_.get_config()->admission.keys);
+  set_inventory_keys(inventory, config_.get_config()->admission.keys);
   return inventory;
+}
+
+std::optional<CallError> NodeStatusPages::find_service_error(const MemberStatus& member) const {
+  const std::string leader_name = replicator_.get_leader_name();
+  if (!member.has_raft_leader || leader_name.empty())
+    return CallError{"no_leader", "this node is not a voting member of a cluster with a leader"};
+  if (!replicator_.is_caught_up()) return CallError{"loading", "this node is loading the ledger"};
+  if (!replicator_.has_current_ledger()) return CallError{"no_leader", "this node receives no writes of a leader"};
+  if (leader_name != member.node_name && !peers_.is_peer_reachable(leader_name))
+    return CallError{"no_leader", "this node cannot reach the leader, " + leader_name};
+  return std::nullopt;
+}
+
+std::string NodeStatusPages::describe_problem(const MemberStatus& member) const {
+  return member.problem.empty() && member.state == MemberState::kServing
+             ? find_service_error(member).value_or(CallError()).message
+             : member.problem;
 }
 
 std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_view path,
@@ -77,12 +87,8 @@ std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_vi
   if (path == "/healthz" || path == "/live") return make_json_response({{"live", true}});
   if (path != "/readyz" && path != "/ready") return std::nullopt;
   if (auto error = find_expiry_error(get_inventory())) return error;
-  if (!supervisor_.get_status().has_raft_leader || replicator_.get_leader_name().empty()) {
-    return make_error_response(503, "no_leader", "this node is not a voting member of a cluster with a leader");
-  }
-  if (!replicator_.is_caught_up()) return make_error_response(503, "loading", "this node is loading the ledger");
-  if (!replicator_.has_current_ledger())
-    return make_error_response(503, "no_leader", "this node receives no writes of a leader");
+  if (const auto error = find_service_error(supervisor_.get_status()))
+    return make_error_response(503, error->code, error->message);
   if (read_summary().ready_relay_count == 0) {
     return make_error_response(503, "no_relay", "no relay has reported that it is ready");
   }
@@ -96,7 +102,7 @@ json NodeStatusPages::describe_node() const {
   const Summary summary = read_summary();
   json node{{"name", config->name},
             {"state", member.state},
-            {"problem", make_optional_text(describe_problem(member, summary.validity.has_current_ledger))},
+            {"problem", make_optional_text(describe_problem(member))},
             {"is_leader", replicator_.is_leader()},
             {"leader", make_optional_text(replicator_.get_leader_name())},
             {"is_caught_up", replicator_.is_caught_up()},
@@ -124,8 +130,10 @@ json NodeStatusPages::describe_mesh_view(bool include_details) const {
   mesh["node"] = config->name;
   mesh["leader"] = make_optional_text(replicator_.get_leader_name());
   mesh["is_complete"] = summary.is_complete;
-  for (const ControlNodeAddress& node : config->nodes)
+  for (const ControlNodeAddress& node : config->nodes) {
     mesh["control_nodes"].push_back(node.name == config->name ? describe_node() : peers_.get_peer_status(node.name));
+    mesh["control_nodes"].back()["url"] = node.url;
+  }
   mesh["problems"] = list_mesh_problems(mesh);
   return mesh;
 }
@@ -140,6 +148,8 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
   page.add_gauge("control_is_leader", "1 on the node that admits calls.", replicator_.is_leader());
   page.add_gauge("control_has_quorum", "1 while this node is a voter of a cluster with a leader.",
                  member.has_raft_leader);
+  page.add_gauge("control_has_problem", "1 while /v1/status of this node has a problem.",
+                 !describe_problem(member).empty());
   page.add_gauge("control_nodes", "Control nodes in the configuration.", config_.get_config()->nodes.size());
   page.add_gauge("control_voters", "Voting etcd members.", member.voter_count);
   page.add_gauge("control_storage_full", "1 while the disk or the etcd quota is nearly full.", member.is_storage_full);

@@ -35,6 +35,10 @@ class NodeStatusPages {
   Summary summarize_service(const AdmissionService& service, Instant now) const;
   Summary read_summary() const;
   NodeInventory get_inventory() const;
+  // Why this node cannot have a request decided by the leader.
+  std::optional<CallError> find_service_error(const MemberStatus& member) const;
+  // Empty if there is none. It includes find_service_error.
+  std::string describe_problem(const MemberStatus& member) const;
 
   const LiveConfig& config_;
   const MemberSupervisor& supervisor_;

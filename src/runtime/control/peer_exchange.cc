@@ -42,6 +42,11 @@ json PeerExchange::get_peer_status(const std::string& peer_name) const {
   return {{"name", peer_name}, {"state", "unreachable"}, {"problem", peer.error.empty() ? "no reply" : peer.error}};
 }
 
+bool PeerExchange::is_peer_reachable(const std::string& peer_name) const {
+  const std::scoped_lock lock(mutex_);
+  return peers_.contains(peer_name) && read_monotonic_clock() - peers_.at(peer_name).reply_time <= 2 * kRequestTimeout;
+}
+
 NodeConnectivity PeerExchange::get_connectivity() const {
   const std::scoped_lock lock(mutex_);
   const Instant now = read_monotonic_clock();

@@ -26,6 +26,8 @@ class PeerExchange {
   nlohmann::json answer_exchange(const nlohmann::json& request, nlohmann::json own_status);
   // The peer's /v1/status, or its "name", the "state" "unreachable" and the "problem".
   nlohmann::json get_peer_status(const std::string& peer_name) const;
+  // False if the peer has answered none of the last requests, or is not in [[nodes]].
+  bool is_peer_reachable(const std::string& peer_name) const;
   NodeConnectivity get_connectivity() const;
   size_t count_indirect_relays() const;
 

@@ -73,11 +73,44 @@ void add_key_problems(const json& mesh, Problems& problems) {
   }
 }
 
+void add_key_secret_problems(const json& mesh, Problems& problems) {
+  std::map<json, std::vector<json>> nodes_by_key_ids;
+  for (const json& node : list_running_nodes(mesh)) {
+    if (!node.value("key_fingerprint", json()).is_null()) nodes_by_key_ids[node["key_ids"]].push_back(node);
+  }
+  for (const auto& [key_ids, nodes] : nodes_by_key_ids) {
+    const json groups = group_nodes(nodes, {"key_fingerprint"});
+    for (size_t index = 1; index < groups.size(); ++index) {
+      problems.push_back(fmt::format("The mesh keys {} have other secrets on {} than on {} other nodes.",
+                                     key_ids.dump(), format_cell(groups[index]["names"]),
+                                     groups[0]["node_count"].dump()));
+    }
+  }
+}
+
+void add_split_mesh_problems(const json& mesh, Problems& problems) {
+  std::vector<json> relays;
+  for (const json& relay : mesh.at("relays")) {
+    if (relay.at("state") == "ready" && !relay.value("component_id", json()).is_null()) relays.push_back(relay);
+  }
+  const json groups = group_nodes(relays, {"component_id"});
+  for (size_t index = 1; index < groups.size(); ++index) {
+    problems.push_back(fmt::format("The mesh is split: no trunk connects {} with {} other relays.",
+                                   format_cell(groups[index]["names"]), groups[0]["node_count"].dump()));
+  }
+}
+
 void add_control_node_problems(const json& node, Problems& problems) {
   const std::string subject = "Control node " + format_cell(node.contains("name") ? node["name"] : node.at("url"));
   if (node.at("state") != "serving" || !node.at("problem").is_null()) {
     problems.push_back(
         fmt::format("{} is {}: {}", subject, format_cell(node.at("state")), format_cell(node.at("problem"))));
+  }
+  if (node.value("is_leader", false) && node.value("voter_count", 0) > node.value("node_count", 0)) {
+    problems.push_back(
+        fmt::format("The control cluster has {} voting members but {} nodes; run 'wovenline control replace-member' "
+                    "for each former node.",
+                    node["voter_count"].dump(), node["node_count"].dump()));
   }
   if (node.value("is_storage_full", false)) problems.push_back(subject + " has a nearly full disk or etcd quota.");
   if (node.value("is_disk_slow", false))
@@ -137,8 +170,10 @@ Problems list_mesh_problems(const json& mesh) {
   const bool is_complete = mesh.value("is_complete", true);
   if (is_complete && mesh.at("relays").empty()) problems.emplace_back("No relay has reported.");
   for (const json& relay : mesh.at("relays")) add_relay_problems(relay, is_complete, problems);
+  if (is_complete) add_split_mesh_problems(mesh, problems);
   add_certificate_problems(mesh, problems);
   add_key_problems(mesh, problems);
+  add_key_secret_problems(mesh, problems);
   return problems;
 }
 

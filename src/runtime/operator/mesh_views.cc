@@ -97,7 +97,15 @@ void print_link_table(std::ostream& output, const json& links) {
 
 json fetch_status_view(ControlClient& client) {
   json mesh = fetch_mesh(client, false);
-  mesh["control_nodes"] = client.fetch_node_statuses();
+  json nodes = client.fetch_node_statuses();
+  // The cluster may have nodes that control_urls lacks.
+  for (const json& node : mesh.value("control_nodes", json::array())) {
+    const auto is_same_node = [&](const json& other) {
+      return other.value("name", "") == node.at("name") || other.at("url") == node.value("url", json());
+    };
+    if (node.contains("url") && std::none_of(nodes.begin(), nodes.end(), is_same_node)) nodes.push_back(node);
+  }
+  mesh["control_nodes"] = std::move(nodes);
   return {{"call_count", mesh.at("call_count")},
           {"control_nodes", mesh.at("control_nodes")},
           {"regions", summarize_regions(mesh.at("relays"))},

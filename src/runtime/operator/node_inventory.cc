@@ -9,13 +9,20 @@ namespace wovenline {
 using nlohmann::json;
 
 NodeInventory read_node_inventory(const MeshKeys& keys, const TlsFiles& files) {
-  return {WOVENLINE_VERSION_TEXT, list_key_ids(keys), read_expiry_time_s(files.certificate_file, files.ca_file)};
+  NodeInventory inventory{.version = WOVENLINE_VERSION_TEXT,
+                          .certificate_expiry_s = read_expiry_time_s(files.certificate_file, files.ca_file)};
+  set_inventory_keys(inventory, keys);
+  return inventory;
 }
 
-std::vector<KeyId> list_key_ids(const MeshKeys& keys) {
-  std::vector<KeyId> ids(keys.keys.size());
-  std::ranges::transform(keys.keys, ids.begin(), &MeshKey::id);
-  return ids;
+void set_inventory_keys(NodeInventory& inventory, const MeshKeys& keys) {
+  inventory.key_ids.clear();
+  inventory.key_fingerprint = 0;
+  for (const MeshKey& key : keys.keys) {
+    inventory.key_ids.push_back(key.id);
+    const SecretKey digest = derive_key(key.secret, "key fingerprint", {Bytes(&key.id, 1)});
+    inventory.key_fingerprint ^= ByteReader(digest).read<uint32_t>();
+  }
 }
 
 double get_certificate_validity_s(const NodeInventory& inventory) {
@@ -33,6 +40,7 @@ json describe_inventory(const NodeInventory& inventory) {
   const double validity_s = get_certificate_validity_s(inventory);
   return {{"version", inventory.version.empty() ? json() : json(inventory.version)},
           {"key_ids", inventory.key_ids.empty() ? json() : json(inventory.key_ids)},
+          {"key_fingerprint", inventory.key_fingerprint == 0 ? json() : json(inventory.key_fingerprint)},
           {"certificate_validity_s", std::isinf(validity_s) ? json() : json(std::llround(validity_s))}};
 }
 

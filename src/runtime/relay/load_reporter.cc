@@ -88,7 +88,7 @@ void LoadReporter::send_last_reports(Duration timeout) {
 void LoadReporter::set_keys(const MeshKeys& keys) {
   const std::scoped_lock lock(mutex_);
   keys_ = keys;
-  inventory_.key_ids = list_key_ids(keys);
+  set_inventory_keys(inventory_, keys);
 }
 
 NodeInventory LoadReporter::get_inventory() const {

@@ -20,6 +20,8 @@ constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kOperatorRoundTimeout = 20s;
 // A transfer costs an election, so storage whose state keeps changing must not cause many.
 constexpr Duration kMinTransferInterval = 10s;
+// How soon a leader notices that the others have removed it from their [[nodes]].
+constexpr Duration kListingCheckInterval = 3s;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
 // The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
@@ -109,7 +111,9 @@ MemberStatus MemberSupervisor::get_status() const {
   MemberStatus status = status_;
   if (read_monotonic_clock() - election_time_ > kClaimElectionCount * config_.get_config()->etcd.election_timeout)
     status.elected_node_name.clear();
-  status.node_name = config_.get_config()->name;
+  const auto config = config_.get_config();
+  status.node_name = config->name;
+  for (const ControlNodeAddress& node : config->nodes) status.listed_node_names.insert(node.name);
   status.incarnation = incarnation_;
   status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
   if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
@@ -301,7 +305,7 @@ void MemberSupervisor::maintain_member(const MemberStatus& status) {
       config_.get_config()->etcd.get_takeover_timeout())
     force_election(status);
   maintain_storage(etcd_status);
-  if (status.is_raft_leader && status.should_hand_over()) transfer_leadership();
+  if (status.is_raft_leader) transfer_leadership(status.should_hand_over());
   if (status.is_raft_leader) editor_.update_placeholder_voters();
 }
 
@@ -389,13 +393,25 @@ void MemberSupervisor::check_peer_port(const MemberStatus& status) {
 }
 
 // The node whose member leads Raft claims the ledger, so this moves admission too.
-void MemberSupervisor::transfer_leadership() {
-  if (read_monotonic_clock() < next_transfer_time_) return;
+void MemberSupervisor::transfer_leadership(bool has_fault) {
+  if (read_monotonic_clock() < std::max(next_transfer_time_, has_fault ? kDistantPast : next_listing_check_time_))
+    return;
+  const auto config = config_.get_config();
+  const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
+  next_listing_check_time_ = read_monotonic_clock() + kListingCheckInterval;
+  // Such a node forwards no request to this one.
+  const auto omits_this_node = [&](const NodeStatus& status) {
+    return status.member && !status.member->listed_node_names.empty() &&
+           !status.member->listed_node_names.contains(config->name);
+  };
   const std::vector<EtcdMember> members = etcd_.list_members();
-  for (const NodeStatus& status : peers_.fetch_statuses()) {
+  for (const NodeStatus& status : statuses) {
+    if (!has_fault && !omits_this_node(status)) continue;
     const auto member = std::ranges::find(members, status.node.name, &EtcdMember::name);
     if (!status.member || !status.member->can_lead() || member == members.end()) continue;
-    log_warning("transferring the leadership because of a storage fault", {{"node", status.node.name}});
+    log_warning("transferring the leadership",
+                {{"node", status.node.name},
+                 {"reason", has_fault ? "a fault of this node" : "that node does not list this one"}});
     next_transfer_time_ = read_monotonic_clock() + kMinTransferInterval;
     etcd_.call_method("Maintenance/MoveLeader", {member->id});
     return;

@@ -60,7 +60,7 @@ class MemberSupervisor {
   void maintain_storage(const EtcdStatus& etcd_status);
   void check_free_space();
   void check_peer_port(const MemberStatus& status);
-  void transfer_leadership();
+  void transfer_leadership(bool has_fault);
   void force_election(const MemberStatus& status);
   void discard_damaged_member(const MemberStatus& own_status);
   void set_problem(const std::string& problem);
@@ -108,6 +108,7 @@ class MemberSupervisor {
   MemberId promoted_member_id_ = 0;
   std::filesystem::file_time_type last_write_time_;
   Instant next_transfer_time_ = kDistantPast;
+  Instant next_listing_check_time_ = kDistantPast;
   Instant next_forced_election_time_ = kDistantPast;
 
   std::optional<PeriodicThread> monitor_thread_;

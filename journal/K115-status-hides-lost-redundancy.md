@@ -1,0 +1,26 @@
+# K115: `status` showed no problem while redundancy was gone
+
+Found by a model-run test of the operator's tools. The runbook then allowed a restart that stopped admission. The cases
+are `operator/status_hides_*.py` and `operator/status_ignores_added_control_nodes.py`.
+
+## Cause
+
+- `/readyz` and the node's `problem` had separate conditions, and neither asked whether the leader's API was reachable.
+- Nothing compared the number of voters with the number of nodes.
+- `status` replaced the cluster's list of nodes with that of `operator.toml`.
+
+## Fix
+
+One function decides whether a node can serve. `/readyz`, `problem` and the new `wovenline_control_has_problem` all use
+it, and the dashboard and `status` list `problem`. Surplus voters are a problem. `WovenlineControlRedundancyLost` fires
+for both. `status` adds the nodes that only the cluster lists. It also reports ready relays that no usable trunks
+connect, which K87 had left unreported.
+
+## Test
+
+`HealthReportTest` and `alerts_test.yml`.
+
+## Cost
+
+A follower that cannot reach the leader's API for 3 s is not ready. `/v1/mesh` has the new fields `url` and
+`component_id`.

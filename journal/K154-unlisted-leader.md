@@ -1,0 +1,25 @@
+# K154: a leader that the others no longer listed stopped the API
+
+Found by a model-run test of the operator's tools. After the documented replacement of a host that still ran and led,
+every listed node answered 503, and two were ready (`operations/reload_without_leader_stops_admission.py`).
+
+## Cause
+
+Nodes forward only to their `[[nodes]]`, and the unlisted leader kept appending, so nobody took over.
+
+## Fix
+
+A node's status has the names that it lists. The Raft leader reads them every 3 s, and hands over to a node that omits
+it. Until then the others are not ready ([K115](K115-status-hides-lost-redundancy.md)).
+
+## Test
+
+`HealthReportTest.UnlistedLeaderHandsOverAndItsVoteIsReportedUntilItIsRemoved`.
+
+## Cost
+
+Up to about 4 s without admissions through the reloaded nodes.
+
+## Rejected
+
+Refusing the reload would not cover a restart with the new file.
