@@ -25,3 +25,9 @@ A restart of one of the three then loses the quorum, as it does with five voters
 ## Rejected
 
 Keeping an absent member in `recover` would not cover a start alone.
+
+## Test of the fix
+
+A model-run test found that the learner of a node that had crashed while joining kept the leader from adding the voter
+(`storage_fixes/abandoned_learner_blocks_changes.py`). Learners no longer count. The test is
+`RestoreTest.ThreeOfFiveNodesAdmitAfterTheOthersCrashedWhileJoining`.

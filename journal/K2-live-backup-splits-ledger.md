@@ -26,3 +26,10 @@ Such a restore needs `recover`. The supervisor reads one more of etcd's formats.
 ## Rejected
 
 Calling these disks damaged is simpler, but leaves an operator who has only such backups with nothing.
+
+## Test of the fix
+
+A model-run test found a regression. One flipped bit in a stale disk's index made it look like the newest backup, and
+`recover` then lost 50 of 100 calls (`storage_fixes/damaged_database_index_loses_calls.py`). The index now counts only
+if the database's last revision agrees with it; otherwise the disk is damaged. A member that starts from its disk also
+compares its last batch with the other starters' before it may lead.

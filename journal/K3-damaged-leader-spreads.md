@@ -30,3 +30,10 @@ A join reads the log twice, and needs space for both copies. A node without that
 ## Rejected
 
 Verifying on the leader before every join would add that read to the leader's load in each rolling restart.
+
+## Test of the fix
+
+A model-run test flipped a bit in the claim's key, not its value (`storage_fixes/damaged_key_name_spreads.py`). The
+running leader still found the claim through etcd's index in memory, but its copies lacked it and rejected every append.
+The verification now checks stored keys, and requires a claim for a log that is not empty. The test is
+`DamagedDiskTest.DamagedKeyInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesIt`.

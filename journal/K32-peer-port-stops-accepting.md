@@ -25,3 +25,10 @@ connections and wait for it.
 ## Rejected
 
 A proxy that limits connections would hide the source addresses that etcd checks against certificates.
+
+## Test of the fix
+
+A model-run test found a regression: with a wildcard `peer_listen` and a firewall that drops loopback connections, the
+probe restarted the cluster again and again (`storage_fixes/firewall_makes_peer_probe_restart_cluster.py`). A connection
+that times out now counts only after one has succeeded, so behind such a firewall the port is not monitored. The test is
+`PeerLinkTest.FirewallThatDropsTheProbeOfThePeerPortRestartsNothing`.

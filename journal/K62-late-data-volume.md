@@ -18,3 +18,9 @@ It looks whenever etcd is stopped. A member whose directory is removed or mounte
 ## Cost
 
 None.
+
+## Test of the fix
+
+A model-run test found that a volume with the socket file of a killed etcd left the node without access to its member
+(`storage_fixes/late_volume_with_stale_socket_hangs_node.py`). The node now compares the directory's device and inode,
+not the socket's existence. The test is `RestoreTest.MemberJoinsAgainIfItsEarlierDirectoryReplacesTheRunningOne`.

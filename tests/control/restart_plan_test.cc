@@ -83,6 +83,12 @@ TEST(RestartPlanTest, DatabaseAheadOfItsLogNeverStartsInAQuorum) {
   EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("b", "c"));
   EXPECT_EQ(plan_restart(disks).problem, "");
   disks[0].state->database_index = 61;
+  disks[1].state->database_index = 58;
+  disks[1].state->database_revision = 30;
+  disks[0].state->database_revision = 32;
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("b", "c")) << "the revision contradicts the index";
+  EXPECT_EQ(plan_restart(disks).problem, "");
+  disks[0].state->database_revision = 33;
   EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("a"));
   EXPECT_THAT(plan_restart(disks).problem, HasSubstr("copies of running nodes"));
 }

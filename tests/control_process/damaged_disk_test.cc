@@ -47,7 +47,9 @@ class DamagedDiskTest : public SupervisionTest {
 
   // Writes in place, because etcd has mapped the file. It commits its database every 100 ms.
   void replace_in_running_database(size_t node, const std::string& text, const std::string& replacement) {
-    const fs::path path = cluster_->get_data_directory(node) / "etcd/member/snap/db";
+    // The node may replace its member as soon as the damage is there.
+    const fs::path path = get_node_file(node, ".db");
+    fs::create_hard_link(cluster_->get_data_directory(node) / "etcd/member/snap/db", path);
     cluster_->wait_until("the database has " + text,
                          [&] { return read_file(path, 1 << 30).find(text) != std::string::npos; });
     // A commit in progress may have copied the text. Each commit changes the file's first pages.
@@ -59,7 +61,7 @@ class DamagedDiskTest : public SupervisionTest {
         std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << replacement;
         headers_without_text.clear();
       }
-      return headers_without_text.size() > 2;
+      return headers_without_text.size() > 2 || fs::hard_link_count(path) == 1;
     });
   }
 
@@ -140,6 +142,17 @@ TEST_F(DamagedDiskTest, DamageInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesI
   expect_working_cluster();
   kill_nodes({0, 1, 2});
   expect_unaided_recovery();
+}
+
+TEST_F(DamagedDiskTest, DamagedKeyInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesIt) {
+  create_cluster({.election_timeout = 1s});
+  admit_call("first");
+  force_raft_snapshot();
+  const size_t leader = cluster_->wait_for_leader();
+  replace_in_running_database(leader, "wovenline/v1/leader", "vovenline/v1/leader");
+  cluster_->kill_node((leader + 1) % 3);
+  cluster_->start_node((leader + 1) % 3);
+  expect_working_cluster();
 }
 
 TEST_F(DamagedDiskTest, IntactCopySurvivesAJoinFromDamagedNodesAndRecoverUsesIt) {

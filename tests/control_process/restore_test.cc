@@ -1,4 +1,6 @@
 // Restarts from backups, on other hosts and without some nodes, and operator's commands that do not finish.
+#include <fcntl.h>
+
 #include <csignal>
 
 #include "control_process/supervision_fixture.h"
@@ -112,11 +114,33 @@ TEST_F(RestoreTest, ThreeOfFiveNodesAdmitAfterRecover) {
   create_stopped_cluster(5);
   start_nodes({0, 1, 2});
   run_recover_command();
+  EXPECT_EQ(create_etcd_client(cluster_->wait_for_leader())->list_members().size(), 4);
   admit_call("second");
   for (size_t node : {3, 4}) cluster_->erase_disk(node);
   kill_nodes({0, 1, 2});
   start_nodes({0, 1, 2, 3, 4});
   expect_working_cluster();
+}
+
+TEST_F(RestoreTest, ThreeOfFiveNodesAdmitAfterTheOthersCrashedWhileJoining) {
+  create_cluster({.node_count = 5, .election_timeout = 1s});
+  kill_nodes({3, 4});
+  admit_call("first");
+  const LiveConfig config(load_control_config(get_node_file(0, ".toml")));
+  PeerClient peers(config);
+  for (const char* name : {"control-3", "control-4"}) {
+    cluster_->wait_until("the node has a learner", [&] {
+      try {
+        return peers
+            .send_command(config.get_config()->nodes[cluster_->wait_for_leader()], "add-learner",
+                          {{"name", name}, {"cluster_id", 0}})
+            .contains("member_id");
+      } catch (const ClusterError&) {
+        return false;
+      }
+    });
+  }
+  admit_call("second");
 }
 
 TEST_F(RestoreTest, DeclinedRecoverLeavesTheMembersRunning) {
@@ -166,6 +190,18 @@ TEST_F(RestoreTest, DataThatAppearsAfterTheStartIsUsed) {
   start_nodes({0, 1, 2});
   for (size_t node : {0, 1, 2}) wait_for_problem(node, "no node has data");
   for (size_t node : {0, 1, 2}) fs::rename(get_saved_directory(node), cluster_->get_data_directory(node) / "etcd");
+  expect_working_cluster();
+}
+
+TEST_F(RestoreTest, MemberJoinsAgainIfItsEarlierDirectoryReplacesTheRunningOne) {
+  create_cluster();
+  cluster_->kill_node(2);
+  const fs::path directory = cluster_->get_data_directory(2) / "etcd";
+  fs::rename(directory, get_saved_directory(2));
+  cluster_->start_node(2);
+  expect_working_cluster();
+  ASSERT_EQ(renameat2(AT_FDCWD, directory.c_str(), AT_FDCWD, get_saved_directory(2).c_str(), RENAME_EXCHANGE), 0);
+  wait_for_log_text(2, "mounted over");
   expect_working_cluster();
 }
 

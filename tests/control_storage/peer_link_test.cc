@@ -41,6 +41,17 @@ TEST_F(PeerLinkTest, RaftLeaderWhoseEntriesAreDroppedForcesAnElection) {
   admit_call("first");
 }
 
+TEST_F(PeerLinkTest, FirewallThatDropsTheProbeOfThePeerPortRestartsNothing) {
+  ASSERT_TRUE(
+      run_shell(fmt::format("nft 'add chain ip test input {{ type filter hook input priority 0; }};"
+                            "add rule ip test input tcp dport {} counter drop'",
+                            kLabEtcdPeerPort)));
+  create_cluster({.node_count = 1});
+  cluster_->wait_until("ten probes are dropped",
+                       [] { return run_shell("nft list ruleset | grep -q 'packets [0-9][0-9]'"); });
+  EXPECT_THAT(cluster_->read_logs(), testing::Not(testing::HasSubstr("replacing the member")));
+}
+
 TEST_F(PeerLinkTest, JoinThatMakesProgressOutlastsItsTimeout) {
   create_cluster({.election_timeout = 1s});
   cluster_->kill_node(2);

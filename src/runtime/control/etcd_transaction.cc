@@ -3,6 +3,8 @@
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 
+#include "runtime/control/supervisor/protobuf_message.h"
+
 namespace wovenline {
 namespace {
 
@@ -13,7 +15,7 @@ enum OperationField : uint8_t { kRange = 1, kPut, kDeleteRange };
 enum RangeField : uint8_t { kRangeKey = 1, kRangeEnd, kLimit, kSerializable = 7 };
 enum ResultField : uint8_t { kSucceeded = 2, kResponses };
 constexpr uint32_t kRangeEntries = 2;
-constexpr uint32_t kEntryValue = 5;
+enum EntryField : uint8_t { kEntryKey = 1, kEntryValue = 5 };
 // Compare.CompareTarget. The default comparison is EQUAL.
 enum CompareTarget : uint8_t { kModificationTarget = 2, kValueTarget };
 
@@ -28,13 +30,14 @@ void add_operation(std::string& message, OperationField type, std::string_view k
   if (is_serializable) request.add_bool(kSerializable, true);
 }
 
-std::vector<std::string> parse_range(protozero::pbf_reader range) {
-  std::vector<std::string> values;
+std::vector<EtcdEntry> parse_range(protozero::pbf_reader range) {
+  std::vector<EtcdEntry> entries;
   while (range.next(kRangeEntries)) {
-    protozero::pbf_reader entry = range.get_message();
-    values.push_back(entry.next(kEntryValue) ? entry.get_bytes() : "");
+    const protozero::data_view bytes = range.get_view();
+    const ProtobufMessage entry({bytes.data(), bytes.size()});
+    entries.push_back({std::string(entry.get_bytes(kEntryKey)), std::string(entry.get_bytes(kEntryValue))});
   }
-  return values;
+  return entries;
 }
 
 }  // namespace
@@ -87,7 +90,7 @@ std::string make_local_range_request(std::string_view key, std::string_view end_
   return message;
 }
 
-std::vector<std::string> parse_range_result(std::string_view message) {
+std::vector<EtcdEntry> parse_range_result(std::string_view message) {
   return parse_range(protozero::pbf_reader(message.data(), message.size()));
 }
 

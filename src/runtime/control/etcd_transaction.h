@@ -28,10 +28,15 @@ class EtcdTransaction {
   std::string message_;
 };
 
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+};
+
 struct EtcdTransactionResult {
   bool succeeded = false;
-  // For each read, its values in the order of their keys.
-  std::vector<std::vector<std::string>> reads;
+  // For each read, its entries in the order of their keys.
+  std::vector<std::vector<EtcdEntry>> reads;
 };
 
 // Throws protozero::exception if message is malformed.
@@ -39,7 +44,7 @@ EtcdTransactionResult parse_transaction_result(std::string_view message);
 
 // As add_local_read, for at most limit keys. A learner answers this, but no transaction.
 std::string make_local_range_request(std::string_view key, std::string_view end_key, size_t limit);
-// Returns the values in the order of their keys. Throws protozero::exception if message is malformed.
-std::vector<std::string> parse_range_result(std::string_view message);
+// Returns the entries in the order of their keys. Throws protozero::exception if message is malformed.
+std::vector<EtcdEntry> parse_range_result(std::string_view message);
 
 }  // namespace wovenline

@@ -19,6 +19,8 @@ class LedgerAuditor {
     uint64_t etcd_start_count = 0;
     LedgerAudit audit;
     bool has_diverged = false;
+    bool has_passed_verification = false;
+    std::optional<Instant> first_comparison_deadline;
     Instant next_verification_time = kDistantPast;
     // Both by node name.
     std::map<std::string, std::future<NodeStatus>> status_requests;
@@ -27,9 +29,12 @@ class LedgerAuditor {
 
   Duration run_step();
   void verify_stored_log();
+  void report_last_sequence();
+  // Returns false if it must be repeated, because a peer is still starting.
+  bool compare_after_start(const MemberStatus& member);
   // Never waits for a reply, so that a silent node does not delay the comparison with the others.
   void poll_peers(const MemberStatus& member);
-  void compare_with_peer(const NodeStatus& peer);
+  void compare_with_peer(const MemberStatus& member, const NodeStatus& peer);
 
   const LiveConfig& config_;
   MemberSupervisor& supervisor_;

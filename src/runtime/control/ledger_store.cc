@@ -31,13 +31,15 @@ void read_fields(const json& fields, LeaderClaim& claim) {
 }
 void read_fields(const json& fields, LogHead& head) { head = {fields.at("last"), fields.at("first")}; }
 
-// values is the result of reading key.
+// entries is the result of reading key. etcd finds an entry through an index in memory, even if its stored key is
+// damaged.
 template <typename Record>
-Record parse_stored_record(std::string_view key, const std::vector<std::string>& values) try {
+Record parse_stored_record(std::string_view key, const std::vector<EtcdEntry>& entries) try {
   Record record;
-  if (values.empty()) return record;
-  read_fields(json::parse(values.front()), record);
-  record.stored_value = values.front();
+  if (entries.empty()) return record;
+  if (entries.front().key != key) throw DamagedLogError(fmt::format("the key {} is damaged", key));
+  read_fields(json::parse(entries.front().value), record);
+  record.stored_value = entries.front().value;
   const json fields = list_fields(record);
   if (record.stored_value != encode_with_checksum(fields) && record.stored_value != fields.dump())
     throw DamagedLogError(fmt::format("{} has a wrong checksum", key));
@@ -63,19 +65,22 @@ LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) {
   transaction.add_local_read(format_log_key(first_sequence), format_log_key(first_sequence + batch_count));
   EtcdTransactionResult result = execute_transaction(transaction, kReadTimeout);
   LogPage page{parse_stored_record<LeaderClaim>(kLeaderKey, result.reads.at(0)),
-               parse_stored_record<LogHead>(kHeadKey, result.reads.at(1)), std::move(result.reads.at(2))};
+               parse_stored_record<LogHead>(kHeadKey, result.reads.at(1))};
+  for (EtcdEntry& entry : result.reads.at(2)) page.batches.push_back(std::move(entry.value));
   if (page.batches.empty() && page.head.first_sequence <= first_sequence && first_sequence <= page.head.last_sequence)
     throw DamagedLogError(fmt::format("batch {} is missing", first_sequence));
   return page;
 }
 
-LogHead LedgerStore::read_head() { return parse_stored_record<LogHead>(kHeadKey, read_values(kHeadKey)); }
+LogHead LedgerStore::read_head() { return parse_stored_record<LogHead>(kHeadKey, read_entries(kHeadKey)); }
 
 void LedgerStore::verify_log() {
-  parse_stored_record<LeaderClaim>(kLeaderKey, read_values(kLeaderKey));
   LogHead head = read_head();
+  if (parse_stored_record<LeaderClaim>(kLeaderKey, read_entries(kLeaderKey)).stored_value.empty() &&
+      head.last_sequence != 0)
+    throw DamagedLogError(fmt::format("{} is missing", kLeaderKey));
   while (!verify_batches(head)) head = read_head();
-  if (!read_values(format_log_key(head.last_sequence + 1), format_log_key(UINT64_MAX)).empty() &&
+  if (!read_entries(format_log_key(head.last_sequence + 1), format_log_key(UINT64_MAX)).empty() &&
       read_head().last_sequence <= head.last_sequence) {
     throw DamagedLogError(fmt::format("the head ends at batch {}, but later ones are stored", head.last_sequence));
   }
@@ -85,10 +90,10 @@ bool LedgerStore::verify_batches(const LogHead& head) {
   size_t checkpoint_count = 0;
   for (uint64_t sequence = head.first_sequence; sequence <= head.last_sequence;) {
     const uint64_t end_sequence = std::min(sequence + kVerifiedPageBatchCount, head.last_sequence + 1);
-    for (const std::string& value :
-         read_values(format_log_key(sequence), format_log_key(end_sequence), kVerifiedPageBatchCount)) {
-      const std::optional<ParsedBatch> batch = parse_batch(to_bytes(value));
-      if (!batch || batch->sequence != sequence) break;
+    for (const EtcdEntry& entry :
+         read_entries(format_log_key(sequence), format_log_key(end_sequence), kVerifiedPageBatchCount)) {
+      const std::optional<ParsedBatch> batch = parse_batch(to_bytes(entry.value));
+      if (!batch || batch->sequence != sequence || entry.key != format_log_key(sequence)) break;
       checkpoint_count += std::ranges::count_if(batch->operations, [](const LedgerOperation& operation) {
         return std::holds_alternative<CheckpointOperation>(operation);
       });
@@ -136,7 +141,7 @@ bool LedgerStore::append_batch(const LeaderClaim& claim, LogHead& head, const Le
   return result.succeeded;
 }
 
-std::vector<std::string> LedgerStore::read_values(std::string_view key, std::string_view end_key, size_t limit) {
+std::vector<EtcdEntry> LedgerStore::read_entries(std::string_view key, std::string_view end_key, size_t limit) {
   return parse_range_result(
       client_.call_method(kEtcdRangePath, make_local_range_request(key, end_key, limit), kReadTimeout));
 }

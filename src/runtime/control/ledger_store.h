@@ -64,7 +64,7 @@ class LedgerStore {
   bool append_batch(const LeaderClaim& claim, LogHead& head, const LedgerBatch& batch);
 
  private:
-  std::vector<std::string> read_values(std::string_view key, std::string_view end_key = {}, size_t limit = 1);
+  std::vector<EtcdEntry> read_entries(std::string_view key, std::string_view end_key = {}, size_t limit = 1);
   // Returns false if the log was truncated past the next batch to verify.
   bool verify_batches(const LogHead& head);
   EtcdTransactionResult execute_transaction(const EtcdTransaction& transaction, Duration timeout);

@@ -44,7 +44,15 @@ struct BoltLeafElement {
   uint32_t value_size;
 };
 
+struct BoltBranchElement {
+  uint32_t key_offset;
+  uint32_t key_size;
+  uint64_t child_page;
+};
+
 constexpr uint16_t kLeafPageFlag = 2;
+// Ends a cycle of damaged pages.
+constexpr int kMaxTreeDepth = 32;
 
 // Bytes that cannot be read are zeros.
 class BoltFile {
@@ -77,6 +85,27 @@ class BoltFile {
     return std::nullopt;
   }
 
+  // Returns the offset of the bucket's root page.
+  std::optional<uint64_t> find_bucket(const BoltMetadata& metadata, std::string_view name) {
+    const std::optional<uint64_t> offset = find_value(metadata.root.root_page * metadata.page_size, name);
+    if (!offset) return std::nullopt;
+    const auto bucket = read_value<BoltBucketHeader>(*offset);
+    return bucket.root_page == 0 ? *offset + sizeof bucket : bucket.root_page * metadata.page_size;
+  }
+
+  // Returns the offset of the highest key under a page.
+  std::optional<uint64_t> find_last_key(uint64_t page_offset, uint64_t page_size) {
+    static_assert(sizeof(BoltBranchElement) == sizeof(BoltLeafElement));
+    for (int depth = 0; depth < kMaxTreeDepth; ++depth) {
+      const auto header = read_value<BoltPageHeader>(page_offset);
+      if (header.element_count == 0) break;
+      const uint64_t offset = page_offset + sizeof header + (header.element_count - 1) * sizeof(BoltLeafElement);
+      if (header.flags == kLeafPageFlag) return offset + read_value<BoltLeafElement>(offset).key_offset;
+      page_offset = read_value<BoltBranchElement>(offset).child_page * page_size;
+    }
+    return std::nullopt;
+  }
+
  private:
   std::string read_bytes(uint64_t offset, size_t size) {
     std::string bytes(size, '\0');
@@ -99,17 +128,19 @@ class BoltFile {
 
 }  // namespace
 
-uint64_t read_database_index(const std::filesystem::path& database_file) {
+DatabasePosition read_database_position(const std::filesystem::path& database_file) {
   BoltFile file(database_file);
   const std::optional<BoltMetadata> metadata = file.read_newest_metadata();
-  if (!metadata) return 0;
-  const std::optional<uint64_t> bucket_offset = file.find_value(metadata->root.root_page * metadata->page_size, "meta");
-  if (!bucket_offset) return 0;
-  const auto bucket = file.read_value<BoltBucketHeader>(*bucket_offset);
-  const std::optional<uint64_t> value_offset =
-      file.find_value(bucket.root_page == 0 ? *bucket_offset + sizeof bucket : bucket.root_page * metadata->page_size,
-                      "consistent_index");
-  return value_offset ? be64toh(file.read_value<uint64_t>(*value_offset)) : 0;
+  if (!metadata) return {};
+  const std::optional<uint64_t> meta_bucket = file.find_bucket(*metadata, "meta");
+  const std::optional<uint64_t> key_bucket = file.find_bucket(*metadata, "key");
+  if (!meta_bucket || !key_bucket) return {};
+  const auto read_integer = [&](std::optional<uint64_t> offset) {
+    return offset ? be64toh(file.read_value<uint64_t>(*offset)) : 0;
+  };
+  // Each key of the bucket "key" starts with a revision.
+  return {read_integer(file.find_value(*meta_bucket, "consistent_index")),
+          read_integer(file.find_last_key(*key_bucket, metadata->page_size))};
 }
 
 }  // namespace wovenline

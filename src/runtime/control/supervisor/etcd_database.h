@@ -6,8 +6,14 @@
 
 namespace wovenline {
 
-// The index of the last Raft entry that the database has applied. etcd skips all entries up to it, whatever its log
-// holds. Returns 0 if the file or the value is missing or unreadable; etcd then replays its log, or fails.
-uint64_t read_database_index(const std::filesystem::path& database_file);
+struct DatabasePosition {
+  // The last Raft entry that the database has applied. etcd skips all entries up to it, whatever its log holds.
+  uint64_t index = 0;
+  // The number of entries that have changed a key.
+  uint64_t revision = 0;
+};
+
+// A value that is missing or unreadable is 0; etcd then replays its log, or fails. Neither value has a checksum.
+DatabasePosition read_database_position(const std::filesystem::path& database_file);
 
 }  // namespace wovenline

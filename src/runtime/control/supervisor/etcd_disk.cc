@@ -164,7 +164,9 @@ std::optional<LogContents> read_log(const fs::path& etcd_directory) try {
   if (paths.empty()) return std::nullopt;
   LogContents log{.last_file = paths.back()};
   // Before the log, so that the database of a running member does not appear to be ahead of it.
-  log.state.database_index = read_database_index(etcd_directory / "member/snap/db");
+  const DatabasePosition database = read_database_position(etcd_directory / "member/snap/db");
+  log.state.database_index = database.index;
+  log.state.database_revision = database.revision;
   log.state.is_sole_start_pending = fs::exists(etcd_directory / kSoleStartFileName);
   LogRemainder remainder;
   for (const fs::path& path : paths) {

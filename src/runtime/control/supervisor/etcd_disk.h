@@ -24,8 +24,9 @@ struct RaftDiskState {
   // Where the members dial each other after a start from this disk. Empty if the node runs an earlier release.
   std::map<MemberId, std::string> peer_urls;
   uint64_t snapshot_index = 0;
-  // See read_database_index. It is above last_index if the log was copied before the database.
+  // See DatabasePosition. The index is above last_index if the log was copied before the database.
   uint64_t database_index = 0;
+  uint64_t database_revision = 0;
   // True between begin_sole_start and end_sole_start.
   bool is_sole_start_pending = false;
   // Why the log is readable only up to last_index; empty if it is intact.
@@ -35,7 +36,7 @@ struct RaftDiskState {
   bool has_leader_entries() const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaftDiskState, cluster_id, member_id, last_term, last_index, voters,
-                                                commit_index, last_voters, peer_urls, database_index,
+                                                commit_index, last_voters, peer_urls, database_index, database_revision,
                                                 is_sole_start_pending, log_damage)
 
 // Returns nullopt if etcd_directory holds no log. A torn last write is ignored, as etcd ignores it.

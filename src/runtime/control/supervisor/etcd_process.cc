@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <regex>
@@ -217,6 +218,12 @@ void complete_sole_start(const ControlConfig& config, EtcdClient& etcd) {
     if (disk && disk->snapshot_index >= update_index) return end_sole_start(get_etcd_directory(config));
   }
   throw ClusterError(fmt::format("etcd took no snapshot in {} s", to_seconds(kSnapshotTimeout)));
+}
+
+std::pair<dev_t, ino_t> identify_etcd_directory(const ControlConfig& config) {
+  struct stat status {};
+  stat(get_etcd_directory(config).c_str(), &status);
+  return {status.st_dev, status.st_ino};
 }
 
 bool has_etcd_data(const ControlConfig& config) {

@@ -51,6 +51,8 @@ std::filesystem::path select_restart_directory(const ControlConfig& config);
 // snapshot. After the next start, with kFromDisk, joining members then get a copy of the database instead of the log.
 void complete_sole_start(const ControlConfig& config, EtcdClient& etcd);
 
+// The device and inode of the directory, which change if it is replaced or mounted over. Both are 0 if it is missing.
+std::pair<dev_t, ino_t> identify_etcd_directory(const ControlConfig& config);
 bool has_etcd_data(const ControlConfig& config);
 uint64_t measure_etcd_data(const ControlConfig& config);
 std::filesystem::file_time_type find_last_etcd_write_time(const ControlConfig& config);

@@ -10,19 +10,20 @@ namespace {
 constexpr Duration kProbeTimeout = 500ms;
 constexpr int kMaxProbeFailureCount = 5;
 
+}  // namespace
+
 // A TLS listener closes the connection after this request, which shows as well as a reply that it accepts connections.
-bool does_request_time_out(const SocketAddress& address) {
+bool PeerPortMonitor::does_request_time_out(const SocketAddress& address) {
   constexpr std::string_view kRequest = "GET /version HTTP/1.0\r\n\r\n";
   const FileDescriptor socket = open_socket(get_family(address.ip), SOCK_STREAM);
   const KernelAddress target = to_kernel_address(address, get_family(address.ip));
   if (connect(socket.get(), &target.generic, target.get_size()) != 0 && errno != EINPROGRESS) return false;
   pollfd entry{socket.get(), POLLOUT, 0};
-  if (!wait_until_ready({&entry, 1}, kProbeTimeout)) return true;
+  if (!wait_until_ready({&entry, 1}, kProbeTimeout)) return has_connected_;
+  has_connected_ = true;
   return send(socket.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL) > 0 &&
          !wait_until_readable(socket.get(), kProbeTimeout);
 }
-
-}  // namespace
 
 void PeerPortMonitor::probe_port(const SocketAddress& address) {
   failure_count_ = does_request_time_out(address) ? std::min(failure_count_ + 1, kMaxProbeFailureCount) : 0;

@@ -8,13 +8,17 @@ namespace wovenline {
 // etcd's TLS listener stops for good after one failed accept, as at the limit on open files.
 class PeerPortMonitor {
  public:
-  // Blocks for up to a second.
+  // Blocks for up to a second. A wildcard address is probed on loopback.
   void probe_port(const SocketAddress& address);
   bool is_unresponsive() const;
 
  private:
+  bool does_request_time_out(const SocketAddress& address);
+
   // Of consecutive probes.
   int failure_count_ = 0;
+  // Until then, a connection that times out may be dropped by a firewall rather than by a full backlog.
+  bool has_connected_ = false;
 };
 
 // A Raft leader stays in office while its heartbeats arrive, even if its entries, which are larger, do not.

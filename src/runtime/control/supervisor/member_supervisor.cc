@@ -208,8 +208,7 @@ void MemberSupervisor::check_process() {
       (state == MemberState::kJoining ? status_.problem : status_.disk_damage) =
           fmt::format("etcd failed on this disk with exit status {}; see the node's log", *exit_status);
     }
-  } else if (std::error_code error;
-             state == MemberState::kServing && !std::filesystem::exists(config->etcd.client_socket, error) && !error) {
+  } else if (identify_etcd_directory(*config) != etcd_directory_identity_) {
     log_warning("stopping etcd, because its directory was removed or mounted over");
     stop_member();
   }
@@ -495,6 +494,7 @@ json MemberSupervisor::describe_disk() const {
 void MemberSupervisor::start_member(const StartOrder& order, MemberState state, Duration timeout) {
   round_token_.reset();
   process_ = start_etcd(*config_.get_config(), order);
+  etcd_directory_identity_ = identify_etcd_directory(*config_.get_config());
   log_info("etcd started", {{"pid", process_->get_pid()}, {"state", json(state).get<std::string>()}});
   const std::scoped_lock lock(status_mutex_);
   status_ = {.state = state,

@@ -82,6 +82,7 @@ class MemberSupervisor {
   // Held while etcd is started or stopped, or its files are read. It is taken before status_mutex_.
   std::mutex transition_mutex_;
   std::unique_ptr<ChildProcess> process_;
+  std::pair<dev_t, ino_t> etcd_directory_identity_;
   std::optional<uint64_t> round_token_;
   // Until then, an operator's command restarts the cluster.
   Instant operator_deadline_ = kDistantPast;

@@ -88,8 +88,8 @@ void MembershipEditor::update_placeholder_voters() {
            std::ranges::count(config->nodes, member.peer_url, &ControlNodeAddress::etcd_peer_url) == 0;
   };
   const auto needs_placeholder = [&](const std::vector<EtcdMember>& members) {
-    return count_voters(members) == members.size() && members.size() >= config->get_majority_count() &&
-           !config->is_quorum_a_majority(members.size());
+    return count_voters(members) >= config->get_majority_count() &&
+           !config->is_quorum_a_majority(count_voters(members));
   };
   std::vector<EtcdMember> members = etcd_.list_members();
   const Instant now = read_monotonic_clock();
@@ -97,16 +97,23 @@ void MembershipEditor::update_placeholder_voters() {
       needs_placeholder(members) ? std::optional(minority_quorum_time_.value_or(now)) : std::nullopt;
   const bool is_due = now - minority_quorum_time_.value_or(now) > kPlaceholderDelay;
   if (!is_due && std::ranges::none_of(members, is_obsolete)) return;
-  const size_t serving_count = std::ranges::count_if(peers_.fetch_statuses(), &NodeStatus::has_raft_leader);
+  const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
+  const size_t serving_count = std::ranges::count_if(statuses, &NodeStatus::has_raft_leader);
 
   const std::scoped_lock lock(mutex_);
   members = list_current_members();
   if (const auto obsolete = std::ranges::find_if(members, is_obsolete); obsolete != members.end())
     return remove_member(*obsolete, count_voters(members));
-  if (!needs_placeholder(members) || serving_count < members.size()) return;
-  for (const ControlNodeAddress& node : config->nodes) {
-    if (std::ranges::any_of(members, [&](const auto& member) { return belongs_to_node(member, node.name, *config); }))
-      continue;
+  if (!needs_placeholder(members) || serving_count < count_voters(members)) return;
+  for (const NodeStatus& status : statuses) {
+    const ControlNodeAddress& node = status.node;
+    const auto member =
+        std::ranges::find_if(members, [&](const auto& other) { return belongs_to_node(other, node.name, *config); });
+    if (member != members.end()) {
+      // A node that crashes during its join leaves a learner.
+      if (!member->is_learner || status.member) continue;
+      remove_member(*member, count_voters(members));
+    }
     log_info("adding a placeholder voter", {{"node", node.name}});
     etcd_.add_member(node.etcd_peer_url, /*is_learner=*/false);
     return;

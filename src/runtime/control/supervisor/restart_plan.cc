@@ -27,6 +27,27 @@ std::pair<uint64_t, uint64_t> get_log_position(const NodeDisk& disk) {
   return {disk.state->last_term, disk.state->last_index};
 }
 
+// A database that is ahead of the newest consistent disk's log has more revisions than that log can add to that disk's
+// database. If it has not, its index is wrong.
+void mark_wrong_database_indexes(std::vector<NodeDisk>& disks) {
+  const NodeDisk* reference = nullptr;
+  for (const NodeDisk& disk : disks) {
+    if (!disk.state || !disk.damage.empty() || disk.state->database_index > disk.state->last_index) continue;
+    if (may_have_voted(disk) && (reference == nullptr || get_log_position(disk) > get_log_position(*reference)))
+      reference = &disk;
+  }
+  if (reference == nullptr) return;
+  const RaftDiskState& state = *reference->state;
+  for (NodeDisk& disk : disks) {
+    if (disk.state && disk.damage.empty() &&
+        disk.state->database_index > std::max(state.last_index, disk.state->last_index) &&
+        disk.state->database_revision <= state.database_revision + (state.last_index - state.database_index)) {
+      disk.damage = fmt::format("its database has index {}, but only revision {}", disk.state->database_index,
+                                disk.state->database_revision);
+    }
+  }
+}
+
 // Every committed entry is on more than half of the voters, so any half of them includes a copy.
 std::string describe_missing_voters(const std::set<MemberId>& voters, const std::vector<NodeDisk>& disks) {
   const size_t usable_count = std::ranges::count_if(voters, [&](MemberId id) {
@@ -68,9 +89,13 @@ RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
   });
   if (!may_have_voted(newest)) return {.problem = "no disk belongs to a voting member"};
 
-  const NodeDisk& newest_database = *std::ranges::max_element(
-      disks, {}, [](const NodeDisk& disk) { return std::pair(may_have_voted(disk), disk.state->database_index); });
-  if (newest_database.state->database_index > newest.state->last_index) {
+  const auto is_ahead_of_all_logs = [&](const NodeDisk& disk) {
+    return may_have_voted(disk) && disk.state->database_index > newest.state->last_index;
+  };
+  const NodeDisk& newest_database = *std::ranges::max_element(disks, {}, [&](const NodeDisk& disk) {
+    return std::pair(is_ahead_of_all_logs(disk), disk.state->database_revision);
+  });
+  if (is_ahead_of_all_logs(newest_database)) {
     return {.starter_names = {newest_database.node_name},
             .starts_alone = true,
             .newest_disk = *newest_database.state,
@@ -103,7 +128,8 @@ void RestartPlan::start_alone() {
   starts_alone = true;
 }
 
-RestartPlan plan_restart(const std::vector<NodeDisk>& disks) {
+RestartPlan plan_restart(std::vector<NodeDisk> disks) {
+  mark_wrong_database_indexes(disks);
   RestartPlan plan = plan_from_intact_disks(disks);
   if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
     return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};

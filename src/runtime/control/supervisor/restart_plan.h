@@ -35,6 +35,6 @@ struct RestartPlan {
 
 // The result is safe only if disks has an element for every node, each taken while all members were stopped.
 // A damaged disk counts as an empty one.
-RestartPlan plan_restart(const std::vector<NodeDisk>& disks);
+RestartPlan plan_restart(std::vector<NodeDisk> disks);
 
 }  // namespace wovenline
