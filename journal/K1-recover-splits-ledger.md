@@ -33,3 +33,11 @@ ledgers that had already split under an earlier release, the one with more batch
 ## Rejected
 
 etcd's `HashKV` needs equal compaction revisions on both members, and compaction runs every 10 s.
+
+## Test of the fix
+
+A model-run test flipped a bit in the claim's key on one disk before a full restart
+(`storage_fixes/damaged_claim_key_loses_calls.py`). That member skipped the last appends and led before its first
+comparison. Once its log was as long as the others', the heads had equal values, so nothing showed the split. Such a
+disk now fails the verification, a member compares itself with the other starters before it leads, and the head has a
+chained hash of the batches (`DamagedDiskTest.AppendFailsOnAnotherLogOfTheSameLength`).

@@ -19,4 +19,4 @@ checkpoint of every shard, and no batch may follow the head. A node claims the l
 
 ## Cost
 
-About 22 bytes per append.
+About 44 bytes per append, with the hash of [K1](K1-recover-splits-ledger.md).

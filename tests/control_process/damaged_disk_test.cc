@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "control_process/supervision_fixture.h"
+#include "runtime/control/ledger_store.h"
 
 namespace wovenline {
 namespace {
@@ -184,6 +185,26 @@ TEST_F(DamagedDiskTest, MemberThatMissesAppendsIsReplaced) {
   replace_in_running_database(follower, claim, other_claim.dump());
   wait_for_log_text(follower, "the same Raft log gave");
   expect_working_cluster();
+}
+
+TEST_F(DamagedDiskTest, AppendFailsOnAnotherLogOfTheSameLength) {
+  create_cluster({.node_count = 1, .election_timeout = 3s});
+  admit_call("first");
+  cluster_->get_process(0).send_signal(SIGSTOP);
+  LedgerStore store(load_control_config(get_node_file(0, ".toml")).etcd);
+  store.claim_leadership({.node_name = "test"});
+  const LogPage page = store.read_page(1, 1);
+  const auto append_deletion = [&](LogHead& head, CallId call_id) {
+    BatchBuilder builder;
+    builder.add_delete_call(call_id);
+    return store.append_batch(page.leader, head,
+                              {head.last_sequence + 1, builder.finish_batch(head.last_sequence + 1)});
+  };
+  std::array heads{page.head, page.head};
+  ASSERT_TRUE(append_deletion(heads[0], 1));
+  create_etcd_client(0)->call_method("KV/Put", {"wovenline/v1/head", page.head.stored_value});
+  ASSERT_TRUE(append_deletion(heads[1], 2));
+  EXPECT_FALSE(append_deletion(heads[0], 3));
 }
 
 TEST_F(DamagedDiskTest, HeadThatHidesBatchesIsReportedAsDamage) {

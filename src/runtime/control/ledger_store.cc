@@ -24,12 +24,18 @@ std::string encode_with_checksum(json fields) {
 json list_fields(const LeaderClaim& claim) {
   return {{"node", claim.node_name}, {"raft_term", claim.raft_term}, {"incarnation", claim.incarnation}};
 }
-json list_fields(const LogHead& head) { return {{"last", head.last_sequence}, {"first", head.first_sequence}}; }
+json list_fields(const LogHead& head) {
+  json fields{{"last", head.last_sequence}, {"first", head.first_sequence}};
+  if (head.log_hash != 0) fields["log_hash"] = head.log_hash;
+  return fields;
+}
 
 void read_fields(const json& fields, LeaderClaim& claim) {
   claim = {fields.at("node"), fields.at("raft_term"), fields.at("incarnation")};
 }
-void read_fields(const json& fields, LogHead& head) { head = {fields.at("last"), fields.at("first")}; }
+void read_fields(const json& fields, LogHead& head) {
+  head = {fields.at("last"), fields.at("first"), fields.value("log_hash", 0U)};
+}
 
 // entries is the result of reading key. etcd finds an entry through an index in memory, even if its stored key is
 // damaged.
@@ -130,7 +136,10 @@ bool LedgerStore::append_batch(const LeaderClaim& claim, LogHead& head, const Le
     return execute_transaction(transaction, write_timeout_).succeeded;
   }
   const uint64_t first_sequence = std::max(head.first_sequence, batch.first_needed_sequence);
-  LogHead next_head{batch.sequence, first_sequence};
+  const Bytes batch_checksum = Bytes(batch.bytes).last(sizeof(uint64_t));
+  LogHead next_head{
+      batch.sequence, first_sequence,
+      static_cast<uint32_t>(combine_hashes(hash_bytes(to_bytes(head.stored_value)), hash_bytes(batch_checksum)))};
   next_head.stored_value = encode_with_checksum(list_fields(next_head));
   transaction.add_put(kHeadKey, next_head.stored_value);
   transaction.add_put(format_log_key(batch.sequence), to_text(batch.bytes));

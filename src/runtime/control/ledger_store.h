@@ -1,7 +1,7 @@
 // The ledger's keys in etcd.
 //
 //   wovenline/v1/leader     the node that may append, and the Raft term in which it claimed that right
-//   wovenline/v1/head       the sequences of the last and the first stored batch
+//   wovenline/v1/head       the sequences of the last and the first stored batch, and a hash of the log
 //   wovenline/v1/log/N      one batch; N is 16 hexadecimal digits
 //
 // Every value has a checksum, except a claim or a head that an earlier release wrote. Conditions compare values,
@@ -27,6 +27,8 @@ struct LeaderClaim {
 struct LogHead {
   uint64_t last_sequence = 0;
   uint64_t first_sequence = 1;
+  // Of the previous head and the last batch, so that different logs never have equal heads. 0 from an earlier release.
+  uint32_t log_hash = 0;
   // Empty if the log is.
   std::string stored_value;
 };
