@@ -6,6 +6,7 @@ CMAKE_OPTIONS ?=
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+LIST_EXPECTED_FAILURES = sed -nE '/^(EXPECTED FAILURE|UNEXPECTED PASS)/p' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log
 
 .PHONY: build package build-all test demo scorecard bench format clean
 
@@ -25,7 +26,9 @@ build-all:
 # A process test runs a cluster in real time, so each gets eight cores.
 test: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -LE process --parallel $(JOBS)
+	@$(LIST_EXPECTED_FAILURES)
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L process --parallel $$((($(JOBS) + 7) / 8))
+	@$(LIST_EXPECTED_FAILURES)
 
 demo: build
 	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo

@@ -18,8 +18,8 @@ function(wovenline_add_subdirectories)
 endfunction()
 
 # Builds the .cc files of the current directory as the GoogleTest program <name>_test.
-# label is "unit" (no sockets or real time), "simulation" (whole scenarios on virtual time) or "process" (real sockets
-# or processes). The first two also run under sanitizers.
+# label is "unit" (no sockets or real time), "simulation" (whole scenarios on virtual time), "process" (real sockets
+# or processes) or "known_issue" (simulations that are expected to fail). The first two also run under sanitizers.
 # The target <label>_tests builds all programs of a label.
 function(wovenline_add_tests name label)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)

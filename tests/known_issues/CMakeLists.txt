@@ -1,0 +1,1 @@
+wovenline_add_tests(known_issues known_issue wovenline_fault_search)
