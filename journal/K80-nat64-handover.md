@@ -30,4 +30,5 @@ About four more lookups after each change of network.
 
 ## What failed
 
-Nothing.
+The first version accepted every negative answer, so a backup resolver without DNS64 stopped a working call. Such an
+answer now counts only if none has had a prefix since the source address changed.

@@ -71,7 +71,7 @@ std::optional<Nat64Prefix> find_nat64_prefix(const std::vector<IpAddress>& recor
     for (const size_t byte_count : {12, 8, 7, 6, 5, 4}) {
       // The name's A records are 192.0.0.170 and 192.0.0.171.
       for (const uint32_t ipv4 : {0xc00000aa, 0xc00000ab}) {
-        const Nat64Prefix prefix{record, byte_count};
+        const Nat64Prefix prefix{record, byte_count, /*is_discovered=*/true};
         if (!record.is_ipv4() && prefix.embed_ipv4(IpAddress::from_ipv4(ipv4)) == record) return prefix;
       }
     }
@@ -110,6 +110,7 @@ void Nat64Translator::check_destination(Instant now, const SocketAddress& relay,
   const IpAddress translated = prefix_.embed_ipv4(relay.ip);
   const std::optional<IpAddress> source = find_source_ip({translated, relay.port}, bind_ip_);
   if (source != destination.ipv6_source) lookup_interval_ = {};
+  if (source && source != std::exchange(last_source_, source)) has_dns64_ = false;
   destination = {now, source ? translated : relay.ip, source};
   if (now - lookup_time_ >= lookup_interval_) start_lookup(now);
 }
@@ -130,7 +131,8 @@ void Nat64Translator::collect_lookups() {
     if (lookup->wait_for(0s) != std::future_status::ready) {
       ++lookup;
     } else if (const std::optional<Nat64Prefix> prefix = lookup->get()) {
-      prefix_ = *prefix;
+      if (prefix->is_discovered || !has_dns64_) prefix_ = *prefix;
+      has_dns64_ |= prefix->is_discovered;
       for (auto& [relay_ip, destination] : destinations_) destination.check_time = kDistantPast;
       lookup = lookups_.erase(lookups_.begin(), lookup + 1);
     } else {

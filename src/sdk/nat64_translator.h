@@ -15,6 +15,8 @@ struct Nat64Prefix {
   // By default the well-known 64:ff9b::/96.
   IpAddress address{{0, 0x64, 0xff, 0x9b}};
   size_t byte_count = 12;
+  // By DNS64.
+  bool is_discovered = false;
 
   // By RFC 6052.
   IpAddress embed_ipv4(const IpAddress& ipv4) const;
@@ -50,6 +52,9 @@ class Nat64Translator {
   // By the relay's IPv4 address.
   std::map<IpAddress, Destination> destinations_;
   Nat64Prefix prefix_;
+  // Whether a lookup has found a prefix since the host got last_source_. An answer without one is then ignored.
+  bool has_dns64_ = false;
+  std::optional<IpAddress> last_source_;
   // The oldest first. Each gives nullopt if no name server has answered.
   std::vector<std::future<std::optional<Nat64Prefix>>> lookups_;
   Instant lookup_time_ = kDistantPast;

@@ -103,7 +103,10 @@ TEST(Nat64, ReturnsToTheWellKnownPrefixOnANetworkWithoutDns64) {
     device.join_nat64_network();
     ASSERT_TRUE(device.wait_for_destination(0s));
     device.join_nat64_network("192.0.0.170");
-    EXPECT_TRUE(device.wait_for_destination(3s, "64:ff9b::c633:6401"));
+    // On the same network, that answer comes from a backup resolver.
+    for (Duration time = 1s; time < 9s; time += 1s) EXPECT_EQ(device.translate_relay_ip(time), "2001:db8:c633:6401::");
+    run_shell_script("ip address delete fd00::2 dev lo; ip address add fd00::3 dev lo nodad");
+    EXPECT_TRUE(device.wait_for_destination(9s, "64:ff9b::c633:6401"));
   });
 }
 
