@@ -26,3 +26,8 @@ Client certificates would put TLS on every append, and need keys in configuratio
 
 The first fix kept etcd's JSON gateway for the supervisor's requests. By their source, releases of 3.4 from 3.4.28 on pass
 `unix://NAME` to a gRPC version that rejects that form. The supervisor therefore uses gRPC, and the gateway is off.
+
+## Test of the fix
+
+A model-run cold backup with Python's `shutil.copytree` failed on the socket of the last node to stop, whose etcd is
+killed for lack of a quorum. A node now removes the socket whenever it stops etcd.

@@ -133,9 +133,15 @@ TEST_F(NodeFaultTest, EtcdServesClientsOnlyInsideItsPrivateDirectory) {
   const HttpResult result =
       cluster_->get_client().fetch_response(get_port_url(0, ControlCluster::kUnusedClientPort), {}, 10s);
   EXPECT_THAT(result.error, testing::HasSubstr("refused"));
+  const pid_t etcd_pid = cluster_->fetch_status(0)["etcd_pid"];
+  ASSERT_GT(etcd_pid, 0);
   const fs::path directory = cluster_->get_data_directory(0) / "etcd";
   EXPECT_TRUE(fs::is_socket(directory / "client:0"));
   EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+  cluster_->get_process(0).send_signal(SIGSTOP);
+  kill(etcd_pid, SIGKILL);
+  EXPECT_EQ(cluster_->get_process(0).stop_process(60s), 0);
+  EXPECT_FALSE(fs::exists(directory / "client:0"));
 }
 
 }  // namespace

@@ -104,6 +104,7 @@ MemberSupervisor::~MemberSupervisor() {
   repair_thread_.reset();
   monitor_thread_.reset();
   if (process_) process_->stop_process(status_.has_raft_leader ? kShutdownTimeout : Duration::zero());
+  stop_member();
 }
 
 MemberStatus MemberSupervisor::get_status() const {
@@ -509,6 +510,9 @@ void MemberSupervisor::start_member(const StartOrder& order, MemberState state, 
 void MemberSupervisor::stop_member() {
   round_token_.reset();
   process_.reset();
+  // A killed etcd leaves its socket, which some backup tools cannot copy.
+  std::error_code error;
+  std::filesystem::remove(config_.get_config()->etcd.client_socket, error);
   const std::string disk_damage = get_status().get_disk_damage();
   const bool has_data = has_etcd_data(*config_.get_config());
   const std::scoped_lock lock(status_mutex_);
