@@ -22,3 +22,9 @@ Both cases rejoined in 0.7 s (one run each).
 ## Cost
 
 etcd's version check before a join is skipped too; an etcd that is too old fails when it applies the cluster's version.
+
+## Test of the fix
+
+A model's reading found that the empty log of a round's empty starter counted as a voter's data in the next round. It
+no longer does (`RestartPlanTest.EmptyStarterOfAnEarlierRoundDoesNotCountAsData`). In a model-run test, 4 of 9 rejoins took 8 s
+instead of 1.5 s, against 3 of 9 before the fix. That was not examined.

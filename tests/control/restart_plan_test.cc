@@ -39,6 +39,11 @@ TEST(RestartPlanTest, HalfOfTheVotersSufficeWithOneEmptyStarterButFewerDoNot) {
   EXPECT_THAT(plan_restart({{"a"}, {"b"}, make_disk("c", 3, 3, 60)}).problem, HasSubstr("only 1 of 3"));
 }
 
+TEST(RestartPlanTest, EmptyStarterOfAnEarlierRoundDoesNotCountAsData) {
+  EXPECT_THAT(plan_restart({{"a"}, make_disk("b", 2, 0, 0, {}), make_disk("c", 3, 3, 60)}).problem,
+              HasSubstr("only 1 of 3"));
+}
+
 TEST(RestartPlanTest, DisksThatCouldElectWithoutTheNewestStartEmpty) {
   const RestartPlan plan = plan_restart(
       {make_disk("a", 1, 2, 20), make_disk("b", 2, 2, 21), {"c"}, make_disk("d", 4, 5, 90, {1, 2, 3, 4, 5}), {"e"}});

@@ -48,10 +48,12 @@ void mark_wrong_database_indexes(std::vector<NodeDisk>& disks) {
   }
 }
 
-// Every committed entry is on more than half of the voters, so any half of them includes a copy.
+// Every committed entry is on more than half of the voters, so any half of them includes a copy. An empty starter of an
+// earlier round has a voter's ID but no entry.
 std::string describe_missing_voters(const std::set<MemberId>& voters, const std::vector<NodeDisk>& disks) {
   const size_t usable_count = std::ranges::count_if(voters, [&](MemberId id) {
-    return std::ranges::any_of(disks, [&](const NodeDisk& disk) { return disk.state->member_id == id; });
+    return std::ranges::any_of(
+        disks, [&](const NodeDisk& disk) { return disk.state->member_id == id && disk.state->last_index > 0; });
   });
   if (usable_count * 2 >= voters.size()) return "";
   return fmt::format("only {} of {} voting members still have their data", usable_count, voters.size());
