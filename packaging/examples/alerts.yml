@@ -30,7 +30,7 @@ groups:
         expr: max by (instance) (wovenline_worker_load_ratio) > 0.8
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A worker of {{ $labels.instance }} is over 80% busy, and will shed video."}
+        annotations: {summary: "A worker of {{ $labels.instance }} is over 80% busy, so it has little reserve."}
       - alert: WovenlineLocalPacketLoss
         expr: sum by (instance) (rate(wovenline_udp_receive_drops_total[2m])) > 1
         for: 5m
