@@ -30,3 +30,9 @@ A real fall of capacity during a mute is found only after it.
 ## What failed
 
 Nothing.
+
+## Test of the fix
+
+A model-run test found that speech whose encoder had lowered its rate to under a quarter counted as muted for good, and
+had 67% of its audio on a narrowed link. A mute now has at most 16 kbit/s with headers. That case has 97.3%, as its
+control does, and `AudioRateChangeTest` fails without the change.

@@ -62,6 +62,8 @@ constexpr DataRate kMinProbingAudioRate = DataRate::from_kbit_s(12);
 constexpr Duration kFirstProbeDelay = 1500ms;
 // Of the highest rate so far. Comfort noise takes less.
 constexpr double kMaxMutedAudioShare = 0.25;
+// More is speech from an encoder that has lowered its rate.
+constexpr DataRate kMaxMutedAudioRate = DataRate::from_kbit_s(16);
 // Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
 constexpr uint32_t kMaxOutageRepeatCount = 6;
 // Holds the audio of a caller that is muted at the moment.
@@ -184,7 +186,8 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
   if (offered_audio_.averaged_time == kDemandAveragingTime)
     peak_audio_rate_ = std::max(peak_audio_rate_, offered_audio_.rate);
   demand_.is_muted = carried_video_.rate == DataRate() &&
-                     offered_audio_.rate < std::max(kMinProbingAudioRate, peak_audio_rate_ * kMaxMutedAudioShare);
+                     offered_audio_.rate <
+                         std::clamp(peak_audio_rate_ * kMaxMutedAudioShare, kMinProbingAudioRate, kMaxMutedAudioRate);
   if (role_ != AccessRole::kPrimary || offered_audio_.rate < kMinProbingAudioRate) audio_start_time_ = summary.now;
   if (summary.now - audio_start_time_ >= kFirstProbeDelay && summary.is_repairable)
     demand_.recovery_rate = kMinSpareRepairRate;
