@@ -32,3 +32,9 @@ families with access links, bad windows were 0.46% against 0.40%, and fitting vi
 100 more of `access_fall` and `packet_queue` they were 2.15 against 2.12%, with one breach against none. In that seed,
 `access_fall` 772035, copies of audio filled a queue that the link took for cross traffic, long after its video had
 stopped.
+
+## Test of the fix
+
+A model-run test found that the pacing cut off a 100 KB frame on two uncapped links of 70 ms. The rate now rises so that
+a frame takes at most two thirds of the time that its path leaves. On a long and narrow path, that protects audio less.
+`KeyFrameTest.PacingFitsTheTimeThatALongPathLeaves` fails without the change.

@@ -82,7 +82,8 @@ struct RateDecision {
   size_t external_bytes = 0;
   // Video, copies, parity and padding also wait while all traffic exceeds this rate. Zero means no such bound.
   DataRate optional_traffic_rate;
-  // What may leave at once before that rate applies.
+  // What may leave at once before that rate applies. If positive, the rate only spreads large frames, and rises so that
+  // none expires for it.
   double optional_burst_bytes = 0;
   // Padding fills the link up to this total rate.
   DataRate padding_rate;

@@ -71,6 +71,8 @@ LinkSender::LinkSender(const LinkConfig& config, const LinkSession& session, std
   if (get_traffic_class(options.priority) == TrafficClass::kAudio && !options.deferrable && now > last_audio_time_) {
     next_audio_time_ = now + std::max(now - std::exchange(last_audio_time_, now), kDefaultAudioInterval);
   }
+  if (decision_.rate.optional_burst_bytes > 0 && is_video(get_traffic_class(options.priority)))
+    pacers_.fit_frame(queue_.get_queued_bytes(), options.latest_departure - now);
   if (flush_time_ > now) schedule_flush(now, options);
   return true;
 }
@@ -363,6 +365,7 @@ QueueMask LinkSender::get_permitted_queues(Instant now) const {
     builder_.get_packer().find_next_size(now, queues & -queues);
   }
   paced_backlog_bytes_ = queue_.get_queued_bytes();
+  if (paced_backlog_bytes_ == 0) pacers_.finish_frame();
   flush_time_ = frame_flush_time_ = frame_start_time_ = kNever;
   if (paced_backlog_bytes_ > 0 || builder_.get_parity().has_parity()) {
     const bool awaits_ack = is_byte_window_full(now) && (queue_.get_occupied_queues() & ~kUpperVideoQueues) == 0 &&

@@ -37,6 +37,12 @@ TEST(KeyFrameTest, FrameArrivesWholeOnAFastLink) {
   }
 }
 
+TEST(KeyFrameTest, PacingFitsTheTimeThatALongPathLeaves) {
+  LinkChain chain({.hops = {{"delay_ms = 70", LinkKind::kAccess}}, .deadline = 150ms});
+  send_key_frames(chain);
+  EXPECT_EQ(get_on_time_percent(chain, Layer::kVideo0), 100);
+}
+
 // Offers frames at rate_share of kVideoRate. Returns the time until the layer is shed, or duration.
 Duration offer_frames(LayerShedder& shedder, Instant& now, double rate_share, Duration duration) {
   for (Duration elapsed{}; elapsed < duration; elapsed += kFrameInterval) {
