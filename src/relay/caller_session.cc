@@ -172,11 +172,19 @@ void CallerSession::handle_packet(Packet& packet) {
   service.has_route = !result.route.empty();
   service.route_suspect = result.is_egress_suspect;
   const Priority limit = std::min(result.priority_limit, worker_.cpu.get_limit(grant_.call_id));
-  // The caller's recovery would cross the queue of a direct route too, but may avoid one hop of a longer route.
-  service.route_overloaded = limit < kFirstCopyRank || (result.has_long_queue && result.route.size() == 2);
+  // The caller's recovery would cross the queue of a direct route too, but may avoid one link between other regions.
+  service.route_overloaded = limit < kFirstCopyRank || (result.has_long_queue && count_region_crossings() <= 1);
   service.trunk_congested = has_congested_trunk_to(route_) || has_congested_trunk_to(peer_relays_) ||
                             has_congested_trunk_to(caller_relays_) || limit < kNoPriorityLimit;
   update_service(apply_cpu_state(service));
+}
+
+size_t CallerSession::count_region_crossings() const {
+  const Directory& directory = worker_.topology->get_directory();
+  size_t crossing_count = 0;
+  for (size_t index = 1; index < route_.size(); ++index)
+    crossing_count += directory.find_region(route_[index - 1]) != directory.find_region(route_[index]);
+  return crossing_count;
 }
 
 bool CallerSession::has_congested_trunk_to(std::span<const RelayId> relays) const {

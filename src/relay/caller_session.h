@@ -91,6 +91,7 @@ class CallerSession final : public Connection {
   // Whether a trunk to the region of any of relays is congested.
   bool has_congested_trunk_to(std::span<const RelayId> relays) const;
   uint8_t count_route_layers() const;
+  size_t count_region_crossings() const;
   ServiceState apply_cpu_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(uint32_t heartbeat_sequence);

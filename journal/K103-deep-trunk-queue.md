@@ -1,0 +1,36 @@
+# K103: A deep queue drains too slowly (partly fixed)
+
+## Found by
+
+A model-run trace of the scorecard.
+
+## How it showed
+
+When a link falls to twice its audio behind 520 ms of queue, the longest gap on seeds 1 to 12 was 970 to 4,256 ms, and
+2,023 ms on average (`traces/trunk_falls_behind_a_deep_queue.toml`, simulated).
+
+## Cause
+
+Callers sent 200 to 570 kbit/s of recovery traffic to relays across the full link, which has 340 kbit/s to spare. They
+are told to hold it only on a route of two relays, and the failover had moved them to a detour through a relay of their
+own region, which crosses the same queue.
+
+## Fix
+
+A route counts as direct if it crosses at most one link between regions.
+
+## Tests
+
+The gaps are now 970 to 2,924 ms, and 1,443 ms on average. `DeepTrunkQueueTest` bounds the median of nine seeds, which
+fell from 2,367 to 1,126 ms. The original case still fails, with 1,126 ms. Deep queues on access links were not tried.
+
+## Cost
+
+On 30 seeds of `trunk_fall`, bad windows fell from 2.25 to 2.02%, together with the change of K161.
+
+## What failed
+
+The rest was rejected by arithmetic, and not built. Audio with its headers takes 600 of 940 kbit/s, so the 210 ms of
+queue that make it late drain in 580 ms. With 140 ms to react and 310 ms of added latency, the gap is about 1,030 ms.
+Only dropping audio would shorten that, but the first feedback that shows the depth of the queue arrives after about 1
+s.
