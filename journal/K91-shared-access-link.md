@@ -40,3 +40,11 @@ same. Video beside TCP fell from 91.3 to 90.1% of what fits. Random loss above 3
 A first limit at 20% without a queue shed video at 30% of random loss, which `UncongestedLinkTest` forbids. Also pacing
 audio copies to the limit, or capping the learned random loss, gave no gain beyond noise (5 against 6 breaches of 100),
 and one more breach in `mobile_failover`. A threshold of 4 points cost 4 points of video beside TCP.
+
+## Test of the fix
+
+A model-run test found that 15% of random loss with 20 ms more delay stopped video on an uncapped link for 7 to 11 s,
+since any added delay counted as a queue. A first limit below 22% loss now needs a queue whose lowest delay has risen
+twice, and three times the jitter is ignored. That case has gaps under 150 ms again, and
+`AccessLinkTest.VideoSurvivesRandomLossThatBeginsWithALongerPath` covers it. Taking the controller's own delay signal as
+the proof failed on capped links, where key frames raise it.

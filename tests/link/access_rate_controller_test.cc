@@ -99,6 +99,30 @@ TEST_F(AccessRateControllerTest, FastLinkWithJitterIsNotPaced) {
   EXPECT_EQ(rate_.pacing_rate, DataRate());
 }
 
+TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAudio) {
+  video_rate_ = {};
+  run_for(3s);
+  for (; delay_ < 350ms; delay_ += 10ms) run_for(20ms);
+  run_for(3s);
+  EXPECT_GE(rate_.pacing_rate, kEssentialRate);
+}
+
+TEST(SharedLinkLimiterTest, LimitStaysNearTheSendRateBehindALongQueue) {
+  SharedLinkLimiter limiter;
+  AccessSample sample{.send_time = Instant(10s)};
+  // 200 kbit/s arrive.
+  const auto add_samples = [&](int sample_count, uint64_t lost_size) {
+    for (int index = 0; index < sample_count; ++index) {
+      sample = {sample.send_time + 20ms, sample.arrival_time + 20ms, sample.delivered_bytes + 500,
+                sample.lost_bytes + lost_size, sample.index + 1};
+      limiter.add_sample(sample.send_time, sample, 200ms, 0ms);
+    }
+  };
+  add_samples(50, 500);
+  add_samples(500, 0);
+  EXPECT_LT(limiter.get_limit().value_or(DataRate::from_mbit_s(1)), DataRate::from_kbit_s(600));
+}
+
 TEST_F(AccessRateControllerTest, FallIsMeasuredItsQueueDrainedAndProbesStayHarmless) {
   run_for(3s);
   capacity_ = DataRate::from_kbit_s(400);

@@ -41,6 +41,13 @@ TEST_F(AccessLinkTest, NarrowLinkKeepsItsCopiesWhenOneRetransmissionFits) {
   EXPECT_GE(get_field("/audio/on_time_percent"), 99.3);
 }
 
+TEST_F(AccessLinkTest, VideoSurvivesRandomLossThatBeginsWithALongerPath) {
+  simulate_scenario(
+      make_scenario(R"(to = "b", count = 4, video_kbit_s = [600])",
+                    R"({ at_s = 3, action = "set_access", group = "main", loss_percent = 15, delay_ms = 30 })"));
+  EXPECT_GE(get_field("/video0/on_time_percent"), 90);
+}
+
 TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));

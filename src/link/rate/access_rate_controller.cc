@@ -57,8 +57,10 @@ constexpr double kMaxPlausibleRandomLoss = 0.25;
 constexpr double kRepeatedLossTestGain = 0.6;
 // Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity. A shorter one may
 // be that of other traffic.
-constexpr Duration kMinAudioOverloadDelay = 170ms;
+constexpr Duration kMinAudioOverloadDelay = 280ms;
 constexpr double kMinAudioOverloadLoss = 0.1;
+// The link's own queue has drained this long after a signal, even at kOverloadedHoldGain.
+constexpr Duration kMaxOwnQueueTime = 2500ms;
 
 // A frame that is lost behind this much queue has overflowed it.
 constexpr Duration kMinOverflowDelay = 13ms;
@@ -104,7 +106,7 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
     cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
     has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
   }
-  shared_link_.add_sample(now, sample_, delay_.get_queue_delay() - 2 * get_jitter());
+  shared_link_.add_sample(now, sample_, delay_.get_queue_delay(), get_jitter());
   process_sample(now, previous, path);
 }
 
@@ -132,7 +134,7 @@ void AccessRateController::process_sample(Instant now, const AccessSample& previ
     restart_detection();
     if (loss_test_) loss_test_->start = sample_;
   } else {
-    raise_capacity();
+    raise_capacity(now);
     smoother_.add_sample(now, sample_.send_time, {previous, sample_}, get_excess_delay() > kMinOverflowDelay);
     detect_congestion(now, previous);
   }
@@ -148,7 +150,11 @@ void AccessRateController::record_external_bytes(Instant now, size_t size) {
   if (size > 0) external_time_ = now;
 }
 
-void AccessRateController::raise_capacity() {
+void AccessRateController::raise_capacity(Instant now) {
+  // Other traffic keeps the queue and takes what the link yields. No pulse runs behind it, so audio would stay limited.
+  if (is_limited_ && now - signal_time_ > kMaxOwnQueueTime &&
+      get_excess_delay() > cross_traffic_.get_max_queue_delay(now) && !delay_.find_growth_start())
+    capacity_ = std::max(capacity_, get_min_lossy_capacity());
   const AccessSpan span(throughput_start_, sample_);
   if (span.send_duration < kThroughputSpan) return;
   throughput_start_ = sample_;

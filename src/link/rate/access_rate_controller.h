@@ -100,7 +100,7 @@ class AccessRateController {
   AccessPathState get_path_state(Instant now) const;
   void process_sample(Instant now, const AccessSample& previous, const AccessPathState& path);
   void restart_detection();
-  void raise_capacity();
+  void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
   bool is_own_queue(Instant now, const AccessSpan& span) const;
   void start_measurement(Instant now, const Measurement& measurement);

@@ -9,10 +9,20 @@ namespace {
 constexpr Duration kInterval = 250ms;
 // The mean over an interval. A link's own frames leave less on a link that holds them twice.
 constexpr Duration kMinStandingQueueDelay = 12ms;
+// Small datagrams often pass such a queue without loss, even while it is full.
+constexpr Duration kMinLongQueueDelay = 60ms;
+// Several senders keep a queue for longer than AccessDelayDetector remembers the delay without it.
+constexpr Duration kBaseDelayWindow = 15s;
+// A longer path raises the lowest delay once. Only a queue raises it further, by this much from one interval to the
+// next.
+constexpr Duration kMinQueueGrowth = 15ms;
+constexpr Duration kQueueGrowthMemory = 20s;
 // Above the 15% that repair is designed for.
 constexpr double kMaxRandomLoss = 0.2;
 // Without a queue, only this much loss sets a first limit. Audio survives it, and so should video if it is random.
 constexpr double kMaxUnlimitedLoss = 0.35;
+// The same with a delay that may be that of a longer path.
+constexpr double kMaxUnprovenQueueLoss = 0.22;
 // What a standing queue may add to the loss. TCP's overflows cause less.
 constexpr double kMaxOverflowLoss = 0.05;
 // An interval counts with at most this excess, so that one outage lowers nothing.
@@ -28,24 +38,40 @@ constexpr double kReductionFactor = 0.8;
 constexpr DataRate kAdditiveGrowth = DataRate::from_kbit_s(15);
 constexpr double kLinearGrowth = 0.02;
 constexpr double kQuadraticGrowth = 0.1;
+// Behind a long queue, a limit above this multiple of the send rate is untested, and grows only additively.
+constexpr double kMaxUnusedLimitRatio = 2;
 constexpr DataRate kMaxLimit = DataRate::from_mbit_s(200);
 
 }  // namespace
 
-void SharedLinkLimiter::add_sample(Instant now, const AccessSample& sample, Duration queue_delay) {
+void SharedLinkLimiter::add_sample(Instant now, const AccessSample& sample, Duration queue_delay, Duration jitter) {
+  base_delay_.add_sample(now, sample.get_delay() - queue_delay, kBaseDelayWindow);
   if (interval_start_.send_time <= reduction_time_) {
     interval_start_ = sample;
     return;
   }
-  queue_delay_sum_ += queue_delay;
+  const Duration excess_delay = (limit_ ? sample.get_delay() - base_delay_.get_minimum() : queue_delay) - 3 * jitter;
+  queue_delay_sum_ += excess_delay;
+  min_queue_delay_ = std::min(min_queue_delay_, excess_delay);
   if (sample.send_time - interval_start_.send_time < kInterval) return;
+  if (previous_min_queue_delay_ > kMinStandingQueueDelay &&
+      min_queue_delay_ > previous_min_queue_delay_ + kMinQueueGrowth)
+    queue_growth_time_ = now;
+  previous_min_queue_delay_ = std::exchange(min_queue_delay_, Duration::max());
   const AccessSpan span(std::exchange(interval_start_, sample), sample);
-  const bool has_queue =
-      std::exchange(queue_delay_sum_, {}) > kMinStandingQueueDelay * static_cast<int>(span.sample_count);
+  update_limit(now, span, std::exchange(queue_delay_sum_, {}) / static_cast<int>(span.sample_count));
+}
+
+double SharedLinkLimiter::get_tolerated_loss(Instant now, bool has_queue) const {
+  if (!has_queue) return limit_ ? kMaxRandomLoss : kMaxUnlimitedLoss;
+  if (!limit_ && now - queue_growth_time_ >= kQueueGrowthMemory) return kMaxUnprovenQueueLoss;
+  return std::min(unqueued_loss_fraction_ + kMaxOverflowLoss, kMaxRandomLoss);
+}
+
+void SharedLinkLimiter::update_limit(Instant now, const AccessSpan& span, Duration queue_delay) {
+  const bool has_queue = queue_delay > kMinStandingQueueDelay;
   const double loss_fraction = span.get_loss_fraction();
-  double tolerated_loss = limit_ ? kMaxRandomLoss : kMaxUnlimitedLoss;
-  if (has_queue) tolerated_loss = std::min(unqueued_loss_fraction_ + kMaxOverflowLoss, kMaxRandomLoss);
-  const double excess_loss = std::min(loss_fraction - tolerated_loss, kMaxExcessLoss);
+  const double excess_loss = std::min(loss_fraction - get_tolerated_loss(now, has_queue), kMaxExcessLoss);
   excess_loss_sum_ = std::max(excess_loss_sum_ + excess_loss * (has_queue ? 1 : kUnqueuedExcessWeight), 0.0);
   if (!has_queue) {
     // The lower bound avoids subnormal arithmetic on a clean link.
@@ -57,13 +83,20 @@ void SharedLinkLimiter::add_sample(Instant now, const AccessSample& sample, Dura
     limit_ = std::min(throughput, limit_.value_or(throughput)) * kReductionFactor;
     excess_loss_sum_ = kExcessLossThreshold / 2;
     reduction_time_ = now;
-  } else if (limit_ && excess_loss < 0) {
-    const double age_s = to_seconds(now - reduction_time_);
-    const bool is_overflowing = has_queue && loss_fraction > 0;
-    const double relative_growth = is_overflowing ? kLinearGrowth * age_s : kQuadraticGrowth * age_s * age_s;
-    *limit_ += (kAdditiveGrowth + *limit_ * relative_growth) * to_seconds(kInterval);
-    if (*limit_ > kMaxLimit) limit_.reset();
+  } else if (excess_loss < 0) {
+    raise_limit(now, span, queue_delay);
   }
+}
+
+void SharedLinkLimiter::raise_limit(Instant now, const AccessSpan& span, Duration queue_delay) {
+  if (!limit_) return;
+  const double age_s = to_seconds(now - reduction_time_);
+  const bool has_long_queue = queue_delay > kMinLongQueueDelay;
+  const bool is_overflowing = has_long_queue || (queue_delay > kMinStandingQueueDelay && span.get_loss_fraction() > 0);
+  double relative_growth = is_overflowing ? kLinearGrowth * age_s : kQuadraticGrowth * age_s * age_s;
+  if (has_long_queue && *limit_ > span.get_send_rate() * kMaxUnusedLimitRatio) relative_growth = 0;
+  *limit_ += (kAdditiveGrowth + *limit_ * relative_growth) * to_seconds(kInterval);
+  if (*limit_ > kMaxLimit) limit_.reset();
 }
 
 }  // namespace wovenline

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "link/rate/access_sample.h"
+#include "link/rate/recent_minimum.h"
 
 namespace wovenline {
 
@@ -11,15 +12,24 @@ namespace wovenline {
 // it falls while the loss is more than random loss explains, and grows otherwise.
 class SharedLinkLimiter {
  public:
-  // queue_delay is the part of the sample's delay that jitter does not explain.
-  void add_sample(Instant now, const AccessSample& sample, Duration queue_delay);
+  // queue_delay and jitter are those of AccessDelayDetector.
+  void add_sample(Instant now, const AccessSample& sample, Duration queue_delay, Duration jitter);
 
   // The rate of which video may take what audio leaves, or nullopt without a limit.
   std::optional<DataRate> get_limit() const { return limit_; }
 
  private:
+  void update_limit(Instant now, const AccessSpan& span, Duration queue_delay);
+  double get_tolerated_loss(Instant now, bool has_queue) const;
+  void raise_limit(Instant now, const AccessSpan& span, Duration queue_delay);
+
+  RecentMinimum base_delay_;
   AccessSample interval_start_;
   Duration queue_delay_sum_{};
+  // Of the running interval and of the one before it.
+  Duration min_queue_delay_ = Duration::max();
+  Duration previous_min_queue_delay_{};
+  Instant queue_growth_time_ = kDistantPast;
   // The mean loss of the intervals without a queue.
   double unqueued_loss_fraction_ = 0.02;
   // A CUSUM statistic.
