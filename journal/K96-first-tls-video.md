@@ -27,3 +27,9 @@ of 8 calls, with gaps under 50 ms.
 
 The first video on a connection waits about three round trips, so by arithmetic part of it is late from a round trip of
 about 100 ms.
+
+## Test of the fix
+
+A model-run test found that the link took that wait for a stall, and shed video for up to 4.8 s on an uncapped link. It
+now draws no conclusion from the six round trips after its first video. That case delivers all video from 1 s on, and
+`NewStreamLinkTest` fails without the change. The original case keeps 100% of its audio, with gaps of up to 153 ms.

@@ -82,6 +82,23 @@ TEST(MutedStreamLinkTest, PacedVideoDoesNotDeferAcknowledgements) {
   EXPECT_LT(chain.count_deliveries(Layer::kVideo0).get_latency_quantile(0.99), 100ms);
 }
 
+TEST(NewStreamLinkTest, VideoThatWaitsForItsStreamIsNoStall) {
+  LinkChain chain({.hops = {{"delay_ms = 60", LinkKind::kAccess}}, .transport = Transport::kTls});
+  chain.add_calls(1, {});
+  chain.run_for(2s);
+  int discard_count = 0;
+  const Duration open_time = chain.get_time() + 360ms;
+  chain.set_datagram_filter([&](const CapturedDatagram& datagram) {
+    discard_count += datagram.bytes.empty() ? 1 : 0;
+    return !datagram.bytes.empty() &&
+           (datagram.destination.transport != Transport::kTlsVideo || chain.get_time() >= open_time);
+  });
+  chain.add_flows(1, {500}, kForward);
+  chain.run_for(1s);
+  EXPECT_EQ(discard_count, 0);
+  EXPECT_FALSE(chain.get_link().get_statistics().capacity);
+}
+
 TEST_F(StreamLinkTest, SuspicionWaitsForATimeoutOfTcp) {
   chain_.set_conditions("loss_percent = 100");
   chain_.run_for(450ms);

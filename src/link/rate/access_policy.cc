@@ -153,6 +153,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   if (now - interval_start_time_ >= kDemandInterval) update_demand(summary);
   if (summary.backlog_bytes > 0 && now - summary.oldest_unacknowledged_time > decision.rate.max_unacknowledged_time)
     controller_.record_late_feedback(now);
+  if (stream_.track_video_start(summary, carried_video_.pending_bytes > 0)) controller_.discard_pending_feedback(now);
   if (stream_.detect_collapse(summary, demand_.carried_video_rate))
     controller_.guess_capacity(now, get_audio_only_capacity());
   const AccessRate rate = controller_.update_rate(now, demand_, summary.bytes_in_flight);

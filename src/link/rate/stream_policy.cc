@@ -11,6 +11,8 @@ constexpr Duration kMinQueueDelay = 30ms;
 constexpr Duration kMaxSpanDuration = 1s;
 // A retransmission takes a round trip, and this long for the detection of the loss and for the acknowledgement.
 constexpr Duration kRetransmissionMargin = 80ms;
+// The request for the video stream, the handshakes of TCP and TLS, and TCP's slow start with the video that has waited.
+constexpr int kVideoStartRoundTripCount = 6;
 // On a short path, the queue of a pulse or a key frame outlasts a retransmission, and does no harm.
 constexpr Duration kMinStalledAge = 160ms;
 // A retransmission timeout of TCP behind full queues.
@@ -55,14 +57,24 @@ void StreamPolicy::record_feedback(const LinkSummary& summary, const LinkFeedbac
   }
 }
 
-bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_rate) {
+bool StreamPolicy::track_video_start(const LinkSummary& summary, bool has_video) {
   is_active_ = !summary.is_repairable;
+  if (!is_active_) {
+    video_start_end_time_ = kNever;
+  } else if (has_video && video_start_end_time_ == kNever) {
+    video_start_end_time_ =
+        summary.now + kVideoStartRoundTripCount * summary.round_trip.get_minimum() + kRetransmissionMargin;
+  }
+  return is_video_starting_ = video_start_end_time_ != kNever && summary.now < video_start_end_time_;
+}
+
+bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_rate) {
   if (!is_active_) return false;
   const Instant now = summary.now;
   const Duration round_trip_time = summary.round_trip.get_minimum();
   const Duration lateness = now - std::min(summary.oldest_unacknowledged_time, now) - round_trip_time;
   const DataRate max_rate = std::min((video_rate + summary.audio_rate) * kMaxStalledShare, kMaxStalledRate);
-  is_stalled_ = video_rate > DataRate() && lateness > round_trip_time + kRetransmissionMargin &&
+  is_stalled_ = video_rate > DataRate() && !is_video_starting_ && lateness > round_trip_time + kRetransmissionMargin &&
                 lateness + round_trip_time > kMinStalledAge &&
                 span_bytes_ < max_rate.get_bytes_in(now - span_start_time_);
   if (now - shed_time_ < kMeasurementLifetime) return false;

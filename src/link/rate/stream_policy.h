@@ -12,7 +12,10 @@ class StreamPolicy {
   void record_feedback(const LinkSummary& summary, const LinkFeedback& feedback);
   // The TCP connection has ended, so no retransmission explains the silence that follows.
   void record_close(Instant now) { close_time_ = now; }
-  // Call first in each update. Returns whether the capacity has fallen far below video_rate, the rate of the layers
+  // Call first in each update. Returns whether video may still be waiting for the handshake of its stream, so that its
+  // delay says nothing about the link.
+  bool track_video_start(const LinkSummary& summary, bool has_video);
+  // Call next. Returns whether the capacity has fallen far below video_rate, the rate of the layers
   // that are being sent. TCP's retransmissions hide such a capacity from the rate controller.
   bool detect_collapse(const LinkSummary& summary, DataRate video_rate);
   // Call last in each update. is_audio_only is whether the capacity holds no video.
@@ -31,6 +34,8 @@ class StreamPolicy {
   // When feedback last showed a queue in the sending direction.
   Instant queue_time_ = kDistantPast;
   Instant close_time_ = kDistantPast;
+  // kNever before the first video.
+  Instant video_start_end_time_ = kNever;
   // When priority_limit_ last fell.
   Instant shed_time_ = kDistantPast;
   Priority priority_limit_ = 0;
@@ -39,6 +44,7 @@ class StreamPolicy {
   double span_bytes_ = 0;
   // A retransmission of TCP is overdue, and far less than the media is being delivered.
   bool is_stalled_ = false;
+  bool is_video_starting_ = false;
   bool sends_copies_ = false;
   bool is_active_ = false;
   bool is_congested_ = false;
