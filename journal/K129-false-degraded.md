@@ -23,7 +23,8 @@ report. The set-up of a peer's first instance has no lower bound.
 
 The calls in `world` (seed 8101) did not repeat in the simulator, with or without the fix. `world_320` and the 711 calls under
 severe faults were not run again, so they may have further causes. One call in a simulated `world_mobile` (seed 6121) was
-the checker's mistake: it had lost 11 packets in its last, incomplete window, which the checker does not judge.
+the checker's mistake: it had lost 11 packets in its last, incomplete window, which the checker did not judge. It now
+accepts a flow's last 5 s as a justification too (`ReportTest.LossAfterTheLastCompleteWindowJustifiesADegradedStatus`).
 
 ## Cost
 

@@ -166,6 +166,14 @@ TEST(ReportTest, DegradedStatusIsFalseWithoutANearbyBadWindow) {
   EXPECT_EQ(later_run.play_media(make_audio_outage(1s, 1060ms))["calls"]["false_degraded"], 1);
 }
 
+TEST(ReportTest, LossAfterTheLastCompleteWindowJustifiesADegradedStatus) {
+  ScriptedRun run;
+  run.set_degraded(0, 20300ms, 21s);
+  const Json report = run.play_media(make_audio_outage(20100ms, 20300ms));
+  EXPECT_EQ(report["calls"]["degraded"], 1);
+  EXPECT_EQ(report["calls"]["false_degraded"], 0);
+}
+
 TEST(ReportTest, WireBytesAreDividedByPayloadBytesAndHops) {
   ScriptedRun run;
   WireCounters wire(run.scenario);

@@ -11,8 +11,14 @@ constexpr Duration kJustificationRange = 5s;
 // How long after a bad window the receiver may still be told.
 constexpr Duration kStatusAllowance = 1s;
 
-std::vector<TimeSpan> list_windows_below(const FlowTrace& flow, uint64_t percent) {
-  std::vector<TimeSpan> windows = flow.counted_span.split_into(kQualityWindow);
+// The last window overlaps its predecessor, so that it has the full length and ends with span.
+std::vector<TimeSpan> list_covering_windows(const TimeSpan& span) {
+  std::vector<TimeSpan> windows = span.split_into(kQualityWindow);
+  if (!span.is_empty()) windows.push_back({std::max<Duration>(span.start, span.end - kQualityWindow), span.end});
+  return windows;
+}
+
+std::vector<TimeSpan> list_windows_below(const FlowTrace& flow, std::vector<TimeSpan> windows, uint64_t percent) {
   std::erase_if(windows, [&](const TimeSpan& window) {
     return !flow.get_on_time_share(Layer::kAudio, window).is_below_percent(percent);
   });
@@ -60,7 +66,8 @@ bool is_falsely_degraded(const CallTraces& flows) {
   const std::vector<TimeSpan> degraded_spans = list_counted_degraded_spans(flows);
   if (degraded_spans.empty()) return false;
   for (const FlowTrace& flow : flows) {
-    for (const TimeSpan& window : list_windows_below(flow, kHealthyOnTimePercent)) {
+    for (const TimeSpan& window :
+         list_windows_below(flow, list_covering_windows(flow.counted_span), kHealthyOnTimePercent)) {
       if (overlaps_any({window.start - kJustificationRange, window.end + kJustificationRange}, degraded_spans)) {
         return false;
       }
@@ -71,7 +78,8 @@ bool is_falsely_degraded(const CallTraces& flows) {
 
 bool is_silently_starved(const FlowTrace& flow) {
   const std::vector<TimeSpan> degraded_spans = flow.list_degraded_spans();
-  const std::vector<TimeSpan> bad_windows = list_windows_below(flow, kMinAudioOnTimePercent);
+  const std::vector<TimeSpan> bad_windows =
+      list_windows_below(flow, flow.counted_span.split_into(kQualityWindow), kMinAudioOnTimePercent);
   return std::any_of(bad_windows.begin(), bad_windows.end(), [&](const TimeSpan& window) {
     return !overlaps_any({window.start, window.end + kStatusAllowance}, degraded_spans);
   });
