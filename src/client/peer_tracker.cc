@@ -20,6 +20,8 @@ constexpr Duration kPeerSilenceTimeout = 500ms;
 constexpr int kLossyMissingCount = 10;
 // The loss is over when the newest five packets have arrived.
 constexpr uint32_t kNewestPacketsMask = 0b11111;
+// Below the time in which audio at kMaxAudioPacketsPerSecond uses half of the sequence numbers.
+constexpr Duration kAudioWindowLifetime = 1min;
 
 // No audio arrives, although reports may.
 bool is_outage(const AudioWindow& window) { return std::countr_one(window.missing_mask) >= kLossyMissingCount; }
@@ -41,6 +43,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
     return false;
   }
   if (!has_received_from_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
+  if (get_silence_duration() > kAudioWindowLifetime) audio_epoch_.reset();
   last_arrival_time_ = now;
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
   newest_send_time_ = std::max(newest_send_time_, arrival.local_send_time);

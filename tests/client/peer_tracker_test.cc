@@ -20,5 +20,24 @@ TEST(PeerTrackerTest, NewestReportIsChosenBySequenceNumberEvenIfItsSendTimeGoesB
   EXPECT_TRUE(receive_report(43'200, 3h));
 }
 
+TEST(PeerTrackerTest, AudioLossIsDetectedAfterAnOutageOfOverHalfTheSequenceRange) {
+  SeededEntropy entropy{1};
+  CallContext context{.entropy = entropy, .random = Random(1)};
+  PeerTracker peer(context);
+  uint16_t sequence = 0;
+  const auto receive_audio = [&](int advance) {
+    sequence += advance;
+    context.now += advance * 20ms;
+    peer.record_arrival({.stream = Stream::kAudio, .epoch = 1, .sequence = sequence},
+                        {kMeshScale, MeshTime{}, context.now});
+  };
+  receive_audio(1);
+  receive_audio(40'000);
+  for (int index = 0; index < 40; ++index) receive_audio(1);
+  EXPECT_FALSE(peer.is_audio_lossy());
+  for (int index = 0; index < 20; ++index) receive_audio(2);
+  EXPECT_TRUE(peer.is_audio_lossy());
+}
+
 }  // namespace
 }  // namespace wovenline
