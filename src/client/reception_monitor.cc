@@ -42,7 +42,11 @@ constexpr Duration kMinSlowDuration = 500ms;
 }  // namespace
 
 void ReceptionMonitor::start_epoch(Instant now) {
-  for (SentPacketCounter& counter : sent_) counter.start_epoch(end_time_);
+  for (SentPacketCounter& counter : sent_) {
+    // The report of a close has the final sequence numbers, so nothing was sent while it was under way.
+    const bool has_final_count = end_time_ < counter.get_update_time() + kMaxNewestPacketAge;
+    counter.start_epoch(has_final_count ? counter.get_update_time() : end_time_);
+  }
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   has_epoch_changed_ = first_contact_time_ != kNever;
   rejoin_.reset();

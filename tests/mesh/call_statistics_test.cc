@@ -163,6 +163,21 @@ TEST_F(CallStatisticsTest, OutageAtTheStartOfARejoinIsCounted) {
   EXPECT_EQ(counts.bad_window_count, 2);
 }
 
+TEST_F(CallStatisticsTest, CloseAndRejoinOfThePeerIsNoLoss) {
+  for (Duration absence = 2s; absence < 6s; absence += 410ms) {
+    MemoryMesh::Caller& sender = add_sender();
+    sender.payload_sizes = {120, 300};
+    mesh.run_for(3s);
+    mesh.close_caller(sender);
+    mesh.run_for(absence);
+  }
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_GT(counts.on_time_packets[1], 1400);
+  EXPECT_EQ(counts.expected_packets, counts.on_time_packets);
+  EXPECT_EQ(counts.bad_window_count, 0);
+  EXPECT_EQ(counts.video_freeze_count, 0);
+}
+
 TEST(RingingTest, LossOfTheFirstRelayOfTheAbsentPeerIsNoOutage) {
   MemoryMesh mesh({{}, {.self = {.region = "b"}}, {.self = {.region = "b"}}});
   const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 3}));
