@@ -33,10 +33,22 @@ The three `HangUpTest.Survives...` cases in tests/mesh/hang_up_test.cc fail with
 ## Cost
 
 A close starts one thread for a round trip, and `exit` waits for it: up to 2 s without a network. A caller that is
-offline for longer, or a peer that is offline for over 13 s, still gives `peer_silent`.
+offline for longer still gives `peer_silent`. A standby keeps the closed connection for 2 s, and a worker remembers up to 65,536 closes.
 
 ## Test of the fix
 
 A model-run test on real processes also found the fault with relays of ec7ab6e, and that a close just after the
 primary's crash was lost (`call_fixes/hang_up_is_lost_with_crashed_primary.py`). Standbys now publish the close too,
-which `HangUpAtStandbyTest` checks. The final counts of such a close reach no record.
+which `HangUpAtStandbyTest` checks.
+
+The final counts of such a close reached no record, because only a primary writes one. A repeat of the close now names one standby if the
+primary is suspect and has acknowledged nothing. That standby records the counts, with one more failover, and confirms. A primary that did
+get the close, but whose answers are all lost, thus gives a second, empty session.
+
+A peer that was offline for over 13 s missed the close, which expired like the location of a waiting caller. Closes now have their own
+table, with a lifetime of 3 minutes, and a later location of that participant removes the entry. By default the unused call is released
+within 166 s, which also gives `call_ended`. A longer `idle_timeout_s` leaves `peer_silent` in between. A lifetime of an hour failed
+`RelayMemoryStaysFlatUnderChurn`.
+
+`HangUpAtStandbyTest.RecordsTheFinalCountsIfThePrimaryHasJustCrashed` and `HangUpTest.ReachesAPeerThatWasOfflineForAMinute` fail without
+these two changes.

@@ -78,6 +78,7 @@ class Client::Implementation final : private RelayListener {
 
   Instant poll(DatagramSink& sink) {
     if (has_ended_) {
+      standbys_at_close_ = {};
       attachments.remove_all();
       update_status();
       return kNever;
@@ -96,6 +97,7 @@ class Client::Implementation final : private RelayListener {
     if (std::exchange(has_ended_, true)) return;
     update_heartbeat();
     close_time_ = context.now;
+    standbys_at_close_ = attachments.list_standbys();
     // A new session would displace that of an application which has opened the call again.
     attachments.stop_dialling();
     if (sender.can_send()) close_deadline_ = context.now + kCloseTimeout;
@@ -110,7 +112,10 @@ class Client::Implementation final : private RelayListener {
 
   Instant poll_close(DatagramSink& sink) {
     if (context.now >= close_deadline_) return kNever;
-    if (context.now >= next_close_time_) send_close_messages(context.now, sink);
+    if (context.now >= next_close_time_) {
+      if (!confirming_relay_) confirming_relay_ = find_confirming_standby();
+      send_close_messages(context.now, sink);
+    }
     return std::min({attachments.poll(sink), next_close_time_, close_deadline_});
   }
 
@@ -321,6 +326,19 @@ class Client::Implementation final : private RelayListener {
     return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
   }
 
+  // Returns a standby that has acknowledged the close, if the primary has not and is suspect.
+  std::optional<RelayId> find_confirming_standby() const {
+    const auto has_acknowledged = [this](const RelayConnection* connection) {
+      return connection->get_link()->get_last_acknowledged_send_time() > close_time_;
+    };
+    const RelayConnection* primary = attachments.get_primary();
+    if (primary != nullptr && (primary->is_healthy() || has_acknowledged(primary))) return std::nullopt;
+    for (const RelayConnection* standby : standbys_at_close_) {
+      if (has_acknowledged(standby)) return standby->get_contact().id;
+    }
+    return std::nullopt;
+  }
+
   void send_close_messages(Instant send_time, DatagramSink& sink) {
     next_close_time_ = context.now + kReportInterval;
     if (sender.can_send()) send_report(send_time);
@@ -329,6 +347,8 @@ class Client::Implementation final : private RelayListener {
     Detach detach{context.heartbeat.quality};
     if (const std::optional<TimeBounds> time = context.clock.estimate_time(close_time_))
       detach.final_location = {time->earliest, {}, sender.get_epoch()};
+    detach.confirming_relay = confirming_relay_;
+    detach.quality.failover_count += confirming_relay_.has_value();
     attachments.send_to_all(detach);
   }
 
@@ -348,6 +368,9 @@ class Client::Implementation final : private RelayListener {
   Instant close_time_ = kNever;
   Instant next_close_time_ = kNever;
   Instant close_deadline_ = kDistantPast;
+  // Valid until poll removes the connections.
+  ConnectionList standbys_at_close_;
+  std::optional<RelayId> confirming_relay_;
   VideoAllocator allocator_;
   PeerReport last_report_;
   Instant last_report_time_ = kDistantPast;

@@ -22,6 +22,8 @@ constexpr Duration kSessionTimeout = 10s;
 // Longer than the interval of any heartbeats.
 constexpr Duration kAttachmentTimeout = 4s;
 
+// A closing caller notices the failure of its primary within this time.
+constexpr Duration kStandbyLingerTime = 2s;
 // Four heartbeats. A session that has been silent for this long when its call is deleted had ended before.
 constexpr Duration kLostSessionSilence = 2s;
 // Past this silence on a suspect link, packets go to the caller's other relays.
@@ -268,7 +270,8 @@ bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOpt
 bool CallerSession::handle_control_message(Bytes message) {
   const std::optional<UplinkMessage> request = decode_message<UplinkMessage>(message);
   if (!request) return false;
-  if (!is_closed() && participant_->control_message_bucket.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
+  const bool is_accepted = !is_closed() || (may_confirm_close_ && std::holds_alternative<Detach>(*request));
+  if (is_accepted && participant_->control_message_bucket.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
     std::visit([this](const auto& alternative) { handle_request(alternative); }, *request);
   }
   return true;
@@ -342,11 +345,14 @@ void CallerSession::handle_request(const CallerLocation& location) {
 void CallerSession::handle_request(const Detach& detach) {
   if (is_primary()) count_quality(detach.quality);
   heartbeat_.quality = detach.quality;
+  const bool replaces_primary = detach.confirming_relay == worker_.shared.config.self.id;
+  if (replaces_primary && !recorder_) recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
   finish_recording(SessionEnd::kClosed);
-  has_detached_ = true;
   // A standby publishes it too, because the primary may have just failed.
-  if (detach.final_location) handle_request(*detach.final_location);
-  if (!detach.final_location || !is_primary()) return close_connection(0s);
+  if (!std::exchange(has_detached_, true) && detach.final_location) handle_request(*detach.final_location);
+  if (!detach.final_location) return close_connection(0s);
+  may_confirm_close_ = !is_primary() && !replaces_primary;
+  if (may_confirm_close_) return close_connection(kStandbyLingerTime);
   send_message(CallEnded{});
   close_connection(kDeliveryDeadline);
 }

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kRendezvousRelayCount = 3;
 // A waiting caller publishes at least every 4 s, so this covers two losses.
 constexpr Duration kLocationLifetime = 13s;
+// A closed caller publishes only once, and its peer may be offline. With the default idle_timeout_s, the control nodes
+// have released the call within this time, which the peer is then told instead.
+constexpr Duration kFinalLocationLifetime = 3min;
 constexpr size_t kMaxLocationCount = 65'536;
 // Below the interval of one path's probes, so an ingress with many paths gets one notice for each round of them.
 constexpr Duration kNoticeInterval = 80ms;
@@ -24,6 +27,7 @@ RelayMessageHandler::RelayMessageHandler(WorkerContext& worker, CallerTable& cal
       callers_(callers),
       forwarder_(forwarder),
       locations_(kMaxLocationCount, kLocationLifetime),
+      final_locations_(kMaxLocationCount, kFinalLocationLifetime),
       recent_notices_(kMaxRecentNoticeCount, kNoticeInterval) {}
 
 void RelayMessageHandler::poll() {
@@ -83,11 +87,16 @@ void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const P
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationRequest& request) {
   locations_.remove_expired(worker_.now);
-  const CallerLocation* stored = locations_.find_entry({header.call_id, header.sender});
-  if (stored == nullptr || stored->time <= request.location.time) {
-    locations_.insert_entry(worker_.now, {header.call_id, header.sender}, request.location);
+  final_locations_.remove_expired(worker_.now);
+  const ParticipantKey key{header.call_id, header.sender};
+  const CallerLocation& location = request.location;
+  const CallerLocation* stored = find_location(key);
+  // Each of the caller's relays publishes its close, and a repeated insertion would use up capacity.
+  if (stored == nullptr || stored->time < location.time || (stored->time == location.time && !stored->closed_epoch)) {
+    (location.closed_epoch ? locations_ : final_locations_).erase_entry(key);
+    (location.closed_epoch ? final_locations_ : locations_).insert_entry(worker_.now, key, location);
   }
-  if (const CallerLocation* peer = locations_.find_entry({header.call_id, header.sender ^ 1})) {
+  if (const CallerLocation* peer = find_location({header.call_id, header.sender ^ 1})) {
     send_reply(header, LocationReply{*peer});
   }
 }
@@ -100,6 +109,11 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const BottleneckNotice& notice) {
   worker_.paths.record_bottleneck(worker_.now, header.route.front(), notice.next_hop, notice.load);
+}
+
+const CallerLocation* RelayMessageHandler::find_location(const ParticipantKey& key) {
+  const CallerLocation* location = locations_.find_entry(key);
+  return location != nullptr ? location : final_locations_.find_entry(key);
 }
 
 void RelayMessageHandler::send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane) {

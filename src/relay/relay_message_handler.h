@@ -34,12 +34,15 @@ class RelayMessageHandler {
   bool pass_probe(Packet& packet, const TrunkConnection* next_lane, MessageBuffer& buffer);
 
  private:
+  using ParticipantKey = std::pair<CallId, ParticipantIndex>;
+
   void handle_message(const PacketHeader& header, const ProbeRequest& request);
   void handle_message(const PacketHeader& header, const ProbeReply& reply);
   void handle_message(const PacketHeader& header, const LocationRequest& request);
   void handle_message(const PacketHeader& header, const LocationReply& reply);
   void handle_message(const PacketHeader& header, const BottleneckNotice& notice);
 
+  const CallerLocation* find_location(const ParticipantKey& key);
   void send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane);
   void send_message(const Route& route, CallId call_id, ParticipantIndex sender, const RelayMessage& message);
   void send_reply(const PacketHeader& request_header, const RelayMessage& message);
@@ -47,7 +50,9 @@ class RelayMessageHandler {
   WorkerContext& worker_;
   CallerTable& callers_;
   Forwarder& forwarder_;
-  ExpiringTable<std::pair<CallId, ParticipantIndex>, CallerLocation> locations_;
+  ExpiringTable<ParticipantKey, CallerLocation> locations_;
+  // Of callers that have closed the call. No key is in both tables.
+  ExpiringTable<ParticipantKey, CallerLocation> final_locations_;
   // By ingress, its worker and next hop.
   ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;
   std::vector<Instant> probe_times_;

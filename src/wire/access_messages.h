@@ -185,8 +185,10 @@ struct Detach {
   // Set if the caller closes the call. Its relays publish this for a peer that misses the last report, and the primary
   // answers with CallEnded.
   std::optional<CallerLocation> final_location;
+  // The standby that records and confirms the close, because the primary does not answer.
+  std::optional<RelayId> confirming_relay;
 
-  auto tie_fields() { return std::tie(quality, final_location); }
+  auto tie_fields() { return std::tie(quality, final_location, confirming_relay); }
 };
 
 struct CallEnded {

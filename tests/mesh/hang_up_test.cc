@@ -45,6 +45,24 @@ TEST_F(HangUpTest, SurvivesAnOutageOfThePeer) {
   expect_call_ended();
 }
 
+TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
+  mesh.begin_close(caller);
+  mesh.block_address(peer.address, 60s);
+  mesh.run_for(5s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpTest, IsRevokedByARejoinThatTheOfflinePeerHasMissed) {
+  mesh.begin_close(caller);
+  mesh.block_address(peer.address, 5s);
+  MemoryMesh::Caller& rejoined = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(peer.address, 5s);
+  rejoined.client.reset();
+  mesh.block_address(peer.address, 20s);
+  mesh.run_for(5s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
+}
+
 TEST_F(HangUpTest, IsFinishedAfterOneRoundTrip) {
   mesh.begin_close(caller);
   mesh.run_for(50ms);
@@ -59,15 +77,40 @@ TEST_F(HangUpTest, DoesNotEndTheCallAfterTheCallerHasRejoined) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
-TEST(HangUpAtStandbyTest, ReachesThePeerIfThePrimaryHasJustCrashed) {
-  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
+class HangUpAtStandbyTest : public testing::Test {
+ protected:
+  HangUpAtStandbyTest() { mesh.run_for(3s); }
+
+  void close_after_crash_of_primary() {
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.destination != mesh.get_address(1); };
+    mesh.begin_close(caller);
+    mesh.block_address(mesh.get_address(1), 2s);
+  }
+
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}}};
   MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
-  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
-  mesh.run_for(3s);
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.destination != mesh.get_address(1); };
-  mesh.begin_close(caller);
-  mesh.block_address(mesh.get_address(1), 2s);
+  MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+};
+
+TEST_F(HangUpAtStandbyTest, ReachesThePeerIfThePrimaryHasJustCrashed) {
+  close_after_crash_of_primary();
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpAtStandbyTest, RecordsTheFinalCountsIfThePrimaryHasJustCrashed) {
+  const uint64_t delivered_count = caller.client->get_statistics().delivered_packets[0];
+  close_after_crash_of_primary();
+  const std::vector<CallQuality> records = mesh.get_relay(3).build_load_report().ended_calls;
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].session.end, SessionEnd::kClosed);
+  EXPECT_EQ(records[0].counts.on_time_packets[0], delivered_count);
+  EXPECT_EQ(records[0].counts.failover_count, 1);
+}
+
+TEST_F(HangUpAtStandbyTest, RecordsNothingIfThePrimaryConfirms) {
+  mesh.begin_close(caller);
+  mesh.run_for(3s);
+  EXPECT_THAT(mesh.get_relay(3).build_load_report().ended_calls, testing::IsEmpty());
 }
 
 }  // namespace
