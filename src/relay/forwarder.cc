@@ -198,6 +198,12 @@ SendList Forwarder::resolve_fault(const Packet& packet, const HopResult& hop) {
     sends = decide_at_failed_hop(header, has_recent_receive(hop.lane->get_link(), worker_.now), make_view());
     if (sends.empty()) sends.push_back({.header = header, .stays_on_hop = true});
   }
+  // Only this relay's region may be able to replace the trunk, and the ingress searches from its own region alone.
+  if (hop.fault == HopFault::kFailed && header.hop_index > 0 && header.stream != Stream::kRelay &&
+      (sends.empty() || sends.front().stays_on_hop)) {
+    const RelayId next_hop = header.route[header.hop_index + 1];
+    if (!worker_.topology->is_live(next_hop)) worker_.request_path(next_hop);
+  }
   SendList detours;
   for (const PacketSend& send : sends) {
     if (send.stays_on_hop && hop.lane != nullptr) {
