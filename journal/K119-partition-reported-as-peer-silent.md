@@ -28,3 +28,8 @@ A model-run test on real processes showed that this cost was too high: draining 
 call `no_route` and 0 of 544 packets (`call_fixes/ringing_call_degrades_when_callee_relay_stops.py`). The reason now
 needs the standby to be outside the region of the peer's primary, so the cost remains only if all the peer's relays of
 that region are down. `RingingTest` checks it.
+
+That remainder has no fix while it lasts. A callee that has not joined and whose home relays are down, and a callee that is sending
+behind a partition of its region, both cause the same datagrams on the caller's side: none. The second must count as an outage, so the
+first does too. Once the callee is heard, its uptime tells the two apart and the count is corrected, which
+`CallStatisticsTest.CutBeforeThePeerJoinsIsNoLoss` checks.

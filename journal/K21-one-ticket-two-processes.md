@@ -33,3 +33,6 @@ tests/mesh/participant_test.cc: all 13 cases fail without the fix.
 If the first heartbeat of a redial is lost, the downlink moves only with its repeat. The first heartbeats of a link and
 of a role are about 30 bytes longer. Both instances need a relay in common; each keeps dialling the assigned one. An SDK
 of ec7ab6e behaves as before.
+
+Two instances that reach no common relay both keep running. `DisjointInstancesTest.OlderInstanceIsReplaced` shows that as an expected
+failure. The rendezvous relays could order them, which was not tried.

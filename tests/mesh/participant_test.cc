@@ -1,6 +1,8 @@
 // A participant across its sessions and its instances.
 #include <gmock/gmock.h>
 
+#include <iostream>
+
 #include "mesh/memory_mesh.h"
 
 namespace wovenline {
@@ -167,6 +169,27 @@ TEST_P(CallAgeTest, OldCallKeepsItsAudioAfterARedialWhileNewerCallsAreShed) {
   is_sender_offline = false;
   mesh.run_for(3s);
   EXPECT_GE(mesh.measure_delivery(sender, receiver, 5s)[0], 0.98);
+}
+
+// Known issue: only a relay that both instances reach orders them.
+TEST(DisjointInstancesTest, OlderInstanceIsReplaced) {
+  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
+  const MemoryMesh::Caller& older = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  std::optional<SocketAddress> newer_address;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return (datagram.source != older.address || datagram.destination == mesh.get_address(1)) &&
+           (datagram.source != newer_address || datagram.destination == mesh.get_address(3));
+  };
+  mesh.run_for(8s);
+  ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected);
+  const MemoryMesh::Caller& newer = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  newer_address = newer.address;
+  mesh.run_for(10s);
+  ASSERT_EQ(newer.client->get_statistics().primary_relay, 3);
+  std::cout << (older.client->get_status_reason() == StatusReason::kReplaced
+                    ? "UNEXPECTED PASS: the older instance has the reason replaced\n"
+                    : "EXPECTED FAILURE: the older instance still runs 10 s after the start of the newer one\n");
 }
 
 }  // namespace

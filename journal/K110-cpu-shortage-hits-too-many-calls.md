@@ -1,0 +1,33 @@
+# K110: a CPU shortage costs more calls than it must
+
+Open.
+
+## How it showed
+
+Model-run measurements of `cpu_overload` on real processes kept 61 to 89% of the calls whole at a load of 170%, and 28% at 300%. One of
+five runs of `cpu_faults` shed audio after a pause. See [CPU overload](cpu-overload.md).
+
+## Cause
+
+The loss at 170% does not show in the simulator, where 4 of 4 seeds keep all of 200 calls whole. The pause was not investigated.
+
+The onset at 300% does show. In a trace of one worker, the first calls are shed 0.45 s after its queue appears, at a delay of 130 ms, and
+the delay grows to 172 ms before their senders stop. Audio crosses two such relays, so the calls that stay lose packets too. Afterwards
+the worker runs at full load without a queue, and about two thirds of the audio is on time.
+
+## What failed
+
+Shedding earlier at the onset. Whole calls, simulated, as means of 12 seeds:
+
+| Variant | Load of 300% | Load of 220% |
+|---|---|---|
+| Unchanged | 28% | 94% |
+| `kMaxGrowingQueueDelay` of 100 ms | 52% | 91% |
+| `kGrowthHorizon` of 350 ms | 52% | 88% |
+
+Both also shed calls that larger batches and paired audio would have carried, and both leave a seed at 4.5%. A delay of 60 ms cost a
+quarter of the calls at 170% (4 seeds). None was kept, because real relays already shed too much at such loads.
+
+## Test
+
+tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml is expected to fail.

@@ -1,0 +1,35 @@
+# K112: protection routes do not cover a region's crash
+
+Open.
+
+## How it showed
+
+In a model-run simulation of `world_brownouts`, flows from a lossy region lost up to 26 packets when their receivers' region crashed. See
+[protection routes](protection-routes.md).
+
+## Cause
+
+A trace of the ingress's decisions for ten calls shows that each had its protection route through the outside standby during the whole
+fault. But a link sends no copies of a duplicate, and a lossy hop of 105 ms leaves almost no time for a retransmission. Until the flow
+has moved, about 0.4 s, the duplicate alone carries the audio, at the link's raw loss.
+
+20 calls, simulated, as means of 12 seeds:
+
+| Variant | Bad windows | Trunk bytes per payload byte |
+|---|---|---|
+| The crash alone | 0% | 6.7 |
+| 14% loss alone | 0% | 8.9 |
+| Both | 7.1% | 7.3 |
+| Both, and links treat duplicates as originals | 1.3% | 8.9 |
+
+The longest gap with both faults was 337 ms. The bad windows of the real `world_320` were not traced.
+
+## What failed
+
+The last variant confirms the cause, but leaves up to 10% bad windows on a seed. It costs 21% more trunk bytes, which worsens
+[K113](K113-repair-traffic-above-its-targets.md), and removes the rule that keeps the two kinds of redundancy from multiplying. It was
+not kept.
+
+## Test
+
+tests/known_issues/scenarios/region_loss_on_long_lossy_path.toml is expected to fail, and does on 7 of 12 seeds.

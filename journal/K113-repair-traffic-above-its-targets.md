@@ -1,0 +1,25 @@
+# K113: repair and update traffic above their targets
+
+Open.
+
+## How it showed
+
+The model-run release measurements found 6 to 10 bytes per payload byte on thin trunks under bursts of loss, 94.8% of video2 in
+`four_hop_bursts` (target 97), and traffic above the targets of `probe_storm` and `world_brownouts`.
+
+## Cause
+
+Three audio calls on four hops, simulated on 8 seeds, send 2.1 bytes per payload byte without loss, and 5.7 to 6.5 at 15% loss in bursts
+of 10 ms. All audio is on time. By reading, so few flows fill no parity block in time, so audio gets copies. Those must be a burst apart,
+and find few datagrams to share.
+
+With ten video calls, video2 is 93.8 to 98.1% on time, with a mean of 97.2%. `probe_storm` and `world_brownouts` were not run again, and
+have no small test.
+
+## Fix
+
+Not tried.
+
+## Test
+
+tests/known_issues/scenarios/repair_triples_traffic_of_thin_trunks.toml is expected to fail.

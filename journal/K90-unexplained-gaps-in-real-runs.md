@@ -1,0 +1,33 @@
+# K90: unexplained gaps and losses in real runs
+
+Open.
+
+## How it showed
+
+The model-run release measurements had a gap of 1.5 s in `herding_small`, and flows at 89.5 to 96.9% in `world_mobile`, in valid runs on
+real processes. Invalid runs and older builds had gaps of up to 48 s. See [release measurements](release-measurements.md).
+
+## Cause
+
+Only one of these is reproduced in the simulator: a `weak_signal` call whose region is killed. Ten such calls, simulated, as means of 20
+seeds:
+
+| Variant | Bad windows | Longest gap |
+|---|---|---|
+| The region crashes, with access links of 0.21 Mbit/s | 6.0% (ec7ab6e: 5.9%) | 364 ms |
+| One relay crashes | 0.9% | 253 ms |
+| The region crashes, with uncapped access links | 0% | 240 ms |
+
+So the loss needs the cap. By reading, a caller on a narrow link sends through one standby at a time, and replays only what its spare
+rate allows.
+
+The other observations have no deterministic test. `herding_small` had passed in the simulator and on idle cores, and the real runs were
+not repeated, because no idle machine was available. Their causes remain unknown.
+
+## Fix
+
+Not tried.
+
+## Test
+
+tests/known_issues/scenarios/region_loss_on_narrow_access.toml is expected to fail, and does on 18 of 20 seeds.
