@@ -9,3 +9,11 @@
 **Test.** `TlsTransportTest.SegmentHoldsTwoAudioPacketsOfAHighRate` fails without the fix. The original case has 99.4 to 100%.
 
 **Not fixed.** The size follows the rate with which the caller opened the call, not a later change or a higher rate of the peer. Audio above the bound of full segments still starves.
+
+## Test of the fix
+
+A model-run test found a regression (`media_fixes/small_mtu_stops_high_rate_tls_audio.py`): the small segments were also what passed a silent MTU of 576, so calls of
+128 kbit/s lost all audio there. Full segments are now used only above 160 kbit/s, where a packet does not fit a small one, so lower rates behave as before the fix. A stream with
+full segments that stalls for three round trips and 300 ms is redialled with small ones. `AudioOfAHighRateFallsBackToSmallSegments` fails without that.
+
+That case has 100% again. At 256 kbit/s, an MTU of 576 from the start gives 100%, and one in mid-call costs about 1.1 s of audio, which it did not before the fix.

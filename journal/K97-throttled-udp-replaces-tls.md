@@ -18,3 +18,6 @@ loss afterwards leads back to TLS, and a quick return suspends the trials for a 
 A model-run test found a regression (`media_fixes/two_udp_outages_keep_call_on_tls.py`). Two short outages of UDP suspended the trials, and at 15% loss afterwards the
 calls had 72 to 92% of their audio. A return now suspends them only if UDP still passed some datagrams, or if it is the third quick one. Any backoff ends when TLS degrades
 the call. `UdpTrialTest` covers both, and that case and the original one pass.
+
+A second regression (`media_fixes/heavy_loss_moves_call_to_tls.py`): 55% of real loss counted as a throttle, and moved calls to TLS. Such an attempt now succeeds only if its handshakes
+need no retransmission.

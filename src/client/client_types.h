@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "common/address.h"
 #include "common/bytes.h"
 #include "link/link_config.h"
 #include "wire/route.h"
@@ -21,6 +22,10 @@ struct ClientConfig {
   LinkTuning link_tuning;
   // For measurement: sees each authentic packet that is discarded because it cannot be proven to be on time.
   std::function<void(Layer layer, Bytes payload)> observe_discarded_packet;
+  // The least round trip that TCP has measured on the main stream to relay, or zero if that is unknown.
+  std::function<Duration(const SocketAddress& relay)> read_tcp_round_trip_time = [](const SocketAddress&) {
+    return Duration{};
+  };
 };
 
 enum class SendResult : uint8_t {

@@ -25,6 +25,9 @@ constexpr Duration kMaxFallbackTime = 750ms;
 // UDP is taken to be throttled when it degrades the call for this long, with twice the loss of a bad mobile link.
 constexpr Duration kMinThrottledTime = 2s;
 constexpr double kMinThrottledLossFraction = 0.3;
+// The stream of the last attempt has been closed after this long.
+constexpr Duration kThrottleTestInterval = 6s;
+constexpr Duration kThrottleTestMargin = 100ms;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -160,7 +163,10 @@ void RelayConnection::record_clock_sample(Instant request_time, const RelayNotic
   // The backend's bound does not cover the links between regions.
   if (const Ticket& ticket = context_.ticket; ticket.max_access_asymmetry && contact_.region == ticket.region) {
     // The sample itself may have been queued or retransmitted in one direction.
-    const Duration round_trip_time = std::min(link_->get_statistics().min_round_trip_time, context_.now - request_time);
+    Duration round_trip_time = std::min(link_->get_statistics().min_round_trip_time, context_.now - request_time);
+    // In a stream, one retransmission or a wait at the relay delays all recent samples.
+    if (uses_tls())
+      round_trip_time = std::min(round_trip_time, context_.config.read_tcp_round_trip_time(link_->get_path().remote));
     sample.min_one_way_delay = std::max(round_trip_time - *ticket.max_access_asymmetry, 0us) / 2;
   }
   context_.clock.add_sample(sample);
@@ -314,8 +320,11 @@ void RelayConnection::update_health() {
   if (!was_healthy_) next_hello_time_ = context_.now;
 }
 
+// Loss that hits TCP too is no throttle, so each attempt leaves the handshakes no time for a retransmission.
 bool RelayConnection::is_udp_throttled() const {
-  return !uses_tls() && context_.now - udp_loss_start_time_ >= kMinThrottledTime;
+  const Duration duration = context_.now - udp_loss_start_time_ - kMinThrottledTime;
+  return !uses_tls() && duration >= 0s &&
+         duration % kThrottleTestInterval < 3 * min_round_trip_time_ + kThrottleTestMargin;
 }
 
 // A long access link leaves no time to redial over UDP first, or to wait until the standbys are suspect too.

@@ -36,12 +36,19 @@ constexpr uint32_t kMinAbortedVariationUs = 20'000;
 constexpr uint32_t kMinAbortedLossCount = 5;
 // Two round trips and this margin allow for one retransmission.
 constexpr Duration kOutageMargin = 100ms;
+// Three round trips and this margin allow for several.
+constexpr Duration kStallMargin = 300ms;
 
 tcp_info read_tcp_info(int fd) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+// Without its source address, TCP cannot even send. A full window only shows that the peer's process has stalled.
+bool awaits_acknowledgement(const tcp_info& info) {
+  return info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);
 }
 
 void install_self_signed_certificate(SSL_CTX* context) {
@@ -126,15 +133,32 @@ bool TlsStream::abort_if_backlogged() const {
 
 std::optional<Duration> TlsStream::detect_outage(Instant now) {
   const tcp_info info = read_tcp_info(get_fd());
-  // Without its source address, TCP cannot even send. A full window only shows that the peer's process has stalled.
-  const bool is_waiting =
-      info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);
-  if (std::exchange(acknowledged_size_, info.tcpi_bytes_acked) != info.tcpi_bytes_acked) wait_start_time_ = kNever;
-  wait_start_time_ = is_waiting ? std::min(wait_start_time_, now) : kNever;
+  const Duration stall = send_progress_.measure_stall(now, info.tcpi_bytes_acked, awaits_acknowledgement(info));
   const Duration round_trip_time = std::chrono::microseconds(info.tcpi_rtt);
-  const Duration silence =
-      std::min<Duration>(now - wait_start_time_, std::chrono::milliseconds(info.tcpi_last_ack_recv));
+  const Duration silence = std::min<Duration>(stall, std::chrono::milliseconds(info.tcpi_last_ack_recv));
   return silence > 2 * round_trip_time + kOutageMargin ? std::optional(round_trip_time) : std::nullopt;
+}
+
+Duration TlsStream::ProgressTimer::measure_stall(Instant now, uint64_t new_size, bool is_waiting) {
+  if (std::exchange(size, new_size) != new_size) wait_start_time = kNever;
+  wait_start_time = is_waiting ? std::min(wait_start_time, now) : kNever;
+  return now - std::min(wait_start_time, now);
+}
+
+Duration TlsStream::read_min_round_trip_time() const {
+  const uint32_t time_us = read_tcp_info(get_fd()).tcpi_min_rtt;
+  return std::chrono::microseconds(time_us == UINT32_MAX ? 0 : time_us);
+}
+
+// A relay answers whatever it has received, except acknowledgements.
+bool TlsStream::is_stalled_with_segments_above(Instant now, uint32_t segment_size) {
+  const tcp_info info = read_tcp_info(get_fd());
+  if (info.tcpi_snd_mss <= segment_size || info.tcpi_bytes_acked == 0) return false;
+  const bool expects_input = !is_established() || std::chrono::milliseconds(info.tcpi_last_data_sent) < kOutageMargin;
+  const Duration stall =
+      std::max(send_progress_.measure_stall(now, info.tcpi_bytes_acked, awaits_acknowledgement(info)),
+               receive_progress_.measure_stall(now, info.tcpi_bytes_received, expects_input));
+  return stall > 3 * std::chrono::microseconds(info.tcpi_rtt) + kStallMargin;
 }
 
 bool TlsStream::has_begun_handshake() const { return SSL_in_before(session_.get()) == 0; }

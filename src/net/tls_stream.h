@@ -36,6 +36,11 @@ class TlsStream {
   void configure_socket(Transport transport);
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
   bool abort_if_backlogged() const;
+  // Zero before the first sample. It includes neither a wait for a retransmission nor the delays of either process.
+  Duration read_min_round_trip_time() const;
+  // Whether the segments may exceed segment_size, and the handshake or one direction has long made no progress. Called
+  // like detect_outage.
+  bool is_stalled_with_segments_above(Instant now, uint32_t segment_size);
   // Returns TCP's round trip time if the peer's kernel has stopped acknowledging. Called every few tens of
   // milliseconds.
   std::optional<Duration> detect_outage(Instant now);
@@ -46,6 +51,14 @@ class TlsStream {
   [[nodiscard]] bool receive_datagrams(const DatagramHandler& handle_datagram);
 
  private:
+  struct ProgressTimer {
+    // Returns for how long new_size should have risen.
+    Duration measure_stall(Instant now, uint64_t new_size, bool is_waiting);
+
+    uint64_t size = 0;
+    Instant wait_start_time = kNever;
+  };
+
   bool write_output();
   bool split_datagrams(const DatagramHandler& handle_datagram);
   bool is_waiting_for_input(int result) const;
@@ -58,9 +71,8 @@ class TlsStream {
   ByteVector plaintext_input_;
   ByteVector plaintext_output_;
   ByteVector ciphertext_output_;
-  uint64_t acknowledged_size_ = 0;
-  // Since when acknowledged_size_ should have risen, or kNever.
-  Instant wait_start_time_ = kNever;
+  ProgressTimer send_progress_;
+  ProgressTimer receive_progress_;
 };
 
 }  // namespace wovenline

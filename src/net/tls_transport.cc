@@ -24,8 +24,9 @@ constexpr Duration kFurtherDialInterval = 3s;
 constexpr Duration kResetHoldTime = 550ms;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
 constexpr int kMaxAudioSegmentSize = 536;
-// Loss bounds TCP's rate in segments, so above this rate they grow with the audio packets, up to the path's MTU.
-constexpr uint32_t kSmallSegmentAudioKbitS = 64;
+// Loss bounds TCP's rate in segments, so audio gets full ones if a packet would not fit a small one.
+constexpr uint32_t kSmallSegmentAudioKbitS = 160;
+constexpr int kFullSegmentSize = 1460;
 // Fits an MTU of 1,280 over IPv6, since a network that blocks UDP may block the ICMP of path MTU discovery too.
 constexpr int kMaxVideoSegmentSize = 1220;
 // A video stream that fails this soon after its dial may have met a smaller MTU, so the next one fits 576 bytes.
@@ -159,6 +160,12 @@ void TlsTransport::mark_authenticated(const SocketAddress& remote) {
   if (const auto entry = peers_.find(remote); entry != peers_.end()) entry->second.is_authenticated = true;
 }
 
+Duration TlsTransport::read_min_round_trip_time(const SocketAddress& remote) const {
+  const auto entry = peers_.find(remote);
+  if (entry == peers_.end() || !entry->second.streams.front().tls) return {};
+  return entry->second.streams.front().tls->read_min_round_trip_time();
+}
+
 void TlsTransport::flush_streams(Instant now) {
   for (Peer* peer : peers_to_flush_) {
     peer->needs_flush = false;
@@ -248,7 +255,14 @@ void TlsTransport::check_main_streams(Instant now) {
   next_outage_check_time_ = now + kOutageCheckInterval;
   for (auto& [remote, peer] : peers_) {
     TlsStream* stream = peer.get_stream().tls.get();
-    if (stream == nullptr || !stream->is_established()) continue;
+    if (stream == nullptr) continue;
+    if (config_.audio_kbit_s > kSmallSegmentAudioKbitS &&
+        stream->is_stalled_with_segments_above(now, kMaxAudioSegmentSize)) {
+      allows_large_audio_segments_ = false;
+      close_stream(peer);
+      continue;
+    }
+    if (!stream->is_established()) continue;
     const std::optional<Duration> round_trip_time = stream->detect_outage(now);
     const bool has_outage = round_trip_time && now - peer.last_receive_time > *round_trip_time;
     if (has_outage && now < peer.next_dial_time) continue;
@@ -295,11 +309,13 @@ void TlsTransport::dial_stream(Instant now, const NetworkPath& path) {
   send_preface(path);
 }
 
+bool TlsTransport::uses_large_audio_segments() const {
+  return allows_large_audio_segments_ && config_.audio_kbit_s > kSmallSegmentAudioKbitS;
+}
+
 int TlsTransport::choose_segment_size(const NetworkPath& path) {
-  if (path.transport != Transport::kTlsVideo) {
-    return static_cast<int>(kMaxAudioSegmentSize * std::max(config_.audio_kbit_s, kSmallSegmentAudioKbitS) /
-                            kSmallSegmentAudioKbitS);
-  }
+  if (path.transport != Transport::kTlsVideo)
+    return uses_large_audio_segments() ? kFullSegmentSize : kMaxAudioSegmentSize;
   const Stream& previous = peers_.at(path.remote).get_stream(path.transport);
   const bool has_failed_soon =
       previous.reset_time != kDistantPast && previous.reset_time - previous.open_time < kMinVideoStreamLifetime;

@@ -57,6 +57,8 @@ class TlsTransport {
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
   void set_cpu_load(double load) { handshake_budget_.set_capacity(1, load); }
 
+  // The kernel's figure for the main stream to remote, or zero if there is none.
+  Duration read_min_round_trip_time(const SocketAddress& remote) const;
   size_t get_stream_count() const { return paths_by_token_.size(); }
   uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
   uint64_t get_evicted_stream_count() const { return evicted_stream_count_; }
@@ -105,6 +107,7 @@ class TlsTransport {
   FileDescriptor connect_socket(const NetworkPath& path);
   int choose_segment_size(const NetworkPath& path);
   void send_preface(const NetworkPath& path);
+  bool uses_large_audio_segments() const;
   void check_main_streams(Instant now);
   void advance_replacement(Instant now, const NetworkPath& path);
   void close_replacement(Peer& peer);
@@ -129,6 +132,8 @@ class TlsTransport {
   std::vector<Peer*> peers_to_flush_;
   Instant next_sweep_time_ = kDistantPast;
   Instant next_outage_check_time_ = kDistantPast;
+  // Cleared for good when a path seems to drop them.
+  bool allows_large_audio_segments_ = true;
   RecoveryBudget handshake_budget_;
   uint64_t refused_handshake_count_ = 0;
   uint64_t evicted_stream_count_ = 0;

@@ -95,10 +95,13 @@ Instant CallDriver::read_clock() const {
                                            : read_unslewed_clock();
 }
 
-ClientConfig CallDriver::make_client_config() const {
+ClientConfig CallDriver::make_client_config() {
   ClientConfig config{.has_ipv4 = sockets_.can_reach(IpAddress::from_ipv4(INADDR_ANY)),
                       .has_ipv6 = sockets_.can_reach(IpAddress{}),
                       .has_tls = options_.disable_tls == 0};
+  config.read_tcp_round_trip_time = [this](const SocketAddress& relay) {
+    return sockets_.read_tcp_round_trip_time(relay);
+  };
   if (options_.on_discarded_packet != nullptr) {
     config.observe_discarded_packet = [this](Layer layer, Bytes payload) {
       const wovenline_packet packet = make_packet(layer, payload, {});

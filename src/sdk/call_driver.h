@@ -42,7 +42,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
  private:
   Instant read_clock() const;
   void sample_application_clock();
-  ClientConfig make_client_config() const;
+  ClientConfig make_client_config();
   void deliver_packets(std::unique_lock<std::mutex>& lock);
   void deliver_events(std::unique_lock<std::mutex>& lock);
   // These three need the lock.

@@ -103,6 +103,11 @@ bool CallSockets::receive_from_streams(const DatagramHandler& handle_datagram) {
   return has_event;
 }
 
+Duration CallSockets::read_tcp_round_trip_time(const SocketAddress& remote) {
+  if (!tls_transport_) return {};
+  return tls_transport_->read_min_round_trip_time(nat64_.translate_destination(read_boot_clock(), remote));
+}
+
 MutableBytes CallSockets::begin_datagram() { return get_thread_buffers().send_batch.begin_datagram(); }
 
 void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {

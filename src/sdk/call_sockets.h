@@ -26,6 +26,8 @@ class CallSockets final : public DatagramSink {
   // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
   void replace_fd();
   bool can_reach(const IpAddress& remote) const;
+  // See TlsTransport::read_min_round_trip_time.
+  Duration read_tcp_round_trip_time(const SocketAddress& remote);
   uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
 
   // Reads one batch, and returns whether more may be waiting. handle_datagram must not send.

@@ -166,5 +166,40 @@ TEST_F(RelayDialTest, CallerReturnsToTlsWhenUdpIsThrottledAfterALongBurst) {
   EXPECT_TRUE(get_statistics().uses_tls);
 }
 
+TEST_F(RelayDialTest, HeavyLossThatDelaysTlsTooIsNoThrottle) {
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  throttle_udp(1000, 1000);
+  mesh_.run_for(5s);
+  mesh_.filter = [this, index = 0](MemoryMesh::Datagram& datagram) mutable {
+    if (datagram.transport == Transport::kTls) datagram.arrival_time += 200ms;
+    return datagram.transport == Transport::kTls || datagram.source != caller_->address || ++index % 2 == 0;
+  };
+  // Repair hides that loss, so the peer's silence degrades the call.
+  peer_.client.reset();
+  for (int index = 0; index < 60; ++index) {
+    mesh_.run_for(100ms);
+    ASSERT_FALSE(get_statistics().uses_tls);
+  }
+}
+
+TEST_F(RelayDialTest, DelayInsideAStreamDoesNotCountAsTheRoundTripOfAnAsymmetryBound) {
+  constexpr Duration kStreamDelay = 150ms;
+  Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4});
+  ticket.region = "a";
+  ticket.max_access_asymmetry = 0ms;
+  caller_ = &mesh_.add_caller(ticket, {.has_tls = true, .read_tcp_round_trip_time = [](const SocketAddress&) {
+                                         return 2 * MemoryMesh::kDelay;
+                                       }});
+  mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.destination == caller_->address) datagram.arrival_time += kStreamDelay;
+    return datagram.source != caller_->address || datagram.transport == Transport::kTls;
+  };
+  mesh_.run_for(3s);
+  ASSERT_TRUE(get_statistics().uses_tls);
+  EXPECT_GE(get_statistics().clock_uncertainty, kStreamDelay);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -411,6 +411,36 @@ TEST_F(TlsTransportQueueTest, VideoStreamThatFailsSoonReopensWithSmallSegments) 
   ASSERT_TRUE(process_until([&] { return server.datagrams.back() == filler; }));
 }
 
+TEST_F(TlsTransportQueueTest, AudioOfAHighRateFallsBackToSmallSegments) {
+  enum class Phase { kHandshake, kUplink, kDownlink };
+  for (const Phase phase : {Phase::kHandshake, Phase::kUplink, Phase::kDownlink}) {
+    Endpoint caller({.audio_kbit_s = 256});
+    Endpoint relay(TlsEndpoint::kServer);
+    path.remote = relay.transport.listen_on({address.ip});
+    const auto exchange_until = [&](const std::function<bool()>& condition) {
+      const Instant end_time = now + 2s;
+      return wait_until([&] {
+        now = std::min(now + 5ms, end_time);
+        caller.transport.queue_datagram(now, path, to_bytes("small"));
+        relay.transport.queue_datagram(now, relay.last_source, to_bytes("small"));
+        caller.process_events(now);
+        relay.process_events(now);
+        return condition();
+      });
+    };
+    ASSERT_TRUE(phase == Phase::kHandshake || exchange_until([&] { return !caller.datagrams.empty(); }));
+    run_command("tc qdisc add dev lo root tbf rate 80mbit burst 600 limit 100000");
+    Endpoint& sender = phase == Phase::kDownlink ? relay : caller;
+    const Endpoint& receiver = phase == Phase::kDownlink ? caller : relay;
+    EXPECT_TRUE(exchange_until([&] {
+      sender.transport.queue_datagram(now, phase == Phase::kDownlink ? relay.last_source : path, filler);
+      sender.transport.flush_streams(now);
+      return std::ranges::count(receiver.datagrams, filler) > 0;
+    })) << static_cast<int>(phase);
+    run_command("tc qdisc del dev lo root");
+  }
+}
+
 TEST_F(TlsTransportQueueTest, ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdleTimeout) {
   connect_client();
   const NetworkPath old_source = server.last_source;
