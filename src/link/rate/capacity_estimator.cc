@@ -280,8 +280,10 @@ void CapacityEstimator::judge_test(Instant now, const Delivery& test, bool is_gr
                        backoff_.max_queue_delay < backoff_.start_queue_delay + kMinConclusiveQueueDelay;
   const bool is_longer_path = is_step && is_rate_low && queue_delay_ > backoff_.start_queue_delay / 2 &&
                               backoff_.previous_capacity == DataRate();
-  const bool is_bottleneck =
-      !is_longer_path && (backoff_.is_confirmed || (has_grown && is_growing) || is_bottleneck_confirmed(test));
+  // A queue stops growing when it is full, and no test drains it while the audio alone exceeds what it delivers.
+  const bool is_full = backoff_.delivered_rate < std::min(needs_.audio_rate, backoff_.signal.send_rate) * kBackoffGain;
+  const bool is_bottleneck = !is_longer_path && (backoff_.is_confirmed || (has_grown && (is_growing || is_full)) ||
+                                                 is_bottleneck_confirmed(test));
   const bool is_long = std::max(test.queue_delay, queue_delay_) > kMinConclusiveQueueDelay;
   const bool has_cross_traffic = (has_grown && is_growing && is_rate_low && !is_step) ||
                                  (!is_bottleneck && backoff_.previous_capacity > DataRate());
