@@ -24,4 +24,7 @@ and `call_shows_live_call_as_ended.py`.
 ## Cost and limits
 
 Not fixed: one cut trunk between relays that have others still leaves `links --relays`, and a link that is cut while all
-its relays restart counts as never linked.
+its relays restart counts as never linked. `MeshViewTest.Cut*IsExpectedTo*` show both. Relays replace a trunk that stays
+down and close those that they do not need, and their reports do not tell the two apart. Nothing stores which regions
+were linked, and a mesh need not link all. Listing every former trunk or unlinked pair as down would be wrong in a
+healthy mesh.

@@ -18,4 +18,5 @@ The description has `silence_ms`. A silence of 2 s and a lossy downlink are find
 ## Cost and limits
 
 Not fixed: if both callers are cut off, the totals and `status` show nothing until they return, because a relay cannot
-tell them from callers that have gone elsewhere.
+tell them from callers that have gone elsewhere. Counting silent callers would make a healthy call degraded for 8 s after
+such a move. `ReportKnownIssue.CallWithBothCallersCutOffIsNotCountedAsDegraded` in tests/mesh is expected to fail.

@@ -19,4 +19,8 @@ and no share across an outage. It names its node on any connection error, and ha
 
 ## Cost and limits
 
-Such a relay's `state` in `/v1/mesh` was `ready`. Not tried: the loss figure of an idle link follows a change slowly.
+Such a relay's `state` in `/v1/mesh` was `ready`.
+
+Open: the loss figure of an idle link follows a change slowly. Such a link has few datagrams, so `LossEstimator` averages
+over 20 s. A shorter memory would give routing a noisier figure, and was not tried.
+`ReportKnownIssue.LossOfAnIdleTrunkOutlastsTheFault` in tests/mesh is expected to fail.

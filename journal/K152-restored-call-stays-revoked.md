@@ -22,4 +22,7 @@ ended.
 ## Cost and limits
 
 After an election or a failed report, a deleted call can attach for about 1 s at its old relays too. A caller that dials
-in the first 0.5 s of the restored leader can still be refused.
+in the first 0.5 s of the restored leader can still be refused. That is open, and
+`ReportKnownIssue.RestoredCallIsRefusedBeforeTheLeadersFirstReply` in tests/mesh shows it. Until that reply, a relay has
+the same inputs as after a deletion that stands, so it cannot decide. The leader could withhold tickets until every
+relay has had a reply, but it cannot tell a restore from an election, so each election would cost that time. Not tried.

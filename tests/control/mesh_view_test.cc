@@ -1,6 +1,7 @@
 // The operator's views show nothing that is old or of another call, and keep what is down.
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -63,6 +64,30 @@ TEST_F(MeshViewTest, FiguresOfARelayWithoutACurrentReportAreUnknown) {
   silent_relays_ = {1};
   run_for(3s);
   EXPECT_EQ(describe_view()["relays"][0]["degraded_callers"], nullptr);
+}
+
+TEST_F(MeshViewTest, CutTrunkBetweenConnectedRelaysIsExpectedToVanish) {
+  const auto count_trunks = [&] { return describe_view()["links"].size(); };
+  ASSERT_EQ(count_trunks(), 12);
+  for (const auto& [from, to] : {std::pair<RelayId, RelayId>(1, 3), {3, 1}}) {
+    std::erase_if(mesh_.get_report(from).links,
+                  [neighbour = to](const auto& link) { return link.neighbour == neighbour; });
+    mesh_.get_report(from).former_neighbours = {{to, 30ms}};
+  }
+  run_for(3s);
+  report_expected_failure(count_trunks() < 12, "one cut trunk between relays that have others is not listed as down");
+}
+
+TEST_F(MeshViewTest, CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart) {
+  ASSERT_EQ(describe_view()["region_links"].at(0)["was_usable"], true);
+  for (const RelayId relay : {1, 2, 3, 4}) {
+    mesh_.get_report(relay).links.resize(1);
+    ++mesh_.get_report(relay).incarnation;
+  }
+  run_for(3s);
+  const json link = describe_view()["region_links"].at(0);
+  ASSERT_EQ(link["usable"], false);
+  report_expected_failure(link["was_usable"] == false, "a cut link looks never linked after all its relays restart");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -57,17 +58,29 @@ TEST(CallRecordTest, RecordsContinueInAFileThatWasReplaced) {
   }
 }
 
-TEST(CallRecordTest, SessionsOfALiveCallOutlastARestart) {
+// One participant leaves before the restart, and the other after it.
+json record_call_across_restart(int signal_number) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();
   close_session(cluster, "long", 0);
-  cluster.get_process(0).send_signal(SIGTERM);
-  ASSERT_EQ(cluster.get_process(0).wait_for_exit(60s), 0);
+  cluster.get_process(0).send_signal(signal_number);
+  EXPECT_EQ(cluster.get_process(0).wait_for_exit(60s).value() == 0, signal_number == SIGTERM);
   cluster.start_node(0);
   cluster.wait_until_ready();
   close_session(cluster, "long", 1);
-  const json record = delete_and_fetch_record(cluster, "long");
+  return delete_and_fetch_record(cluster, "long");
+}
+
+TEST(CallRecordTest, SessionsOfALiveCallOutlastARestart) {
+  const json record = record_call_across_restart(SIGTERM);
   for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
+}
+
+TEST(CallRecordTest, CrashIsExpectedToLoseSessionsOfALiveCall) {
+  const json participants = record_call_across_restart(SIGKILL)["participants"];
+  ASSERT_EQ(participants[1]["sessions"].size(), 1);
+  report_expected_failure(participants[0]["sessions"].empty(),
+                          "a crashed control node's record omits an earlier session");
 }
 
 TEST(CallRecordTest, LookupWaitsForASlowSearch) {
@@ -92,13 +105,27 @@ TEST(CallRecordTest, LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded) {
 }
 
 // A FIFO that is never closed stands for a file that takes very long to search.
+FileDescriptor add_endless_file(ControlCluster& cluster) {
+  const fs::path path = cluster.get_data_directory(0) / "call-records/endless.jsonl";
+  fs::create_directories(path.parent_path());
+  EXPECT_EQ(mkfifo(path.c_str(), 0600), 0);
+  return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+}
+
+TEST(CallRecordTest, SearchOfVeryLargeFilesIsExpectedToTimeOut) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  ASSERT_EQ(count_records(cluster, "one"), 0);
+  const FileDescriptor fifo = add_endless_file(cluster);
+  const HttpResult result = cluster.send_request(0, "GET", "/v1/call-records?call_id=one", "", 60s);
+  ASSERT_TRUE(result.has_status(200) || result.has_status(503)) << result.error;
+  report_expected_failure(result.has_status(503), "a search of call records that takes over 30 s gets 503");
+}
+
 TEST(CallRecordTest, StopCancelsASearch) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();
-  const fs::path path = cluster.get_data_directory(0) / "call-records/endless.jsonl";
-  fs::create_directories(path.parent_path());
-  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
-  const FileDescriptor fifo(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  const FileDescriptor fifo = add_endless_file(cluster);
   EXPECT_FALSE(cluster.send_request(0, "GET", "/v1/call-records?call_id=one", "", 500ms).response);
   cluster.get_process(0).send_signal(SIGTERM);
   cluster.wait_until(

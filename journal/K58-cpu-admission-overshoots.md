@@ -1,0 +1,29 @@
+# K58: Admission by CPU load takes more calls than fit (open)
+
+Found by model-run scale-out measurements, in several-machines.md. With `capacity_callers` above what the CPU carries,
+admission took 33 to 64% more calls than had full quality, and 5 to 10% of the windows were bad.
+
+## Cause
+
+Load is nearly flat above 0.7, where batches grow. It is also smoothed, reported twice a second, and shows a call only
+once its callers send. So admission learns of a burst after it has accepted it.
+
+## What failed
+
+Simulated: two relays under a CPU limit carry 20 calls and are offered 300 more. Each cell has the admitted calls and
+the bad windows, on two seeds.
+
+| Rule | Offered in 2 s | In 4 s | In 12 s |
+|---|---|---|---|
+| Unchanged | 233 to 234; 25 to 32% | 200 to 201; 1.5 to 3.1% | 182 to 184; 0% |
+| Refuse from a load of 0.7 instead of 0.85 | 218 to 233; 18 to 25% | 157 to 165; 0 to 0.2% | 122 to 132; 0% |
+| A busy relay takes at least 8 callers per report instead of 40 | 227 to 233; 23 to 25% | 169 to 173; 0% | 152 to 156; 0% |
+| That, and reservations that have not attached use up the headroom | 218 to 233; 21 to 27% | 163 to 165; 0 to 0.2% | 152 to 157; 0% |
+
+Each rule helps the middle case, misses the burst, and refuses 14 to 34% of the calls that fit. None was kept. A fix
+needs the cost of a caller before the load shows it, which is what `capacity_callers` states. The runs on several
+machines were not repeated, and the simulator did not show their overload under a slow ramp.
+
+## Test
+
+tests/known_issues/scenarios/call_burst_overloads_relay_cpu.toml is expected to fail.

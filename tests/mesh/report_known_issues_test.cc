@@ -1,0 +1,53 @@
+// Known issues of what relays and control nodes tell each other. Each test is expected to fail.
+#include <gtest/gtest.h>
+
+#include "memory_mesh.h"
+#include "support/expected_failure.h"
+
+namespace wovenline {
+namespace {
+
+TEST(ReportKnownIssue, RestoredCallIsRefusedBeforeTheLeadersFirstReply) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5, 6}});
+  auto [early_sender, early_receiver] = mesh.add_call(5);
+  mesh.run_for(kLoadReportInterval);
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).forget_revocations();
+  auto [late_sender, late_receiver] = mesh.add_call(6);
+  mesh.run_for(3s);
+  ASSERT_GE(mesh.measure_delivery(late_sender, late_receiver, 1s)[0], 0.98);
+  report_expected_failure(early_receiver.deliveries[0].empty(),
+                          "a restored call ends if it dials before the restored leader's first reply");
+}
+
+TEST(ReportKnownIssue, CallWithBothCallersCutOffIsNotCountedAsDegraded) {
+  MemoryMesh mesh({{}, {}});
+  const auto callers = mesh.add_call(5);
+  mesh.run_for(3s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != callers.first.address && datagram.source != callers.second.address;
+  };
+  mesh.run_for(6s);
+  const LoadReport report = mesh.get_relay(1).build_load_report();
+  ASSERT_EQ(report.primary_caller_count, 1);
+  report_expected_failure(report.degraded_caller_count == 0, "a call whose callers are both cut off is not degraded");
+}
+
+TEST(ReportKnownIssue, LossOfAnIdleTrunkOutlastsTheFault) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  const auto get_loss_fraction = [&] { return mesh.get_relay(1).build_load_report().links.at(0).loss_fraction; };
+  const Instant loss_end_time = mesh.get_time() + 40s;
+  int datagram_count = 0;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return mesh.get_time() > loss_end_time || datagram.source != mesh.get_address(1) || ++datagram_count % 7 != 0;
+  };
+  mesh.run_for(40s);
+  ASSERT_GT(get_loss_fraction(), 0.05);
+  mesh.run_for(15s);
+  report_expected_failure(get_loss_fraction() > 0.03, "an idle trunk shows over 3% loss 15 s after the loss has ended");
+}
+
+}  // namespace
+}  // namespace wovenline
