@@ -9,9 +9,9 @@ whose path crossed a limited link behind the cut one.
 
 ## Fix
 
-Without a usable path, old and new demands are charged to a path with one cut link, at that link's configured capacity.
-A usable direct link always counts as a path. Paths with several cut links are left out, because each cut detour would
-add its capacity.
+Without a usable path, old and new demands are charged to the paths with the fewest cut links, at those links' configured
+capacities. A usable direct link always counts as a path. Paths with more cut links are left out, because each cut detour
+would add its capacity. The first fix allowed one cut link, which left a path with two without a limit.
 
 ## Test
 
@@ -20,4 +20,4 @@ add its capacity.
 
 ## Cost and limits
 
-A capacity that was only measured still refuses nothing during an outage, and neither does a path with two cut links.
+A capacity that was only measured still refuses nothing during an outage.

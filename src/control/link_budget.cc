@@ -9,8 +9,9 @@ namespace {
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 // A longer path leaves too little of the deadline for both access links.
 constexpr Duration kMaxPathDelay = 300ms;
-// Admits one cut link to a path. More would add the capacity of every cut detour.
-constexpr Duration kCutLinkDelay = kMaxPathDelay / 2;
+// These admit 0, 1, 2, 3 and any number of cut links to a path. More than needed would add the capacity of every cut
+// detour.
+constexpr std::array kCutLinkDelays{kMaxPathDelay, kMaxPathDelay / 2, kMaxPathDelay / 3, kMaxPathDelay / 4, Duration{}};
 // Bounds the work for one pair of regions; routing splits over fewer paths than this.
 constexpr int kMaxPathsPerDemand = 8;
 
@@ -47,7 +48,7 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, s
       if (usable || from == to) continue;
       // What the trunks measured as the link failed says nothing about it after the outage.
       entry.limit_kbit_s = limit.get_configured_kbit_s();
-      if (link.delay || link.configured_capacity || link.was_usable) entry.delay = kCutLinkDelay;
+      if (link.delay || link.configured_capacity || link.was_usable) entry.delay = Duration{};
     }
   }
   refused_kbit_s_.assign(links_.size(), kUnlimited);
@@ -82,10 +83,10 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
     if ((demand.is_access || links_[direct].is_usable) && links_[direct].get_headroom_kbit_s() >= demand.kbit_s) {
       path = {direct};
     } else if (!demand.is_access && demand.kbit_s < refused_kbit_s_[direct]) {
-      const bool is_cut = !has_usable_path(demand);
-      path = find_path(demand.from, demand.to, demand.kbit_s, is_cut);
+      const std::optional<Duration> cut_link_delay = choose_cut_link_delay(demand);
       // No link is known that the demand could overload.
-      if (path.empty() && is_cut && find_path(demand.from, demand.to, -kUnlimited, is_cut).empty()) continue;
+      if (!cut_link_delay) continue;
+      path = find_path(demand.from, demand.to, demand.kbit_s, *cut_link_delay);
     }
     if (path.empty()) {
       if (!demand.is_access) refused_kbit_s_[direct] = std::min(refused_kbit_s_[direct], demand.kbit_s);
@@ -99,7 +100,7 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
 }
 
 LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s,
-                                       bool includes_cut_links) const {
+                                       Duration cut_link_delay) const {
   struct Candidate {
     Duration delay = kMaxPathDelay;
     Path path;
@@ -113,11 +114,11 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
       for (size_t next = 0; next < region_count_; ++next) {
         const size_t index = region * region_count_ + next;
         const Link& link = links_[index];
-        if (!link.delay || link.get_headroom_kbit_s() < min_headroom_kbit_s ||
-            candidate.delay + *link.delay >= best[next].delay)
+        if (!link.delay || link.get_headroom_kbit_s() < min_headroom_kbit_s) continue;
+        const Duration delay = candidate.delay + (link.is_usable ? *link.delay : cut_link_delay);
+        if (delay >= best[next].delay || (link.is_usable && !link.has_trunks && (region != from || next != to)))
           continue;
-        if (link.is_usable ? !link.has_trunks && (region != from || next != to) : !includes_cut_links) continue;
-        best[next] = {candidate.delay + *link.delay, candidate.path};
+        best[next] = {delay, candidate.path};
         best[next].path.push_back(index);
       }
     }
@@ -131,9 +132,12 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
   return best[to].path;
 }
 
-bool LinkBudget::has_usable_path(const AudioDemand& demand) const {
-  return links_[demand.from * region_count_ + demand.to].is_usable ||
-         !find_path(demand.from, demand.to, -kUnlimited).empty();
+std::optional<Duration> LinkBudget::choose_cut_link_delay(const AudioDemand& demand) const {
+  if (links_[demand.from * region_count_ + demand.to].is_usable) return kCutLinkDelays.front();
+  for (const Duration delay : kCutLinkDelays) {
+    if (!find_path(demand.from, demand.to, -kUnlimited, delay).empty()) return delay;
+  }
+  return std::nullopt;
 }
 
 void LinkBudget::add_reserved_rate(const Path& path, double kbit_s) {
@@ -141,10 +145,11 @@ void LinkBudget::add_reserved_rate(const Path& path, double kbit_s) {
 }
 
 void LinkBudget::route_existing_demand(const AudioDemand& demand) {
-  const bool is_cut = !has_usable_path(demand);
+  const std::optional<Duration> cut_link_delay = choose_cut_link_delay(demand);
+  if (!cut_link_delay) return;
   double remaining_kbit_s = demand.kbit_s;
   for (int path_count = 0; path_count < kMaxPathsPerDemand && remaining_kbit_s > 0; ++path_count) {
-    const Path path = find_path(demand.from, demand.to, 1, is_cut);
+    const Path path = find_path(demand.from, demand.to, 1, *cut_link_delay);
     if (path.empty()) return;
     double kbit_s = remaining_kbit_s;
     for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_headroom_kbit_s());

@@ -36,7 +36,7 @@ class LinkBudget {
 
  private:
   struct Link {
-    // nullopt unless the link is usable or has been.
+    // nullopt unless the link is usable or has been. Zero for a cut link.
     std::optional<Duration> delay;
     bool is_usable = false;
     double limit_kbit_s = 0;
@@ -50,9 +50,10 @@ class LinkBudget {
   using Path = InlineVector<uint32_t, kMaxRouteLength - 1>;
 
   // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and the
-  // deadline.
-  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s, bool includes_cut_links = false) const;
-  bool has_usable_path(const AudioDemand& demand) const;
+  // deadline. Each cut link counts as cut_link_delay.
+  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s, Duration cut_link_delay) const;
+  // The value that gives the demand a path with the fewest cut links; nullopt if it has no path.
+  std::optional<Duration> choose_cut_link_delay(const AudioDemand& demand) const;
   void add_reserved_rate(const Path& path, double kbit_s);
   void route_existing_demand(const AudioDemand& demand);
 

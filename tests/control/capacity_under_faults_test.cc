@@ -62,6 +62,20 @@ TEST_F(CapacityUnderFaultsTest, ConfiguredCapacityAppliesBehindAnotherLinksOutag
   EXPECT_THAT(offer_calls(50, "a", "c"), SizeIs(24));
 }
 
+TEST_F(CapacityUnderFaultsTest, ConfiguredCapacityAppliesToAPathWithSeveralCutLinks) {
+  const std::vector<std::string> regions{"a", "b", "c", "d", "e", "f"};
+  for (const std::string& region : regions) mesh_.add_region(region, 1);
+  for (size_t index = 1; index < regions.size(); ++index) {
+    mesh_.link_regions(regions[index - 1], regions[index], 45ms);
+    limit_link(regions[index - 1], regions[index]);
+  }
+  start_leader();
+  for (size_t index = 1; index < regions.size(); ++index) {
+    cut_link(regions[index - 1], regions[index]);
+    EXPECT_EQ(offer_calls(50, "a", "f").size(), index == 1 ? 24 : 0) << index << " cut links";
+  }
+}
+
 TEST_F(CapacityUnderFaultsTest, ConfiguredCapacityAppliesToAVeryLongLink) {
   add_two_regions();
   for (const auto& [from, to] : {std::pair("a", "b"), std::pair("b", "a")})
