@@ -14,7 +14,7 @@ Sessions of live calls were only in memory. The node kept writing to the replace
 A record waits until the call's relays have reported 2 s after the deletion, or for 15 s. Its quality is the total of
 K120-quality-of-one-session.md, and an instance's sessions are ordered by their counts. A node saves the sessions of
 live calls when it stops, and `omitted_sessions` counts those that the failover counts show to be missing. The file is
-opened for each write.
+opened for each write. If a session arrives within 10 minutes after an incomplete record, the record is written again.
 
 ## Test
 
@@ -25,7 +25,12 @@ opened for each write.
 ## Cost and limits
 
 A record comes 2 to 3 s after the deletion at the earliest, instead of 1 s. A node that crashes still loses the earlier
-sessions of live calls, and with them the counts of earlier instances; the other nodes keep them.
+sessions of live calls, and with them the counts of earlier instances; the other nodes keep them. That is open, and
+`CallRecordTest.CrashIsExpectedToLoseSessionsOfALiveCall` shows it. Saving the table periodically was rejected without a
+trial: it copies up to 500,000 calls under the admission lock, and still loses the last period.
+
+A call can have several lines in the file, of which the last is complete. Incomplete records wait in memory only while
+the table is at most half full.
 
 ## Test of the fix
 

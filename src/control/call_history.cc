@@ -11,6 +11,8 @@ constexpr Duration kRevocationWaitTime = 2s;
 constexpr Duration kMaxBatchInterval = 2s;
 // A node that reloads its ledger can miss a deletion, so the entry of a live call is checked this often.
 constexpr Duration kLiveCheckInterval = 5min;
+// A relay that is cut off repeats its sessions for this long.
+constexpr Duration kLateSessionWaitTime = 10min;
 // Bounds the time for which one take_ended_calls holds the service's lock to about a millisecond.
 constexpr size_t kMaxChecksPerCall = 1000;
 
@@ -48,7 +50,8 @@ CallHistoryTable::Entry* CallHistoryTable::find_or_add_entry(CallId call_id) {
 void CallHistoryTable::schedule_check(Instant earliest_time, CallId call_id, Entry& entry) {
   checks_.erase({entry.check_time, call_id});
   const CallHistory& history = entry.history;
-  const Duration wait_time = has_all_sessions(history) ? kRevocationWaitTime : kSessionWaitTime;
+  Duration wait_time = has_all_sessions(history) ? kRevocationWaitTime : kSessionWaitTime;
+  if (entry.is_taken) wait_time += kLateSessionWaitTime;
   entry.check_time =
       history.record ? std::max(earliest_time, history.deletion_time + wait_time) : earliest_time + kLiveCheckInterval;
   checks_.emplace(entry.check_time, call_id);
@@ -71,6 +74,7 @@ std::optional<ReceptionCounts> CallHistoryTable::add_session(Instant now, const 
       ++entry->history.omitted_session_count;
     }
     sessions.push_back(session);
+    entry->is_taken = false;
   }
   schedule_check(now, quality.call_id, *entry);
   return has_left ? participant.get_total() : std::nullopt;
@@ -92,7 +96,7 @@ std::vector<ReportedSession> CallHistoryTable::list_live_sessions() const {
 void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
   Entry* entry = find_or_add_entry(record.call_id);
   if (entry == nullptr) return;
-  entry->history.record = std::make_unique<CallRecord>(record);
+  entry->history.record = std::make_shared<CallRecord>(record);
   entry->history.deletion_time = last_take_time_;
   entry->was_leader = is_leader;
   schedule_check(last_take_time_, record.call_id, *entry);
@@ -126,6 +130,7 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
     if (ledger.get_calls().find_by_id(call_id) != nullptr) {
       // A deletion is reverted if its leader loses the quorum.
       entry.history.record.reset();
+      entry.is_taken = false;
       schedule_check(now, call_id, entry);
       continue;
     }
@@ -135,18 +140,20 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
       schedule_check(now + kLoadReportInterval, call_id, entry);
       continue;
     }
-    history.omitted_session_count += count_unreported_sessions(history);
-    // A relay that is cut off repeats its sessions for 10 minutes, and they still add to the totals.
-    std::optional<Entry> totals;
-    if (lacks_reports && !history.sessions.empty()) totals = Entry{{.qualities = history.qualities}};
-    const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
-    if (history.record && (entry.was_leader || std::ranges::any_of(history.sessions, is_recent))) {
-      if (!entry.was_leader) correct_deletion_time(history);
-      ended.calls.push_back(std::move(history));
+    if (!history.record || entry.is_taken) {
+      entries_.erase(call_id);
+      continue;
     }
-    if (totals) {
-      entry = std::move(*totals);
-      schedule_check(now + kLiveCheckInterval, call_id, entry);
+    const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
+    if (entry.was_leader || std::ranges::any_of(history.sessions, is_recent)) {
+      if (!entry.was_leader) correct_deletion_time(history);
+      ended.calls.emplace_back(history).omitted_session_count += count_unreported_sessions(history);
+    }
+    // Half of the table stays free for the calls that have no record yet.
+    entry.is_taken = true;
+    if ((lacks_reports || (!history.sessions.empty() && !has_all_sessions(history))) &&
+        entries_.size() <= kMaxCallCount / 2) {
+      schedule_check(now + kLoadReportInterval, call_id, entry);
     } else {
       entries_.erase(call_id);
     }

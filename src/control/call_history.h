@@ -18,7 +18,7 @@ struct ReportedSession {
 
 struct CallHistory {
   // Set once the call is deleted.
-  std::unique_ptr<CallRecord> record;
+  std::shared_ptr<const CallRecord> record;
   Instant deletion_time;
   // The node was not following the log then, so deletion_time is the end of the last session.
   bool is_deletion_time_estimated = false;
@@ -51,13 +51,16 @@ class CallHistoryTable {
   // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
   // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
   void add_deletion(const CallRecord& record, bool is_leader);
-  // The deleted calls whose sessions are complete, or are no longer expected. Called several times a second.
+  // The deleted calls whose sessions are complete, or are no longer expected. A call is returned again if
+  // a further session arrives. Called several times a second.
   EndedCalls take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry);
 
  private:
   struct Entry {
     CallHistory history;
     bool was_leader = false;
+    // take_ended_calls has returned all its sessions.
+    bool is_taken = false;
     Instant check_time;
   };
 

@@ -131,7 +131,7 @@ TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {
   EXPECT_EQ(find_quality(), make_counts(100, 100));
 }
 
-TEST_F(CallQualityTest, SessionThatArrivesAfterTheRecordIsAddedToTheQuality) {
+TEST_F(CallQualityTest, SessionThatArrivesAfterTheRecordIsAddedToTheQualityAndToAnotherRecord) {
   report_session(1, kClosed, make_counts(150, 150));
   silent_relays_ = {1};
   delete_call();
@@ -139,7 +139,20 @@ TEST_F(CallQualityTest, SessionThatArrivesAfterTheRecordIsAddedToTheQuality) {
   silent_relays_ = {};
   report_session(1, kClosed, make_counts(100, 100), 2);
   EXPECT_EQ(find_quality(), make_counts(250, 250));
+  EXPECT_EQ(take_record_after(3s)["participants"][0]["sessions"].size(), 2);
   EXPECT_TRUE(take_record_after(11min).is_null());
+}
+
+TEST_F(CallQualityTest, OnlySessionThatArrivesLateIsRecordedOnce) {
+  silent_relays_ = {1, 2};
+  delete_call();
+  EXPECT_FALSE(take_record_after(17s).is_null());
+  EXPECT_TRUE(take_record_after(9min).is_null());
+  silent_relays_ = {};
+  for (const bool is_repeated : {false, true}) {
+    mesh_.get_report(1).ended_calls = {{.call_id = call_id_, .record_id = 7}};
+    EXPECT_EQ(take_record_after(3s).is_null(), is_repeated);
+  }
 }
 
 TEST_F(CallQualityTest, RecordWaitsForTheSessionOfAParticipantThatRejoined) {
