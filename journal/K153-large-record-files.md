@@ -9,14 +9,17 @@ The command gave each node 5 s. A stopping node closed its API and then waited f
 
 ## Fix
 
-The command asks all nodes at once and waits for as long as a node does, 30 s. A stop cancels the search.
+The command asks all nodes at once and waits for as long as a node does, 30 s, and so does the dashboard. A stop
+cancels the search.
 
 ## Test
 
 `CallRecordTest.StopCancelsASearch` and `LookupWaitsForASlowSearch` in tests/control_process. The original cases are
-`operations/large_record_files_fail_lookup.py` and `record_search_delays_handover.py`.
+`operations/large_record_files_fail_lookup.py` and `record_search_delays_handover.py`. The dashboard has
+`DashboardTest.a_lookup_waits_for_a_slow_search_of_the_records`.
 
 ## Cost and limits
 
 A search still reads every file, so one of over 30 s gets 503 `timeout`. A node that drops packets delays the command by
-35 s instead of 5.
+35 s instead of 5. The timeout is open, and `CallRecordTest.SearchOfVeryLargeFilesIsExpectedToTimeOut` shows it. Removing
+it needs an index of files that operators may edit and move. `wovenline call --records` has no timeout.

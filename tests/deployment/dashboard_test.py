@@ -4,6 +4,7 @@ import http.server
 import itertools
 import json
 import threading
+import time
 import unittest
 
 from browser import Browser
@@ -45,6 +46,7 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
         if self.path.startswith("/v1/calls/"):
             status, body = 503, '{"error": {"message": "no leader"}}'
         elif self.path.startswith("/v1/call-records"):
+            time.sleep(10.5 if self.path.endswith("=slow") else 0)
             body = json.dumps({"records": [{"call_id": "one", "end_time": "2027-01-01T00:00:00.000Z",
                                             "participants": [], "omitted_sessions": 1}]})
         elif not self.path.startswith("/v1/mesh"):
@@ -128,6 +130,12 @@ class DashboardTest(ProcessTestCase):
         browser.wait_for_text("#connection", "Updated at")
         browser.submit_text("call-id", "one")
         browser.wait_for_text("#call", "Whether one is live now is unknown: no leader")
+        browser.wait_for_text("#call", "1 sessions or short degradations are not in the record")
+
+    def test_a_lookup_waits_for_a_slow_search_of_the_records(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        browser.submit_text("call-id", "slow")
         browser.wait_for_text("#call", "1 sessions or short degradations are not in the record")
 
     def test_a_node_that_refuses_connections_is_named(self):

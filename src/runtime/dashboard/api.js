@@ -48,9 +48,9 @@ export function watchToken(handleChange) {
 }
 
 // Throws an Error that has the reply's status, if there was a reply. A refused token brings back the form.
-export async function fetchJson(path) {
+export async function fetchJson(path, timeoutMs = REQUEST_TIMEOUT_MS) {
   const token = getToken();
-  const response = await fetch(path, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+  const response = await fetch(path, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(timeoutMs)});
   if (response.ok) return response.json();
   if (response.status === 401 && token === getToken()) showLogin("This control node refuses the token.");
   // A proxy's error page is not JSON.

@@ -6,6 +6,8 @@ import {createElement, fillList, fillTable, findElement, formatCount, formatMill
 // The first request makes the leader ask the relays, which answer within two load reports.
 const FETCH_INTERVAL_MS = 500;
 const MAX_FETCH_COUNT = 5;
+// A node gives a search of its records 30 s.
+const SEARCH_TIMEOUT_MS = 35000;
 
 let lookupCount = 0;
 
@@ -57,7 +59,7 @@ async function describeCall(callId) {
     return describeLiveCall(await fetchLiveCall(callId));
   } catch (error) {
     // Records need no leader, so they are searched after any failure.
-    const {records} = await fetchJson(`/v1/call-records?call_id=${encodeURIComponent(callId)}`);
+    const {records} = await fetchJson(`/v1/call-records?call_id=${encodeURIComponent(callId)}`, SEARCH_TIMEOUT_MS);
     const problems = error.status === 404 ? [] :
       [createElement("p", {class: "bad"}, `Whether ${callId} is live now is unknown: ${error.message}`)];
     if (records.length > 0) return [...problems, ...records.reverse().flatMap(describeRecord)];
