@@ -9,20 +9,24 @@ carried every packet, and was released after the idle timeout. `status` had no p
 
 ## Fix
 
-Every relay to which another reports a usable trunk must give evidence, and the mesh view lists it as `#ID`. If such a
-relay then loses its trunks, it still holds the calls whose callers vanished while it ran, until it reports or is
-removed.
+Every relay to which another reports a usable trunk must give evidence, and the mesh view lists it as `#ID`. The leader
+stores it in the ledger's directory as a contact without addresses, so later leaders know it too. It is in no ticket,
+region or member list. It holds calls until it reports or is removed. The first fix kept it only in memory, and a leader
+that was elected during its partition released its calls.
 
 ## Test
 
-`ReleaseEvidenceTest.ReachableRelayThatHasNeverReportedHoldsCallsAndIsAProblem` in tests/control and
-`CallersMayHaveMovedToAnUnreportingRelayThatIsThenCutOff`. The original case is
+`ReleaseEvidenceTest.ReachableRelayThatHasNeverReportedHoldsCallsAndIsAProblem` in tests/control,
+`CallersMayHaveMovedToAnUnreportingRelayThatIsThenCutOff`,
+`NewLeaderKnowsAPartitionedRelayThatNeverReportedUntilItIsRemoved` and
+`NewLeaderStoresAnUnreportingRelayThatRanOnlyWithoutALeader`. The original case is
 `admission/live_call_on_unreporting_relay_is_released.py`.
 
 ## Cost and limits
 
-No abandoned call is released while a relay without `control_urls` runs. A relay that has never reported is not in the
-ledger, so a leader that is elected while that relay is partitioned does not know it.
+No abandoned call is released while a relay without `control_urls` runs. `status` names the relay and that setting.
+Exempting it is unsafe while callers can move to it. An ec7ab6e node parses the new entry as an ordinary relay (by
+reading). A relay that no reporting relay has ever had a trunk to stays unknown: no message names it.
 
 ## Test of the fix
 

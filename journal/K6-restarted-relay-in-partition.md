@@ -16,18 +16,20 @@ A drained relay is no evidence for a call that has it in its tickets or last rep
 leader admitted it and saw no caller, or saw a caller close it. A region without any reporting relay holds all its
 calls. The finder proposed only that last rule, which misses a partition of one host.
 
-A call of an earlier leader that no relay has listed needs a full cycle of reports from every relay that has not
-drained. A call whose callers vanished within 15 s of any relay is held by that relay. Letting every dead relay hold
-every call was rejected: one of 320 would stop all releases.
+A relay that is out of contact, drained or not, also holds each call that is not vacant and whose callers may know it.
+Callers keep a contact for the whole call, and relays go on offering a region that no trunk reaches. So only a call that
+this leader admitted after the loss, while another relay of that region reported, is exempt. The first fix held only
+calls that vanished within 15 s of the relay, which missed later moves.
 
 ## Test
 
 `ReleaseEvidenceTest.DrainedRegionMayHaveRestartedBehindAPartition` in tests/control,
-`CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall` and
+`CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall`, `CallersMayMoveTo*` and
 `NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartition`. The original case is
 `admission/partition_releases_call_on_restarted_relay.py`.
 
 ## Cost and limits
 
-More abandoned calls stay until a lost relay returns or is removed. A call is still released if both callers move to a
-relay outside their tickets and regions over 15 s after that relay lost the mesh and all control nodes.
+More abandoned calls stay until a lost relay returns or is removed: while a whole region is lost, every call whose callers
+vanished without closing it. A call takes 8 more bytes. The exemption assumes that a relay which reports also has trunks
+to the rest of the mesh.

@@ -172,7 +172,7 @@ class AdmissionService::Implementation {
     if (std::optional<CallReply> denial = planner.admit_call(now, record)) return std::move(*denial);
     entropy.fill_bytes(record.secret);
     renew_grants(wall_time, record);
-    refresh_activity(now, ledger.put_call(record)).is_vacant = true;
+    ledger.put_call(record).activity = {.last_active_time = now, .admission_time = now, .is_vacant = true};
     return make_call_reply(CallOutcome::kCreated, std::move(record));
   }
 
@@ -229,7 +229,7 @@ class AdmissionService::Implementation {
     ledger.delete_call(entry);
   }
 
-  // A follower does not learn the ID in the removal of a relay that has never reported.
+  // For removals that this node has missed, or whose relay was not in the directory.
   void forget_unlisted_relays(Instant now) {
     for (const RelayId id : std::set(registry.get_reached_relays())) {
       if (!ledger.get_directory()->contains(id) && !registry.is_in_contact(now, id)) registry.remove_relay(id);
@@ -241,6 +241,21 @@ class AdmissionService::Implementation {
     const auto found = directory.find(contact.id);
     if (found == directory.end() ? directory.size() < kMaxRelayCount : found->second != contact)
       ledger.put_relay(contact);
+  }
+
+  // Callers can move to a relay that has never reported, so later leaders must know it too.
+  void register_unreporting_relays() {
+    for (const RelayId id : registry.get_reached_relays()) {
+      if (!ledger.get_directory()->contains(id) && registry.find_relay(id) == nullptr)
+        register_relay(make_placeholder_contact(id));
+    }
+  }
+
+  bool is_last_relay(RelayId relay) const {
+    const RelayDirectory& directory = *ledger.get_directory();
+    return directory.contains(relay) && std::ranges::all_of(directory, [&](const auto& entry) {
+             return entry.first == relay || is_placeholder(entry.second);
+           });
   }
 
   // A restored ledger lacks the last revisions, and relays ignore any that is not above their own.
@@ -353,7 +368,13 @@ uint64_t AdmissionService::get_applied_sequence() const { return implementation_
 
 void AdmissionService::clear_ledger() {
   step_down();
-  implementation_->ledger = implementation_->make_empty_ledger();
+  Implementation& self = *implementation_;
+  self.ledger = self.make_empty_ledger();
+  // The reloaded log has these again, unless they were removed in a part of it that is gone.
+  for (const RelayId id : std::set(self.registry.get_reached_relays())) {
+    if (self.registry.find_relay(id) == nullptr && !self.registry.is_reachable(self.poll_time, id))
+      self.registry.remove_relay(id);
+  }
 }
 
 void AdmissionService::become_leader(Instant now) {
@@ -365,6 +386,7 @@ void AdmissionService::become_leader(Instant now) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
     if (!state.is_silent(now)) self.register_relay(state.report.contact);
   }
+  self.register_unreporting_relays();
   self.forget_unlisted_relays(now);
 }
 
@@ -407,8 +429,7 @@ void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback ca
   } else if (self.registry.is_in_contact(now, relay)) {
     reply =
         make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
-  } else if (self.ledger.get_directory()->size() == 1 && self.ledger.get_directory()->contains(relay) &&
-             get_call_count() > 0) {
+  } else if (self.is_last_relay(relay) && get_call_count() > 0) {
     reply = make_error_reply(CallOutcome::kConflict, "conflict", "the tickets of admitted calls need the last relay");
   } else {
     self.ledger.delete_relay(relay);
@@ -469,7 +490,9 @@ void AdmissionService::poll(Instant now) {
   implementation_->poll_time = now;
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
-  if (is_leader()) implementation_->release_abandoned_calls(now);
+  if (!is_leader()) return;
+  implementation_->register_unreporting_relays();
+  implementation_->release_abandoned_calls(now);
 }
 
 EndedCalls AdmissionService::take_ended_calls(Instant now) {

@@ -10,11 +10,12 @@ std::vector<RelayContact> list_contacts(const RelayList& relays, const RelayDire
   std::vector<RelayContact> contacts;
   contacts.reserve(relays.size());
   for (RelayId relay : relays) {
-    if (auto found = directory.find(relay); found != directory.end()) contacts.push_back(found->second);
+    if (auto found = directory.find(relay); found != directory.end() && !is_placeholder(found->second))
+      contacts.push_back(found->second);
   }
   if (!contacts.empty()) return contacts;
   for (auto entry = directory.begin(); entry != directory.end() && contacts.size() < kMaxTicketRelayCount; ++entry) {
-    contacts.push_back(entry->second);
+    if (!is_placeholder(entry->second)) contacts.push_back(entry->second);
   }
   return contacts;
 }

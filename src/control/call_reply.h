@@ -10,6 +10,10 @@ namespace wovenline {
 // Every relay that the ledger knows.
 using RelayDirectory = std::map<RelayId, RelayContact>;
 
+// The entry of a relay that only its neighbours have reported.
+inline RelayContact make_placeholder_contact(RelayId id) { return {id, "#" + std::to_string(id), "(unknown)"}; }
+inline bool is_placeholder(const RelayContact& contact) { return contact.addresses.empty(); }
+
 struct CallReply {
   CallOutcome outcome = CallOutcome::kUnavailable;
   // For outcomes of 400 and above.

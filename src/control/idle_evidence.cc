@@ -5,9 +5,8 @@
 namespace wovenline {
 namespace {
 
-// A relay's last listing of a call is within this time of its callers' move: one cycle of slices before it, or one
-// session timeout after it.
-constexpr Duration kMaxMoveOffset = 15s;
+// Relays stop offering a lost relay to callers within this time, if they reach another relay of its region.
+constexpr Duration kMaxOfferDuration = 15s;
 
 }  // namespace
 
@@ -28,16 +27,27 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
   for (auto& [region, cutoff] : region_cutoffs_) {
     if (cutoff == kNever) cutoff = kDistantPast;
   }
+  // Since when a relay of each region has reported. Until then, callers were offered all relays of the region.
+  std::map<std::string_view, Instant> region_contact_times;
+  for (const auto& [id, state] : registry.get_relays()) {
+    if (state.is_silent(now)) continue;
+    Instant& time = region_contact_times.try_emplace(state.report.contact.region, kNever).first->second;
+    time = std::min(time, state.get_continuity_start());
+  }
   std::optional<Instant> mesh_coverage;
   for (const RelayId id : known_relays) {
     const RelayState* state = registry.find_relay(id);
     const Instant coverage_time = state != nullptr ? state->get_coverage_time() : kDistantPast;
     if (registry.is_in_contact(now, id)) {
       mesh_coverage = std::min(mesh_coverage.value_or(kNever), coverage_time);
-    } else if (!has_drained(id)) {
-      const Instant report_time = state != nullptr ? state->report_time : kDistantPast;
-      lost_relays_.push_back({coverage_time, std::max(report_time, registry.get_reachable_time(id))});
+      continue;
     }
+    LostRelay& relay = lost_relays_.emplace_back(LostRelay{coverage_time, kNever});
+    const auto region = region_contact_times.find(directory.contains(id) ? directory.at(id).region : "");
+    if (region == region_contact_times.end()) continue;
+    const Instant report_time = state != nullptr ? state->report_time : kDistantPast;
+    relay.last_offer_time =
+        std::max({report_time, registry.get_reachable_time(id), region->second}) + kMaxOfferDuration;
   }
   mesh_cutoff_ = mesh_coverage.value_or(kDistantPast) - idle_timeout;
 }
@@ -46,8 +56,10 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
   const CallActivity& activity = entry.activity;
   const Instant last_active_time = std::max(activity.last_active_time, observation_start_);
   if (last_active_time > mesh_cutoff_) return false;
-  const bool is_vacant = activity.is_vacant && activity.last_active_time >= observation_start_;
-  if (!is_vacant && may_be_on_lost_relay(activity)) return false;
+  const bool is_current = activity.last_active_time >= observation_start_;
+  const bool is_vacant = is_current && activity.is_vacant;
+  if (!is_vacant && may_be_on_lost_relay(is_current ? activity.admission_time : kDistantPast, last_active_time))
+    return false;
   const auto proves_idle = [&](RelayId relay) {
     return last_active_time <= get_relay_cutoff(relay) || (is_vacant && has_drained(relay));
   };
@@ -67,13 +79,9 @@ bool IdleEvidence::has_drained(RelayId relay) const {
   return state != nullptr && state->report.draining && !registry_.is_running(now_, *state);
 }
 
-bool IdleEvidence::may_be_on_lost_relay(const CallActivity& activity) const {
-  // The callers of an earlier leader's call may be anywhere.
-  const bool is_located = activity.last_relays[0] != kNoRelay && activity.last_active_time >= observation_start_;
+bool IdleEvidence::may_be_on_lost_relay(Instant admission_time, Instant last_active_time) const {
   return std::ranges::any_of(lost_relays_, [&](const LostRelay& relay) {
-    if (!is_located) return relay.coverage_time < observation_start_;
-    return activity.last_active_time >= relay.coverage_time - kMaxMoveOffset &&
-           activity.last_active_time <= relay.last_contact_time + kMaxMoveOffset;
+    return admission_time <= relay.last_offer_time && last_active_time > relay.coverage_time - idle_timeout_;
   });
 }
 

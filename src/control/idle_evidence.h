@@ -12,7 +12,7 @@ namespace wovenline {
 //    are the relays in its tickets, those that last reported it, and all relays of the callers' regions.
 //  - Every other relay that reports, or that the mesh can reach, has reported it absent after that timeout, because
 //    callers may have moved anywhere.
-//  - Unless the call is vacant, its callers cannot have disappeared together with a relay that is now out of contact.
+//  - Unless the call is vacant, its callers cannot have moved to a relay that is now out of contact.
 class IdleEvidence {
  public:
   // Only reports since observation_start were matched against calls. The references outlive this object.
@@ -25,12 +25,13 @@ class IdleEvidence {
   // A relay that neither reports nor is reachable. It may be dead, or carry calls behind a partition.
   struct LostRelay {
     Instant coverage_time;
-    Instant last_contact_time;
+    // Callers of a call that was admitted later do not know the relay.
+    Instant last_offer_time;
   };
 
   // Whether the relay was draining when it stopped. It may have started again behind a partition.
   bool has_drained(RelayId relay) const;
-  bool may_be_on_lost_relay(const CallActivity& activity) const;
+  bool may_be_on_lost_relay(Instant admission_time, Instant last_active_time) const;
   // The latest last activity of a call that the relay's reports prove idle; kDistantPast if they prove nothing.
   Instant get_relay_cutoff(RelayId relay) const;
 

@@ -80,7 +80,7 @@ std::optional<RegionIndex> RegionMap::add_region(const std::string& name) {
 void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry) {
   if (!directory.empty()) relay_locations_.resize(directory.rbegin()->first + 1);
   for (const auto& [id, contact] : directory) {
-    const std::optional<RegionIndex> region = add_region(contact.region);
+    const std::optional<RegionIndex> region = is_placeholder(contact) ? std::nullopt : add_region(contact.region);
     if (!region) continue;
     relay_locations_[id] = {*region, static_cast<uint16_t>(regions_[*region].relays.size())};
     RegionRelay& relay = regions_[*region].relays.emplace_back(RegionRelay{.id = id});

@@ -43,7 +43,9 @@ ControlUpdate RelayOutbox::take_update(const LoadReport& report,
   ControlUpdate update = std::exchange(updates_[report.contact.id], {});
   update.membership_version = membership_version_;
   if (report.membership_version != membership_version_) {
-    for (const auto& [id, contact] : *directory) update.members.push_back(contact);
+    for (const auto& [id, contact] : *directory) {
+      if (!is_placeholder(contact)) update.members.push_back(contact);
+    }
   }
   return update;
 }

@@ -10,15 +10,19 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-// Relays 1 and 2 are in a, 3 and 4 in b, and 5 and 6 in regions that the call's tickets do not mention.
+// Relays 1 and 2 are in a, 3 and 4 in b, and 5 to 7 in regions that the call's tickets do not mention.
 class ReleaseEvidenceTest : public AdmissionFixture {
  protected:
-  void admit_call() {
+  void start_mesh() {
     add_two_regions();
     mesh_.add_region("far", 1);
-    mesh_.add_region("farther", 1);
+    mesh_.add_region("farther", 2);
     mesh_.link_regions("far", "farther", 10ms);
     start_leader();
+  }
+
+  void admit_call() {
+    if (!service_) start_mesh();
     call_id_ = execute_request(make_put("one")).record.call_id;
   }
 
@@ -32,6 +36,12 @@ class ReleaseEvidenceTest : public AdmissionFixture {
     mesh_.get_report(relay).draining = true;
     run_for(1s);
     mesh_.set_running(relay, false);
+  }
+
+  void restart_leader() {
+    service_.emplace(config_, now_, entropy_);
+    for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+    service_->become_leader(now_);
   }
 
   bool wait_for_release() {
@@ -52,7 +62,7 @@ TEST_F(ReleaseEvidenceTest, ReachableRelayThatHasNeverReportedHoldsCallsAndIsAPr
   silent_relays_ = {2};
   admit_call();
   EXPECT_FALSE(wait_for_release());
-  EXPECT_THAT(list_problems(), Contains(HasSubstr("Relay #2 has working trunks")));
+  EXPECT_THAT(list_problems(), Contains(testing::ContainsRegex("Relay #2 has working trunks.*control_urls")));
   silent_relays_ = {};
   EXPECT_TRUE(wait_for_release());
 }
@@ -107,9 +117,7 @@ TEST_F(ReleaseEvidenceTest, NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartiti
   admit_call();
   carry_call(5);
   mesh_.set_running(5, false);
-  service_.emplace(config_, now_, entropy_);
-  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
-  service_->become_leader(now_);
+  restart_leader();
   EXPECT_EQ(execute_request(make_put("one")).outcome, CallOutcome::kOk);
   EXPECT_FALSE(wait_for_release());
   mesh_.set_running(5, true);
@@ -117,11 +125,81 @@ TEST_F(ReleaseEvidenceTest, NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartiti
 }
 
 TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
-  admit_call();
-  mesh_.set_running(5, false);
+  start_mesh();
+  mesh_.set_running(7, false);
   run_for(1min);
+  admit_call();
   carry_call(1);
   EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, CallersMayMoveToARelayLongAfterItsPartitionBegan) {
+  admit_call();
+  carry_call(1);
+  mesh_.set_running(7, false);
+  run_for(1min);
+  carry_call(1);
+  EXPECT_FALSE(wait_for_release());
+  mesh_.set_running(7, true);
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, CallersMayMoveToARegionThatWasPartitionedBeforeTheirAdmission) {
+  start_mesh();
+  mesh_.set_running(5, false);
+  run_for(1min);
+  admit_call();
+  carry_call(1);
+  EXPECT_FALSE(wait_for_release());
+  mesh_.get_report(1).ended_calls = {{.call_id = call_id_, .session = {.end = SessionEnd::kClosed}}};
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, CallersMayMoveToADistantRelayThatRestartedBehindAPartition) {
+  admit_call();
+  drain_relay(7);
+  carry_call(1);
+  EXPECT_FALSE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, NewLeaderKnowsAPartitionedRelayThatNeverReportedUntilItIsRemoved) {
+  silent_relays_ = {2};
+  admit_call();
+  carry_call(1);
+  mesh_.set_running(2, false);
+  restart_leader();
+  EXPECT_FALSE(wait_for_release());
+  EXPECT_THAT(list_problems(), Contains("Relay #2 is down."));
+  service_->remove_relay(now_, 2, [](const CallReply&) {});
+  store_batches();
+  restart_leader();
+  EXPECT_TRUE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, NewLeaderStoresAnUnreportingRelayThatRanOnlyWithoutALeader) {
+  add_two_regions();
+  silent_relays_ = {2};
+  mesh_.set_running(2, false);
+  start_leader();
+  admit_call();
+  service_->step_down();
+  for (const bool is_running : {true, false}) {
+    mesh_.set_running(2, is_running);
+    run_for(3s);
+  }
+  service_->become_leader(now_);
+  EXPECT_FALSE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, RelayThatNeverReportedIsNoMemberOrRegionAndInNoTicket) {
+  silent_relays_ = {2};
+  admit_call();
+  EXPECT_EQ(service_->receive_load_report(now_, mesh_.get_report(1)).value().members.size(), 6);
+  EXPECT_EQ(execute_request(make_put("two", "(unknown)")).outcome, CallOutcome::kInvalid);
+  for (const RelayId relay : {1, 3, 4}) mesh_.set_running(relay, false);
+  run_for(3s);
+  for (const RelayId relay : {1, 3, 4}) service_->remove_relay(now_, relay, [](const CallReply&) {});
+  EXPECT_EQ(issue_tickets(execute_request({CallMethod::kGet, "one"}), config_.keys)[0].relays.at(0).id, 5);
 }
 
 TEST_F(ReleaseEvidenceTest, EverySecondReportWithTwoSlicesIsEvidence) {
@@ -160,7 +238,7 @@ TEST_F(ReleaseEvidenceTest, RelayWhoseRemovalWasMissedIsNoProblemAfterAReload) {
   run_for(3s);
   // The truncated log mentions neither the relay nor its removal.
   BatchBuilder checkpoint;
-  for (const RelayId relay : {1, 3, 4, 5, 6}) checkpoint.add_put_relay(mesh_.get_report(relay).contact);
+  for (const RelayId relay : {1, 3, 4, 5, 6, 7}) checkpoint.add_put_relay(mesh_.get_report(relay).contact);
   service_->clear_ledger();
   ASSERT_TRUE(service_->apply_batch(checkpoint.finish_batch(10'000)));
   EXPECT_THAT(list_problems(), Not(Contains(HasSubstr("a-1"))));

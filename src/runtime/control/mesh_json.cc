@@ -192,7 +192,7 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
   for (const RelayId id : registry.get_reached_relays()) {
     if (registry.is_reachable(now, id) || registry.find_relay(id) == nullptr)
-      snapshot.relays.insert({id, {.contact = {id, get_relay_name(snapshot, id), "(unknown)"}}});
+      snapshot.relays.insert({id, {.contact = make_placeholder_contact(id)}});
   }
   for (const auto& [id, state] : registry.get_relays()) {
     // It was removed in a part of the log that this node has not seen.

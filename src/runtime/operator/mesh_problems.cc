@@ -127,7 +127,9 @@ void add_relay_problems(const json& relay, bool is_view_complete, Problems& prob
     problems.push_back(subject + " runs more than once: several processes report with its ID.");
   if (state == "unknown" || (state == "ready" && relay.value("is_stale", false))) {
     if (is_view_complete)
-      problems.push_back(subject + " has working trunks, but no control node receives its reports.");
+      problems.push_back(subject +
+                         " has working trunks, but no control node receives its reports. No abandoned call is released "
+                         "meanwhile; check its control_urls.");
   } else if (state != "ready") {
     problems.push_back(fmt::format("{} is {}.", subject, format_cell(state)));
   } else if (relay.at("degraded_callers") > 0) {
