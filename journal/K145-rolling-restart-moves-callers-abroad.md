@@ -17,3 +17,9 @@
 `crash_redials_a_home_relay_that_has_just_returned.toml` had a gap of 2,160 ms, and has 834. The two original restarts lose no packet, and the crash takes 0.83 s.
 
 **Cost.** A drain of a whole region takes about a report interval and a round trip longer. Callers for which no standby fits stay until the relay exits.
+
+## Test of the fix
+
+`black_hole_slow_neighbour.toml` then missed its bound on 20 of 120 seeds, against 9 before. Callers that waited for a confirmation met the next fault with only a slow outside
+standby. A standby whose round trip has risen too far is now replaced, and further outside standbys are dialled in different regions. A standby's round trip is also at least that of its
+last heartbeat, which alone did not help (28 of 120). With all three, 2 of 120 seeds fail. `OutsideStandbyTest` fails without the replacement.

@@ -17,3 +17,5 @@ A model-run test found a regression (`media_fixes/small_mtu_stops_high_rate_tls_
 full segments that stalls for three round trips and 300 ms is redialled with small ones. `AudioOfAHighRateFallsBackToSmallSegments` fails without that.
 
 That case has 100% again. At 256 kbit/s, an MTU of 576 from the start gives 100%, and one in mid-call costs about 1.1 s of audio, which it did not before the fix.
+A rerun of the original case had one of 8 flows at 96.1%, and the others at 98.5% or more: 2% loss at 120 ms remains marginal for TCP at this rate.
+An outage of a second counts as such a stall too, after which the call behaves as before the fix (`late_fixes/short_outage_shrinks_tls_segments.py`). That is not fixed.

@@ -9,3 +9,7 @@
 **Test.** `RelayDialTest.FallbackTriesAStandbyWhenTlsDoesNotReachThePrimary` fails without the fix. The original case has gaps of 0.7 s.
 
 **Cost.** A stall of all a caller's relays for over 0.6 s causes two handshakes in place of one. The relays' budget of handshakes bounds their CPU.
+
+## Test of the fix
+
+A model-run test found that TCP to the outside standby alone still takes 1.7 to 2.9 s, against 3.2 before (`media_fixes/tls_fallback_ignores_outside_standby.py`). That is not fixed.

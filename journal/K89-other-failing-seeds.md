@@ -13,3 +13,11 @@ Two causes were in the caller. Their scenarios are in tests/simulated_system/fai
 
 **What failed.** When the mesh splits, callers often move to a second home relay that is equally cut off, because the peer's search makes it deliver. Preferring standbys with a
 proven route gained under one point of audio on average in 16 scenarios and shortened few gaps, so it was dropped.
+
+## Still open
+
+| Seeds | Cause |
+|---|---|
+| 51702588 | After a region's crash, the nearest standby's downlink sheds all audio, and its link shows neither delay nor loss. Counting silence as a lossy route, and keeping participant 1's wait across lapses of its evidence, only reduced the gaps from 9 to 5 of 32 seeds. See `region_crash_with_a_narrow_link_from_the_nearest_standby.toml`. |
+| 77002779 | Two black holes and a crash behind real access queues. The echo check waits for the queue. |
+| 51500085, 51701386 | After a partition, the mesh takes about 0.7 s to find a path over idle trunks. The callers search in time. |

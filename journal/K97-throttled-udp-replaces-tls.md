@@ -20,4 +20,5 @@ calls had 72 to 92% of their audio. A return now suspends them only if UDP still
 the call. `UdpTrialTest` covers both, and that case and the original one pass.
 
 A second regression (`media_fixes/heavy_loss_moves_call_to_tls.py`): 55% of real loss counted as a throttle, and moved calls to TLS. Such an attempt now succeeds only if its handshakes
-need no retransmission.
+need no retransmission. Some calls still fell back after 300 ms of silence, so a suspension also ends as soon as
+retransmissions show in the round trip over TLS. That case then has 100%.

@@ -32,6 +32,7 @@ class LinkQuality {
   }
 
   Duration get_round_trip_time() const { return round_trip_time_; }
+  Duration get_heartbeat_round_trip_time() const { return heartbeat_round_trip_time_; }
   double get_loss_fraction() const { return loss_fraction_; }
   // The part of the deadline that the link uses: its round trip, and the time to repair its loss.
   Duration get_cost() const { return round_trip_time_ + get_repair_time(); }

@@ -28,6 +28,7 @@ constexpr double kMinThrottledLossFraction = 0.3;
 // The stream of the last attempt has been closed after this long.
 constexpr Duration kThrottleTestInterval = 6s;
 constexpr Duration kThrottleTestMargin = 100ms;
+constexpr Duration kMinStreamLossDelay = 30ms;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -77,7 +78,8 @@ void RelayConnection::handle_acceptance(const Acceptance& acceptance, const Netw
       next_hello_time_ = context_.now;
     }
     if (source.remote != udp_trial_address_ ||
-        !udp_trial_.record_answer(context_.now, acceptance.round_trip_time, context_.is_call_degraded()))
+        !udp_trial_.record_answer(context_.now, acceptance.round_trip_time,
+                                  context_.is_call_degraded() || has_stream_loss()))
       return;
   }
   const bool has_udp_trickle = link_ && context_.now - link_->get_last_receive_time() < kRedialDelay;
@@ -304,7 +306,7 @@ Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls, bool is_udp_bl
     update_health();
   }
   update_dial();
-  udp_trial_.run_maintenance(context_.now, primary_ && context_.is_call_degraded());
+  udp_trial_.run_maintenance(context_.now, primary_ && context_.is_call_degraded(), primary_ && has_stream_loss());
   if (uses_tls()) next_hello_time_ = std::min(next_hello_time_, context_.now + udp_trial_.get_retry_interval());
   allow_tls = context_.config.has_tls && (allow_tls || needs_early_tls());
   if (!std::exchange(was_tls_allowed_, allow_tls) && allow_tls && !background_) next_hello_time_ = context_.now;
@@ -318,6 +320,11 @@ void RelayConnection::update_health() {
   was_healthy_ = !was_healthy_;
   health_change_time_ = context_.now;
   if (!was_healthy_) next_hello_time_ = context_.now;
+}
+
+// TCP's retransmissions delay the datagrams behind them.
+bool RelayConnection::has_stream_loss() const {
+  return uses_tls() && quality_.get_round_trip_time() > min_round_trip_time_ + kMinStreamLossDelay;
 }
 
 // Loss that hits TCP too is no throttle, so each attempt leaves the handshakes no time for a retransmission.

@@ -114,6 +114,7 @@ class RelayConnection final : private MessageHandler {
   void send_echo_probe();
   void update_health();
   void handle_acceptance(const Acceptance& acceptance, const NetworkPath& source);
+  bool has_stream_loss() const;
   bool is_udp_throttled() const;
   Duration get_unchanged_time() const { return context_.now - std::max(health_change_time_, link_start_time_); }
   bool needs_early_tls() const;

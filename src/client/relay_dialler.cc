@@ -61,6 +61,10 @@ bool RelayDialler::add_missing_connections() {
   size_t outside_count = 0;
   for (const auto& connection : connections_) {
     if (connection->close_time != kNever || connection->get_state().service.draining) continue;
+    // The way to this standby has become too slow for a failover, beyond the caller's own link.
+    if (connection->is_impaired() && connection->get_quality().has_queue() &&
+        !connections_.front()->get_quality().has_queue())
+      continue;
     ++(is_home(connection->get_contact()) ? home_count : outside_count);
   }
   const bool is_attached = has_healthy_relay();
@@ -68,9 +72,18 @@ bool RelayDialler::add_missing_connections() {
     const bool lacks_any = home_count + outside_count < kAttachmentCount;
     if (!lacks_any && home_count >= kHomeAttachmentCount && outside_count > 0) return true;
     const auto choose_contact = [&](bool accepts_home, bool accepts_outside) {
-      return candidates_.choose_contact(is_attached ? context_.now : kNever, [&](const RelayContact& contact) {
+      const Instant time = is_attached ? context_.now : kNever;
+      const auto is_eligible = [&](const RelayContact& contact) {
         return (is_home(contact) ? accepts_home : accepts_outside) && !is_attached_to(contact.id);
+      };
+      // The relays of one outside region are reached over one path, and fail together.
+      const RelayContact* independent = candidates_.choose_contact(time, [&](const RelayContact& contact) {
+        return is_eligible(contact) &&
+               (is_home(contact) || std::ranges::none_of(connections_, [&](const auto& connection) {
+                  return connection->get_contact().region == contact.region;
+                }));
       });
+      return independent != nullptr ? independent : candidates_.choose_contact(time, is_eligible);
     };
     const RelayContact* contact = choose_contact(home_count < kHomeAttachmentCount, outside_count == 0);
     if (contact == nullptr && lacks_any) contact = choose_contact(true, true);

@@ -227,8 +227,10 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
 }
 
 Duration RelaySelector::get_access_delay(const RelayConnection& connection) const {
-  return connection.get_quality().get_round_trip_time() - context_.heartbeat.clock_savings +
-         peer_.get_report().access_round_trip_time;
+  const LinkQuality& quality = connection.get_quality();
+  const bool is_primary = &connection == &attachments_.get_first();
+  return std::max(quality.get_round_trip_time(), is_primary ? 0us : quality.get_heartbeat_round_trip_time()) -
+         context_.heartbeat.clock_savings + peer_.get_report().access_round_trip_time;
 }
 
 Duration RelaySelector::get_path_delay(const RelayConnection& connection) const {

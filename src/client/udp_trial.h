@@ -13,22 +13,22 @@ class UdpTrial {
  public:
   static constexpr Duration kHelloInterval = 20ms;
 
-  // Returns true if UDP should replace TLS. Random loss is tolerated only if the call is degraded over TLS too.
-  bool record_answer(Instant now, Duration round_trip_time, bool is_call_degraded) {
+  // Returns true if UDP should replace TLS. Random loss is tolerated only if TLS is impaired too.
+  bool record_answer(Instant now, Duration round_trip_time, bool is_tls_impaired) {
     if (!is_running()) {
       end_time_ = now + kHelloCount * kHelloInterval + round_trip_time + kAnswerMargin;
       unsent_count_ = kHelloCount;
       answer_count_ = 0;
       return false;
     }
-    return ++answer_count_ >= (is_call_degraded ? kMinDegradedAnswerCount : kMinAnswerCount);
+    return ++answer_count_ >= (is_tls_impaired ? kMinDegradedAnswerCount : kMinAnswerCount);
   }
 
   void record_hello() { --unsent_count_; }
 
-  // Ends a trial that has had too few answers, and any backoff while TLS degrades the call too.
-  void run_maintenance(Instant now, bool is_call_degraded) {
-    if (uses_tls_ && is_call_degraded && now - change_time_ > kDegradedStatusLifetime) {
+  // Ends a trial that has had too few answers, and any backoff while TLS meets loss or degrades the call too.
+  void run_maintenance(Instant now, bool is_call_degraded, bool has_stream_loss) {
+    if (has_stream_loss || (uses_tls_ && is_call_degraded && now - change_time_ > kDegradedStatusLifetime)) {
       hold_end_time_ = kDistantPast;
       retry_interval_ = kMinRetryInterval;
     }

@@ -20,11 +20,19 @@ TEST(UdpTrialTest, SuspensionEndsWhenTlsDegradesTheCallToo) {
   trial.record_new_link(Instant{0s}, true, false);
   trial.record_new_link(Instant{3s}, false, true);
   trial.record_new_link(Instant{6s}, true, true);
-  trial.run_maintenance(Instant{10s}, true);
-  trial.run_maintenance(Instant{20s}, false);
+  trial.run_maintenance(Instant{10s}, true, false);
+  trial.run_maintenance(Instant{20s}, false, false);
   EXPECT_TRUE(trial.is_suspended(Instant{20s}));
-  trial.run_maintenance(Instant{21s}, true);
+  trial.run_maintenance(Instant{21s}, true, false);
   EXPECT_FALSE(trial.is_suspended(Instant{21s}));
+}
+
+TEST(UdpTrialTest, SuspensionEndsAtOnceWhenTlsMeetsLoss) {
+  UdpTrial trial;
+  for (const bool uses_tls : {true, false, true}) trial.record_new_link(Instant{}, uses_tls, true);
+  ASSERT_TRUE(trial.is_suspended(Instant{1s}));
+  trial.run_maintenance(Instant{1s}, false, true);
+  EXPECT_FALSE(trial.is_suspended(Instant{1s}));
 }
 
 }  // namespace

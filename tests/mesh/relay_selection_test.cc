@@ -68,5 +68,29 @@ TEST_F(RelaySelectionTest, DelayOnTheCallersOwnLinkMovesNoCall) {
   EXPECT_EQ(get_statistics().failover_count, 0U);
 }
 
+TEST(OutsideStandbyTest, StandbyThatBecomesTooSlowIsReplacedInAnotherRegion) {
+  MemoryMesh mesh({{.self = {.region = "a"}},
+                   {.self = {.region = "a"}},
+                   {.self = {.region = "b"}},
+                   {.self = {.region = "b"}},
+                   {.self = {.region = "c"}}});
+  Ticket ticket = mesh.issue_ticket(5, 0, {1, 2, 3}, {1});
+  ticket.region = "a";
+  const MemoryMesh::Caller& caller = mesh.add_caller(ticket);
+  mesh.add_caller(mesh.issue_ticket(5, 1, {1, 2, 3}, {1}));
+  mesh.run_for(3s);
+  ASSERT_EQ(mesh.get_relay(5).get_status().standby_caller_count, 0U);
+  for (Duration delay{}; delay <= 400ms; delay += 5ms) {
+    mesh.filter = [&, delay](MemoryMesh::Datagram& datagram) {
+      if (datagram.source == mesh.get_address(3) && datagram.destination == caller.address)
+        datagram.arrival_time += delay;
+      return true;
+    };
+    mesh.run_for(50ms);
+  }
+  mesh.run_for(8s);
+  EXPECT_EQ(mesh.get_relay(5).get_status().standby_caller_count, 1U);
+}
+
 }  // namespace
 }  // namespace wovenline
