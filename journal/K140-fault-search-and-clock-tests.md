@@ -23,3 +23,20 @@ old rule if they are made longer. Of 500 new seeds without options none broke a 
 **Cost.** 28 more seeds and one more scenario in CI.
 
 **What remains.** The share is still not judged in the second after any event or the 400 ms before it, even an unrelated one. A relay under a CPU event is still no path.
+
+## Hidden failures in CI
+
+`tests/known_issues/` now plays the former `known_breaches/`, a scenario for each open bug that has one, and the failing seeds of five regression scenarios.
+A crash, or a violation that the file does not name, fails such a test. CI's summary lists expected failures, unexpected passes and skipped tests.
+
+A model-run test put the old values back into the tests that had been loosened:
+
+| Test | With its old values |
+|---|---|
+| `StreamLinkTest.StalledVideo*`, 600 ms | Passes |
+| `CpuShortage.OverloadShedsTheNewestCalls*`, 550% | Fails: 40% of calls are whole, against 45%. That is K110, which is open. |
+| `CpuBudgetTest.ShedsCallsWhileAllTheirPacketsExpire`, 10 intervals | Fails. The commit that doubled it added a test that a long stall sheds nothing. |
+| `PlacementTest.BusyRegionEvensOutCpuLoad*`, 300 calls | Fails, because a busy relay now gets only what its spare CPU holds. A newer test asserts that. |
+| Four scenarios of the independent check | Simulated without a violation. No test on real processes has their greedy senders, marginal loss, or one-way cuts without a detour. |
+
+The flaky `KernelQueueTest` and the run of `severe_cpu_shortage` that did not finish have not been examined.

@@ -7,6 +7,7 @@
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
 #include "runtime/support/files.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -28,10 +29,9 @@ void expect_failure(const std::filesystem::path& path, uint64_t first_seed, uint
       ASSERT_TRUE(is_expected_breach(path, breach.kind))
           << "seed " << seed << ": " << breach.kind << ": " << breach.details;
     if (breaches.empty()) continue;
-    std::cout << "EXPECTED FAILURE: " << name << ", seed " << seed << ": " << breaches.front().details << '\n';
-    return;
+    return report_expected_failure(true, name + ", seed " + std::to_string(seed) + ": " + breaches.front().details);
   }
-  std::cout << "UNEXPECTED PASS: " << name << '\n';
+  report_expected_failure(false, name);
 }
 
 using KnownIssue = testing::TestWithParam<std::filesystem::path>;
