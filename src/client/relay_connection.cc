@@ -44,6 +44,8 @@ constexpr Duration kMaxBackgroundDialDelay = 700ms;
 constexpr Duration kAccessProbeInterval = 3s;
 // LinkStatistics::min_round_trip_time covers at least this long.
 constexpr Duration kMinRoundTripWindow = 500ms;
+// An asymmetry bound need not cover a queue that stands for less than this. Until it ends, it looks like a longer path.
+constexpr Duration kMaxUncoveredQueueTime = 1500ms;
 // An overloaded relay gets this many times fewer heartbeats.
 constexpr int kOverloadHeartbeatFactor = 3;
 
@@ -163,9 +165,12 @@ void RelayConnection::record_clock_sample(Instant request_time, const RelayNotic
                      .is_from_primary = primary_,
                      .is_stepping = state.is_time_stepping};
   // The backend's bound does not cover the links between regions.
-  if (const Ticket& ticket = context_.ticket; ticket.max_access_asymmetry && contact_.region == ticket.region) {
+  const Ticket& ticket = context_.ticket;
+  if (ticket.max_access_asymmetry && contact_.region == ticket.region &&
+      request_time - link_start_time_ >= kMaxUncoveredQueueTime) {
     // The sample itself may have been queued or retransmitted in one direction.
-    Duration round_trip_time = std::min(link_->get_statistics().min_round_trip_time, context_.now - request_time);
+    Duration round_trip_time = std::min({get_policy().get_base_round_trip_time(),
+                                         link_->get_statistics().min_round_trip_time, context_.now - request_time});
     // In a stream, one retransmission or a wait at the relay delays all recent samples.
     if (uses_tls())
       round_trip_time = std::min(round_trip_time, context_.config.read_tcp_round_trip_time(link_->get_path().remote));

@@ -196,9 +196,23 @@ TEST_F(RelayDialTest, DelayInsideAStreamDoesNotCountAsTheRoundTripOfAnAsymmetryB
     if (datagram.destination == caller_->address) datagram.arrival_time += kStreamDelay;
     return datagram.source != caller_->address || datagram.transport == Transport::kTls;
   };
-  mesh_.run_for(3s);
+  mesh_.run_for(5s);
   ASSERT_TRUE(get_statistics().uses_tls);
   EXPECT_GE(get_statistics().clock_uncertainty, kStreamDelay);
+}
+
+TEST_F(RelayDialTest, ShortQueueAtTheJoinDoesNotCountAsTheRoundTripOfAnAsymmetryBound) {
+  constexpr Duration kQueueDelay = 250ms;
+  Ticket ticket = mesh_.issue_ticket(5, 0, {1}, {4});
+  ticket.max_access_asymmetry = 0ms;
+  ticket.region = "a";
+  caller_ = &mesh_.add_caller(ticket);
+  mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == caller_->address) datagram.arrival_time += kQueueDelay;
+    return true;
+  };
+  mesh_.run_for(1500ms);
+  EXPECT_GE(get_statistics().clock_uncertainty, kQueueDelay);
 }
 
 }  // namespace

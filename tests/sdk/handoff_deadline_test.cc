@@ -32,14 +32,16 @@ TEST_P(SlowApplicationLoopTest, SendTimeRemainsALowerBoundWithATrueAsymmetryBoun
     errors.push_back(Instant{Duration{packet.send_time_us}} - send_end_times.at(index));
   };
   Call receiver({.ticket = encode_ticket(tickets[1]), .use_application_loop = true, .on_packet = record_error});
-  while (errors.size() < 15 && send_end_times.size() <= UINT8_MAX) {
+  while (errors.size() < 35 && send_end_times.size() <= UINT8_MAX) {
     const auto index = static_cast<uint8_t>(send_end_times.size());
     sender.call.send_packet(WOVENLINE_LAYER_AUDIO, &index, 1);
     send_end_times.push_back(read_boot_clock());
     std::this_thread::sleep_for(120ms);
     receiver.process_io();
   }
-  ASSERT_GE(errors.size(), 15);
+  ASSERT_GE(errors.size(), 35);
+  // The bound does not apply to the first 2 s.
+  errors.erase(errors.begin(), errors.begin() + 20);
   // The median, because a stall of the middlebox can falsify max_access_asymmetry.
   std::ranges::sort(errors);
   EXPECT_LE(to_milliseconds(errors[errors.size() / 2]), 0);

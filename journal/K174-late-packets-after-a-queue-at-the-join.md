@@ -1,0 +1,12 @@
+# K174: a short queue at a join gave late packets under an asymmetry bound
+
+**Found by** a model-run test of the fix of [K170](K170-late-packets-over-tls.md) (`late_fixes/short_queue_at_join_gives_late_packets.py`): packets of up to 496 ms behind an
+uplink queue that lasted 0.9 s, which the documented choice of the bound did not cover.
+
+**Cause.** The bound was applied from the first heartbeat. While it lasts, a one-way queue cannot be told from a longer symmetric path.
+
+**Fix.** The bound applies from 1.5 s after a link's start, to the least round trip of the last 10 to 20 s.
+
+**Test.** `RelayDialTest.ShortQueueAtTheJoinDoesNotCountAsTheRoundTripOfAnAsymmetryBound` failed before the fix.
+
+**Cost.** A call that has a deadline proof only through the bound has no audio for about 2 s longer at its start. Other calls are not affected.
