@@ -3,6 +3,7 @@
 
 #include "common/token_bucket.h"
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -213,6 +214,19 @@ TEST_F(RelayDialTest, ShortQueueAtTheJoinDoesNotCountAsTheRoundTripOfAnAsymmetry
   };
   mesh_.run_for(1500ms);
   EXPECT_GE(get_statistics().clock_uncertainty, kQueueDelay);
+}
+
+TEST_F(RelayDialTest, FallbackReachesTheOutsideStandbyWithinASecond) {
+  start_call();
+  mesh_.run_for(5s);
+  ASSERT_EQ(measure_received_audio(1s), 1);
+  mesh_.filter = [this](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source != caller_->address && datagram.destination != caller_->address) return true;
+    return datagram.transport == Transport::kTls &&
+           (datagram.source != caller_->address || datagram.destination == mesh_.get_address(3));
+  };
+  mesh_.run_for(800ms);
+  report_expected_failure(measure_received_audio(2s) < 1, "the outside standby is dialled over TLS too late");
 }
 
 }  // namespace
