@@ -24,3 +24,10 @@ connect, which K87 had left unreported.
 
 A follower that cannot reach the leader's API for 3 s is not ready. `/v1/mesh` has the new fields `url` and
 `component_id`.
+
+## Test of the fix
+
+A model-run test found no problem listed while the two followers were cut from each other
+(`control_fixes/status_hides_cut_between_followers.py`). Nodes now exchange the peers that they reach, and a node that
+lacks one of those reports it (`HealthReportTest.CutBetweenFollowersIsReported`). A cut of only etcd's port between two
+followers is still not seen.

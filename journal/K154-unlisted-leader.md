@@ -23,3 +23,9 @@ Up to about 4 s without admissions through the reloaded nodes.
 ## Rejected
 
 Refusing the reload would not cover a restart with the new file.
+
+## Test of the fix
+
+A model-run test showed the same outage for a replacement with the leader's name
+(`control_fixes/replacement_with_same_name_stops_admission.py`). The leader now compares its peer URL too
+(`HealthReportTest.LeaderThatIsListedAtAnotherAddressHandsOver`).

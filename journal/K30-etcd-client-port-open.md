@@ -31,3 +31,9 @@ The first fix kept etcd's JSON gateway for the supervisor's requests. By their s
 
 A model-run cold backup with Python's `shutil.copytree` failed on the socket of the last node to stop, whose etcd is
 killed for lack of a quorum. A node now removes the socket whenever it stops etcd.
+
+## Still open without `[tls]`
+
+etcd authenticates peers only by TLS certificates. Its user accounts would protect the client API, but not the Raft messages on
+the same port, which can write any entry. Requiring TLS would reject existing configurations with `http` peer URLs.
+`NodeFaultTest.PeerPortWithoutTlsDoesNotServeTheLedger` shows it as an expected failure.

@@ -30,5 +30,11 @@ A proxy that limits connections would hide the source addresses that etcd checks
 
 A model-run test found a regression: with a wildcard `peer_listen` and a firewall that drops loopback connections, the
 probe restarted the cluster again and again (`storage_fixes/firewall_makes_peer_probe_restart_cluster.py`). A connection
-that times out now counts only after one has succeeded, so behind such a firewall the port is not monitored. The test is
-`PeerLinkTest.FirewallThatDropsTheProbeOfThePeerPortRestartsNothing`.
+that times out now counts only after one has succeeded. Until then the probe alternates between loopback and the IP
+address of `etcd_peer_url`; a host name there is not resolved. `PeerLinkTest` has both cases.
+
+## Why stuck members wait for a node that is down
+
+Only a restart of etcd reopens the port, and a restarted member can join only through an open one. With none open,
+restarts would end the quorum, and a restart of the cluster needs every node. The members still serve over their
+existing connections, so they keep running and report the problem.

@@ -26,5 +26,9 @@ etcd's version check before a join is skipped too; an etcd that is too old fails
 ## Test of the fix
 
 A model's reading found that the empty log of a round's empty starter counted as a voter's data in the next round. It
-no longer does (`RestartPlanTest.EmptyStarterOfAnEarlierRoundDoesNotCountAsData`). In a model-run test, 4 of 9 rejoins took 8 s
-instead of 1.5 s, against 3 of 9 before the fix. That was not examined.
+no longer does (`RestartPlanTest.EmptyStarterOfAnEarlierRoundDoesNotCountAsData`).
+
+A join that receives a snapshot often takes 7.5 s instead of 0.5 s, and the fix made that more frequent: 12 of 12 joins
+against 7 of 12, with 5,200 calls (real processes, one run each). etcd's log shows why it waits. It serves no client
+until it has applied its own announcement, and it repeats the first one, which the snapshot probably covers, only after
+5 s plus two election timeouts. etcd has no setting for that.

@@ -20,3 +20,6 @@ so the timeout grows too, up to four times. The case admitted after 13 s (one ru
 ## Cost
 
 A node that alone has the newest log and never starts still blocks the restart, until it is stopped and `recover` runs.
+
+No automatic plan can leave that disk out. Its last entries may have been acknowledged together with a disk that has since
+been replaced by an old copy, and nothing on the disks tells that case from entries that were never committed.

@@ -13,6 +13,17 @@ using testing::HasSubstr;
 
 class HealthReportTest : public SupervisionTest {
  protected:
+  // Makes node list other_node at an address on which nothing listens.
+  void replace_listed_address(size_t node, size_t other_node) {
+    const std::filesystem::path path = get_node_file(node, ".toml");
+    const std::string host = HttpUrl::parse_text(cluster_->get_url(other_node)).value().host;
+    std::string config = read_file(path);
+    for (const int port : {kLabControlApiPort, kLabEtcdPeerPort})
+      absl::StrReplaceAll({{fmt::format("{}:{}", host, port), fmt::format("{}:{}", host, port + 100)}}, &config);
+    write_file_atomically(path, config);
+    cluster_->get_process(node).send_signal(SIGHUP);
+  }
+
   // Runs `wovenline status` with a configuration that lists only node.
   void wait_for_status_text(size_t node, const std::string& text) {
     const std::filesystem::path config_file = cluster_->get_directory() / "operator.toml";
@@ -67,6 +78,20 @@ TEST_F(HealthReportTest, UnlistedLeaderHandsOverAndItsVoteIsReportedUntilItIsRem
   EXPECT_EQ(cluster_->run_command({"replace-member", "--dead", old_name}, follower).exit_status, 0);
   wait_for_status_text(follower, "No problems.");
   expect_all_calls_present();
+}
+
+TEST_F(HealthReportTest, LeaderThatIsListedAtAnotherAddressHandsOver) {
+  create_cluster();
+  const size_t leader = cluster_->wait_for_leader();
+  for (size_t offset : {1, 2}) replace_listed_address((leader + offset) % 3, leader);
+  cluster_->wait_until("another node leads", [&] { return cluster_->wait_for_leader() != leader; });
+}
+
+TEST_F(HealthReportTest, CutBetweenFollowersIsReported) {
+  create_cluster({.election_timeout = 2s});
+  const size_t leader = cluster_->wait_for_leader();
+  replace_listed_address((leader + 1) % 3, (leader + 2) % 3);
+  wait_for_status_text(leader, "cannot reach " + cluster_->get_name((leader + 2) % 3));
 }
 
 TEST_F(HealthReportTest, SplitMeshIsReported) {

@@ -144,5 +144,17 @@ TEST_F(NodeFaultTest, EtcdServesClientsOnlyInsideItsPrivateDirectory) {
   EXPECT_FALSE(fs::exists(directory / "client:0"));
 }
 
+// A known issue. The request is a gRPC frame with a RangeRequest for the leader's claim.
+TEST_F(NodeFaultTest, PeerPortWithoutTlsDoesNotServeTheLedger) {
+  create_cluster({.node_count = 1});
+  const std::string command = R"(printf '\0\0\0\0\25\12\23wovenline/v1/leader' | curl -sS --noproxy '*' )"
+                              "--http2-prior-knowledge -H 'content-type: application/grpc' --data-binary @- " +
+                              get_port_url(0, kLabEtcdPeerPort) + "/etcdserverpb.KV/Range";
+  ChildProcess({.arguments = {"sh", "-c", command}, .log_file = get_node_file(0, ".reply")}).wait_for_exit(60s);
+  std::cout << (read_file(get_node_file(0, ".reply")).find("raft_term") == std::string::npos ? "UNEXPECTED PASS"
+                                                                                             : "EXPECTED FAILURE")
+            << ": without [tls], etcd's peer port serves the ledger to any client\n";
+}
+
 }  // namespace
 }  // namespace wovenline

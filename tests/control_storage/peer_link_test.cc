@@ -52,6 +52,21 @@ TEST_F(PeerLinkTest, FirewallThatDropsTheProbeOfThePeerPortRestartsNothing) {
   EXPECT_THAT(cluster_->read_logs(), testing::Not(testing::HasSubstr("replacing the member")));
 }
 
+TEST_F(PeerLinkTest, WildcardPeerPortIsProbedAtItsAdvertisedAddressIfLoopbackIsDropped) {
+  cluster_.emplace(ControlClusterOptions{.node_count = 1, .settings = "allow_plaintext = true"});
+  cluster_->kill_node(0);
+  insert_setting(0, fmt::format("'{}:{}'", get_host(0), kLabEtcdPeerPort),
+                 fmt::format("'0.0.0.0:{}' # ", kLabEtcdPeerPort));
+  ASSERT_TRUE(
+      run_shell(fmt::format("nft 'add chain ip test input {{ type filter hook input priority 0; }};"
+                            "add rule ip test input ip daddr 127.0.0.1 tcp dport {0} drop;"
+                            "add rule ip test input tcp dport {0} counter'",
+                            kLabEtcdPeerPort)));
+  cluster_->start_node(0);
+  cluster_->bootstrap_nodes();
+  cluster_->wait_until("probes reach the port", [] { return run_shell("nft list ruleset | grep -q 'packets [1-9]'"); });
+}
+
 TEST_F(PeerLinkTest, JoinThatMakesProgressOutlastsItsTimeout) {
   create_cluster({.election_timeout = 1s});
   cluster_->kill_node(2);

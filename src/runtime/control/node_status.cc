@@ -77,9 +77,10 @@ std::optional<CallError> NodeStatusPages::find_service_error(const MemberStatus&
 }
 
 std::string NodeStatusPages::describe_problem(const MemberStatus& member) const {
-  return member.problem.empty() && member.state == MemberState::kServing
-             ? find_service_error(member).value_or(CallError()).message
-             : member.problem;
+  if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
+  if (const auto error = find_service_error(member)) return error->message;
+  const std::string peer_name = peers_.find_partitioned_peer();
+  return peer_name.empty() ? "" : "this node cannot reach " + peer_name + ", which runs";
 }
 
 std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_view path,

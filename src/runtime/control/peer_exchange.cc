@@ -9,6 +9,8 @@ using nlohmann::json;
 
 // A TCP and a TLS handshake and a request between distant regions, and less than the relay's own timeout.
 constexpr Duration kRequestTimeout = 1500ms;
+// Above two kOverdueTimeout, so that no other node still reports a dead peer as reachable by then.
+constexpr Duration kUnreachableTimeout = 2 * kRequestTimeout;
 // Each carries one report at a time, so these carry the reports of 1,000 relays over a round trip of 250 ms.
 constexpr size_t kMaxReportConnections = 512;
 
@@ -32,7 +34,9 @@ json PeerExchange::answer_exchange(const json& request, json own_status) {
   const Instant now = read_monotonic_clock();
   if (config_.get_config()->find_node(peer_name) != nullptr)
     router_.record_subscription(now, peer_name, request.at("subscription"));
-  return {{"status", std::move(own_status)}, {"direct_relays", router_.list_direct_relays(now)}};
+  return {{"status", std::move(own_status)},
+          {"direct_relays", router_.list_direct_relays(now)},
+          {"reachable_peers", list_reachable_peers(kOverdueTimeout)}};
 }
 
 json PeerExchange::get_peer_status(const std::string& peer_name) const {
@@ -44,7 +48,30 @@ json PeerExchange::get_peer_status(const std::string& peer_name) const {
 
 bool PeerExchange::is_peer_reachable(const std::string& peer_name) const {
   const std::scoped_lock lock(mutex_);
-  return peers_.contains(peer_name) && read_monotonic_clock() - peers_.at(peer_name).reply_time <= 2 * kRequestTimeout;
+  return list_reachable_peers(kUnreachableTimeout).contains(peer_name);
+}
+
+std::string PeerExchange::find_partitioned_peer() const {
+  const auto config = config_.get_config();
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& reporter_name : list_reachable_peers(kOverdueTimeout)) {
+    for (const std::string& name : peers_.at(reporter_name).reachable_peer_names) {
+      if (config->find_node(name) != nullptr && peers_.contains(name) &&
+          read_monotonic_clock() - peers_.at(name).reply_time > kUnreachableTimeout)
+        return name;
+    }
+  }
+  return "";
+}
+
+std::set<std::string> PeerExchange::list_reachable_peers(Duration max_age) const {
+  std::set<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    const auto state = peer.status.find("state");
+    if (read_monotonic_clock() - peer.reply_time <= max_age && state != peer.status.end() && state->second == "serving")
+      names.insert(name);
+  }
+  return names;
 }
 
 NodeConnectivity PeerExchange::get_connectivity() const {
@@ -108,7 +135,9 @@ void PeerExchange::store_reply(const std::string& peer_name, const HttpResult& r
   try {
     const json reply = parse_peer_reply(peer_name, result);
     router_.record_direct_relays(now, peer_name, reply.at("direct_relays"));
-    peer = {.reply_time = now, .status = reply.at("status")};
+    peer = {.reply_time = now,
+            .status = reply.at("status"),
+            .reachable_peer_names = reply.value("reachable_peers", std::set<std::string>())};
   } catch (const std::exception& error) {
     peer.error = result.response ? error.what() : result.error;
   }

@@ -1,6 +1,8 @@
 // Polls the other control nodes for their status, and passes load reports to those that do not hear the relay.
 #pragma once
 
+#include <set>
+
 #include "control/report_router.h"
 #include "runtime/control/supervisor/peer_client.h"
 #include "runtime/control/supervisor/periodic_thread.h"
@@ -26,8 +28,10 @@ class PeerExchange {
   nlohmann::json answer_exchange(const nlohmann::json& request, nlohmann::json own_status);
   // The peer's /v1/status, or its "name", the "state" "unreachable" and the "problem".
   nlohmann::json get_peer_status(const std::string& peer_name) const;
-  // False if the peer has answered none of the last requests, or is not in [[nodes]].
+  // False if the peer has answered none of the last requests, does not serve, or is not in [[nodes]].
   bool is_peer_reachable(const std::string& peer_name) const;
+  // A peer that another one reaches but this node does not; empty if there is none.
+  std::string find_partitioned_peer() const;
   NodeConnectivity get_connectivity() const;
   size_t count_indirect_relays() const;
 
@@ -44,6 +48,7 @@ class PeerExchange {
     bool has_pending_request = false;
     Instant reply_time = kDistantPast;
     nlohmann::json::object_t status;
+    std::set<std::string> reachable_peer_names;
     // Of the last request, if it failed.
     std::string error;
   };
@@ -56,6 +61,8 @@ class PeerExchange {
     bool spans_silence_timeout(Instant now) const;
   };
 
+  // Those that serve and have replied within max_age. Needs mutex_.
+  std::set<std::string> list_reachable_peers(Duration max_age) const;
   Duration poll_peers();
   void store_reply(const std::string& peer_name, const HttpResult& result);
 

@@ -25,8 +25,13 @@ bool PeerPortMonitor::does_request_time_out(const SocketAddress& address) {
          !wait_until_readable(socket.get(), kProbeTimeout);
 }
 
-void PeerPortMonitor::probe_port(const SocketAddress& address) {
+void PeerPortMonitor::probe_port(const ControlConfig& config) {
+  SocketAddress address = config.etcd.peer_listen;
+  if (const auto url = HttpUrl::parse_text(config.get_own_node().etcd_peer_url);
+      url && uses_advertised_ip_ && address.ip.is_unspecified())
+    address.ip = IpAddress::parse_text(url->host).value_or(address.ip);
   failure_count_ = does_request_time_out(address) ? std::min(failure_count_ + 1, kMaxProbeFailureCount) : 0;
+  if (!has_connected_) uses_advertised_ip_ = !uses_advertised_ip_;
 }
 
 bool PeerPortMonitor::is_unresponsive() const { return failure_count_ == kMaxProbeFailureCount; }

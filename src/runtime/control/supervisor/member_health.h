@@ -8,8 +8,9 @@ namespace wovenline {
 // etcd's TLS listener stops for good after one failed accept, as at the limit on open files.
 class PeerPortMonitor {
  public:
-  // Blocks for up to a second. A wildcard address is probed on loopback.
-  void probe_port(const SocketAddress& address);
+  // Blocks for up to a second. A wildcard address is probed on loopback or, if a firewall drops that, at the IP address
+  // of the node's etcd_peer_url.
+  void probe_port(const ControlConfig& config);
   bool is_unresponsive() const;
 
  private:
@@ -19,6 +20,7 @@ class PeerPortMonitor {
   int failure_count_ = 0;
   // Until then, a connection that times out may be dropped by a firewall rather than by a full backlog.
   bool has_connected_ = false;
+  bool uses_advertised_ip_ = false;
 };
 
 // A Raft leader stays in office while its heartbeats arrive, even if its entries, which are larger, do not.

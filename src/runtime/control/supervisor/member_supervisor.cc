@@ -114,7 +114,7 @@ MemberStatus MemberSupervisor::get_status() const {
     status.elected_node_name.clear();
   const auto config = config_.get_config();
   status.node_name = config->name;
-  for (const ControlNodeAddress& node : config->nodes) status.listed_node_names.insert(node.name);
+  for (const ControlNodeAddress& node : config->nodes) status.listed_peer_urls[node.name] = node.etcd_peer_url;
   status.incarnation = incarnation_;
   status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
   if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
@@ -387,7 +387,7 @@ void MemberSupervisor::check_peer_port(const MemberStatus& status) {
     peer_port_monitor_ = {};
     return;
   }
-  peer_port_monitor_.probe_port(config_.get_config()->etcd.peer_listen);
+  peer_port_monitor_.probe_port(*config_.get_config());
   const std::scoped_lock lock(status_mutex_);
   status_.is_peer_port_unresponsive = status_.state == MemberState::kServing && peer_port_monitor_.is_unresponsive();
 }
@@ -401,8 +401,9 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   next_listing_check_time_ = read_monotonic_clock() + kListingCheckInterval;
   // Such a node forwards no request to this one.
   const auto omits_this_node = [&](const NodeStatus& status) {
-    return status.member && !status.member->listed_node_names.empty() &&
-           !status.member->listed_node_names.contains(config->name);
+    if (!status.member || status.member->listed_peer_urls.empty()) return false;
+    const auto url = status.member->listed_peer_urls.find(config->name);
+    return url == status.member->listed_peer_urls.end() || url->second != config->get_own_node().etcd_peer_url;
   };
   const std::vector<EtcdMember> members = etcd_.list_members();
   for (const NodeStatus& status : statuses) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <future>
-#include <set>
+#include <map>
 
 #include "runtime/control/supervisor/etcd_client.h"
 
@@ -51,8 +51,8 @@ struct MemberStatus {
   // Why the node does not serve, if that is known.
   std::string problem;
   std::string node_name;
-  // The names in the node's [[nodes]]; empty if it does not report them.
-  std::set<std::string> listed_node_names;
+  // Each etcd_peer_url in the node's [[nodes]], by name; empty if it does not report them.
+  std::map<std::string, std::string> listed_peer_urls;
   // Random for each process.
   uint64_t incarnation = 0;
   MemberId member_id = 0;
@@ -89,7 +89,7 @@ struct MemberStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, has_raft_leader, is_raft_leader,
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
                                                 is_storage_full, is_disk_slow, ledger_state, disk_damage, problem,
-                                                node_name, listed_node_names, incarnation, member_id, ledger_sequence,
+                                                node_name, listed_peer_urls, incarnation, member_id, ledger_sequence,
                                                 has_ledger_in_memory, is_peer_port_unresponsive)
 
 struct NodeStatus {
