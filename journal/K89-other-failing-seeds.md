@@ -21,3 +21,4 @@ proven route gained under one point of audio on average in 16 scenarios and shor
 | 51702588 | After a region's crash, the nearest standby's downlink sheds all audio, and its link shows neither delay nor loss. Counting silence as a lossy route, and keeping participant 1's wait across lapses of its evidence, only reduced the gaps from 9 to 5 of 32 seeds. See `region_crash_with_a_narrow_link_from_the_nearest_standby.toml`. |
 | 77002779 | Two black holes and a crash behind real access queues. The echo check waits for the queue. |
 | 51500085, 51701386 | After a partition, the mesh takes about 0.7 s to find a path over idle trunks. The callers search in time. |
+| 51902548 | The only trunk is too narrow, and the link to the only standby has 15% random loss. That counts as congestion, so the caller does not move. No fix was tried. |

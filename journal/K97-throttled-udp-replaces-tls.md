@@ -20,5 +20,6 @@ calls had 72 to 92% of their audio. A return now suspends them only if UDP still
 the call. `UdpTrialTest` covers both, and that case and the original one pass.
 
 A second regression (`media_fixes/heavy_loss_moves_call_to_tls.py`): 55% of real loss counted as a throttle, and moved calls to TLS. Such an attempt now succeeds only if its handshakes
-need no retransmission. Some calls still fell back after 300 ms of silence, so a suspension also ends as soon as
-retransmissions show in the round trip over TLS. That case then has 100%.
+need no retransmission. Some calls still fell back after 300 ms of silence, so a suspension also ends once
+retransmissions have shown in the round trip over TLS for a second. That case then has 100%. Ending it at the first retransmission sent calls back to throttled UDP at 2% loss
+(`late_fixes/light_loss_returns_call_to_throttled_udp.py`, worst flow 78%). That case now passes, with 97.7 to 100%: each trial that a deep bucket passes still costs some audio.

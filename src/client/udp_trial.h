@@ -28,7 +28,9 @@ class UdpTrial {
 
   // Ends a trial that has had too few answers, and any backoff while TLS meets loss or degrades the call too.
   void run_maintenance(Instant now, bool is_call_degraded, bool has_stream_loss) {
-    if (has_stream_loss || (uses_tls_ && is_call_degraded && now - change_time_ > kDegradedStatusLifetime)) {
+    stream_loss_start_time_ = has_stream_loss ? std::min(stream_loss_start_time_, now) : kNever;
+    if (now - stream_loss_start_time_ >= kMinStreamLossTime ||
+        (uses_tls_ && is_call_degraded && now - change_time_ > kDegradedStatusLifetime)) {
       hold_end_time_ = kDistantPast;
       retry_interval_ = kMinRetryInterval;
     }
@@ -68,6 +70,8 @@ class UdpTrial {
   static constexpr Duration kMaxRetryInterval = 64s;
   static constexpr Duration kMinHoldTime = 1min;
   static constexpr Duration kMaxHoldTime = 16min;
+  // Single retransmissions show for less than this, and cost no audio.
+  static constexpr Duration kMinStreamLossTime = 1s;
   static constexpr int kMaxQuickReturnCount = 3;
   // The losses before a change of transport degrade the call for less than this.
   static constexpr Duration kDegradedStatusLifetime = 8s;
@@ -80,6 +84,7 @@ class UdpTrial {
   // When uses_tls_ last changed.
   Instant change_time_ = kDistantPast;
   int quick_return_count_ = 0;
+  Instant stream_loss_start_time_ = kNever;
   Duration hold_time_{};
   Instant hold_end_time_ = kDistantPast;
 };

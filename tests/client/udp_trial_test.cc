@@ -27,12 +27,16 @@ TEST(UdpTrialTest, SuspensionEndsWhenTlsDegradesTheCallToo) {
   EXPECT_FALSE(trial.is_suspended(Instant{21s}));
 }
 
-TEST(UdpTrialTest, SuspensionEndsAtOnceWhenTlsMeetsLoss) {
+TEST(UdpTrialTest, SuspensionEndsOnlyWhenTheLossOfTlsLasts) {
   UdpTrial trial;
   for (const bool uses_tls : {true, false, true}) trial.record_new_link(Instant{}, uses_tls, true);
   ASSERT_TRUE(trial.is_suspended(Instant{1s}));
   trial.run_maintenance(Instant{1s}, false, true);
-  EXPECT_FALSE(trial.is_suspended(Instant{1s}));
+  trial.run_maintenance(Instant{1500ms}, false, false);
+  trial.run_maintenance(Instant{2s}, false, true);
+  EXPECT_TRUE(trial.is_suspended(Instant{2s}));
+  trial.run_maintenance(Instant{3s}, false, true);
+  EXPECT_FALSE(trial.is_suspended(Instant{3s}));
 }
 
 }  // namespace
