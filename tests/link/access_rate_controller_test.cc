@@ -107,7 +107,7 @@ TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAu
   EXPECT_GE(rate_.pacing_rate, kEssentialRate);
 }
 
-TEST(SharedLinkLimiterTest, LimitStaysNearTheSendRateBehindALongQueue) {
+TEST(SharedLinkLimiterTest, LimitStaysLowBehindALongQueueUntilItProvesIneffective) {
   SharedLinkLimiter limiter;
   AccessSample sample{.send_time = Instant(10s)};
   // 200 kbit/s arrive.
@@ -121,6 +121,9 @@ TEST(SharedLinkLimiterTest, LimitStaysNearTheSendRateBehindALongQueue) {
   add_samples(50, 500);
   add_samples(500, 0);
   EXPECT_LT(limiter.get_limit().value_or(DataRate::from_mbit_s(1)), DataRate::from_kbit_s(600));
+  // 15% of loss that no reduction changes.
+  add_samples(250, 88);
+  EXPECT_FALSE(limiter.get_limit());
 }
 
 TEST_F(AccessRateControllerTest, FallIsMeasuredItsQueueDrainedAndProbesStayHarmless) {

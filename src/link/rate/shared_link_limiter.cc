@@ -33,6 +33,8 @@ constexpr double kUnqueuedExcessWeight = 0.6;
 // Three seconds.
 constexpr int kLossAveragingIntervalCount = 12;
 constexpr double kReductionFactor = 0.8;
+// These halve the rate of every sender, so moderate loss that outlasts them is the path's own.
+constexpr int kMaxIneffectiveReductionCount = 3;
 // Growth per second: a rate, which evens out the senders' shares, and a share of the limit that rises with the time
 // since the reduction. Without overflow it rises with the square of that time, so all video is back in about 5 s.
 constexpr DataRate kAdditiveGrowth = DataRate::from_kbit_s(15);
@@ -73,19 +75,36 @@ void SharedLinkLimiter::update_limit(Instant now, const AccessSpan& span, Durati
   const double loss_fraction = span.get_loss_fraction();
   const double excess_loss = std::min(loss_fraction - get_tolerated_loss(now, has_queue), kMaxExcessLoss);
   excess_loss_sum_ = std::max(excess_loss_sum_ + excess_loss * (has_queue ? 1 : kUnqueuedExcessWeight), 0.0);
+  if (excess_loss_sum_ == 0) reduction_count_ = 0;
   if (!has_queue) {
     // The lower bound avoids subnormal arithmetic on a clean link.
     unqueued_loss_fraction_ +=
         (std::clamp(loss_fraction, 1e-6, 2 * kMaxRandomLoss) - unqueued_loss_fraction_) / kLossAveragingIntervalCount;
   }
   if (excess_loss_sum_ > kExcessLossThreshold) {
-    const DataRate throughput = span.get_throughput(std::min(unqueued_loss_fraction_, kMaxRandomLoss));
-    limit_ = std::min(throughput, limit_.value_or(throughput)) * kReductionFactor;
-    excess_loss_sum_ = kExcessLossThreshold / 2;
-    reduction_time_ = now;
+    reduce_limit(now, span);
   } else if (excess_loss < 0) {
     raise_limit(now, span, queue_delay);
   }
+}
+
+void SharedLinkLimiter::reduce_limit(Instant now, const AccessSpan& span) {
+  const double loss_fraction =
+      AccessSpan(std::exchange(reduction_sample_, interval_start_), interval_start_).get_loss_fraction();
+  if (loss_fraction > kMaxUnprovenQueueLoss) reduction_count_ = 0;
+  if (++reduction_count_ > kMaxIneffectiveReductionCount) {
+    unqueued_loss_fraction_ = loss_fraction;
+    excess_loss_sum_ = 0;
+    reduction_count_ = 0;
+    queue_growth_time_ = kDistantPast;
+    base_delay_ = {};
+    return limit_.reset();
+  }
+  const DataRate throughput = span.get_throughput(std::min(unqueued_loss_fraction_, kMaxRandomLoss));
+  // A limit far below the audio would only delay the return of video.
+  limit_ = std::clamp(limit_.value_or(throughput), throughput * kReductionFactor, throughput) * kReductionFactor;
+  excess_loss_sum_ = kExcessLossThreshold / 2;
+  reduction_time_ = now;
 }
 
 void SharedLinkLimiter::raise_limit(Instant now, const AccessSpan& span, Duration queue_delay) {

@@ -21,6 +21,7 @@ class SharedLinkLimiter {
  private:
   void update_limit(Instant now, const AccessSpan& span, Duration queue_delay);
   double get_tolerated_loss(Instant now, bool has_queue) const;
+  void reduce_limit(Instant now, const AccessSpan& span);
   void raise_limit(Instant now, const AccessSpan& span, Duration queue_delay);
 
   RecentMinimum base_delay_;
@@ -36,6 +37,9 @@ class SharedLinkLimiter {
   double excess_loss_sum_ = 0;
   std::optional<DataRate> limit_;
   Instant reduction_time_ = kDistantPast;
+  AccessSample reduction_sample_;
+  // Since the loss was last tolerable, or too high to be random.
+  int reduction_count_ = 0;
 };
 
 }  // namespace wovenline
