@@ -38,3 +38,5 @@ stopped.
 A model-run test found that the pacing cut off a 100 KB frame on two uncapped links of 70 ms. The rate now rises so that
 a frame takes at most two thirds of the time that its path leaves. On a long and narrow path, that protects audio less.
 `KeyFrameTest.PacingFitsTheTimeThatALongPathLeaves` fails without the change.
+
+The bug remains with access links of 70 and 60 ms, where the original case has 90% of its audio, against 89% before.

@@ -48,3 +48,8 @@ since any added delay counted as a queue. A first limit below 22% loss now needs
 twice, and three times the jitter is ignored. That case has gaps under 150 ms again, and
 `AccessLinkTest.VideoSurvivesRandomLossThatBeginsWithALongerPath` covers it. Taking the controller's own delay signal as
 the proof failed on capped links, where key frames raise it.
+
+A second test reached the same state through 1 s of 60% loss, or two steps of the delay, and had no video for 20 s. A
+limit is now withdrawn if three reductions leave a loss under 22% in place, and stays above 64% of the throughput. The
+longest gaps of video in those cases are 5.1 and 1.2 s; before the limiter, the first had 1.3 s. After 2 s of 70% loss,
+video still returns in 3.3 s, against 1.2 s.

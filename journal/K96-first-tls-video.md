@@ -33,3 +33,4 @@ about 100 ms.
 A model-run test found that the link took that wait for a stall, and shed video for up to 4.8 s on an uncapped link. It
 now draws no conclusion from the six round trips after its first video. That case delivers all video from 1 s on, and
 `NewStreamLinkTest` fails without the change. The original case keeps 100% of its audio, with gaps of up to 153 ms.
+After a relay's crash, video to a TLS caller now pauses for 1.8 to 2.4 s, against 1.1 to 1.7 s. That was not traced.

@@ -101,6 +101,7 @@ TEST_F(AccessRateControllerTest, FastLinkWithJitterIsNotPaced) {
 
 TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAudio) {
   video_rate_ = {};
+  controller_.adopt_capacity(now_, DataRate::from_kbit_s(300));
   run_for(3s);
   for (; delay_ < 350ms; delay_ += 10ms) run_for(20ms);
   run_for(3s);

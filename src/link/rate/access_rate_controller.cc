@@ -57,8 +57,11 @@ constexpr double kMaxPlausibleRandomLoss = 0.25;
 constexpr double kRepeatedLossTestGain = 0.6;
 // Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity. A shorter one may
 // be that of other traffic.
-constexpr Duration kMinAudioOverloadDelay = 280ms;
+constexpr Duration kMinAudioOverloadDelay = 170ms;
 constexpr double kMinAudioOverloadLoss = 0.1;
+// A link whose limit has recently held the audio twice is more likely filled by other calls than narrowed further.
+constexpr Duration kMinSharedAudioOverloadDelay = 280ms;
+constexpr Duration kSpareCapacityMemory = 30s;
 // The link's own queue has drained this long after a signal, even at kOverloadedHoldGain.
 constexpr Duration kMaxOwnQueueTime = 2500ms;
 
@@ -150,9 +153,15 @@ void AccessRateController::record_external_bytes(Instant now, size_t size) {
   if (size > 0) external_time_ = now;
 }
 
+bool AccessRateController::had_spare_capacity(Instant now) const {
+  return now - spare_capacity_time_ < kSpareCapacityMemory;
+}
+
 void AccessRateController::raise_capacity(Instant now) {
+  if (is_limited_ && now > drain_end_time_ && capacity_ > demand_.essential_rate * kCopiedAudioGain)
+    spare_capacity_time_ = now;
   // Other traffic keeps the queue and takes what the link yields. No pulse runs behind it, so audio would stay limited.
-  if (is_limited_ && now - signal_time_ > kMaxOwnQueueTime &&
+  if (is_limited_ && had_spare_capacity(now) && now - signal_time_ > kMaxOwnQueueTime &&
       get_excess_delay() > cross_traffic_.get_max_queue_delay(now) && !delay_.find_growth_start())
     capacity_ = std::max(capacity_, get_min_lossy_capacity());
   const AccessSpan span(throughput_start_, sample_);
@@ -231,8 +240,9 @@ void AccessRateController::continue_measurement(Instant now) {
   }
   const bool overflows_queue = delay_.get_queue_delay() > kMaxBurstQueueDelay + get_jitter() &&
                                span.get_loss_fraction() > get_random_loss_fraction() + kMinAudioOverloadLoss;
-  if ((delay_.get_queue_delay() > kMinAudioOverloadDelay || overflows_queue) &&
-      span.arrival_duration > kThroughputSpan && !has_cross_traffic_)
+  const Duration overload_delay = had_spare_capacity(now) ? kMinSharedAudioOverloadDelay : kMinAudioOverloadDelay;
+  if ((delay_.get_queue_delay() > overload_delay || overflows_queue) && span.arrival_duration > kThroughputSpan &&
+      !has_cross_traffic_)
     measurement_->min_capacity = kMinCapacity;
   capacity_ = std::min(std::max({throughput, measurement_->min_capacity, kMinCapacity}), measurement_->max_capacity);
   if (loss_test_) {

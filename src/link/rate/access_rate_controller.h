@@ -100,6 +100,7 @@ class AccessRateController {
   AccessPathState get_path_state(Instant now) const;
   void process_sample(Instant now, const AccessSample& previous, const AccessPathState& path);
   void restart_detection();
+  bool had_spare_capacity(Instant now) const;
   void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
   bool is_own_queue(Instant now, const AccessSpan& span) const;
@@ -129,6 +130,7 @@ class AccessRateController {
   // As of the newest sample.
   bool has_cross_traffic_ = false;
   Instant signal_time_ = kDistantPast;
+  Instant spare_capacity_time_ = kDistantPast;
   Instant drain_end_time_ = kDistantPast;
   AccessDelayDetector delay_;
   AccessLossDetector loss_;

@@ -1,0 +1,32 @@
+# K108: An overload of audio hits calls that fit (partly fixed)
+
+## Found by
+
+An earlier model-run check of the promises, and CI.
+
+## How it showed
+
+`extra/oldest_calls_stay_whole` failed after unrelated changes of timing: its old calls had 93.6% of their audio from 2
+s after the fall (simulated).
+
+## Cause
+
+The queue had filled, and so stopped growing, just before the backoff's test, whose sample had no loss yet. The verdict
+was a longer path. The unpaced trunks then sent three times the capacity, and audio was shed only after 1.5 s. By then
+traffic outside the trunks, probably the callers' recovery, took two thirds of the link. The capacity fell to 1.9 of 5.4
+Mbit/s, which shed old calls for 1.7 s.
+
+## Fix
+
+A queue that has grown confirms a bottleneck also if less than 85% of both the audio and the earlier send rate arrives.
+
+## Tests
+
+That run now has 100%, and its policer window rose from 98.7 to 99.9%. Sixteen other runs had not shown the wrong
+verdict. The onset remains: all calls lose about 15% for the first second. The link lacks 25%, and a window allows 100
+ms of loss, so shedding would have to act within 400 ms of the first drop. The wait for TCP to yield takes about that
+long by itself.
+
+## Cost
+
+None measured: 30 seeds each of `trunk_fall`, `mobile_failover` and `packet_queue` have the same audio.

@@ -1,0 +1,39 @@
+# K161: Many video calls behind one long queue lose audio (partly fixed)
+
+## Found by
+
+A model-run simulation of the fix of K91.
+
+## How it showed
+
+Eight or sixteen calls kept a queue of 100 to 200 ms full, and single flows had 50 to 90% of their audio. All figures
+are simulated.
+
+## Cause
+
+Small datagrams pass a full queue without loss, so a call that had shed its video raised its limit to megabits, and
+overloaded the link again. Calls forgot the standing queue after 10 s. And a call that saw the others' queue grow
+lowered its capacity below its own audio, where it stayed, since no pulse runs behind a long queue.
+
+## Fix
+
+Behind a queue of 60 ms the limit grows slowly, and hardly beyond twice the send rate. The limiter remembers the base
+delay for 15 to 30 s. A link that recently had a limit well above its audio goes below it only behind 280 ms of queue,
+and returns if the queue outlasts that by 2.5 s.
+
+## Tests
+
+`SharedLinkLimiterTest` and `AccessRateControllerTest.QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAudio`. On 40 new
+links (4 to 16 calls, 0.2 to 0.7 Mbit/s a call, 50 to 200 ms), links with a flow under 70% fell from at least four to
+one, but those under 98% only from 9 to 8, and bad windows from 4.1 to 3.7%. `many_video_calls_share_a_long_queue` is
+the expected failure.
+
+## Cost
+
+On a link of 60 to 75 kbit/s, below its audio, 5 of 24 runs lost another 2 to 8 points of audio.
+
+## What failed
+
+A stricter limiter halved the breaches of 24 other links, but stopped video after handovers with random loss (see K91).
+Applying the 280 ms to every link cost links below their audio rate about 12 points. Tolerating 2 points of loss in
+place of 5 gained nothing.
