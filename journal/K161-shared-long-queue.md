@@ -30,7 +30,7 @@ the expected failure.
 
 ## Cost
 
-On a link of 60 to 75 kbit/s, below its audio, 5 of 24 runs lost another 2 to 8 points of audio.
+On a link of 60 to 75 kbit/s, below its audio, 4 of 24 runs lost another 2 to 8 points of audio.
 
 ## What failed
 

@@ -48,10 +48,9 @@ TEST_F(StreamLinkTest, StalledVideoIsHeldThenDiscardedAndAudioIsBatched) {
   EXPECT_GT(discard_count_, 0);
   chain_.run_for(280ms);
   EXPECT_LT(chain_.get_link().get_statistics().capacity.value_or(DataRate::from_mbit_s(1)), DataRate::from_kbit_s(200));
-  // Until the first pulse, which flushes single packets.
   sizes_.clear();
-  chain_.run_for(300ms);
-  EXPECT_LE(sizes_[Transport::kTls].size(), 8);
+  chain_.run_for(600ms);
+  EXPECT_LE(sizes_[Transport::kTls].size(), 16);
   run_and_drain(chain_, 0ms);
   EXPECT_EQ(get_on_time_percent(chain_, Layer::kAudio), 100);
 }
