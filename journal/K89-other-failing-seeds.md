@@ -22,3 +22,5 @@ proven route gained under one point of audio on average in 16 scenarios and shor
 | 77002779 | Two black holes and a crash behind real access queues. The echo check waits for the queue. |
 | 51500085, 51701386 | After a partition, the mesh takes about 0.7 s to find a path over idle trunks. The callers search in time. |
 | 51902548 | The only trunk is too narrow, and the link to the only standby has 15% random loss. That counts as congestion, so the caller does not move. No fix was tried. |
+
+With these fixes, 10,000 new seeds from 51900001 had no violation, 2 gaps over 1 s (51902548, and 51908241 with 1.02 s, not traced) and 12 intervals under 98%.
