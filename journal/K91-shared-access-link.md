@@ -53,3 +53,6 @@ A second test reached the same state through 1 s of 60% loss, or two steps of th
 limit is now withdrawn if three reductions leave a loss under 22% in place, and stays above 64% of the throughput. The
 longest gaps of video in those cases are 5.1 and 1.2 s; before the limiter, the first had 1.3 s. After 2 s of 70% loss,
 video still returns in 3.3 s, against 1.2 s.
+
+With these changes, `media/relay_host_link_cap.py` failed one of four runs, with a worst flow of 94.1%. The others had at
+least 99.6%. That was not traced. Three runs without the withdrawal passed, which is too few to blame or to clear it.
