@@ -41,3 +41,13 @@ A model-run test flipped a bit in the claim's key on one disk before a full rest
 comparison. Once its log was as long as the others', the heads had equal values, so nothing showed the split. Such a
 disk now fails the verification, a member compares itself with the other starters before it leads, and the head has a
 chained hash of the batches (`DamagedDiskTest.AppendFailsOnAnotherLogOfTheSameLength`).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Recovered from a sole follower, let two empty nodes join and killed the survivor, and interrupted starts alone at
+  random; no call was lost. After damage to one disk, members with different batches reach equal heads, and that split
+  goes unnoticed.
+- Damaged the head, its hash, the claim or the index of one database before full restarts under load, and repeated the
+  original case; no call was lost and the ledger did not split.

@@ -21,3 +21,9 @@ expiry.
 ## Cost and limits
 
 A fetched ticket has between half and all of its lifetime left.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Fetched a call again after several ticket lifetimes, and after a key rotation. The tickets connected.

@@ -26,3 +26,10 @@ unauthenticated datagrams.
 ## Cost
 
 Up to 1.5 MiB of memory for a caller whose frames are that large.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Key frames of 100 and 200 KB arrived whole over TLS in both directions, 12 of 12, and left audio whole on a link of 3
+  Mbit/s.

@@ -25,3 +25,10 @@ flows.
 ## Cost
 
 About 1% more header bytes, and 7% with the small segments, which an early reset for congestion also selects.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- With silent MTUs of 576 and 1,000 bytes, from the start, in mid-call and with a late camera, video was whole after a
+  few seconds and audio was unharmed.

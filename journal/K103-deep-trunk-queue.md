@@ -34,3 +34,11 @@ The rest was rejected by arithmetic, and not built. Audio with its headers takes
 queue that make it late drain in 580 ms. With 140 ms to react and 310 ms of added latency, the gap is about 1,030 ms.
 Only dropping audio would shorten that, but the first feedback that shows the depth of the queue arrives after about 1
 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.
+- Four falls of capacity behind a 500 ms trunk queue, one with a relay crash, were each played once. The longest gap was
+  0.42 s, against 0.52 s on ec7ab6e. The case with the crash had 98.3% of its audio, against 100%.

@@ -36,3 +36,10 @@ On 30 new seeds of `trunk_fall`, bad windows fell from 2.79 to 2.25%, and fittin
 More redundancy raises the loss of the full queue by as much as it repairs: parity for 30 to 45% loss gained nothing,
 and one to three spaced copies lost more audio. Spreading parity over 90 ms, and holding video for another second,
 gained nothing either.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated only: 4 to 24 calls on a trunk beside four TCP transfers kept at least 99.1% in every flow, and twelve falls
+  of capacity without TCP lost no audio.

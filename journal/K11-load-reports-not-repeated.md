@@ -31,3 +31,10 @@ original cases are `admission/slow_load_reports_stop_all_releases.py`,
 
 Reports have trailing fields, which control nodes of ec7ab6e refuse: upgrade all control nodes before any relay. A relay
 seals one report for each node. While a node is down, the log can take an estimated 30 MB, and a drain up to 2 s longer.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Blocked a relay's reports at a call's end. After 5 s the record counted. After 17 s a rejoined participant's last
+  session was missing from its quality and from the call record.

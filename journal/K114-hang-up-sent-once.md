@@ -52,3 +52,13 @@ within 166 s, which also gives `call_ended`. A longer `idle_timeout_s` leaves `p
 
 `HangUpAtStandbyTest.RecordsTheFinalCountsIfThePrimaryHasJustCrashed` and `HangUpTest.ReachesAPeerThatWasOfflineForAMinute` fail without
 these two changes.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- All 48 hang-ups arrived at 30% loss or across outages of 1.2 s. With the new SDK and released relays, 20 of 20 plain
+  hang-ups were lost, a regression. So was a hang-up just after the primary's crash. Both were then fixed, and pass.
+- Hang-ups arrive at 30% loss, with the primary cut off, over TLS and at a peer that was offline for 16 s. With relays
+  or SDKs of ec7ab6e, plain hang-ups and rejoins work, but a cut-off primary can give peer_silent, as does an offline
+  peer with old relays. A peer that learns of the close late counts the time since as lost audio; this is open.

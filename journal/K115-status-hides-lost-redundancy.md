@@ -31,3 +31,10 @@ A model-run test found no problem listed while the two followers were cut from e
 (`control_fixes/status_hides_cut_between_followers.py`). Nodes now exchange the peers that they reach, and a node that
 lacks one of those reports it (`HealthReportTest.CutBetweenFollowersIsReported`). A cut of only etcd's port between two
 followers is still not seen.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The four original cases pass. Status missed a cut between the two followers, after which the leader's restart stopped
+  admission; it now reports that cut.

@@ -12,3 +12,9 @@ work, and `WOVENLINE_DROPPED` must mean that the packet is not sent.
 **Test.** `SendResultTest.PacketsAreDroppedWhileNoRelayIsReachable`. In the original case, 0 of 770 packets get `WOVENLINE_OK`.
 
 **Cost.** After such an outage, the packets of its last 400 ms are no longer sent.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

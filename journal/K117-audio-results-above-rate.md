@@ -12,3 +12,10 @@ recovery. The suspension of copies during an excess is gone, since no copy holds
 **Test.** `SendResultTest.AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery`. The original case has no wrong result in 750.
 
 **Cost.** A burst of audio is limited to the client's 600 ms at the tolerated rate, where the relay had allowed 1 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent audio above its rate through drains and crashes, over UDP and TLS. Every accepted packet arrived, and no dropped
+  one did.

@@ -7,3 +7,9 @@
 **Fix.** Expiry counts only while no relay holds an answering session. Each refusal counts once, so an old one does not explain a later outage.
 
 **Test.** `RelayDialTest.StandbyThatRefusesTheTicketDoesNotChangeTheStatus` failed before the fix. Both original cases pass. No cost is known.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated both original cases, which pass.

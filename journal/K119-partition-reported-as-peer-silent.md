@@ -33,3 +33,10 @@ That remainder has no fix while it lasts. A callee that has not joined and whose
 behind a partition of its region, both cause the same datagrams on the caller's side: none. The second must count as an outage, so the
 first does too. Once the callee is heard, its uptime tells the two apart and the count is corrected, which
 `CallStatisticsTest.CutBeforeThePeerJoinsIsNoLoss` checks.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Draining only the callee's first relay gave a ringing call no_route and a quality of 0%, a regression. It was then
+  fixed, and passes.

@@ -18,3 +18,9 @@ It returns the first 200 of any subscriber, which only a leader sends, or 204 on
 ## Cost and limits
 
 A follower that forwards only to other followers answers the relay one round trip later.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and ran the original case, which passes.

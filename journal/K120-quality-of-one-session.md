@@ -30,3 +30,12 @@ SDKs send no instance, so their restarts are not summed.
 A model-run test found that a call with one primary of ec7ab6e was counted twice, and that a session which arrived after
 the call's record was not added. A record without an instance now continues the newest one, and the totals stay for 10
 minutes while a relay's reports are missing. The written record still lacks such a session.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Compared quality with the SDK's counts across outages, failovers and rejoins. With new relays they agree, apart from
+  what a replaced or offline instance could not report. A call that spans the relays' upgrade was counted twice, a
+  regression.
+- The cases of the relay upgrade and of the late session now give exact totals.

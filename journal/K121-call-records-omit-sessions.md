@@ -36,3 +36,11 @@ the table is at most half full.
 
 A model-run test found that a restart dropped the counts of sessions beyond the last 8. The saved file now has the
 counts of each instance too.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A rolling restart of the control nodes keeps a participant's last 8 sessions, but drops earlier ones from the quality
+  and from omitted_sessions.
+- A rolling restart now keeps the counts of omitted sessions. The second record for a late session was read only.

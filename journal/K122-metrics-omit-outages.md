@@ -24,3 +24,10 @@ without the fix.
 
 Heartbeats that an old primary received, but whose answers were lost, are counted again by a different new primary. That
 is up to about 2 s of packets per failover.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Under repeated outages the relays' metrics gave 81.7 to 82.4% on time, and the callers 83.2 to 83.5%, sampled while
+  outages were still under way.

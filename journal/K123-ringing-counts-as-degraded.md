@@ -21,3 +21,10 @@ in metrics or call records. Other reasons still are.
 ## Cost
 
 A call that never connects, without any fault that its relays know of, looks like one that rings.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A ringing call counted as degraded once the callee's first relay was drained, through the fix of K119. Its reason is
+  right since that was corrected.

@@ -22,3 +22,10 @@ time only until the peer's start is known.
 ## Cost
 
 None. A relay's counters cannot decrease, so they make up for the estimate over the following seconds.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ringing time counted as loss once the callee's first relay was drained, through the fix of K119. It was then fixed,
+  and passes.

@@ -28,3 +28,9 @@ One more packet per direction at a call's start, and after an outage of over 2 s
 A model-run test on real processes found the same mistake when a peer closes and rejoins during a cut: 99.4% in place of
 44% (`call_fixes/outage_after_rejoin_is_not_counted.py`). The first totals after a rejoin now count that loss too; see
 `CallStatisticsTest.OutageAtTheStartOfARejoinIsCounted`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- An outage of 8 s at the start of a rejoin was not counted, as in the release. It was then fixed, and passes.

@@ -14,3 +14,10 @@ skips the sequence numbers of an expired frame without charging the policer.
 **Test.** `GatewayTest.WaitInTheInputSocketCountsAgainstTheDeadlineAndInThePeersStatistics`. In the original case, 83.4% is delivered and the record says 83.4% (real processes).
 
 **Cost.** Datagrams that had no deadline left are now lost. Those of one frame share the arrival time of the first, which costs at most 5 ms.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Paused either gateway for 0.1 to 0.7 s at random. The oldest datagram took 373 ms from socket to socket, and the
+  record counted the losses.

@@ -22,3 +22,10 @@ real wrap.
 ## Cost
 
 That of K125.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Expected counts stayed within 2 packets of those offered across many outages and node faults. Long suspensions and
+  sequence wraps were read only.

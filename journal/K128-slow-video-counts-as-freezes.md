@@ -21,3 +21,10 @@ loss was rejected: a short outage is known only once it has ended.
 ## Cost
 
 A freeze appears in the counts 400 ms later.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Cuts of 0.8 and 2.5 s gave one freeze each. A peer's plain close and rejoin gives a false freeze and a false bad
+  window, as in the release.

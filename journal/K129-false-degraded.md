@@ -29,3 +29,9 @@ accepts a flow's last 5 s as a justification too (`ReportTest.LossAfterTheLastCo
 ## Cost
 
 None. The monitor still errs toward `degraded` by design, from 1.8% of loss; see [call status](call-status.md).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

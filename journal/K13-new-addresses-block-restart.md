@@ -20,3 +20,10 @@ join. That keeps the whole log, so it needs no consent while half of the voters 
 ## Cost
 
 Changes are refused until a majority has joined.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Moved one to three nodes to new addresses repeatedly, under load, with kills and one old or empty disk. The cluster
+  always restarted and lost nothing.

@@ -28,3 +28,11 @@ its relays restart counts as never linked. `MeshViewTest.Cut*IsExpectedTo*` show
 down and close those that they do not need, and their reports do not tell the two apart. Nothing stores which regions
 were linked, and a mesh need not link all. Listing every former trunk or unlinked pair as down would be wrong in a
 healthy mesh.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- In Chromium and the commands, on a real cluster, hops after a failover, a dead region's links and a lookup without a
+  leader were right. If a running relay's reports are blocked, the lookup counts its caller as not attached and links
+  omits its rows without a note, as in the previous release.

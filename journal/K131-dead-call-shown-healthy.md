@@ -20,3 +20,9 @@ The description has `silence_ms`. A silence of 2 s and a lossy downlink are find
 Not fixed: if both callers are cut off, the totals and `status` show nothing until they return, because a relay cannot
 tell them from callers that have gone elsewhere. Counting silent callers would make a healthy call degraded for 8 s after
 such a move. `ReportKnownIssue.CallWithBothCallersCutOffIsNotCountedAsDegraded` in tests/mesh is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- In Chromium, on a real cluster, silent callers and a lossy downlink were findings. A lossy uplink was not.

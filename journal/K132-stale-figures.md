@@ -24,3 +24,10 @@ Such a relay's `state` in `/v1/mesh` was `ready`.
 Open: the loss figure of an idle link follows a change slowly. Such a link has few datagrams, so `LossEstimator` averages
 over 20 s. A shorter memory would give routing a noisier figure, and was not tried.
 `ReportKnownIssue.LossOfAnIdleTrunkOutlastsTheFault` in tests/mesh is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- In Chromium, on a real cluster, unreporting relays were unknown, a killed node was named and omitted sessions had
+  their note, without a script error.

@@ -19,3 +19,10 @@ the same IDs.
 ## Cost
 
 Four bytes per load report. Nodes of earlier releases are not compared.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.
+- Both original cases pass.

@@ -28,3 +28,9 @@ None.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The fix was read and the original case was run. The black hole outlasted the restart, and the run failed as it should.

@@ -30,3 +30,11 @@ None.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The data of a simulated run's page was checked, without a browser. Flow counts, a partition, a restored link and an
+  event after the end were right. A link that two separate events restore stays marked to the end. Rounding was not
+  checked.

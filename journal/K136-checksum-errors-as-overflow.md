@@ -12,3 +12,9 @@ all sockets of a namespace.
 **Test.** `ReceiveDropCountTest`. The original case reports 0 for 300 datagrams.
 
 **Cost.** One more system call after a full batch. Checksum errors during a backlog still count, and drops by the system-wide `udp_mem` limit without a backlog no longer do.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Repeated the original case, which passes.

@@ -22,3 +22,10 @@ The original cases are `input/invalid_api_input_accepted.py` and `input/patch_co
 ## Cost and limits
 
 A call's rates can still change only 65,535 times.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A control character in a call ID and malformed escapes got 400, and similar valid characters were accepted. The NUL
+  check and the limit of changes were read only.

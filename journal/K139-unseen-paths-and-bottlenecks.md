@@ -30,3 +30,10 @@ After a partition, transit regions spend their budget of trial trunks too, while
   tests/known_issues/scenarios/new_call_misses_trunk_between_transit_regions.toml is expected to fail.
 - Priorities do not hold between region pairs on one bottleneck. A scenario cannot express such a bottleneck, so this has no test.
 - A caller that reaches no relay it knows, and queues that downloads keep on both access links, were not investigated.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- In one run on 102 real relays, audio resumed after the cut between transit regions, with a gap of 1,001 ms. The rest
+  was read only.

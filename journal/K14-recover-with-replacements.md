@@ -19,3 +19,9 @@ The plan starts alone whenever the present nodes have too few of the voters' add
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes.

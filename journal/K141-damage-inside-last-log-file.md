@@ -19,3 +19,11 @@ damaged, and reports the commit index from beyond the damage.
 ## Cost
 
 Each log file is read to its end. Zeros that reach the last write cannot be told from an old disk.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only, except that no kill under load blocked a restart; found nothing.
+- Zeroed sectors near the end of one log, and cut the power of all nodes on ext4 under load; the cluster always
+  restarted by itself and lost nothing.

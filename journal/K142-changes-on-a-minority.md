@@ -19,3 +19,9 @@ it confirms anything with a regained majority.
 ## Cost
 
 Calls cannot be deleted while too few nodes have joined.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A sole survivor refused a new and a repeated PUT, PATCH and DELETE, and answered GET.

@@ -20,3 +20,10 @@ of both sets of voters must have their data.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the plan, and killed all nodes at random times during joins; nothing was lost, but the short window may not have
+  been hit.

@@ -19,3 +19,11 @@ nodes accept it, and then plans from the disks as they are.
 ## Cost
 
 An automatic restart within 20 s of `bootstrap` or `recover` can be delayed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only, except that every recover that was accepted completed; found nothing.
+- Ran recover while automatic rounds were running, and cut the power during it six times; each recovery completed, if
+  necessary by a second run, and lost nothing.

@@ -23,3 +23,10 @@
 `black_hole_slow_neighbour.toml` then missed its bound on 20 of 120 seeds, against 9 before. Callers that waited for a confirmation met the next fault with only a slow outside
 standby. A standby whose round trip has risen too far is now replaced, and further outside standbys are dialled in different regions. A standby's round trip is also at least that of its
 last heartbeat, which alone did not help (28 of 120). With all three, 2 of 120 seeds fail. `OutsideStandbyTest` fails without the replacement.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Drained and crashed both home relays in turn, 2 s after the other's restart, and drained the whole region. Drains lost
+  no packet, and crashes gave gaps under 0.3 s.

@@ -10,3 +10,9 @@ after either caller's move, and later for participant 1, so that the two do not 
 **Test.** `caller_leaves_an_outside_standby_whose_route_is_too_slow.toml` failed on 10 of 10 seeds before, and on 0 of 20 after. The original case has 100% from 5 s on.
 
 **Not fixed.** In that case 3 of 20 flows still have a first gap over 1 s, at most 1.42 s. The only timely relay has a round trip of 260 ms, and must be dialled first.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix, and compared simulated region crashes with ec7ab6e. Nothing found.

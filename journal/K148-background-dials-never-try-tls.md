@@ -11,3 +11,9 @@
 **Tests.** `RelayDialTest.TlsCallerReturnsToARestartedRelay` and `TlsCallerHasItsOutsideStandbySoonAfterAFallback` fail without the fix. Both original cases pass.
 
 **Cost.** A TLS caller opens a TCP connection to a dead relay about every 2 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- TLS callers left a drained region for their outside standby without loss, and returned after its restart.

@@ -19,3 +19,12 @@ full segments that stalls for three round trips and 300 ms is redialled with sma
 That case has 100% again. At 256 kbit/s, an MTU of 576 from the start gives 100%, and one in mid-call costs about 1.1 s of audio, which it did not before the fix.
 A rerun of the original case had one of 8 flows at 96.1%, and the others at 98.5% or more: 2% loss at 120 ms remains marginal for TCP at this rate.
 An outage of a second counts as such a stall too, after which the call behaves as before the fix (`late_fixes/short_outage_shrinks_tls_segments.py`). That is not fixed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Found a regression: over TLS with a silent MTU of 576, calls admitted at 128 kbit/s got 0 to 57% of their audio,
+  against 100% on ec7ab6e.
+- The small MTU passes. One outage of 1 s is taken for a small MTU, after which 256 kbit/s at 2% loss mostly has 41 to
+  93% of its audio, as on ec7ab6e. This is open.

@@ -19,3 +19,9 @@ of one member count once. See [K13](K13-new-addresses-block-restart.md).
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes.

@@ -20,3 +20,10 @@ with other rates, the leader stores its own rates under a higher revision and se
 
 Four bytes in a report, and one decoded record at the leader, for each listed caller whose rates have changed. The
 correction takes up to 9 s. It also returns callers to the restored rates if no PATCH follows.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Restored a backup and then sent a PATCH with the lost revision, with both callers on one relay, with a rejoin, and not
+  at all. Every caller got the ledger's rates.

@@ -25,3 +25,10 @@ The original cases are `operations/record_extends_lost_session_until_deletion.py
 ## Cost and limits
 
 Records can have the new field `is_end_time_estimated`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A plain deletion had the same end time on all nodes, and none marked it as estimated. The cases with faults were read
+  only.

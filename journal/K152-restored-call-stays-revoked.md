@@ -26,3 +26,11 @@ in the first 0.5 s of the restored leader can still be refused. That is open, an
 `ReportKnownIssue.RestoredCallIsRefusedBeforeTheLeadersFirstReply` in tests/mesh shows it. Until that reply, a relay has
 the same inputs as after a deletion that stands, so it cannot decide. The leader could withhold tickets until every
 relay has had a reply, but it cannot tell a restore from an election, so each election would cost that time. Not tried.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A restored call attached again. After a rolling restart of the control nodes, a deleted call carried audio for 0.84 s,
+  as documented.
+- The original case passes unchanged.

@@ -23,3 +23,10 @@ cancels the search.
 A search still reads every file, so one of over 30 s gets 503 `timeout`. A node that drops packets delays the command by
 35 s instead of 5. The timeout is open, and `CallRecordTest.SearchOfVeryLargeFilesIsExpectedToTimeOut` shows it. Removing
 it needs an index of files that operators may edit and move. `wovenline call --records` has no timeout.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.
+- Read only.

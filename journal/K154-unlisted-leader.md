@@ -29,3 +29,10 @@ Refusing the reload would not cover a restart with the new file.
 A model-run test showed the same outage for a replacement with the leader's name
 (`control_fixes/replacement_with_same_name_stops_admission.py`). The leader now compares its peer URL too
 (`HealthReportTest.LeaderThatIsListedAtAnotherAddressHandsOver`).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes. Replacing a running leader by a host of the same name stopped the API; that case now passes
+  too.

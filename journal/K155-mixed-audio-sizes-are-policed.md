@@ -21,3 +21,9 @@ Audio has one bucket for bytes and one for packets. A refused packet is charged 
 ## Cost
 
 None: the most bytes and packets that a caller can send are unchanged.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

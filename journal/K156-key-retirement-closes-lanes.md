@@ -22,3 +22,10 @@ ever.
 ## Cost
 
 One handshake per idle lane and rotation.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A key rotation lost no audio with old, new and mixed relays. The replacement of a lane that only one end needs was
+  read only.

@@ -40,3 +40,12 @@ a frame takes at most two thirds of the time that its path leaves. On a long and
 `KeyFrameTest.PacingFitsTheTimeThatALongPathLeaves` fails without the change.
 
 The bug remains with access links of 70 and 60 ms, where the original case has 90% of its audio, against 89% before.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Audio stays whole on short paths. The fix truncated large key frames on long clean paths, which was then fixed. With
+  access links of 70 and 60 ms, a key frame still leaves only 91% of audio in the next 5 s, against 89% in the release.
+- Key frames of 100 KB arrive whole on two uncapped UDP links of 70 ms. With a cap of 2 Mbit/s there, they still
+  interrupt audio for 340 ms. Over TLS on that path they are still truncated, though less than on ec7ab6e.

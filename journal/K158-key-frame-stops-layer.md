@@ -28,3 +28,10 @@ the 468 kbit/s that audio leaves of the pacing rate.
 
 An encoder that ignores its target is stopped later: by about 0.2 s at three times the rate, and 0.5 s at 1.2 times.
 K157 has the scorecard of both fixes.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated only: with large key frames on links of 300 to 1,200 kbit/s audio stayed whole, and at 600 kbit/s complete
+  frames rose from 37 to 93%.

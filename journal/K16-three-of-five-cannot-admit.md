@@ -31,3 +31,12 @@ Keeping an absent member in `recover` would not cover a start alone.
 A model-run test found that the learner of a node that had crashed while joining kept the leader from adding the voter
 (`storage_fixes/abandoned_learner_blocks_changes.py`). Learners no longer count. The test is
 `RestoreTest.ThreeOfFiveNodesAdmitAfterTheOthersCrashedWhileJoining`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes. If two of five nodes crash while they join, the abandoned learner prevents the placeholder,
+  and admissions and deletions stay refused.
+- Crashed two of five nodes during their joins twelve times; admission resumed within 4 s each time, and nothing was
+  lost.

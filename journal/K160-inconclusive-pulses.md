@@ -29,3 +29,10 @@ no breach, and 0.10% of bad windows.
 ## What failed
 
 Faster growth of the shared link's limit, a wrong guess at the cause.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated: all video was back 10 s after links of 90 to 150 kbit/s recovered. In one real run on 85 kbit/s, flows
+  changed routes seven times each, against never in the release; the cause was not traced.

@@ -37,3 +37,12 @@ On a link of 60 to 75 kbit/s, below its audio, 4 of 24 runs lost another 2 to 8 
 A stricter limiter halved the breaches of 24 other links, but stopped video after handovers with random loss (see K91).
 Applying the 280 ms to every link cost links below their audio rate about 12 points. Tolerating 2 points of loss in
 place of 5 gained nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Six real video calls behind a queue of 200 ms kept at least 99.6% of their audio. In simulation, links at or below the
+  audio rate with a queue of 500 ms had gaps of 9 to 20 s, against 4 s in the release; the cause was not traced.
+- Four or five calls behind shared links with queues of 250 and 500 ms kept all audio. So did ec7ab6e, so these cases
+  show only that there is no regression in them.

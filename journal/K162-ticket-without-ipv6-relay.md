@@ -18,3 +18,9 @@ If a ticket has no live relay of a family, its last spare becomes the nearest on
 ## Cost and limits
 
 Such a caller's reservation stays on a relay that it cannot reach.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes: all 16 IPv6 callers connect.

@@ -13,3 +13,10 @@
 ## Test of the fix
 
 A model-run test found that TCP to the outside standby alone still takes 1.7 to 2.9 s, against 3.2 before (`media_fixes/tls_fallback_ignores_outside_standby.py`). That is not fixed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- If TCP reaches only the outside standby, the fallback still takes 1.7 to 2.9 s, against 3.2 to 3.4 s on ec7ab6e.
+- With TCP reaching only the outside standby, the gaps are still 1.7 to 2.8 s.

@@ -26,3 +26,9 @@ Over TLS, only audio starts or renews the wait of acknowledgements, probes and c
 ## Cost
 
 A muted caller sends bare acknowledgements, as one without video already did.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Muted callers and callers with comfort noise on 500 kbit/s received 92 to 100% of their video after the first seconds.

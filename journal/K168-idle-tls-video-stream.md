@@ -26,3 +26,10 @@ whole.
 
 Up to four small packets every 2 s for an idle stream. One lost keepalive can close it, and the next video then opens
 another.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Video over TLS was resumed after pauses with 10% loss and with a short outage, once each, with gaps like those of the
+  release or shorter. A firewall's idle timeout was not tried.

@@ -20,3 +20,9 @@ relays, so neither a slow leader nor one wrong relay decides.
 ## Cost and limits
 
 Nine bytes in each report. A fast leader still gives tickets that last longer.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and ran the original case, which passes.

@@ -12,3 +12,11 @@ samples, and in one direction only.
 **Test.** `RelayDialTest.DelayInsideAStreamDoesNotCountAsTheRoundTripOfAnAsymmetryBound` fails without the fix. In the original cases the oldest packets have 386 and 384 ms.
 
 **Cost.** The bound saves less behind a TCP proxy, and for minutes after the path has become longer.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Both original cases pass on real processes, with oldest packets of 382 ms. Throttled relays, rejoins, outages,
+  handovers and a suddenly shorter path gave no late packet over TLS or UDP. An uplink queue of 0.9 s at a join gave
+  packets of up to 496 ms, also on ec7ab6e; that became K174.

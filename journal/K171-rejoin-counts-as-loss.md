@@ -22,3 +22,10 @@ absence.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Closing and rejoining over UDP, over TLS, at 30% loss and with the primary cut off gave the other caller no bad window
+  or freeze.

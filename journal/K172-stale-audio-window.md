@@ -20,3 +20,10 @@ The window starts anew after a minute of silence.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- After an outage of 345 s, with about 34,500 missed packets, audio resumed within 200 ms with correct counts and no
+  duplicate or late packet. Both callers then left a lossy primary. No build without the fix was compared.

@@ -10,3 +10,10 @@ uplink queue that lasted 0.9 s, which the documented choice of the bound did not
 **Test.** `RelayDialTest.ShortQueueAtTheJoinDoesNotCountAsTheRoundTripOfAnAsymmetryBound` failed before the fix.
 
 **Cost.** A call that has a deadline proof only through the bound has no audio for about 2 s longer at its start. Other calls are not affected.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The case has no late packet after the fix. On two links of 110 ms, audio now starts after 2.3 s instead of 0.75 s, and
+  the status is degraded until about 8 s. Gaps at a relay crash are unchanged.

@@ -28,3 +28,10 @@ counted. A relay reports the wait in its UDP socket as hold time, so that is not
 **Test.** `SlowApplicationLoopTest`, over UDP and TLS. The original case now has 0 late packets of 6,646, the oldest 383 ms (real processes).
 
 **Cost.** The bound saves less by half the longest local delay. Over TLS that is up to 25 ms, and each pass with TLS input makes two more system calls.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Tried slow callbacks, paused callers, loss and a throttled relay under a true asymmetry bound. No packet was late over
+  UDP. Over TLS, 6% loss gave packets up to 480 ms old, and a throttled relay up to 410 ms; ec7ab6e has both.

@@ -13,3 +13,9 @@ drivers alike. Reading the clock again after each callback would also be right, 
 the oldest is 373 ms (real processes).
 
 **Cost.** The callback runs after the `on_packet` calls of the same batch.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Callers drawn at random had slow packet and discard callbacks beside pauses of 400 ms. No packet was late.

@@ -33,3 +33,12 @@ A model-run test found a regression. One flipped bit in a stale disk's index mad
 `recover` then lost 50 of 100 calls (`storage_fixes/damaged_database_index_loses_calls.py`). The index now counts only
 if the database's last revision agrees with it; otherwise the disk is damaged. A member that starts from its disk also
 compares its last batch with the other starters' before it may lead.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Backups with older logs kept all 5,300 calls through recover. One flipped bit in one stale disk's database index
+  blocks the restart of two intact disks, and recover then loses 50 of 100 calls; the release restarts and loses none.
+- The case of the damaged database index now restarts without recover and loses nothing, as do random flips of the
+  index's low bits. The original live backup is refused instead of splitting the ledger.

@@ -22,3 +22,9 @@ A restart is the first report of a new epoch with a short uptime, after any repo
 ## Cost
 
 `degraded` lasts about 0.5 s longer after a restart.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and ran the original case, which passes.

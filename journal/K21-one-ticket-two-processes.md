@@ -36,3 +36,10 @@ of ec7ab6e behaves as before.
 
 Two instances that reach no common relay both keep running. `DisjointInstancesTest.OlderInstanceIsReplaced` shows that as an expected
 failure. The rendezvous relays could order them, which was not tried.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Opened tickets twice at random in 56 calls with outages, over UDP and TLS. The newer instance always kept the call.
+  The original case passes.

@@ -31,3 +31,9 @@ worlds, and the holdover and the baselines use it. There is none at a first star
 whole region reboots with an error that matches the change of a route: about 280 ms for a rise from 57 to 335 ms, and 316 ms for one from 21 to 342 ms with jitter. They still fail.
 
 One detectable case remains: a container that cannot see `/run/systemd`, between a step by systemd-timesyncd and its next update.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only, because a test would change the machine's clock. Nothing found.

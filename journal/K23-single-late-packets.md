@@ -23,3 +23,9 @@ also reads its clock just outside the SDK at both ends, and can be preempted the
 
 **What remains.** The first row is now as rare for each sample as the second, which spans only a function call. A thread can be preempted between any reading and the next instruction, so no library can remove
 it. That is the same as a preemption inside the callback. An application that needs the age at a later instant has `send_time_us`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Paused callers hundreds of times on busy cores. Over UDP the oldest packet was 396 ms old.

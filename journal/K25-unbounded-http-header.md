@@ -31,3 +31,9 @@ A request with over 256 header fields gets 431.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent an endless header, chunk extension and trailer. Each connection was closed, and the node grew by at most 1 MiB.

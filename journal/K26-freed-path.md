@@ -33,3 +33,10 @@ None.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated only, without a sanitizer: 15 pauses of 3 to 12 s at different times after a cut. No assertion failed, and
+  audio and video came back whole.

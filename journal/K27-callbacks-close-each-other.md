@@ -12,3 +12,9 @@ callback, and starts no other. Never joining from a callback would be simpler, b
 **Test.** `CallLifetimeTest.CallbacksMayCloseEachOthersCalls`, with rings of two and three. The original case: 0 of 40 processes hang.
 
 **Cost.** In a cycle, the rest of one callback runs after its call was closed. No order avoids that.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

@@ -15,3 +15,9 @@ do, because HMAC and TLS need OpenSSL too.
 **Test.** `ProcessExitTest`, with both kinds of loop, and with and without an explicit `OPENSSL_cleanup`. All four crashed before. The original case: 0 of 96 processes crash.
 
 **Cost.** OpenSSL's global state is not freed at exit, and OpenSSL is initialized before `main`, which is too early for `CRYPTO_set_mem_functions`. A call that is closed after a cleanup sends no hang-up.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

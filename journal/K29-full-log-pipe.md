@@ -33,3 +33,9 @@ One thread per process. A crash loses the lines that are still queued.
 
 The first version aborted at start where no thread may be started, which the case of K39 showed. Such a process now
 writes its lines directly, and a full pipe can still block it.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The control node's original case passes; the gateway was not run.

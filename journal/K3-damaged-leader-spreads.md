@@ -37,3 +37,11 @@ A model-run test flipped a bit in the claim's key, not its value (`storage_fixes
 running leader still found the claim through etcd's index in memory, but its copies lacked it and rejected every append.
 The verification now checks stored keys, and requires a claim for a log that is not empty. The test is
 `DamagedDiskTest.DamagedKeyInTheRunningLeadersDatabaseIsFoundWhenANodeCopiesIt`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Flipped a bit in a key's name on the running leader. Its verification passes, and a restarted follower never stays
+  joined; one of five rolling restarts lost three calls.
+- With a damaged key on the running leader, a rolling restart now completes and keeps all 10,509 calls.

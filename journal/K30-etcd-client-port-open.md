@@ -37,3 +37,11 @@ killed for lack of a quorum. A node now removes the socket whenever it stops etc
 etcd authenticates peers only by TLS certificates. Its user accounts would protect the client API, but not the Raft messages on
 the same port, which can write any entry. Requiring TLS would reject existing configurations with `http` peer URLs.
 `NodeFaultTest.PeerPortWithoutTlsDoesNotServeTheLedger` shows it as an expected failure.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- No client port listens, the socket's directory has mode 0700, and a long data path with spaces works. A socket left by
+  a crash breaks K62.
+- A backup that failed on etcd's leftover socket now succeeds. The plaintext peer port was not tested.

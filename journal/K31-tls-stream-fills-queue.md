@@ -33,3 +33,10 @@ One hash table update per TLS datagram; not measured.
 
 Nothing. Closing a stream at a datagram shorter than a header was not built, because five-byte datagrams would do the
 same harm.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Eight clients without tickets flooded a real relay and reconnected whenever it closed them. Ten other TLS calls kept
+  100% of their audio.

@@ -38,3 +38,12 @@ address of `etcd_peer_url`; a host name there is not resolved. `PeerLinkTest` ha
 Only a restart of etcd reopens the port, and a restarted member can join only through an open one. With none open,
 restarts would end the quorum, and a restart of the cluster needs every node. The members still serve over their
 existing connections, so they keep running and report the problem.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A firewall that drops the node's probe of its own peer port causes two or three full restarts in 35 s, which the
+  release does not have. The flood of connections was not repeated.
+- A firewall that drops the probe on loopback no longer causes restarts. The later probe of the advertised address was
+  read only.

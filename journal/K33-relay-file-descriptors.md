@@ -32,3 +32,10 @@ A relay can hold 12,288 streams in place of 4,096, with their memory.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- With 4,200 idle connections to the media port at a limit of 1,024 files, or to the admin port at 4,096, new TLS calls
+  had all their audio and the health check answered.

@@ -23,3 +23,9 @@ refills in less than that time.
 
 One allocation per participant and one more indirection per packet, which was not measured. A caller that restarts just
 after a large key frame has only the rest of its burst.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

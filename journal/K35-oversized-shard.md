@@ -24,3 +24,11 @@ a split checkpoint, so a ledger with such a shard must not be downgraded.
 ## Rejected
 
 Refusing calls of a full shard would reject valid IDs, and not repair existing ledgers.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only; found nothing.
+- Upgraded a cluster with 15,000 calls in one shard; its log was truncated, and a full restart lost nothing. Truncation
+  stalled while leaders were killed every 10 to 25 s.

@@ -21,3 +21,9 @@ are built on a separate thread. The HTTP server counts unread responses against 
 ## Cost and limits
 
 One thread. At most 64 full pages are in progress.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

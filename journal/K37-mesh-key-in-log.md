@@ -28,3 +28,9 @@ Syntax errors of key files are less specific.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Checked seven malformed key files; no error showed the secret.

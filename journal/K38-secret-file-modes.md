@@ -29,3 +29,9 @@ error says so.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Made each secret file of a control node and a relay readable by others; the check refused all four.

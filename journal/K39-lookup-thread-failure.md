@@ -27,3 +27,9 @@ None.
 ## What failed
 
 See K29.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

@@ -20,3 +20,11 @@ checkpoint of every shard, and no batch may follow the head. A node claims the l
 ## Cost
 
 About 44 bytes per append, with the hash of [K1](K1-recover-splits-ledger.md).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Flipped a bit in the name of the claim's key before a full restart under load. All eight runs lost acknowledged calls,
+  mostly without any report of damage. The release loses calls too.
+- The case of the damaged claim key now loses no call, and random damage to one disk lost none of 7,719 admissions.

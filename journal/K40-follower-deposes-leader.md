@@ -22,3 +22,10 @@ is not current.
 ## Cost
 
 A paused leader's return causes a second change of leader.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case of the full disk passes. Random pauses of the control process, of etcd and of both under load gave
+  no wrong reply.

@@ -23,3 +23,9 @@ A stall of all followers' disks causes a needless election, at most every 10 s.
 ## Rejected
 
 A transfer needs a follower with every entry. Killing etcd would cost the member its vote until it can rejoin.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Random MTU black holes of up to 7 s under load gave no wrong reply, and the cluster recovered from each.

@@ -19,3 +19,9 @@ last 2 s, and the node's `problem` says if it has none, or no Raft leader.
 ## Cost
 
 One more write before a leader resumes.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes.

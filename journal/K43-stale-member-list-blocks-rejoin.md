@@ -32,3 +32,9 @@ A join that receives a snapshot often takes 7.5 s instead of 0.5 s, and the fix 
 against 7 of 12, with 5,200 calls (real processes, one run each). etcd's log shows why it waits. It serves no client
 until it has applied its own announcement, and it repeats the first one, which the snapshot probably covers, only after
 5 s plus two election timeouts. etcd has no setting for that.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case of the stale member list passes, as do random kills during joins, also with mixed releases.

@@ -19,3 +19,9 @@ writes files.
 ## Cost
 
 A slow join delays others, so it still ends after 5 minutes plus the database's time at 1 Mbit/s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case of the paused node passes; the slow link was not run.

@@ -23,3 +23,9 @@ A node that alone has the newest log and never starts still blocks the restart, 
 
 No automatic plan can leave that disk out. Its last entries may have been acknowledged together with a disk that has since
 been replaced by an old copy, and nothing on the disks tells that case from entries that were never committed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes; admission resumed after 13.5 s.

@@ -19,3 +19,9 @@ commands also try `listen`, and check the name in the reply.
 ## Cost
 
 A NAT that drops such connections adds one query timeout to a round.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes.

@@ -18,3 +18,9 @@ It reads them with a new request, `inspect`, and stops the members only after th
 ## Cost
 
 `recover` needs nodes of this release.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Declined recover on a sole survivor; its etcd kept running.

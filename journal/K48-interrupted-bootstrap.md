@@ -19,3 +19,9 @@ before it deletes anything, and waiting nodes name `bootstrap` as the next step.
 ## Cost
 
 The second run waits up to 20 s for the started member to time out.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case passes, and bootstrap still refuses a cluster that holds calls.

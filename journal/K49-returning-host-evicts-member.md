@@ -18,3 +18,9 @@ The leader asks the node at the configured URL, and refuses unless that one has 
 ## Cost
 
 One more request per join.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case of the returning host passes.

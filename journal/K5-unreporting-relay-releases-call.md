@@ -32,3 +32,13 @@ reading). A relay that no reporting relay has ever had a trunk to stays unknown:
 
 A model-run test found that a stopped relay which had never reported held calls while `status` had no problem. It now
 stays in the view as down until it is removed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ran a relay whose reports were blocked, then stopped it. It held 5 of 5 abandoned calls while status said "No
+  problems.", which is a regression.
+- The original case passes. A restarted follower hid the relay that held abandoned calls, until the ledger stored that
+  relay. A node of the previous release loads that entry and can lead; it lists the entry in tickets, which old and new
+  SDKs tolerate.

@@ -38,3 +38,9 @@ Nothing.
 
 A command such as `status` starts without an earlier answer, so it still reports a timeout if every lookup takes over 5
 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The original case of slow lookups passes; the other two were not run.

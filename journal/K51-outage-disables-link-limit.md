@@ -21,3 +21,11 @@ would add its capacity. The first fix allowed one cut link, which left a path wi
 ## Cost and limits
 
 A capacity that was only measured still refuses nothing during an outage.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Offered calls on a full link during a one-way cut, a rolling restart of the control nodes and the loss of a region,
+  with old and new relays. The limit of 24 calls held exactly.
+- The original case passes before and after the change for several cut links; several cut links were not run.

@@ -21,3 +21,9 @@ instead of three.
 ## Cost and limits
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Removed a dead relay behind a full link. No call was admitted until 5 were deleted, and then exactly 5.

@@ -20,3 +20,9 @@ neighbour can take, so placement prefers the nearest neighbour whose link has he
 ## Cost and limits
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The callers of a dead region were held to their link's limit. The choice among several neighbours was read only.

@@ -22,3 +22,9 @@ estimate remains as a lower bound. A new leader recomputes it from its complete 
 ## Cost and limits
 
 One spare bit of the heartbeat, which older SDKs do not set.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Restarted the control nodes at a link's limit and saw no wrong decision. The original case with ringing calls passes.

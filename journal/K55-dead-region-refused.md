@@ -19,3 +19,10 @@ the caller, or else any live one. Storing delays in the ledger was rejected beca
 ## Cost and limits
 
 Six bytes in each report for each former neighbour.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Killed a region and restarted the control nodes. Its callers were admitted as soon as the link had room, with old and
+  new relays.

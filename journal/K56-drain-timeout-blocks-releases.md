@@ -21,3 +21,9 @@ relay now holds the calls that it may still carry (K6-restarted-relay-in-partiti
 ## Cost and limits
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and ran the original case, which passes.

@@ -20,3 +20,9 @@ processes overlap for more than 2 s.
 ## Cost and limits
 
 `/v1/mesh` has the new field `is_duplicated`.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

@@ -27,3 +27,9 @@ machines were not repeated, and the simulator did not show their overload under 
 ## Test
 
 tests/known_issues/scenarios/call_burst_overloads_relay_cpu.toml is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Not examined; there was no fix.

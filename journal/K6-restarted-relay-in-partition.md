@@ -33,3 +33,11 @@ calls that vanished within 15 s of the relay, which missed later moves.
 More abandoned calls stay until a lost relay returns or is removed: while a whole region is lost, every call whose callers
 vanished without closing it. A call takes 8 more bytes. The exemption assumes that a relay which reports also has trunks
 to the rest of the mesh.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Killed, drained and paused relays and leaders under live and unused calls in three runs. No live call was released,
+  and every unused or closed one was. The original case passes.
+- The original case passed before the last change to the release rules; that change was read only.

@@ -24,3 +24,10 @@ None.
 ## Rejected
 
 Checking the certificate in every run would replace one that an operator has issued for host names.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- A repeated init restored a deleted relay configuration unchanged, in a mesh of one relay; certificates were not
+  tested.

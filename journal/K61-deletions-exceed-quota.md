@@ -23,3 +23,10 @@ The database file can exceed `quota_mib` by that much.
 ## Rejected
 
 A higher minimum would reject existing configurations. Faster checkpoints write more in the same 20 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only (its description); not run.
+- The original case passes with 24,384 calls and no failed deletion.

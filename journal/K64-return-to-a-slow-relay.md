@@ -17,3 +17,9 @@
 **Tests.** `RelaySelectionTest` in tests/mesh: the return and a gradual rise failed before the fix. A third test checks that the caller's own delay moves nothing.
 
 **Cost.** None measured; see [K65](K65-delay-taken-for-own-queue.md).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Delay spikes on the caller's own link caused no failover over UDP or TLS. The original case passes.

@@ -30,3 +30,10 @@ still failed: one caller moved to the peer's relay, and the peer then left that 
 
 **Cost** (simulated, with K64). 280 scorecard cases from seed 515001: 0.73% bad windows before and 0.71% after; the worst `cellular` flow went from 98.0 to 97.9%.
 2,000 seeds of `search-faults` from 51500001: 3 breaches before, 2 after.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix, and compared 488 simulated single faults with ec7ab6e. No regression repeated across seeds. Not tried on
+  real processes.

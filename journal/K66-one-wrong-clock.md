@@ -14,3 +14,10 @@ that contain the winning time. A tie gives the hull of one such candidate for ea
 
 **Cost.** The old vote also covered, by accident, a majority of a region that drifts off together with false bounds. That majority now wins, as docs/clocks.md always stated. The two cases give
 the same timestamps. Two real majorities for different times still take the whole mesh's proof, because a call between them could otherwise be late.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Tried wrong clocks with true bounds, unsynchronized clocks and reboots on real processes, and one false clock in the
+  simulator. No packet was late or duplicated.

@@ -18,3 +18,10 @@ bytes, and the state file in an extra entry with relay ID 0, so the format stays
 has 4 ms of uncertainty and 100% of its audio (real processes).
 
 **Cost.** A false bound after a reboot is believed if it agrees with the true, wide bound from before.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Rebooted relays and regions with changed clocks and true bounds while callers were paused. No packet was late, and no
+  send time was false.

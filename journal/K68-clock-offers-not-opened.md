@@ -12,3 +12,10 @@ the estimate was rejected: they share the duplicate filter of reports, and a tim
 **Test.** `clock_offers_on_held_over_time.toml`: the longest gap falls from the whole window to 20 ms (simulated). The real case delivers 100%.
 
 **Cost.** Up to three more decryptions for a report that opens on no scale.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix, and ran calls through a random mix of reboots and unsynchronized clocks. No flow lost its audio for
+  good. A loss of NTP in the whole mesh was not tried separately.

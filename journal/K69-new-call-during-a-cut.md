@@ -13,3 +13,9 @@ without congestion.
 **Test.** `new_call_searches_when_its_route_reaches_only_a_standby.toml` failed on 18 of 20 seeds before, and on 0 of 40 after.
 
 **Cost.** A caller whose peer has not joined searches at growing intervals while the peer's assigned relay is down.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only. Nothing found.

@@ -30,3 +30,10 @@ A session that replaces another keeps its newer rates; the test showed that a re
 
 A heartbeat is 8 bytes longer. The fields are optional and trailing, so an SDK of ec7ab6e works as before, and keeps the
 bug.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent PATCHes throughout one-way outages of 0.6 to 2.5 s, a key rotation and node faults. All 48 calls of three runs
+  ended with the right layers. A PATCH also arrives with old and new SDKs and relays in any mix.

@@ -12,3 +12,9 @@ The budget of dials still bounds their rate.
 **Test.** `search_retries_the_callers_own_region.toml` failed on 20 of 20 seeds before, and on 0 of 40 after.
 
 **Cost.** More hellos to dead relays of the caller's region, only while the call has no audio.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix, and compared simulated crashes and returns of a region with ec7ab6e. Nothing found.

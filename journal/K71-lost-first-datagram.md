@@ -23,3 +23,9 @@ The failover scenario `lost_first_datagram_of_a_session_does_not_expire_its_audi
 ## Cost
 
 Up to four more heartbeats per dial of a standby.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only.

@@ -12,3 +12,10 @@ after one relay's crash it would send callers to another region whenever the out
 **Test.** `failover_prefers_a_standby_that_delivers.toml` failed on 14 of 60 seeds before, and on 0 of 40 with this fix and K73's.
 
 **Cost.** None measured.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Cut TLS callers from their home region on real processes; the gap was under 0.8 s. Simulated region crashes showed no
+  regression.

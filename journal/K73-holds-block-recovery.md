@@ -26,3 +26,9 @@ of shed audio still took 1.4 and 1.8 s in 2 of 8 runs, against over 1 s in all 8
 
 **Cost.** None beyond the noise in `access_fall`, `trunk_fall`, `cpu_faults`, `cpu_overload` and 16 overload scenarios, except perhaps `cap_lifted_after_overload`
 (75.7 to 74.0% of audio). On real processes, `metastable_collapse.py` recovered to 100% at all three loads.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only. Nothing found.

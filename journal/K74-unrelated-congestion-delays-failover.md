@@ -25,3 +25,9 @@ and 1,279 ms to 321 ms.
 
 A congested lane posts each of its reports to every worker. A standby that the caller dials later is not known to the
 primary until the next redial or change of role, and a search may still cross a congested link to another region.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ran the original case with the released SDK and new relays. The longest gap was 0.72 s.

@@ -31,3 +31,10 @@ None seen. With this and K76, `thin_link_audio_only` misses its bound on 5 of 14
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated only: one, two and five calls on a link below their audio rate, with queues of 20 to 1,500 ms. Every flow
+  kept at least 98.3%.

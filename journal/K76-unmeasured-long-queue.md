@@ -35,3 +35,10 @@ Nothing.
 ## Limits
 
 In a region with much more traffic, most flows still wait for the controller.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Simulated only: one narrowed trunk with 4 or 30 calls left every flow at least 99.7%. Beside TCP with only a thin
+  detour, flows moved twice as often as in the release, and audio fell from 98.6 to 97.0% in one of two cases.

@@ -34,3 +34,11 @@ At most one more probe per trunk every 5 s while trunks with media fail.
 
 Probing all trunks alone, as first suggested, changed nothing (1,149 to 1,190 ms). With the cost but without the prompt
 advert, the gaps were 1,010 to 1,111 ms.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Partly fixed. One-way, staggered and repeated cuts stayed under 1 s in simulation with links of 20 ms. With links of
+  60 ms the path on demand took 1.01 to 1.43 s in four real runs, and the wide cut took 1.14 s in simulation with links
+  of 70 ms.

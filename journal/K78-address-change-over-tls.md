@@ -14,3 +14,10 @@ A stalled relay's kernel still acknowledges.
 The original case has gaps of 332 to 381 ms.
 
 **Cost.** One `getsockopt` per main stream at most every 15 ms, and at times a needless handshake after an outage.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Moved TLS callers to an equal, a slower and a UDP-only network, and tried short outages and delay spikes. The measured
+  gaps were under 0.8 s, and the new stream held for 30 s.

@@ -12,3 +12,10 @@ The hello's round trip includes both handshakes, and the peer charged those 600 
 **Cost.** On links with a round trip above 110 ms, an outage of 120 to 420 ms can cause a needless TLS handshake.
 
 **Limit.** From about 220 ms, four round trips do not fit. Only a TLS connection that every UDP caller keeps open would avoid that.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Tried eight outages of 0.2 to 1 s on a lossy link with a round trip of 160 ms. All calls were on UDP afterwards, with
+  all their audio.

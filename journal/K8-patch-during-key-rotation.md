@@ -22,3 +22,10 @@ of [K7](K7-grant-sent-once.md) covers the loss of the caller's answer.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent PATCHes during a key rotation that reached the nodes in random order. Every caller attached again after the old
+  key was retired.

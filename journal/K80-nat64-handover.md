@@ -32,3 +32,10 @@ About four more lookups after each change of network.
 
 The first version accepted every negative answer, so a backup resolver without DNS64 stopped a working call. Such an
 answer now counts only if none has had a prefix since the source address changed.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Found a regression: a backup resolver without DNS64 replaced a working prefix and stopped the call. The case passes
+  after its fix.

@@ -29,3 +29,9 @@ None.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated both original cases, which pass.

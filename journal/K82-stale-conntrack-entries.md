@@ -10,3 +10,9 @@ draining relay counted as one.
 **Tests.** `RelayDialTest.DrainLosesNoAudio...` and `CrashTakesUnderASecond...` failed before the fix. The original case has a gap of 29 ms.
 
 **Not fixed.** A call still has one UDP port, and its hellos keep the stale entry alive. So it stays on TLS or on another relay, and with `disable_tls` it does not reach that relay.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

@@ -27,3 +27,10 @@ still failed on 24 of 60, because a replaced offered clock discarded the peer's 
 
 **What remains.** The peer's clock costs the return delay, so calls with a round trip over about 300 ms stay on mesh time and keep their gap. They would need the old and the
 new mesh time to be separate scales, with an ID on which all relays agree. A time source that smears leap seconds avoids the step.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Stepped all relays by -3 s, -1 s, 0.3 s and 1 h, with paused, muted, reopening, lossy and TLS callers. No packet was
+  late or duplicated, and calls that were neither paused nor reopened lost none.

@@ -11,3 +11,9 @@
 **Test.** `AssertedClockTest`. The original case delivers 99.8%, as does its reference call (real processes).
 
 **Cost.** One more filter in each caller.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated the original case, which passes.

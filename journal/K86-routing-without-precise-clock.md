@@ -23,3 +23,9 @@ The cost on each link was rejected despite its result: it would replace a hop of
 **Cost.** Between such relays, calls that still have a proof from earlier also prefer a short lossy path to a long clean one.
 
 **What remains.** The bug's other seeds need a round trip over 400 ms to be proven, or a rebooted kernel that its neighbours cannot confirm. docs/clocks.md states both limits.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read only, and only the journal's account of it.

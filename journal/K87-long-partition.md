@@ -29,3 +29,10 @@ A dead relay is dialled, once a second per neighbour, until the control nodes dr
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- The fix was read and the original case was run on real processes with advanced clocks. All six trunks returned, and a
+  new call had all its audio.

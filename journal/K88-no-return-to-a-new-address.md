@@ -10,3 +10,9 @@ backoff and the dial to the old address. The assigned relay can no longer be evi
 **Test.** `RelayDialTest.CallerReturnsToItsRelayAtANewAddress` failed before the fix. Both original cases pass.
 
 **Cost.** One relay list every 3 s for each caller of a relay that is down, unless its primary is short of CPU.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Read the fix and repeated both original cases, which pass.

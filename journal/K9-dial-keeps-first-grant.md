@@ -24,3 +24,10 @@ dial would have cost a round trip. A relay that has accepted an older hello gets
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent PATCHes over UDP while relays restarted and were dialled again, and found no stale rates. Dials over TLS were
+  read only.

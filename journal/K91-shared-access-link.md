@@ -56,3 +56,15 @@ video still returns in 3.3 s, against 1.2 s.
 
 With these changes, `media/relay_host_link_cap.py` failed one of four runs, with a worst flow of 94.1%. The others had at
 least 99.6%. That was not traced. Three runs without the withdrawal passed, which is too few to blame or to clear it.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Up to six calls behind the kernel's token bucket and packet queues kept over 99% of their audio after the first 5 s;
+  behind a queue of 8 packets the first 5 s had as little as 90%. The test kernel had no active queue management. Video
+  survives plain 15% loss, but stopped for 7 to 11 s when the path also grew by 20 ms, which was then fixed. It still
+  stopped for 18 s or more if that loss began with a second of 60% or the delay rose twice, and for 3 to 4 s after 2 s
+  of 70% loss; the release has neither.
+- Loss with one rise of the delay keeps video. Two rises stopped it for 12 s, and pass after the last repair. After a
+  handover with 60% loss, one flow of eight still had no video for 5 s.

@@ -11,3 +11,9 @@
 **Test.** `WebRtcBundle.RtcpUsesOnlyThePacketRateThatAudioLeaves`, against the real policer.
 
 **Cost.** The excess RTCP is lost if `video0` is shed or not admitted.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Sent 100 RTCP packets a second beside audio and video through two gateways, over UDP and TLS. Every packet arrived.

@@ -22,3 +22,9 @@ onto the narrow link.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ran the original case with the released SDK and new relays. No unrelated call moved.

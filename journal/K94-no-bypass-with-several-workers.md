@@ -21,3 +21,9 @@ did not show the bug.
 ## Cost
 
 That of K74.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ran the original case with the released SDK and new relays. Every flow had 100%.

@@ -20,3 +20,9 @@ The rank is part of the participant's state; see [K34](K34-policer-resets-on-rec
 ## Cost
 
 None beyond that of K34.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Ran the original case with the released SDK and new relays. The old calls kept all their audio.

@@ -34,3 +34,13 @@ A model-run test found that the link took that wait for a stall, and shed video 
 now draws no conclusion from the six round trips after its first video. That case delivers all video from 1 s on, and
 `NewStreamLinkTest` fails without the change. The original case keeps 100% of its audio, with gaps of up to 153 ms.
 After a relay's crash, video to a TLS caller now pauses for 1.8 to 2.4 s, against 1.1 to 1.7 s. That was not traced.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Audio of new TLS calls is much better, but behind 200 to 300 kbit/s 8 of 14 calls still had a flow under 98% at first.
+  The fix shed starting video for up to 4.8 s on clean links, which was then fixed. After a relay's crash, downlink
+  video stops for about 2.2 s, against 1.2 s in the release.
+- Starting the camera over TLS passes, as does resuming it after 12 s. A change of address stops video for about 1 s
+  (once 2.8 s with saturated cores), against 1.4 to 1.7 s on ec7ab6e.

@@ -23,3 +23,13 @@ A second regression (`media_fixes/heavy_loss_moves_call_to_tls.py`): 55% of real
 need no retransmission. Some calls still fell back after 300 ms of silence, so a suspension also ends once
 retransmissions have shown in the round trip over TLS for a second. That case then has 100%. Ending it at the first retransmission sent calls back to throttled UDP at 2% loss
 (`late_fixes/light_loss_returns_call_to_throttled_udp.py`, worst flow 78%). That case now passes, with 97.7 to 100%: each trial that a deep bucket passes still costs some audio.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Found two regressions. Two short UDP outages kept a call on TLS, with 72 to 92% of its audio at 15% loss; that case
+  passes after its fix. After one outage, 5 s of heavy loss moved the call to TLS, and left as little as 78%.
+- The original case and two short UDP outages passed before the last repair. Light loss sent calls back to throttled UDP
+  3 to 6 times in 43 s. After that repair, 4 of 12 calls behind a throttle with a deep bucket still fall under 98% at 2%
+  loss, the worst flow to 81%, and some have 96% without loss. After heavy loss, one call of 24 had 97.4%.

@@ -18,3 +18,10 @@ Seed 31014101 still failed, where callers return from their own region to a remo
 primary is the old relay sends its audio there. And a standby in the caller's own region is no background one, whose deliveries a congested relay drops.
 
 **Cost.** The audio is sent twice for 2 s after each such move. Callers on narrow links, and moves off a slow link, have no trial.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
+
+- Callers returned to their relays after drains and crashes, over UDP and TLS. The drains and their returns lost no
+  audio. A narrow trunk was not tried.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -50,6 +51,16 @@ TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
   mesh.block_address(peer.address, 60s);
   mesh.run_for(5s);
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpTest, LateArrivalIsExpectedToCountUnsentAudio) {
+  mesh.begin_close(caller);
+  const uint32_t offered_count = caller.offered_counts[0];
+  mesh.block_address(peer.address, 10s);
+  mesh.run_for(5s);
+  ASSERT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  report_expected_failure(peer.client->get_statistics().expected_packets[0] > offered_count,
+                          "a peer that learns of a hang-up late expects audio that was never sent");
 }
 
 TEST_F(HangUpTest, IsRevokedByARejoinThatTheOfflinePeerHasMissed) {

@@ -19,10 +19,7 @@ std::vector<std::filesystem::path> list_scenario_files() {
 
 // A known issue: audio resumes in time, but over 2% of it is still lost after the first second.
 constexpr auto kScenariosWithLowAudioShare = std::to_array<std::string_view>({
-    "access_delay_does_not_delay_the_recovery_from_a_cut",
-    "ended_trunk_queue_does_not_delay_the_recovery_from_a_cut",
     "narrow_later_hop_does_not_stop_the_recovery",
-    "shed_video_does_not_delay_the_recovery_from_a_cut",
 });
 
 using FailoverScenario = testing::TestWithParam<std::filesystem::path>;
