@@ -38,3 +38,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - The four original cases pass. Status missed a cut between the two followers, after which the leader's restart stopped
   admission; it now reports that cut.
+- Read the fix and reran the cut between followers, which is now reported. Status had no false problem after each step
+  of a rolling restart of the control nodes.

@@ -44,3 +44,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - A rolling restart of the control nodes keeps a participant's last 8 sessions, but drops earlier ones from the quality
   and from omitted_sessions.
 - A rolling restart now keeps the counts of omitted sessions. The second record for a late session was read only.
+- Blocked a relay's reports for 26 s at a call's end, and reused the call's ID. The nodes that kept running completed
+  the record without a duplicate in lookups; a restarted node did not. A stale report that TCP delivers late dates the
+  session after the call's end; the release misdates it too.

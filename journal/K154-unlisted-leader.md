@@ -36,3 +36,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - The original case passes. Replacing a running leader by a host of the same name stopped the API; that case now passes
   too.
+- Read the fix and reran the replacement with the leader's name, which passes.

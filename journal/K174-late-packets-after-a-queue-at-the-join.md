@@ -17,3 +17,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - The case has no late packet after the fix. On two links of 110 ms, audio now starts after 2.3 s instead of 0.75 s, and
   the status is degraded until about 8 s. Gaps at a relay crash are unchanged.
+- An uplink queue of 1.45 s at the join, over UDP and TLS, and a short queue at a handover to a shorter path gave no
+  late packet. On two links of 105 ms, relay crashes, a fallback to TLS and a handover kept gaps under 1 s; a caller
+  paused for 12 s needed another second.

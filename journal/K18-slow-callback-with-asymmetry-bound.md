@@ -35,3 +35,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Tried slow callbacks, paused callers, loss and a throttled relay under a true asymmetry bound. No packet was late over
   UDP. Over TLS, 6% loss gave packets up to 480 ms old, and a throttled relay up to 410 ms; ec7ab6e has both.
+- With the subtraction of local delay removed, the changed test still fails over UDP in three of three runs. Its TLS
+  variant passes without the subtraction, and did so before the change for K174 too.

@@ -37,3 +37,8 @@ One detectable case remains: a container that cannot see `/run/systemd`, between
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Read only, because a test would change the machine's clock. Nothing found.
+
+## After all fixes
+
+On 2,000 new seeds from 62000001 with that option, ec7ab6e has late packets in three (88, 226 and 5,819 packets). The fixed code has them in the same three
+(613, 65 and 5,875), and one packet in seed 62000940. Those four were not traced.

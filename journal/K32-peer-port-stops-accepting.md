@@ -47,3 +47,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   release does not have. The flood of connections was not repeated.
 - A firewall that drops the probe on loopback no longer causes restarts. The later probe of the advertised address was
   read only.
+- Read the fix, and reran the case with a firewall that drops the probe. Nothing restarted. The probe of a stuck port at
+  the advertised address was read only.

@@ -42,3 +42,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - The original case passes. A restarted follower hid the relay that held abandoned calls, until the ledger stored that
   relay. A node of the previous release loads that entry and can lead; it lists the entry in tickets, which old and new
   SDKs tolerate.
+- Stopped a relay that had never reported, restarted all control nodes, and removed it while a follower was paused.
+  Status named it until then. Every abandoned call was released 19 s after the next leader change, and no live one.

@@ -29,3 +29,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Offered calls on a full link during a one-way cut, a rolling restart of the control nodes and the loss of a region,
   with old and new relays. The limit of 24 calls held exactly.
 - The original case passes before and after the change for several cut links; several cut links were not run.
+- Cut one, two and all three links of a full chain of four regions. The limit of 24 calls held exactly.

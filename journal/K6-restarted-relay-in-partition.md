@@ -41,3 +41,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Killed, drained and paused relays and leaders under live and unused calls in three runs. No live call was released,
   and every unused or closed one was. The original case passes.
 - The original case passed before the last change to the release rules; that change was read only.
+- A rolling restart and a rolling upgrade released every abandoned call within 21 s at an idle timeout of 10 s, and no
+  live one. Live calls are still released if they start while a partitioned relay's only sibling is paused for 3 s, and
+  later reach only that relay, as in the release.

@@ -33,3 +33,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - The original case and two short UDP outages passed before the last repair. Light loss sent calls back to throttled UDP
   3 to 6 times in 43 s. After that repair, 4 of 12 calls behind a throttle with a deep bucket still fall under 98% at 2%
   loss, the worst flow to 81%, and some have 96% without loss. After heavy loss, one call of 24 had 97.4%.
+- Calls still return to throttled UDP without any random loss, up to 7 times in 42 s, and the worst flow had 61%. The
+  suspension is per relay, and by reading, jitter counts as TCP loss. The release is worse on average.

@@ -2,6 +2,7 @@
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/operator/mesh_problems.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -131,6 +132,19 @@ TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
   admit_call();
   carry_call(1);
   EXPECT_TRUE(wait_for_release());
+}
+
+// During the pause, no trunk reaches the region, so relays offer its lost relay to the new callers.
+TEST_F(ReleaseEvidenceTest, ShortPauseOfALostRelaysSiblingIsExpectedToHoldNoCall) {
+  start_mesh();
+  mesh_.set_running(7, false);
+  run_for(1min);
+  mesh_.set_running(6, false);
+  admit_call();
+  run_for(3s);
+  mesh_.set_running(6, true);
+  carry_call(1);
+  report_expected_failure(wait_for_release(), "a call is released although its callers may know a lost relay");
 }
 
 TEST_F(ReleaseEvidenceTest, CallersMayMoveToARelayLongAfterItsPartitionBegan) {
