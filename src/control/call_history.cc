@@ -48,13 +48,13 @@ CallHistoryTable::Entry* CallHistoryTable::find_or_add_entry(CallId call_id) {
 }
 
 void CallHistoryTable::schedule_check(Instant earliest_time, CallId call_id, Entry& entry) {
-  checks_.erase({entry.check_time, call_id});
+  checks_.erase({entry.check_time, entry.deletion_number, call_id});
   const CallHistory& history = entry.history;
   Duration wait_time = has_all_sessions(history) ? kRevocationWaitTime : kSessionWaitTime;
   if (entry.is_taken) wait_time += kLateSessionWaitTime;
   entry.check_time =
       history.record ? std::max(earliest_time, history.deletion_time + wait_time) : earliest_time + kLiveCheckInterval;
-  checks_.emplace(entry.check_time, call_id);
+  checks_.emplace(entry.check_time, entry.deletion_number, call_id);
 }
 
 std::optional<ReceptionCounts> CallHistoryTable::add_session(Instant now, const ReportedSession& session) {
@@ -99,6 +99,8 @@ void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
   entry->history.record = std::make_shared<CallRecord>(record);
   entry->history.deletion_time = last_take_time_;
   entry->was_leader = is_leader;
+  checks_.erase({entry->check_time, entry->deletion_number, record.call_id});
+  entry->deletion_number = ++deletion_count_;
   schedule_check(last_take_time_, record.call_id, *entry);
 }
 
@@ -122,10 +124,10 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
   EndedCalls ended{.overflow_count = overflow_count_};
   last_take_time_ = now;
   observe_sequence(now, ledger.get_applied_sequence());
-  for (size_t check_count = 0; !checks_.empty() && checks_.begin()->first <= now; ++check_count) {
+  for (size_t check_count = 0; !checks_.empty() && std::get<0>(*checks_.begin()) <= now; ++check_count) {
     ended.has_more = check_count == kMaxChecksPerCall;
     if (ended.has_more) break;
-    const CallId call_id = checks_.extract(checks_.begin()).value().second;
+    const CallId call_id = std::get<2>(checks_.extract(checks_.begin()).value());
     Entry& entry = entries_.at(call_id);
     if (ledger.get_calls().find_by_id(call_id) != nullptr) {
       // A deletion is reverted if its leader loses the quorum.

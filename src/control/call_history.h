@@ -62,6 +62,8 @@ class CallHistoryTable {
     // take_ended_calls has returned all its sessions.
     bool is_taken = false;
     Instant check_time;
+    // Orders the records of deletions that share a deletion_time.
+    uint64_t deletion_number = 0;
   };
 
   // Null if the table is full.
@@ -72,7 +74,9 @@ class CallHistoryTable {
 
   // A hash map would hold the service's lock for tens of milliseconds when it grows.
   std::map<CallId, Entry> entries_;
-  std::set<std::pair<Instant, CallId>> checks_;
+  // By check_time and deletion_number.
+  std::set<std::tuple<Instant, uint64_t, CallId>> checks_;
+  uint64_t deletion_count_ = 0;
   Instant start_time_;
   Instant last_take_time_;
   uint64_t seen_sequence_ = 0;
