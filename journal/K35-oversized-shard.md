@@ -32,3 +32,10 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Read only; found nothing.
 - Upgraded a cluster with 15,000 calls in one shard; its log was truncated, and a full restart lost nothing. Truncation
   stalled while leaders were killed every 10 to 25 s.
+
+## Truncation under frequent elections
+
+A checkpoint waits until changes have made as many bytes obsolete as its shard holds. Only the leader counted those bytes,
+so each new leader began at zero, and no term of 10 to 25 s reached the 5 MB of that shard. Every node now counts them as it
+applies or loads the log. `LedgerTest.LogIsTruncatedPastALargeShardWhileLeadersRestart` never truncates without that. The
+cost is one addition per operation, and the format is unchanged.

@@ -30,6 +30,7 @@ bool Ledger::apply_batch(Bytes bytes) {
   const std::optional<ParsedBatch> batch = parse_batch(bytes);
   if (!batch || (applied_sequence_ != 0 && batch->sequence != applied_sequence_ + 1)) return false;
   applied_sequence_ = batch->sequence;
+  checkpoint_credit_ += kCheckpointBaseCost;
   for (const LedgerOperation& operation : batch->operations) apply_operation(operation);
   confirmed_directory_ = directory_;
   return true;
@@ -46,7 +47,6 @@ const CallEntry& Ledger::put_call(const CallRecord& record) {
 
 void Ledger::delete_call(const CallEntry& entry) {
   undo_log_.push_back({std::string(entry.get_name()), entry.encoded_record});
-  checkpoint_credit_ += entry.encoded_record.size();
   builder_.add_delete_call(entry.call_id);
   apply_operation(DeleteCallOperation{entry.call_id});
 }
@@ -129,10 +129,12 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
     // A checkpoint mostly repeats records that are already here.
     const CallEntry* entry = calls_.find_by_id(put->record.call_id);
     if (entry != nullptr && to_text(entry->encoded_record) == to_text(put->encoded_record)) return;
+    if (entry != nullptr) checkpoint_credit_ += entry->encoded_record.size();
     store_call(put->record, {put->encoded_record.begin(), put->encoded_record.end()});
   } else if (const auto* deletion = std::get_if<DeleteCallOperation>(&operation)) {
     const CallEntry* entry = calls_.find_by_id(deletion->call_id);
     if (entry == nullptr) return;
+    checkpoint_credit_ += entry->encoded_record.size();
     const CallRecord record = erase_call(*entry);
     if (observe_deletion_) observe_deletion_(record);
   } else if (const auto* contact = std::get_if<RelayContact>(&operation)) {
@@ -140,8 +142,14 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
   } else if (const auto* removal = std::get_if<DeleteRelayOperation>(&operation)) {
     erase_relay(removal->relay);
   } else {
-    record_checkpoint(std::get<CheckpointOperation>(operation).shard_index);
+    const size_t shard_index = std::get<CheckpointOperation>(operation).shard_index;
+    checkpoint_credit_ -= std::min(checkpoint_credit_, get_checkpoint_cost(shard_index));
+    record_checkpoint(shard_index);
   }
+}
+
+size_t Ledger::get_checkpoint_cost(size_t shard_index) const {
+  return calls_.get_shard_byte_count(shard_index) + kCheckpointBaseCost;
 }
 
 void Ledger::record_checkpoint(size_t shard_index) {
@@ -155,7 +163,7 @@ size_t Ledger::add_checkpoints() {
   size_t shard_count = 0;
   for (size_t spent = 0; spent < budget && shard_count < kShardCount / 2; ++shard_count) {
     const size_t shard_index = (next_checkpoint_shard_ + shard_count) % kShardCount;
-    const size_t cost = calls_.get_shard_byte_count(shard_index) + kCheckpointBaseCost;
+    const size_t cost = get_checkpoint_cost(shard_index);
     if (unwritten_call_ids_.empty()) {
       if (cost > checkpoint_credit_) break;
       checkpoint_credit_ -= cost;

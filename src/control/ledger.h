@@ -68,6 +68,7 @@ class Ledger {
   void store_relay(const RelayContact& contact);
   void erase_relay(RelayId relay);
   void apply_operation(const LedgerOperation& operation);
+  size_t get_checkpoint_cost(size_t shard_index) const;
   void record_checkpoint(size_t shard_index);
   // Returns the number of shards written.
   size_t add_checkpoints();
@@ -92,7 +93,7 @@ class Ledger {
   uint64_t last_checkpoint_sequence_ = 1;
   // The calls that an unfinished checkpoint has yet to write, the next one last.
   std::vector<CallId> unwritten_call_ids_;
-  // The obsolete bytes that checkpoints have not yet matched.
+  // The obsolete bytes that checkpoints have not yet matched. Followers count them too, for their own terms.
   size_t checkpoint_credit_ = 0;
 };
 

@@ -181,6 +181,32 @@ TEST(LedgerTest, OversizedShardIsCheckpointedInBatchesThatEtcdAccepts) {
   }
 }
 
+// No leader's term makes as many bytes obsolete as shard 0 holds.
+TEST(LedgerTest, LogIsTruncatedPastALargeShardWhileLeadersRestart) {
+  Random random(1);
+  LedgerModel model;
+  for (int number = 0; model.calls.size() < 200; ++number) {
+    const std::string name = std::to_string(number);
+    if (CallTable::get_shard_index(name) == 0) model.calls[name] = draw_record(random, name);
+  }
+  std::map<uint64_t, ByteVector> log;
+  for (int term = 0; term < 200; ++term) {
+    Ledger leader;
+    for (const auto& [sequence, bytes] : log) ASSERT_TRUE(leader.apply_batch(bytes));
+    if (term > 0) expect_equal_state(leader, model);
+    for (auto& [name, record] : model.calls) {
+      if (term > 0 && random.draw_chance(0.5)) continue;
+      ++record.revision;
+      leader.put_call(record);
+    }
+    const LedgerBatch batch = leader.take_batch();
+    leader.confirm_batch();
+    log[batch.sequence] = batch.bytes;
+    log.erase(log.begin(), log.lower_bound(batch.first_needed_sequence));
+  }
+  EXPECT_GT(log.begin()->first, 100);
+}
+
 TEST(LedgerTest, ListingUnderChurnShowsEachLastingCallOnce) {
   Random random(1);
   Ledger ledger;
