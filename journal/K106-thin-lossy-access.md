@@ -1,4 +1,4 @@
-# K106: Thin, lossy access links lose audio (open)
+# K106: Lossy access links lose audio (fixed in part)
 
 ## Found by
 
@@ -6,16 +6,56 @@ An earlier model-run check of the promises.
 
 ## How it showed
 
-Flows fall under 98% on access links of 135 kbit/s with 12% loss.
+Flows fall under 98% on access links of 135 kbit/s with 12% loss (`media/known_breaches.py thin_lossy_access`). Tracing
+showed the same without any cap: audio calls whose links begin to lose 15% had bad windows on 15 of 24 seeds. All figures
+here are simulated, with access links of 40 ms and a trunk of 60 ms.
 
 ## Cause
 
-Not traced.
+The onset of loss starts a loss test, which slows the link to about 180 kbit/s. Without video, that removes only copies,
+just when they are needed. With its 14 to 45 samples, the test also took random loss for a policer on a third of the links,
+which then stayed limited for seconds. Behind a real policer the opposite happened: the test's floor kept the copies, so the
+loss stayed and was taken for random.
 
 ## Fix
 
-None was tried.
+A link without video or a limit expects at least 15% loss. A signal beyond that is strong evidence, so its test may remove all copies.
+
+| Access links, 16 seeds | Audio on time, % | Bad windows, % |
+|---|---|---|
+| No cap, 15% loss | 99.54 to 99.93 | 3.7 to 0 |
+| The same in bursts of 20 ms | 99.26 to 99.64 | 10.4 to 2.1 |
+| No cap, 25% loss | 98.81 to 99.40 | 31 to 4.4 |
+| 500 kbit/s, 12% loss | 99.64 to 99.92 | 2.9 to 0 |
+| 300 kbit/s, 12% loss | 99.17 to 99.44 | 8.6 to 2.9 |
+| 200 kbit/s, 12% loss | 96.38 to 96.25 | 84 to 85 |
+| Policer of 110 kbit/s, 1% loss | 76.6 to 95.5 | 100 to 93 |
+| Policer of 160 kbit/s, 4% loss | 93.5 to 97.4 | 82 to 67 |
+| Policer of 220 kbit/s, 4% loss | 99.55 to 99.46 | 1.8 to 3.7 |
 
 ## Tests
 
-`media/known_breaches.py thin_lossy_access`.
+Both tests of `LossyAccessLink` fail without the fix.
+
+## Cost
+
+The last row above. On 200 new seeds each of the scorecard's five access families, bad windows went from 0.48 to 0.50% and
+breaches from 0 to 1. That scenario has 98.1% of its audio with and without the fix, over 24 other seeds.
+
+## What remains
+
+The original case still fails, at 85%, and `thin_lossy_access.toml` stays an expected failure. Its slack of 170 ms is one
+round, so a retransmission is rarely in time. Original audio takes 81 kbit/s and a copy of each packet 58, so at most 93% of
+the packets can have one. Each link then misses 2.2%, and the call gets at most 95.7%. Only an erasure code across packets, which
+the wire format does not have within a datagram, could reach 98%.
+
+## What failed
+
+| Attempt | Original scenario | Elsewhere |
+|---|---|---|
+| Learn any loss without a queue as random | 85.9% | As good without a cap, but 87.8% behind the policer of 160 kbit/s |
+| No copy of a retransmission | 85.1% | |
+| Copies in place of all retransmissions | 85.3% | |
+| Keep three times the audio during a loss test | Not run | 0.8% bad windows without a cap, and 87.7% behind that policer |
+| Expect 15%, with the old floor | Not run | 87.3% behind that policer |
+| For comparison, a controller that is told the capacity and the loss | 90.7%, and 92.4% with copies only | |

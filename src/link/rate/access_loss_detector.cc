@@ -18,17 +18,19 @@ constexpr double kMaxRandomLossFraction = 0.45;
 
 }  // namespace
 
-std::optional<AccessSample> AccessLossDetector::add_sample(const AccessSample& previous, const AccessSample& sample) {
+std::optional<AccessSample> AccessLossDetector::add_sample(const AccessSample& previous, const AccessSample& sample,
+                                                           double min_expected_loss) {
+  const double expected_loss = std::max(random_loss_fraction_, min_expected_loss);
   if (excess_ <= 0) run_start_ = previous;
   const double loss_fraction = std::min(AccessSpan(previous, sample).get_loss_fraction(), kMaxSampleLoss);
-  excess_ = std::max(excess_ + loss_fraction - random_loss_fraction_ * kToleranceFactor - kMinTolerance, 0.0);
+  excess_ = std::max(excess_ + loss_fraction - expected_loss * kToleranceFactor - kMinTolerance, 0.0);
   if (excess_ <= 0) {
     // Only a run that has ended without a signal is known to be random.
     const AccessSpan run(run_start_, sample);
     const double weight = std::min(static_cast<double>(run.sample_count) / kMemorySampleCount, 1.0);
     set_random_loss_fraction(random_loss_fraction_ + (run.get_loss_fraction() - random_loss_fraction_) * weight);
   }
-  const double threshold = kMinThreshold + kThresholdPerLoss * random_loss_fraction_;
+  const double threshold = kMinThreshold + kThresholdPerLoss * expected_loss;
   if (excess_ <= threshold) return std::nullopt;
   excess_ = 0;
   return run_start_;

@@ -10,8 +10,9 @@ namespace wovenline {
 // one sample whatever its length, so it never suffices by itself.
 class AccessLossDetector {
  public:
-  // Returns the sample before the run if the excess is significant.
-  std::optional<AccessSample> add_sample(const AccessSample& previous, const AccessSample& sample);
+  // Returns the sample before the run if its loss significantly exceeds the random loss and min_expected_loss.
+  std::optional<AccessSample> add_sample(const AccessSample& previous, const AccessSample& sample,
+                                         double min_expected_loss);
 
   // Forgets the current run, whose loss congestion explains.
   void discard_run() { excess_ = 0; }

@@ -47,6 +47,8 @@ constexpr Duration kMinStaleSampleAge = 500ms;
 // For the jitter and the transmission on both callers' links, and the error of the prediction.
 constexpr Duration kLateDelayMargin = 70ms;
 
+// Three copies of each packet miss 0.05% of audio at this loss.
+constexpr double kRepairableLossFraction = 0.15;
 // About 300 to 900 ms.
 constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
@@ -179,11 +181,21 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
                       {.start = *start, .min_capacity = demand_.essential_rate * kAudioHeadroom, .needs_queue = true});
   } else if (loss_test_) {
     continue_loss_test(now);
-  } else if (const auto run_start = loss_.add_sample(previous, sample_); run_start && !demand_.is_muted) {
-    loss_test_ = {.former_capacity = get_capacity()};
-    is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
-    start_measurement(now, {.start = *run_start, .min_capacity = get_min_lossy_capacity()});
+  } else {
+    detect_excess_loss(now, previous);
   }
+}
+
+// Without video, a first limit takes away only the copies that random loss needs. So it needs more loss than they
+// repair, and may then take all of them.
+void AccessRateController::detect_excess_loss(Instant now, const AccessSample& previous) {
+  const bool limits_only_copies = demand_.carried_video_rate == DataRate() && !get_confirmed_capacity();
+  const auto run_start = loss_.add_sample(previous, sample_, limits_only_copies ? kRepairableLossFraction : 0);
+  if (!run_start || demand_.is_muted) return;
+  loss_test_ = {.former_capacity = get_capacity()};
+  is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
+  const DataRate min_capacity = limits_only_copies ? demand_.essential_rate * kAudioHeadroom : get_min_lossy_capacity();
+  start_measurement(now, {.start = *run_start, .min_capacity = min_capacity});
 }
 
 bool AccessRateController::is_own_queue(Instant now, const AccessSpan& span) const {

@@ -103,6 +103,7 @@ class AccessRateController {
   bool had_spare_capacity(Instant now) const;
   void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
+  void detect_excess_loss(Instant now, const AccessSample& previous);
   bool is_own_queue(Instant now, const AccessSpan& span) const;
   void start_measurement(Instant now, const Measurement& measurement);
   void continue_measurement(Instant now);

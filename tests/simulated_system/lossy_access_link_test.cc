@@ -1,0 +1,38 @@
+// Audio calls whose access links begin to lose datagrams, on a path with no time for a retransmission.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+constexpr int kSeedCount = 8;
+
+double measure_mean_on_time_percent(std::string_view conditions) {
+  double sum = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const std::string text = fmt::format(R"(seed = {}
+duration_s = 10
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 60 }}]
+calls = [{{ from = "a", to = "b", name = "main", count = 6, video_kbit_s = [], access = {{ delay_ms = 40 }} }}]
+events = [{{ at_s = 2, action = "set_access", group = "main", {} }}]
+)",
+                                         seed, conditions);
+    sum += Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["audio"]["on_time_percent"].get<double>();
+  }
+  return sum / kSeedCount;
+}
+
+TEST(LossyAccessLink, OnsetOfRandomLossDoesNotLimitTheCopiesOfAudio) {
+  EXPECT_GE(measure_mean_on_time_percent("loss_percent = 15, jitter_ms = 15"), 99.7);
+}
+
+TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
+  EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.11, queue_ms = 0, loss_percent = 1, jitter_ms = 5"), 90);
+}
+
+}  // namespace
+}  // namespace wovenline
