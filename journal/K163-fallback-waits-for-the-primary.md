@@ -12,7 +12,10 @@
 
 ## Test of the fix
 
-A model-run test found that TCP to the outside standby alone still takes 1.7 to 2.9 s, against 3.2 before (`media_fixes/tls_fallback_ignores_outside_standby.py`). That is not fixed.
+A model-run test found that TCP to the outside standby alone still takes 1.7 to 2.9 s, against 3.2 before (`media_fixes/tls_fallback_ignores_outside_standby.py`).
+
+A stalled relay's kernel still completes the handshake of TCP. So if TCP has not reached the primary after those 400 ms, the cause is no stall, and all standbys are now dialled.
+That case has gaps of 0.70 to 0.71 s. `RelayDialTest.FallbackReachesTheOutsideStandbyWithinASecond` failed before, and `StallOfRelaysWhoseKernelsAnswerCausesTwoTlsDials` guards the other side.
 
 ## Report of its tester
 

@@ -35,3 +35,29 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   loss, the worst flow to 81%, and some have 96% without loss. After heavy loss, one call of 24 had 97.4%.
 - Calls still return to throttled UDP without any random loss, up to 7 times in 42 s, and the worst flow had 61%. The
   suspension is per relay, and by reading, jitter counts as TCP loss. The release is worse on average.
+
+## The repeated returns
+
+**Cause.** Traces confirmed both suspicions, and showed two more causes. Standbys stayed on throttled UDP, which their few heartbeats pass, and the call returned to them. And
+a link counts no loss while it is suspect, so its estimate read 0% while the throttle dropped three quarters of the audio.
+
+**Fix.** `UdpThrottleDetector` holds one state for the call. A suspension moves all links to TLS, forbids a return to a relay over UDP, and lasts 16 minutes. Jitter with which the call
+was whole does not end it, and a degraded call ends it with backoff. Two suspicions in a second are a sign of a throttle, and count at once in the first 15 s on UDP.
+
+**Tests.** `ThrottledUdpTest.CallLeavesWorkingTlsAtMostOnce`, and `UdpThrottleDetectorTest`, which takes over the cases of `UdpTrialTest`. On real processes, six calls each:
+
+| Case | Worst flow before | After | Moves to UDP in 43 s |
+|---|---|---|---|
+| `last_fixes/jitter_returns_call_to_throttled_udp.py` | 70.7% | 98.1% | 1, and 3 for one call |
+| The same with `--no-jitter` | 60.6% | 100% | 1 |
+| `late_fixes/light_loss_returns_call_to_throttled_udp.py` | 81% | 100% | 1 |
+
+The original case and the two in `media_fixes` have 100%.
+
+**What failed.** Retrying after a minute: even with the early sign, each try lost 10 to 25 packets. Counting repeated suspicion whenever the call was degraded moved one call of eight to TLS
+at 15% loss after a burst of 55%, with 75% of its audio, because the status outlasts the burst. The call must now be interrupted, or degraded for 16 s.
+
+**Cost.** A call that has met a throttle stays on TLS for up to 16 minutes after the throttle ends.
+
+**Not fixed.** No trial of bounded length finds a bucket of any depth, so the first move still costs up to 0.5 s of audio. A throttle that silences a link for 300 ms looks like an outage, and
+gets three tries. `RelayDialTest.FirstMoveToThrottledUdpKeeps98PercentOfAudio` is expected to fail. Only a link that uses both transports at once would avoid that.

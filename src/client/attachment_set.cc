@@ -30,13 +30,13 @@ constexpr double kMinRecoveryBurstBytes = 4500;
 // When UDP stops working, only the primary is dialled over TLS at first. If the cause is a stall of the relays, a TLS
 // handshake from each caller at each relay would take their CPU for seconds.
 constexpr Duration kStandbyTlsDelay = 2s;
-// One standby is dialled sooner, because TCP may not reach the primary.
+// One standby is dialled sooner, and so are the others if TCP has not reached the primary, which rules out a stall.
 constexpr Duration kFirstStandbyTlsDelay = 400ms;
 
 }  // namespace
 
 AttachmentSet::AttachmentSet(CallContext& context, RelayListener& listener)
-    : context_(context), dialler_(context, listener, connections_), primary_change_time_(context.now) {
+    : context_(context), dialler_(context, listener, udp_throttle_, connections_), primary_change_time_(context.now) {
   dialler_.add_connections();
 }
 
@@ -121,6 +121,20 @@ void AttachmentSet::run_maintenance() {
   }
 }
 
+void AttachmentSet::track_transport(bool is_call_interrupted) {
+  const RelayConnection* primary = get_primary();
+  if (primary == nullptr) return;
+  udp_throttle_.add_sample(context_.now, {.uses_tls = primary->uses_tls(),
+                                          .is_call_interrupted = is_call_interrupted,
+                                          .is_call_degraded = context_.is_call_degraded(),
+                                          .is_suspect = primary->get_link()->is_suspect(),
+                                          .has_repeated_suspicion = primary->has_repeated_suspicion(),
+                                          .loss_fraction = primary->get_quality().get_loss_fraction(),
+                                          .round_trip_time = primary->get_quality().get_round_trip_time(),
+                                          .last_receive_time = primary->get_link()->get_last_receive_time(),
+                                          .has_stream_loss = primary->has_stream_loss()});
+}
+
 void AttachmentSet::remove_failed_connections() {
   const RelayConnection* old_primary = connections_.empty() ? nullptr : connections_.front().get();
   std::erase_if(connections_, [&](const auto& connection) {
@@ -189,22 +203,27 @@ void AttachmentSet::prefetch_links() const {
 }
 
 Instant AttachmentSet::poll(DatagramSink& sink) {
-  if (std::ranges::any_of(connections_, [](const auto& connection) {
-        return connection->is_healthy() && !connection->uses_tls() && !connection->get_state().service.draining;
-      })) {
-    udp_time_ = context_.now;
-  }
+  const auto carries_call_over_udp = [this](const auto& connection) {
+    const bool may_be_too_distant =
+        !connection->is_home() && (connection->is_impaired() || context_.is_call_degraded());
+    return connection->is_healthy() && !connection->uses_tls() && !connection->get_state().service.draining &&
+           !may_be_too_distant;
+  };
+  if (std::ranges::any_of(connections_, carries_call_over_udp)) udp_time_ = context_.now;
   Instant timeout = kNever;
   for (const auto& connection : connections_) {
     connection->set_background(is_background(*connection));
-    // No stall explains a relay that UDP did not reach before. A NAT in front of it may hold a stale entry.
-    const bool is_urgent =
-        connection == connections_.front() || (connection->is_retry && connection->get_link() == nullptr);
-    const Duration standby_delay = &connection == connections_.data() + 1 ? kFirstStandbyTlsDelay : kStandbyTlsDelay;
-    const bool allow_tls = context_.now - udp_time_ > (is_urgent ? 0ms : standby_delay);
-    timeout = std::min(timeout, connection->poll(sink, allow_tls, get_first().uses_tls()));
+    timeout = std::min(timeout, connection->poll(sink, allows_tls(*connection), get_first().uses_tls()));
   }
   return timeout;
+}
+
+bool AttachmentSet::allows_tls(const RelayConnection& connection) const {
+  const Duration outage = context_.now - udp_time_;
+  // No stall explains a relay that UDP did not reach before. A NAT in front of it may hold a stale entry.
+  if (&connection == &get_first() || (connection.is_retry && connection.get_link() == nullptr)) return outage > 0ms;
+  if (outage <= kFirstStandbyTlsDelay) return false;
+  return outage > kStandbyTlsDelay || &connection == connections_[1].get() || !get_first().has_tcp_connection();
 }
 
 bool AttachmentSet::is_trunk_congested() const {

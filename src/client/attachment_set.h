@@ -16,6 +16,8 @@ class AttachmentSet {
   bool receive_datagram(const NetworkPath& source, MutableBytes datagram);
   // Replaces failed relays and sends heartbeats. Called every few tens of milliseconds.
   void run_maintenance();
+  // Called at each maintenance.
+  void track_transport(bool is_call_interrupted);
   // Polls the links, and returns the next timeout.
   Instant poll(DatagramSink& sink);
   void prefetch_links() const;
@@ -53,6 +55,7 @@ class AttachmentSet {
   // The healthy standbys, then those that have a link and wait for the answer to their first heartbeat.
   ConnectionList list_linked_standbys() const;
   bool is_attached_to(RelayId relay) const { return dialler_.is_attached_to(relay); }
+  bool is_udp_suspended() const { return udp_throttle_.is_udp_suspended(context_.now); }
   bool is_narrow() const { return get_primary() != nullptr && get_first().get_policy().is_narrow(); }
   // Whether a standby's link lacks the queue on the way to the primary.
   bool is_queue_beyond_last_mile() const;
@@ -69,16 +72,18 @@ class AttachmentSet {
 
  private:
   bool is_background(const RelayConnection& connection) const;
+  bool allows_tls(const RelayConnection& connection) const;
   void remove_failed_connections();
 
   CallContext& context_;
+  UdpThrottleDetector udp_throttle_;
   OwnedConnections connections_;
   RelayDialler dialler_;
   std::optional<RejectReason> ticket_rejection_;
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
   Instant search_end_time_ = kDistantPast;
-  // When a link over UDP to a relay that is not draining was last healthy.
+  // When a link over UDP to a relay that can carry the call was last healthy.
   Instant udp_time_ = kDistantPast;
   // In bytes.
   TokenBucket recovery_bucket_;

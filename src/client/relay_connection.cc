@@ -22,13 +22,9 @@ constexpr Duration kTlsHelloInterval = 200ms;
 // margin, they must fit into a second.
 constexpr int kFallbackRoundTripCount = 4;
 constexpr Duration kMaxFallbackTime = 750ms;
-// UDP is taken to be throttled when it degrades the call for this long, with twice the loss of a bad mobile link.
-constexpr Duration kMinThrottledTime = 2s;
-constexpr double kMinThrottledLossFraction = 0.3;
-// The stream of the last attempt has been closed after this long.
-constexpr Duration kThrottleTestInterval = 6s;
-constexpr Duration kThrottleTestMargin = 100ms;
 constexpr Duration kMinStreamLossDelay = 30ms;
+// At 15% loss, a link becomes suspect about once in five minutes.
+constexpr Duration kSuspicionWindow = 1s;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -51,8 +47,13 @@ constexpr int kOverloadHeartbeatFactor = 3;
 
 }  // namespace
 
-RelayConnection::RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener)
-    : context_(context), contact_(std::move(contact)), listener_(listener), health_change_time_(context.now) {}
+RelayConnection::RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener,
+                                 const UdpThrottleDetector& udp_throttle)
+    : context_(context),
+      contact_(std::move(contact)),
+      listener_(listener),
+      udp_throttle_(udp_throttle),
+      health_change_time_(context.now) {}
 
 bool RelayConnection::receive_datagram(const DatagramHeader& header, const NetworkPath& source, MutableBytes datagram) {
   if (header.type == DatagramType::kData) {
@@ -84,8 +85,9 @@ void RelayConnection::handle_acceptance(const Acceptance& acceptance, const Netw
                                   context_.is_call_degraded() || has_stream_loss()))
       return;
   }
-  const bool has_udp_trickle = link_ && context_.now - link_->get_last_receive_time() < kRedialDelay;
-  udp_trial_.record_new_link(context_.now, source.transport == Transport::kTls, has_udp_trickle);
+  udp_trial_.record_new_link();
+  // The relay was left for a fault of UDP, not of its own.
+  if (!uses_tls() && source.transport == Transport::kTls) demotion_time = kDistantPast;
   start_link(acceptance, source);
 }
 
@@ -189,9 +191,6 @@ size_t RelayConnection::run_maintenance() {
                                    ? 0
                                    : std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0);
   quality_.record_measurement(context_.now, statistics.round_trip_time, loss_fraction);
-  const bool has_udp_loss = udp_trial_.has_left_tls() && primary_ && context_.is_call_degraded() &&
-                            (!is_answering() || quality_.get_loss_fraction() >= kMinThrottledLossFraction);
-  udp_loss_start_time_ = has_udp_loss ? std::min(udp_loss_start_time_, context_.now) : kNever;
   min_round_trip_time_ = statistics.min_round_trip_time;
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   // The state of a standby can be seconds old.
@@ -311,7 +310,7 @@ Instant RelayConnection::poll(DatagramSink& sink, bool allow_tls, bool is_udp_bl
     update_health();
   }
   update_dial();
-  udp_trial_.run_maintenance(context_.now, primary_ && context_.is_call_degraded(), primary_ && has_stream_loss());
+  udp_trial_.run_maintenance(context_.now, primary_ && udp_throttle_.is_tls_impaired());
   if (uses_tls()) next_hello_time_ = std::min(next_hello_time_, context_.now + udp_trial_.get_retry_interval());
   allow_tls = context_.config.has_tls && (allow_tls || needs_early_tls());
   if (!std::exchange(was_tls_allowed_, allow_tls) && allow_tls && !background_) next_hello_time_ = context_.now;
@@ -324,6 +323,7 @@ void RelayConnection::update_health() {
   if (is_healthy() == was_healthy_) return;
   was_healthy_ = !was_healthy_;
   health_change_time_ = context_.now;
+  if (link_->is_suspect()) previous_suspicion_time_ = std::exchange(suspicion_time_, context_.now);
   if (!was_healthy_) next_hello_time_ = context_.now;
 }
 
@@ -332,11 +332,19 @@ bool RelayConnection::has_stream_loss() const {
   return uses_tls() && quality_.get_round_trip_time() > min_round_trip_time_ + kMinStreamLossDelay;
 }
 
-// Loss that hits TCP too is no throttle, so each attempt leaves the handshakes no time for a retransmission.
+bool RelayConnection::has_repeated_suspicion() const {
+  return context_.now - previous_suspicion_time_ < kSuspicionWindow;
+}
+
+bool RelayConnection::has_tcp_connection() const {
+  return std::ranges::any_of(contact_.addresses, [this](const SocketAddress& address) {
+    return context_.config.read_tcp_round_trip_time(address) > 0us;
+  });
+}
+
 bool RelayConnection::is_udp_throttled() const {
-  const Duration duration = context_.now - udp_loss_start_time_ - kMinThrottledTime;
-  return !uses_tls() && duration >= 0s &&
-         duration % kThrottleTestInterval < 3 * min_round_trip_time_ + kThrottleTestMargin;
+  return !uses_tls() &&
+         (udp_throttle_.is_udp_suspended(context_.now) || (primary_ && udp_throttle_.is_testing_tls(context_.now)));
 }
 
 // A long access link leaves no time to redial over UDP first, or to wait until the standbys are suspect too.
@@ -350,7 +358,7 @@ bool RelayConnection::needs_early_tls() const {
 void RelayConnection::update_dial() {
   const Duration unchanged_time = get_unchanged_time();
   const bool is_udp_retry_due =
-      (dial_ || unchanged_time >= udp_trial_.get_retry_interval()) && !udp_trial_.is_suspended(context_.now);
+      (dial_ || unchanged_time >= udp_trial_.get_retry_interval()) && !udp_throttle_.is_udp_suspended(context_.now);
   const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
                           needs_early_tls() || is_udp_throttled() || (uses_tls() && is_udp_retry_due);
   if (!needs_dial || close_time != kNever) return dial_.reset();

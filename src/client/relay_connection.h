@@ -5,6 +5,7 @@
 #include "client/introduction_tracker.h"
 #include "client/link_quality.h"
 #include "client/relay_fault.h"
+#include "client/udp_throttle_detector.h"
 #include "client/udp_trial.h"
 #include "link/link.h"
 #include "link/rate/access_policy.h"
@@ -32,7 +33,8 @@ class RelayListener {
 // the link stops answering or runs over TLS.
 class RelayConnection final : private MessageHandler {
  public:
-  RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener);
+  RelayConnection(CallContext& context, RelayContact contact, RelayListener& listener,
+                  const UdpThrottleDetector& udp_throttle);
 
   bool has_connection_id(ConnectionId id) const {
     return (link_ && id == link_id_) || (dial_ && id == dial_->get_local_id());
@@ -89,7 +91,12 @@ class RelayConnection final : private MessageHandler {
   const EchoMonitor& get_echo_monitor() const { return echo_; }
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
+  // A link counts no loss while it is suspect, so very heavy loss shows only in this.
+  bool has_repeated_suspicion() const;
   bool is_stream_alive() const;
+  bool has_stream_loss() const;
+  // Whether the relay's kernel has answered a dial over TLS, as it does while the relay is stalled.
+  bool has_tcp_connection() const;
   bool uses_tls() const { return link_ && link_->get_path().transport == Transport::kTls; }
   const RelayNotice& get_state() const { return state_; }
   // The relay's newest refusal since the last call.
@@ -114,7 +121,6 @@ class RelayConnection final : private MessageHandler {
   void send_echo_probe();
   void update_health();
   void handle_acceptance(const Acceptance& acceptance, const NetworkPath& source);
-  bool has_stream_loss() const;
   bool is_udp_throttled() const;
   Duration get_unchanged_time() const { return context_.now - std::max(health_change_time_, link_start_time_); }
   bool needs_early_tls() const;
@@ -124,6 +130,7 @@ class RelayConnection final : private MessageHandler {
   CallContext& context_;
   const RelayContact contact_;
   RelayListener& listener_;
+  const UdpThrottleDetector& udp_throttle_;
   const bool is_home_ = contact_.region == context_.get_home_region();
   const bool is_remote_ = contact_.region != context_.ticket.region;
   std::unique_ptr<Link> link_;
@@ -140,11 +147,12 @@ class RelayConnection final : private MessageHandler {
   UdpTrial udp_trial_;
   SocketAddress udp_trial_address_;
   bool was_tls_allowed_ = false;
-  // Since when UDP has failed a call that TLS carried before, or kNever.
-  Instant udp_loss_start_time_ = kNever;
   bool primary_ = false;
   bool was_healthy_ = false;
   Instant health_change_time_;
+  // The last two times at which the link became suspect.
+  Instant suspicion_time_ = kDistantPast;
+  Instant previous_suspicion_time_ = kDistantPast;
   Instant link_start_time_;
   Instant overload_time_ = kDistantPast;
   // What run_maintenance has reported of the link's bytes, and has yet to report of hellos.

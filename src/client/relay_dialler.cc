@@ -19,9 +19,11 @@ constexpr Duration kContactRequestInterval = 3s;
 
 }  // namespace
 
-RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections)
+RelayDialler::RelayDialler(CallContext& context, RelayListener& listener, const UdpThrottleDetector& udp_throttle,
+                           OwnedConnections& connections)
     : context_(context),
       listener_(listener),
+      udp_throttle_(udp_throttle),
       connections_(connections),
       next_list_request_time_(context.now + kFirstListRequestDelay) {
   candidates_.add_contacts(context.ticket.relays);
@@ -31,7 +33,7 @@ bool RelayDialler::dial_relay(const RelayContact& contact) {
   if (connections_.size() >= kMaxConnectionCount ||
       !dial_bucket_.take_tokens(context_.now, 1, kMaxDialsPerSecond, kMaxDialBurst))
     return false;
-  connections_.push_back(std::make_unique<RelayConnection>(context_, contact, listener_));
+  connections_.push_back(std::make_unique<RelayConnection>(context_, contact, listener_, udp_throttle_));
   connections_.back()->is_retry = candidates_.has_failed(contact.id);
   if (connections_.size() == 1) connections_.front()->set_primary(true);
   return true;

@@ -17,7 +17,8 @@ using OwnedConnections = std::vector<std::unique_ptr<RelayConnection>>;
 class RelayDialler {
  public:
   // The dialler only appends to connections; their owner reorders and removes them.
-  RelayDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections);
+  RelayDialler(CallContext& context, RelayListener& listener, const UdpThrottleDetector& udp_throttle,
+               OwnedConnections& connections);
 
   // Dials the assigned relay, and others until there are two in the home region and one outside it.
   void add_connections();
@@ -50,6 +51,7 @@ class RelayDialler {
 
   CallContext& context_;
   RelayListener& listener_;
+  const UdpThrottleDetector& udp_throttle_;
   OwnedConnections& connections_;
   TokenBucket dial_bucket_;
   RelayCandidates candidates_;

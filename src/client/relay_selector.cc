@@ -87,6 +87,7 @@ RelaySelector::RelaySelector(CallContext& context, AttachmentSet& attachments, c
 void RelaySelector::run_maintenance() {
   const Instant now = context_.now;
   if (now >= avoidance_end_time_) context_.heartbeat.avoided_relay.reset();
+  attachments_.track_transport(interruption_.is_interrupted());
   if (RelayConnection* primary = attachments_.get_primary()) {
     if (!primary->get_state().service.relay_overloaded)
       primary->check_forwarding(expects_audio() ? kAudioEchoDelay : kReportEchoDelay);
@@ -340,7 +341,10 @@ void RelaySelector::track_outage() {
   if (!has_answer || primary.is_answering()) return;
   const Duration slow_delay = kSlowPromotionDelay * (standbys.front()->uses_tls() ? kTlsPromotionFactor : 1);
   const Duration delay = std::min(kPromotionDelay + primary.get_quality().get_repair_time(), slow_delay);
-  promotion_time_ = primary.is_refused() ? now : std::min(promotion_time_, now + (is_silent ? delay : slow_delay));
+  // The primary's hellos have failed over UDP, and its SYN for as long as all of the standby's handshakes took.
+  const bool is_unreachable = link == nullptr && standbys.front()->uses_tls() && !primary.has_tcp_connection();
+  promotion_time_ =
+      primary.is_refused() ? now : std::min(promotion_time_, now + (is_silent || is_unreachable ? delay : slow_delay));
 }
 
 bool RelaySelector::has_answered_since_outage(const RelayConnection& standby) const {
@@ -405,6 +409,7 @@ void RelaySelector::track_route_loss(const RelayConnection& primary) {
 bool RelaySelector::is_return_due(const RelayConnection& standby) const {
   // The link to a remote relay may cross the congested trunk's bottleneck, where nothing sheds it.
   if (standby.is_remote() && interruption_.is_congested()) return false;
+  if (attachments_.is_udp_suspended() && !standby.uses_tls()) return false;
   return context_.now >= return_time_ && !attachments_.is_searching() &&
          context_.now -
                  std::max({standby.get_health_change_time(), standby.get_overload_time(), standby.demotion_time}) >=

@@ -1,6 +1,8 @@
 // How a caller reaches relays that refuse it, move, or can be reached only over TLS.
 #include <gtest/gtest.h>
 
+#include <unordered_set>
+
 #include "common/token_bucket.h"
 #include "mesh/memory_mesh.h"
 #include "support/expected_failure.h"
@@ -17,6 +19,7 @@ class RelayDialTest : public testing::Test {
       if (!is_uplink && (caller_ == nullptr || datagram.destination != caller_->address)) return true;
       datagram.arrival_time += access_delay_;
       if (datagram.transport == Transport::kUdp) return passes_udp_(is_uplink ? datagram.destination : datagram.source);
+      datagram.arrival_time += draw_tls_delay_();
       first_tls_time_ = std::min(first_tls_time_, mesh_.get_time());
       return datagram.destination != address_without_tls_;
     };
@@ -25,7 +28,9 @@ class RelayDialTest : public testing::Test {
   void start_call(Duration ticket_lifetime = 24h) {
     Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}, ticket_lifetime);
     ticket.region = "a";
-    caller_ = &mesh_.add_caller(ticket, {.has_tls = true});
+    caller_ = &mesh_.add_caller(ticket, {.has_tls = true, .read_tcp_round_trip_time = [this](const SocketAddress&) {
+                                           return tcp_round_trip_time_;
+                                         }});
   }
 
   void block_udp() {
@@ -48,8 +53,10 @@ class RelayDialTest : public testing::Test {
   MemoryMesh::Caller* caller_ = nullptr;
   // Gets the relay's address.
   std::function<bool(const SocketAddress&)> passes_udp_ = [](const SocketAddress&) { return true; };
+  std::function<Duration()> draw_tls_delay_ = [] { return 0ms; };
   SocketAddress address_without_tls_;
   Duration access_delay_{};
+  Duration tcp_round_trip_time_{};
   Instant first_tls_time_ = kNever;
 };
 
@@ -167,6 +174,37 @@ TEST_F(RelayDialTest, CallerReturnsToTlsWhenUdpIsThrottledAfterALongBurst) {
   EXPECT_TRUE(get_statistics().uses_tls);
 }
 
+// The parameters are the throttle's burst, and the jitter of TLS.
+class ThrottledUdpTest : public RelayDialTest, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(ThrottledUdpTest, CallLeavesWorkingTlsAtMostOnce) {
+  const auto [burst_count, jitter_ms] = GetParam();
+  draw_tls_delay_ = [jitter = jitter_ms * 1ms, random = Random(1)]() mutable {
+    return random.draw_duration(0ms, jitter);
+  };
+  access_delay_ = 20ms;
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  throttle_udp(20, burst_count);
+  EXPECT_GE(measure_received_audio(20s), 0.95);
+  EXPECT_EQ(measure_received_audio(80s), 1);
+  EXPECT_TRUE(get_statistics().uses_tls);
+}
+
+INSTANTIATE_TEST_SUITE_P(RelayDial, ThrottledUdpTest,
+                         testing::Combine(testing::Values(100, 600), testing::Values(0, 50)));
+
+TEST_F(RelayDialTest, FirstMoveToThrottledUdpKeeps98PercentOfAudio) {
+  access_delay_ = 20ms;
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  ASSERT_EQ(measure_received_audio(1s), 1);
+  throttle_udp(20, 200);
+  report_expected_failure(measure_received_audio(5s) < 0.98, "a throttle with a deep bucket shows only in the call");
+}
+
 TEST_F(RelayDialTest, HeavyLossThatDelaysTlsTooIsNoThrottle) {
   block_udp();
   start_call();
@@ -226,7 +264,42 @@ TEST_F(RelayDialTest, FallbackReachesTheOutsideStandbyWithinASecond) {
            (datagram.source != caller_->address || datagram.destination == mesh_.get_address(3));
   };
   mesh_.run_for(800ms);
-  report_expected_failure(measure_received_audio(2s) < 1, "the outside standby is dialled over TLS too late");
+  EXPECT_EQ(measure_received_audio(2s), 1);
+}
+
+TEST_F(RelayDialTest, StallOfRelaysWhoseKernelsAnswerCausesTwoTlsDials) {
+  tcp_round_trip_time_ = 2 * MemoryMesh::kDelay;
+  start_call();
+  mesh_.run_for(5s);
+  std::unordered_set<SocketAddress> dialled_relays;
+  mesh_.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.transport == Transport::kTls) dialled_relays.insert(datagram.destination);
+    return false;
+  };
+  mesh_.run_for(1500ms);
+  EXPECT_EQ(dialled_relays.size(), 2U);
+}
+
+TEST_F(RelayDialTest, NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach) {
+  address_without_tls_ = mesh_.get_address(1);
+  block_udp();
+  start_call();
+  mesh_.run_for(700ms);
+  EXPECT_EQ(get_statistics().primary_relay, 2);
+}
+
+TEST_F(RelayDialTest, UdpToATooDistantRelayDoesNotPreventTlsToANearOne) {
+  start_call();
+  mesh_.filter = [this, block_time = mesh_.get_time() + 5s](MemoryMesh::Datagram& datagram) {
+    const auto has_end = [&](const SocketAddress& address) {
+      return datagram.source == address || datagram.destination == address;
+    };
+    if (has_end(mesh_.get_address(3))) datagram.arrival_time += 140ms;
+    return has_end(mesh_.get_address(3)) || !has_end(caller_->address) || datagram.transport == Transport::kTls ||
+           mesh_.get_time() < block_time;
+  };
+  mesh_.run_for(5800ms);
+  EXPECT_EQ(measure_received_audio(5s), 1);
 }
 
 }  // namespace
