@@ -12,17 +12,30 @@ released one that was on a partitioned relay outside its tickets and regions.
 
 ## Fix
 
-A drained relay is no evidence for a call that has it in its tickets or last reports, unless the call is vacant: this
-leader admitted it and saw no caller, or saw a caller close it. A region without any reporting relay holds all its
-calls. The finder proposed only that last rule, which misses a partition of one host.
+Any relay accepts any ticket, and a caller that has attached can learn of any relay. So a call is released only if all
+known relays have reported it absent at one time. A relay that returns from a gap must first have reported for as long as
+the gap, up to the idle timeout, because it may have carried the call until then.
 
-A relay that is out of contact, drained or not, also holds each call that is not vacant and whose callers may know it.
-Callers keep a contact for the whole call, and relays go on offering a region that no trunk reaches. So only a call that
-this leader admitted after the loss, while another relay of that region reported, is exempt. The first fix held only
-calls that vanished within 15 s of the relay, which missed later moves.
+The one exemption is a vacant call: this leader admitted it or saw it closed, no relay has listed it since, and no
+report of a relay in its tickets was skipped since. Its callers can know only those relays. A drained relay does not hold
+a vacant call, unless its whole region is gone. A standby that cannot reach a caller's primary lists the call once, which
+ends the vacancy.
+
+## What failed
+
+- Holding only the calls of a region without a reporting relay misses a partition of one host.
+- Holding only calls that vanished within 15 s of the relay misses later moves.
+- Exempting calls that were admitted after the loss, while another relay of that region reported, depends on what relays
+  offer to callers. A pause of 3 s made them offer the lost relay (`last_fixes/short_pause_offers_partitioned_relay.py`).
+  Those rules also took absences at different times for proof, a late record of a close for the newest event, and a call
+  for unused across a gap in its relays' reports. They released a live call in 104 of 1,000 seeds of the model below, and
+  the present rule in none.
 
 ## Test
 
+`ReleaseModelTest` moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
+elections. It also checks that every call is released in time once the faults end. Single cases are
+`LoadReportTest.StandbyListsACallOnlyIfItCannotReachThePrimary` in tests/mesh,
 `ReleaseEvidenceTest.DrainedRegionMayHaveRestartedBehindAPartition` in tests/control,
 `CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall`, `CallersMayMoveTo*` and
 `NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartition`. The original case is
@@ -30,9 +43,14 @@ calls that vanished within 15 s of the relay, which missed later moves.
 
 ## Cost and limits
 
-More abandoned calls stay until a lost relay returns or is removed: while a whole region is lost, every call whose callers
-vanished without closing it. A call takes 8 more bytes. The exemption assumes that a relay which reports also has trunks
-to the rest of the mesh.
+While any relay is lost and not removed, every call stays whose callers vanished without closing it and whose backend
+does not delete it. So does an unused or closed call if a relay in its tickets has also restarted or skipped a report.
+
+One case is open: a relay drains, starts again cut off from all relays and control nodes, and the callers of a vacant
+call reach only that relay from their first dial. The control nodes then receive exactly the reports of an unused call
+beside a drained relay, which must be released (`admission/drained_relay_blocks_releases.py`), so no rule can decide both.
+`CallThatOnlyEverReachesARelayRestartedBehindAPartitionIsExpectedToBeReleased` shows it, and the model leaves it out.
+By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 
 ## Report of its tester
 

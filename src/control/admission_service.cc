@@ -172,7 +172,7 @@ class AdmissionService::Implementation {
     if (std::optional<CallReply> denial = planner.admit_call(now, record)) return std::move(*denial);
     entropy.fill_bytes(record.secret);
     renew_grants(wall_time, record);
-    ledger.put_call(record).activity = {.last_active_time = now, .admission_time = now, .is_vacant = true};
+    ledger.put_call(record).activity = {.last_active_time = now, .vacancy_time = now};
     return make_call_reply(CallOutcome::kCreated, std::move(record));
   }
 
@@ -270,6 +270,14 @@ class AdmissionService::Implementation {
     store_revision(entry, record);
   }
 
+  // The call may have been opened again if it was listed later than a close that is reported late.
+  void record_close(Instant now, const CallEntry& entry, Instant close_time) const {
+    const bool is_newest =
+        close_time >= leader_since && entry.activity.last_active_time <= close_time + kLoadReportInterval;
+    CallActivity& activity = refresh_activity(now, entry);
+    if (is_newest) activity.vacancy_time = close_time;
+  }
+
   // A call that the ledger lacks is revoked only after a confirmation: a deposed leader lacks the newest calls.
   void match_active_calls(Instant now, const LoadReport& report) {
     const RelayId relay = report.contact.id;
@@ -281,7 +289,7 @@ class AdmissionService::Implementation {
         continue;
       }
       CallActivity& activity = refresh_activity(now, *entry);
-      activity.is_vacant = false;
+      activity.vacancy_time = kDistantPast;
       if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
       if (call.revision < entry->revision) {
         corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
@@ -292,7 +300,7 @@ class AdmissionService::Implementation {
     for (const CallQuality& quality : report.ended_calls) {
       if (quality.session.end != SessionEnd::kClosed) continue;
       if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id))
-        refresh_activity(now, *entry).is_vacant = true;
+        record_close(now, *entry, now - quality.session.age_ms * 1ms);
     }
     if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
     run_when_confirmed([this, relay, corrections = std::move(corrections)] {

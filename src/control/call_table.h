@@ -14,11 +14,9 @@ inline constexpr size_t kShardCount = 4096;
 // Where relays last reported a call. Only the leader keeps it, and it is never stored.
 struct CallActivity {
   Instant last_active_time = kDistantPast;
-  // kDistantPast for a call of an earlier leader.
-  Instant admission_time = kDistantPast;
+  // When this leader admitted the call, or a caller closed it. kDistantPast if a relay has listed it since.
+  Instant vacancy_time = kDistantPast;
   std::array<RelayId, 2> last_relays{};
-  // No relay has listed the call since this leader admitted it, or since a caller closed it.
-  bool is_vacant = false;
 };
 
 struct CallEntry {

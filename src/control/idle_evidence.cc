@@ -5,8 +5,8 @@
 namespace wovenline {
 namespace {
 
-// Relays stop offering a lost relay to callers within this time, if they reach another relay of its region.
-constexpr Duration kMaxOfferDuration = 15s;
+// Neighbours report their trunks to a stopped relay as unusable within this time.
+constexpr Duration kMaxStopDetectionTime = 5s;
 
 }  // namespace
 
@@ -27,43 +27,37 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
   for (auto& [region, cutoff] : region_cutoffs_) {
     if (cutoff == kNever) cutoff = kDistantPast;
   }
-  // Since when a relay of each region has reported. Until then, callers were offered all relays of the region.
-  std::map<std::string_view, Instant> region_contact_times;
-  for (const auto& [id, state] : registry.get_relays()) {
-    if (state.is_silent(now)) continue;
-    Instant& time = region_contact_times.try_emplace(state.report.contact.region, kNever).first->second;
-    time = std::min(time, state.get_continuity_start());
-  }
-  std::optional<Instant> mesh_coverage;
+  std::optional<Instant> contact_coverage;
+  Instant mesh_coverage = kNever;
+  Instant required_coverage = kDistantPast;
   for (const RelayId id : known_relays) {
     const RelayState* state = registry.find_relay(id);
     const Instant coverage_time = state != nullptr ? state->get_coverage_time() : kDistantPast;
-    if (registry.is_in_contact(now, id)) {
-      mesh_coverage = std::min(mesh_coverage.value_or(kNever), coverage_time);
-      continue;
-    }
-    LostRelay& relay = lost_relays_.emplace_back(LostRelay{coverage_time, kNever});
-    const auto region = region_contact_times.find(directory.contains(id) ? directory.at(id).region : "");
-    if (region == region_contact_times.end()) continue;
-    const Instant report_time = state != nullptr ? state->report_time : kDistantPast;
-    relay.last_offer_time =
-        std::max({report_time, registry.get_reachable_time(id), region->second}) + kMaxOfferDuration;
+    mesh_coverage = std::min(mesh_coverage, coverage_time);
+    if (registry.is_in_contact(now, id)) contact_coverage = std::min(contact_coverage.value_or(kNever), coverage_time);
+    if (state == nullptr) continue;
+    // The relay may have carried any call until its gap ended, and those callers need time to attach elsewhere.
+    const ReportSeries& series = state->series.back();
+    required_coverage = std::max(required_coverage, series.first_time + std::min(series.preceding_gap, idle_timeout));
   }
-  mesh_cutoff_ = mesh_coverage.value_or(kDistantPast) - idle_timeout;
+  contact_cutoff_ = contact_coverage.value_or(kDistantPast) - idle_timeout;
+  mesh_cutoff_ = mesh_coverage >= required_coverage ? mesh_coverage - idle_timeout : kDistantPast;
 }
 
 bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
   const CallActivity& activity = entry.activity;
   const Instant last_active_time = std::max(activity.last_active_time, observation_start_);
-  if (last_active_time > mesh_cutoff_) return false;
-  const bool is_current = activity.last_active_time >= observation_start_;
-  const bool is_vacant = is_current && activity.is_vacant;
-  if (!is_vacant && may_be_on_lost_relay(is_current ? activity.admission_time : kDistantPast, last_active_time))
-    return false;
+  if (last_active_time > contact_cutoff_) return false;
+  const CallRecord record = entry.get_record();
+  // A caller that opens the call learns of other relays only from one in its ticket, which then lists the call.
+  const auto proves_vacancy = [&](RelayId relay) { return has_complete_reports(relay, activity.vacancy_time); };
+  const bool is_vacant = activity.vacancy_time >= observation_start_ &&
+                         std::ranges::all_of(record.placement[0], proves_vacancy) &&
+                         std::ranges::all_of(record.placement[1], proves_vacancy);
+  if (!is_vacant && last_active_time > mesh_cutoff_) return false;
   const auto proves_idle = [&](RelayId relay) {
     return last_active_time <= get_relay_cutoff(relay) || (is_vacant && has_drained(relay));
   };
-  const CallRecord record = entry.get_record();
   for (size_t index = 0; index < record.participants.size(); ++index) {
     const auto region = region_cutoffs_.find(record.participants[index].region);
     if ((region != region_cutoffs_.end() && last_active_time > region->second) ||
@@ -76,13 +70,14 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
 
 bool IdleEvidence::has_drained(RelayId relay) const {
   const RelayState* state = registry_.find_relay(relay);
-  return state != nullptr && state->report.draining && !registry_.is_running(now_, *state);
+  return state != nullptr && state->report.draining && !registry_.is_running(now_, *state) &&
+         registry_.get_reachable_time(relay) <= state->report_time + kMaxStopDetectionTime;
 }
 
-bool IdleEvidence::may_be_on_lost_relay(Instant admission_time, Instant last_active_time) const {
-  return std::ranges::any_of(lost_relays_, [&](const LostRelay& relay) {
-    return admission_time <= relay.last_offer_time && last_active_time > relay.coverage_time - idle_timeout_;
-  });
+bool IdleEvidence::has_complete_reports(RelayId relay, Instant start_time) const {
+  const RelayState* state = registry_.find_relay(relay);
+  return state != nullptr &&
+         std::ranges::max(state->series, {}, &ReportSeries::complete_time).complete_time <= start_time;
 }
 
 Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {

@@ -12,7 +12,8 @@ namespace wovenline {
 //    are the relays in its tickets, those that last reported it, and all relays of the callers' regions.
 //  - Every other relay that reports, or that the mesh can reach, has reported it absent after that timeout, because
 //    callers may have moved anywhere.
-//  - Unless the call is vacant, its callers cannot have moved to a relay that is now out of contact.
+//  - Either its callers can know only the relays in its tickets, or all relays, including those that are out of
+//    contact, have reported it absent at one time. Callers that have attached may know any relay.
 class IdleEvidence {
  public:
   // Only reports since observation_start were matched against calls. The references outlive this object.
@@ -22,16 +23,10 @@ class IdleEvidence {
   bool is_abandoned(const CallEntry& entry) const;
 
  private:
-  // A relay that neither reports nor is reachable. It may be dead, or carry calls behind a partition.
-  struct LostRelay {
-    Instant coverage_time;
-    // Callers of a call that was admitted later do not know the relay.
-    Instant last_offer_time;
-  };
-
   // Whether the relay was draining when it stopped. It may have started again behind a partition.
   bool has_drained(RelayId relay) const;
-  bool may_be_on_lost_relay(Instant admission_time, Instant last_active_time) const;
+  // Whether this node would have heard of any caller that attached to the relay since start_time.
+  bool has_complete_reports(RelayId relay, Instant start_time) const;
   // The latest last activity of a call that the relay's reports prove idle; kDistantPast if they prove nothing.
   Instant get_relay_cutoff(RelayId relay) const;
 
@@ -40,9 +35,10 @@ class IdleEvidence {
   Duration idle_timeout_;
   const RelayDirectory& directory_;
   const RelayRegistry& registry_;
+  // Like get_relay_cutoff: of the relays that are in contact, and of all relays.
+  Instant contact_cutoff_;
   Instant mesh_cutoff_;
   std::map<std::string, Instant> region_cutoffs_;
-  std::vector<LostRelay> lost_relays_;
 };
 
 }  // namespace wovenline

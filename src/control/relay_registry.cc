@@ -11,15 +11,19 @@ constexpr Duration kMaxContinuousGap = 5s;
 constexpr size_t kMaxSeriesCount = 16;
 
 // Returns true for the first report of a series.
-bool add_to_series(Instant now, const LoadReport& report, std::vector<ReportSeries>& all_series) {
+bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
+  std::vector<ReportSeries>& all_series = state.series;
   std::erase_if(all_series, [&](const ReportSeries& series) { return now - series.last_time > kMaxContinuousGap; });
   auto series = std::ranges::find(all_series, report.incarnation, &ReportSeries::incarnation);
   const bool is_first = series == all_series.end();
   if (is_first) {
     if (all_series.size() == kMaxSeriesCount) all_series.erase(all_series.begin());
-    series = all_series.insert(all_series.end(), {report.incarnation, now});
+    series = all_series.insert(all_series.end(), {report.incarnation, now, now, now, now - state.report_time});
     series->slice_report_times.fill(kDistantPast);
   }
+  const size_t slice_step = (report.slice_index + kCallSliceCount - series->last_slice_index) % kCallSliceCount;
+  if (slice_step > report.slice_count) series->complete_time = now;
+  series->last_slice_index = report.slice_index;
   series->last_time = now;
   for (size_t offset = 0; offset < report.slice_count; ++offset)
     series->slice_report_times[(report.slice_index + kCallSliceCount - offset) % kCallSliceCount] = now;
@@ -54,7 +58,7 @@ bool RelayState::is_duplicated() const {
 bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count) {
   if (relays_.size() >= kMaxRelayCount && !relays_.contains(report.contact.id)) return false;
   RelayState& state = relays_[report.contact.id];
-  const bool restarted = add_to_series(now, report, state.series);
+  const bool restarted = add_to_series(now, report, state);
   if (restarted || state.is_silent(now) || state.report.ready != report.ready ||
       state.report.draining != report.draining) {
     ++change_count_;

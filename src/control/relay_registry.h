@@ -20,13 +20,18 @@ struct ReportSeries {
   uint64_t incarnation = 0;
   Instant first_time;
   Instant last_time;
+  // No report since this time has been skipped, so every call that attached has been listed.
+  Instant complete_time;
+  // From the relay's previous report to first_time.
+  Duration preceding_gap;
+  uint8_t last_slice_index = 0;
   std::array<Instant, kCallSliceCount> slice_report_times;
 };
 
 struct RelayState {
   // Without its lists of calls.
   LoadReport report;
-  Instant report_time;
+  Instant report_time = kDistantPast;
   // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.

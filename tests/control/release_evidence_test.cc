@@ -125,17 +125,39 @@ TEST_F(ReleaseEvidenceTest, NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartiti
   EXPECT_TRUE(wait_for_release());
 }
 
-TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
+TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsOnlyCallsThatWereJoinedAndNotClosed) {
   start_mesh();
   mesh_.set_running(7, false);
   run_for(1min);
   admit_call();
+  execute_request(make_put("unused"));
   carry_call(1);
+  EXPECT_FALSE(wait_for_release());
+  EXPECT_FALSE(has_call("unused"));
+  service_->remove_relay(now_, 7, [](const CallReply&) {});
   EXPECT_TRUE(wait_for_release());
 }
 
+TEST_F(ReleaseEvidenceTest, DrainedRelayThatWasReachableAgainHoldsAnUnusedCall) {
+  admit_call();
+  drain_relay(2);
+  silent_relays_ = {2};
+  mesh_.set_running(2, true);
+  run_for(10s);
+  mesh_.set_running(2, false);
+  EXPECT_FALSE(wait_for_release());
+}
+
+// The reports equal those of DrainThatEndsWithCallersLeftHoldsNoUnusedCall.
+TEST_F(ReleaseEvidenceTest, CallThatOnlyEverReachesARelayRestartedBehindAPartitionIsExpectedToBeReleased) {
+  admit_call();
+  drain_relay(2);
+  mesh_.get_report(2).active_calls = {{call_id_}};
+  report_expected_failure(wait_for_release(), "a call is released although a drained relay carries it");
+}
+
 // During the pause, no trunk reaches the region, so relays offer its lost relay to the new callers.
-TEST_F(ReleaseEvidenceTest, ShortPauseOfALostRelaysSiblingIsExpectedToHoldNoCall) {
+TEST_F(ReleaseEvidenceTest, ShortPauseOfALostRelaysSiblingLetsCallersMoveToThatRelay) {
   start_mesh();
   mesh_.set_running(7, false);
   run_for(1min);
@@ -144,7 +166,7 @@ TEST_F(ReleaseEvidenceTest, ShortPauseOfALostRelaysSiblingIsExpectedToHoldNoCall
   run_for(3s);
   mesh_.set_running(6, true);
   carry_call(1);
-  report_expected_failure(wait_for_release(), "a call is released although its callers may know a lost relay");
+  EXPECT_FALSE(wait_for_release());
 }
 
 TEST_F(ReleaseEvidenceTest, CallersMayMoveToARelayLongAfterItsPartitionBegan) {

@@ -1,0 +1,162 @@
+// Random faults of relays and leaders, under callers that move between relays. No live call may be released, and every
+// other call must be once the faults have ended.
+#include "admission_fixture.h"
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kIdleTimeout = 20s;
+constexpr Duration kFaultDuration = 10min;
+
+enum class RelayCondition : uint8_t { kHealthy, kReportsBlocked, kPartitioned, kDraining, kStopped };
+
+struct ModelRelay {
+  RelayCondition condition = RelayCondition::kHealthy;
+  Instant fault_end_time = kNever;
+  // The last report that arrived was of a drain.
+  bool has_reported_drain = false;
+  std::vector<ActiveCall> new_calls;
+  // With the time of the close. They are kept until a report arrives.
+  std::vector<std::pair<CallId, Instant>> closed_calls;
+};
+
+struct ModelCall {
+  CallRecord record;
+  RelayId relay = kNoRelay;
+  // Callers that have attached once may know every relay.
+  bool knows_all_relays = false;
+  Instant next_step_time;
+  Instant last_carried_time;
+};
+
+class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInterface<int> {
+ protected:
+  void start_mesh() {
+    config_.idle_timeout = kIdleTimeout;
+    add_two_regions(3);
+    mesh_.add_region("far", 1);
+    mesh_.add_region("farther", 2);
+    mesh_.link_regions("far", "farther", 10ms);
+    for (RelayId id = 1; id <= mesh_.get_relay_count(); ++id) relays_[id] = {};
+    start_leader();
+  }
+
+  uint64_t draw_below(uint64_t limit) { return random_() % limit; }
+  // Short and long ones are equally likely.
+  Duration draw_duration() { return kLoadReportInterval * (1 + draw_below(2U << draw_below(9))); }
+  RelayId draw_relay() { return 1 + draw_below(relays_.size()); }
+
+  void set_condition(RelayId id, RelayCondition condition) {
+    ModelRelay& relay = relays_[id];
+    if (condition == RelayCondition::kStopped) {
+      relay = {.has_reported_drain = relay.has_reported_drain};
+      ++mesh_.get_report(id).incarnation;
+    }
+    relay.condition = condition;
+    relay.fault_end_time = condition == RelayCondition::kHealthy    ? kNever
+                           : condition == RelayCondition::kDraining ? now_ + 1s
+                                                                    : now_ + draw_duration();
+    mesh_.get_report(id).draining = condition == RelayCondition::kDraining;
+    mesh_.set_running(id, condition != RelayCondition::kStopped && condition != RelayCondition::kPartitioned);
+  }
+
+  void inject_faults() {
+    for (const auto& [id, relay] : relays_) {
+      if (now_ < relay.fault_end_time) continue;
+      const auto next = draw_below(3) == 0 ? RelayCondition::kPartitioned : RelayCondition::kHealthy;
+      set_condition(id, relay.condition == RelayCondition::kDraining ? RelayCondition::kStopped : next);
+    }
+    if (draw_below(60) == 0) set_condition(draw_relay(), static_cast<RelayCondition>(1 + draw_below(4)));
+    if (draw_below(600) == 0) {
+      service_->step_down();
+      if (draw_below(2) == 0) {
+        service_.emplace(config_, now_, entropy_);
+        for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+      }
+      service_->become_leader(now_);
+    }
+  }
+
+  void attach_call(ModelCall& call) {
+    const RelayList& ticket_relays = call.record.placement[draw_below(2)];
+    const RelayId id = call.knows_all_relays ? draw_relay() : ticket_relays[draw_below(ticket_relays.size())];
+    ModelRelay& relay = relays_[id];
+    if (relay.condition == RelayCondition::kStopped || relay.condition == RelayCondition::kDraining) return;
+    // No report tells this from an unused call. ReleaseEvidenceTest has the case.
+    if (!call.knows_all_relays && relay.has_reported_drain) return;
+    relay.new_calls.push_back({call.record.call_id});
+    call.relay = id;
+    call.knows_all_relays = true;
+    call.next_step_time = now_ + draw_duration();
+  }
+
+  void step_call(ModelCall& call) {
+    if (call.relay != kNoRelay && relays_[call.relay].condition == RelayCondition::kStopped) {
+      call.relay = kNoRelay;
+      call.next_step_time = now_;
+    }
+    if (call.relay != kNoRelay) call.last_carried_time = now_;
+    if (now_ < call.next_step_time) return;
+    if (call.relay == kNoRelay || draw_below(4) != 0) return attach_call(call);
+    // The callers close the call, and may open it again.
+    relays_[std::exchange(call.relay, kNoRelay)].closed_calls.emplace_back(call.record.call_id, now_);
+    call.knows_all_relays = false;
+    call.next_step_time = now_ + draw_duration();
+  }
+
+  void send_report(RelayId id) {
+    ModelRelay& relay = relays_[id];
+    std::vector<ActiveCall> active_calls = std::exchange(relay.new_calls, {});
+    mesh_.get_report(id).slice_index = (now_.time_since_epoch() / kLoadReportInterval + id) % kCallSliceCount;
+    std::optional<LoadReport> report = mesh_.build_report(id);
+    if (!report || relay.condition == RelayCondition::kReportsBlocked) return;
+    for (const ModelCall& call : calls_) {
+      if (call.relay == id && call.record.call_id % kCallSliceCount == report->slice_index)
+        active_calls.push_back({call.record.call_id});
+    }
+    report->active_calls = std::move(active_calls);
+    for (const auto& [call_id, time] : std::exchange(relay.closed_calls, {}))
+      report->ended_calls.push_back({call_id, 0, {}, {.age_ms = static_cast<uint32_t>((now_ - time) / 1ms)}});
+    relay.has_reported_drain = report->draining;
+    service_->receive_load_report(now_, *report);
+  }
+
+  void run_step() {
+    now_ += kLoadReportInterval;
+    inject_faults();
+    if (draw_below(2) == 0) {
+      const CallReply reply = execute_request(make_put(std::to_string(offered_count_++)));
+      if (reply.outcome == CallOutcome::kCreated)
+        calls_.push_back({.record = reply.record, .next_step_time = now_ + draw_duration(), .last_carried_time = now_});
+    }
+    for (ModelCall& call : calls_) step_call(call);
+    // These callers have given up.
+    std::erase_if(calls_, [&](const ModelCall& call) { return now_ - call.last_carried_time > kIdleTimeout / 3; });
+    for (const auto& [id, relay] : relays_) send_report(id);
+    service_->poll(now_);
+    store_batches();
+  }
+
+  Random random_{static_cast<uint64_t>(GetParam())};
+  std::map<RelayId, ModelRelay> relays_;
+  std::vector<ModelCall> calls_;
+};
+
+TEST_P(ReleaseModelTest, ReleasesOnlyAbandonedCalls) {
+  start_mesh();
+  for (const Instant end_time = now_ + kFaultDuration; now_ < end_time;) {
+    run_step();
+    for (const ModelCall& call : calls_) {
+      ASSERT_NE(service_->get_ledger().get_calls().find_by_id(call.record.call_id), nullptr)
+          << "call " << call.record.call_name << " was released on relay " << call.relay;
+    }
+  }
+  for (const auto& [id, relay] : relays_) set_condition(id, RelayCondition::kHealthy);
+  run_for(kIdleTimeout * 5 / 4 + 16s);
+  EXPECT_EQ(service_->get_call_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReleaseModelTest, testing::Range(1, 101));
+
+}  // namespace
+}  // namespace wovenline
