@@ -13,19 +13,22 @@ A relay forgets its revocations at the first reply of a leader after it had none
 revoked again if it attaches. Reporting each refusal to the leader was rejected, because the refused caller has already
 ended.
 
+A caller could still dial between the restored leader's start and its first reply. So a relay that has lost its leader
+refuses a revoked call as unavailable for 3 s from its first dial, and the caller dials again. If no leader has replied
+by then, the call ends. Withholding tickets until every relay has had a reply was rejected: it would delay each election.
+
 ## Test
 
 `LoadReportTest.CallOfARestoredLedgerAttachesAfterItsRevocationIsForgotten` and
 `ReportLogTest.LeaderIsLostWithItsFirstFailure` in tests/mesh test the two parts. Only the original case,
-`operations/restored_call_stays_revoked.py`, tests them together.
+`operations/restored_call_stays_revoked.py`, tests them together. The wait has
+`RestoredCallThatDialsBeforeTheLeadersFirstReplyAttaches` and `DeletedCallEndsWithoutAudioIfNoLeaderReturns`.
 
 ## Cost and limits
 
-After an election or a failed report, a deleted call can attach for about 1 s at its old relays too. A caller that dials
-in the first 0.5 s of the restored leader can still be refused. That is open, and
-`ReportKnownIssue.RestoredCallIsRefusedBeforeTheLeadersFirstReply` in tests/mesh shows it. Until that reply, a relay has
-the same inputs as after a deletion that stands, so it cannot decide. The leader could withhold tickets until every
-relay has had a reply, but it cannot tell a restore from an election, so each election would cost that time. Not tried.
+After an election or a failed report, a deleted call can attach for about 1 s at its old relays too. Without a leader, the
+caller of a deleted call gets `call_ended` 3 to 4 s later than before, and can meanwhile use a relay that never had the
+revocation.
 
 ## Report of its tester
 

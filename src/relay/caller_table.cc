@@ -9,6 +9,10 @@ namespace {
 // A revoked call that was evicted can attach, and is revoked again by the reply to the next load report.
 constexpr size_t kMaxRevokedCount = 8192;
 constexpr Duration kRevocationLifetime = 24h;
+// A pending load report times out, and the next one is answered.
+constexpr Duration kLeaderWaitTime = 3s;
+// Between two waits, a caller dials at least once and learns that its call has ended.
+constexpr Duration kLeaderWaitInterval = 8s;
 // Each primary caller elsewhere keeps two standbys, and a failed relay's callers come on top. The constant covers
 // small relays that are the standby of a large region.
 constexpr size_t kSessionsPerCapacityCaller = 4;
@@ -48,7 +52,12 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
 
 std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
   revoked_calls_.remove_expired(worker_.now);
-  if (revoked_calls_.find_entry(grant.call_id) != nullptr) return RejectReason::kCallEnded;
+  if (Instant* wait_start = revoked_calls_.find_entry(grant.call_id)) {
+    if (!are_revocations_stale_) return RejectReason::kCallEnded;
+    // The ticket may be from a restored leader that has not replied to this relay yet.
+    if (worker_.now - *wait_start > kLeaderWaitInterval) *wait_start = worker_.now;
+    return worker_.now - *wait_start < kLeaderWaitTime ? RejectReason::kUnavailable : RejectReason::kCallEnded;
+  }
   const RelayConfig& config = worker_.shared.config;
   const size_t session_limit = config.capacity_callers * kSessionsPerCapacityCaller / config.worker_count;
   if (!worker_.clock || worker_.is_draining() || sessions_.size() >= session_limit + kExtraSessions) {
@@ -103,8 +112,13 @@ InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) 
 }
 
 void CallerTable::revoke_call(CallId call_id) {
-  revoked_calls_.insert_entry(worker_.now, call_id, true);
+  revoked_calls_.insert_entry(worker_.now, call_id, kDistantPast);
   for (CallerSession* session : list_call_sessions(call_id)) session->end_call();
+}
+
+void CallerTable::forget_revocations() {
+  revoked_calls_.remove_expired(kNever);
+  are_revocations_stale_ = false;
 }
 
 std::vector<CallerSession*> CallerTable::list_sessions(bool (*predicate)(const CallerSession&)) const {

@@ -28,7 +28,8 @@ class CallerTable {
   bool is_empty() const { return sessions_.empty(); }
 
   void revoke_call(CallId call_id);
-  void forget_revocations() { revoked_calls_.remove_expired(kNever); }
+  void mark_revocations_stale() { are_revocations_stale_ = true; }
+  void forget_revocations();
   void announce_drain();
   // A shed caller sends little, so it would learn of a higher limit late, and the worker would restore too much.
   void announce_cpu_limit();
@@ -42,7 +43,9 @@ class CallerTable {
   WorkerContext& worker_;
   const CallerSession::Parts parts_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
-  ExpiringTable<CallId, bool> revoked_calls_;
+  // With the start of the last wait for a leader.
+  ExpiringTable<CallId, Instant> revoked_calls_;
+  bool are_revocations_stale_ = false;
   // Those of which a session has recently closed.
   ExpiringTable<std::pair<CallId, ParticipantIndex>, std::shared_ptr<ParticipantState>> recent_participants_;
   std::array<uint64_t, kLayerCount> expected_packets_{};

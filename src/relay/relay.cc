@@ -107,6 +107,10 @@ void Relay::apply_control_update(const ControlUpdate& update) {
   });
 }
 
+void Relay::mark_revocations_stale() {
+  implementation_->post_to_all([](Worker& worker) { worker.callers.mark_revocations_stale(); });
+}
+
 void Relay::forget_revocations() {
   implementation_->post_to_all([](Worker& worker) { worker.callers.forget_revocations(); });
 }

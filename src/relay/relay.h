@@ -44,6 +44,8 @@ class Relay {
   // Called once per kLoadReportInterval.
   LoadReport build_load_report();
   void apply_control_update(const ControlUpdate& update);
+  // For the loss of the leader. The callers of a revoked call then wait briefly for the next one before they end.
+  void mark_revocations_stale();
   // For a new leader, whose ledger may be a restored one. It revokes any deleted call that attaches again.
   void forget_revocations();
   // Up to 250 ms old.

@@ -44,6 +44,33 @@ TEST(LoadReportTest, CallOfARestoredLedgerAttachesAfterItsRevocationIsForgotten)
   EXPECT_GE(mesh.measure_delivery(first, second, 1s)[0], 0.98);
 }
 
+TEST(LoadReportTest, RestoredCallThatDialsBeforeTheLeadersFirstReplyAttaches) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  for (const RelayId relay : {1, 2}) {
+    mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+    mesh.get_relay(relay).mark_revocations_stale();
+  }
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(kLoadReportInterval);
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).forget_revocations();
+  mesh.run_for(3s);
+  EXPECT_GE(mesh.measure_delivery(first, second, 1s)[0], 0.98);
+}
+
+TEST(LoadReportTest, DeletedCallEndsWithoutAudioIfNoLeaderReturns) {
+  MemoryMesh mesh({{}, {}});
+  mesh.run_for(3s);
+  for (const RelayId relay : {1, 2}) {
+    mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+    mesh.get_relay(relay).mark_revocations_stale();
+  }
+  auto [first, second] = mesh.add_call(5);
+  mesh.run_for(5s);
+  EXPECT_EQ(first.client->get_status_reason(), StatusReason::kCallEnded);
+  EXPECT_TRUE(second.deliveries[0].empty());
+}
+
 TEST(LoadReportTest, KeepsTheDelayOfANeighbourThatIsGone) {
   StatusBoard board(1);
   board.publish_status(0, {.status = {.links = {{.neighbour = 7, .usable = true, .delay = 20ms}}}});

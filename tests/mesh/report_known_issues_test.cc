@@ -7,20 +7,6 @@
 namespace wovenline {
 namespace {
 
-TEST(ReportKnownIssue, RestoredCallIsRefusedBeforeTheLeadersFirstReply) {
-  MemoryMesh mesh({{}, {}});
-  mesh.run_for(3s);
-  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5, 6}});
-  auto [early_sender, early_receiver] = mesh.add_call(5);
-  mesh.run_for(kLoadReportInterval);
-  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).forget_revocations();
-  auto [late_sender, late_receiver] = mesh.add_call(6);
-  mesh.run_for(3s);
-  ASSERT_GE(mesh.measure_delivery(late_sender, late_receiver, 1s)[0], 0.98);
-  report_expected_failure(early_receiver.deliveries[0].empty(),
-                          "a restored call ends if it dials before the restored leader's first reply");
-}
-
 TEST(ReportKnownIssue, CallWithBothCallersCutOffIsNotCountedAsDegraded) {
   MemoryMesh mesh({{}, {}});
   const auto callers = mesh.add_call(5);

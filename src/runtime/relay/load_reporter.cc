@@ -115,7 +115,9 @@ void LoadReporter::handle_result(size_t node_index, const HttpResult& result) {
   node.last_error = error;
   node.has_pending_request = false;
   const ReportResult success = result.has_status(200) ? ReportResult::kAcceptedByLeader : ReportResult::kAccepted;
+  const bool had_leader = log_.reaches_leader();
   log_.record_result(node_index, error.empty() ? success : ReportResult::kFailed);
+  if (had_leader && !log_.reaches_leader()) relay_.mark_revocations_stale();
   if (error.empty() && !is_stopping_ && log_.has_backlog(node_index)) post_report(node_index);
   has_reply_.notify_all();
 }
