@@ -11,8 +11,22 @@ ec7ab6e has it too.
 
 ## Cause
 
-By reading: a report's ages are applied to the time of its arrival.
+A report's ages were applied to the time of its arrival, and the relay's correct repeat was dropped as a duplicate.
 
-## State
+## Fix
 
-Open; no fix was tried, and it has no test yet.
+A report carries its send time on the relay's monotonic clock. The node compares the intervals between sending and between
+arrivals, and subtracts the excess delay. Two reports with the same delay set a new baseline, so a suspended host or a
+drifting clock misdates nothing afterwards.
+
+Resetting the connection on a timeout was rejected without a trial: a proxy, a forwarding node or a paused node delays
+a report too. Taking the earliest time among the copies fails if the record is written before the repeat arrives.
+
+## Test
+
+`CallQualityTest.ReportThatArrivesLateDoesNotMoveItsSessions`. The original case is
+`last_fixes/late_session_is_dated_after_call_end.py`.
+
+## Cost and limits
+
+9 bytes at the end of a report. The first report that a node gets from a relay process counts as timely.

@@ -270,6 +270,12 @@ class AdmissionService::Implementation {
     store_revision(entry, record);
   }
 
+  // For a session in the relay's last report.
+  Instant get_session_end_time(RelayId relay, const CallQuality& quality) const {
+    const RelayState& state = registry.get_relays().at(relay);
+    return state.report_time - state.report_delay - quality.session.age_ms * 1ms;
+  }
+
   // The call may have been opened again if it was listed later than a close that is reported late.
   void record_close(Instant now, const CallEntry& entry, Instant close_time) const {
     const bool is_newest =
@@ -300,7 +306,7 @@ class AdmissionService::Implementation {
     for (const CallQuality& quality : report.ended_calls) {
       if (quality.session.end != SessionEnd::kClosed) continue;
       if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id))
-        record_close(now, *entry, now - quality.session.age_ms * 1ms);
+        record_close(now, *entry, get_session_end_time(relay, quality));
     }
     if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
     run_when_confirmed([this, relay, corrections = std::move(corrections)] {
@@ -487,7 +493,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
   for (const CallQuality& quality : report.ended_calls)
-    add_session(now, {report.contact.id, now - quality.session.age_ms * 1ms, quality});
+    add_session(now, {report.contact.id, self.get_session_end_time(report.contact.id, quality), quality});
   if (!is_leader()) return std::nullopt;
   self.register_relay(report.contact);
   self.match_active_calls(now, report);

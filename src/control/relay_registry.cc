@@ -9,6 +9,7 @@ namespace {
 // A longer gap could hide a slice's only report of a call that is attached just briefly.
 constexpr Duration kMaxContinuousGap = 5s;
 constexpr size_t kMaxSeriesCount = 16;
+constexpr Duration kMaxDelayJitter = kLoadReportInterval / 2;
 
 // Returns true for the first report of a series.
 bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
@@ -28,6 +29,13 @@ bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
   for (size_t offset = 0; offset < report.slice_count; ++offset)
     series->slice_report_times[(report.slice_index + kCallSliceCount - offset) % kCallSliceCount] = now;
   return is_first;
+}
+
+Duration estimate_report_delay(Instant now, const LoadReport& report, const RelayState& previous) {
+  if (!report.send_time || !previous.report.send_time || report.incarnation != previous.report.incarnation) return {};
+  const Duration change = (now - previous.report_time) - (*report.send_time - *previous.report.send_time);
+  // A delay that stays the same is the path's, or a difference of the clocks.
+  return std::chrono::abs(change) < kMaxDelayJitter ? Duration{} : std::max(previous.report_delay + change, Duration{});
 }
 
 }  // namespace
@@ -63,6 +71,7 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
       state.report.draining != report.draining) {
     ++change_count_;
   }
+  state.report_delay = estimate_report_delay(now, report, state);
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};

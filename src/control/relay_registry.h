@@ -32,6 +32,8 @@ struct RelayState {
   // Without its lists of calls.
   LoadReport report;
   Instant report_time = kDistantPast;
+  // How much longer than usual the report took to arrive, as when TCP delivers it after an outage.
+  Duration report_delay{};
   // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.

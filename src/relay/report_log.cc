@@ -25,6 +25,7 @@ void ReportLog::add_report(Instant now, LoadReport report) {
 LoadReport ReportLog::build_report(Instant now, size_t node_index) {
   Node& node = nodes_[node_index];
   LoadReport report = newest_report_;
+  report.send_time = now;
   report.slice_count = std::min(slice_end_ - node.next_slice, node.slice_limit);
   for (uint64_t number = slice_end_ - report.slice_count; number < slice_end_; ++number)
     std::ranges::copy(slices_[number % kCallSliceCount], std::back_inserter(report.active_calls));

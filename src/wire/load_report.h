@@ -126,6 +126,8 @@ struct LoadReport {
   uint32_t moved_caller_count = 0;
   // Those that `links` no longer lists as usable.
   std::vector<FormerNeighbour> former_neighbours;
+  // On the relay's monotonic clock.
+  std::optional<Instant> send_time;
 };
 
 struct RateUpdate {

@@ -157,7 +157,8 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
   for (const ActiveCall& call : report.active_calls) {
     if (call.revision > 0) writer.write<uint32_t>(call.rates_hash);
   }
-  codec::write_fields(writer, report.inventory.key_fingerprint);
+  codec::write_fields(writer, report.inventory.key_fingerprint, report.send_time.has_value());
+  if (report.send_time) writer.write<uint64_t>(report.send_time->time_since_epoch().count());
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -170,6 +171,9 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
     if (call.revision > 0) call.rates_hash = reader.read<uint32_t>();
   }
   codec::read_value(reader, report.inventory.key_fingerprint);
+  if (reader.get_remaining_size() == 0) return;
+  if (reader.read<uint8_t>() != 0)
+    report.send_time = std::clamp(Instant{Duration{reader.read<uint64_t>()}}, kDistantPast, kNever);
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

@@ -167,5 +167,27 @@ TEST_F(CallQualityTest, RecordWaitsForTheSessionOfAParticipantThatRejoined) {
   EXPECT_EQ(take_record_after(3s)["participants"][0]["sessions"].size(), 2);
 }
 
+TEST_F(CallQualityTest, ReportThatArrivesLateDoesNotMoveItsSessions) {
+  silent_relays_ = {1};
+  LoadReport report = mesh_.get_report(1);
+  const auto send_report = [&](Instant send_time) {
+    report.send_time = send_time;
+    service_->receive_load_report(now_, report);
+  };
+  const Instant start_time = now_;
+  send_report(start_time + 1h);
+  run_for(20s);
+  report.ended_calls = {{call_id_}};
+  send_report(start_time + 1h + 1s);
+  EXPECT_EQ(service_->list_live_sessions().back().end_time - start_time, 1s);
+
+  // The relay's host was suspended for 30 min, so all further reports look equally late.
+  for (int count = 0; count < 2; ++count) {
+    run_for(kLoadReportInterval);
+    send_report(now_ + 30min);
+  }
+  EXPECT_EQ(service_->list_live_sessions().back().end_time, now_);
+}
+
 }  // namespace
 }  // namespace wovenline
