@@ -9,6 +9,8 @@
 #include <mutex>
 #include <utility>
 
+#include "client/client.h"
+#include "net/clocks.h"
 #include "sdk/background_thread.h"
 
 namespace wovenline {
@@ -26,6 +28,7 @@ struct ThreadRegistry {
   std::mutex mutex;
   std::list<CloseThread> threads;
   bool is_exiting = false;
+  Instant exit_deadline = kNever;
 };
 
 // Never freed, because static objects may close calls.
@@ -49,13 +52,16 @@ void initialize_registry() {
 
 }  // namespace
 
-void start_close_thread(std::function<void()> task) {
+void start_close_thread(std::function<void(Duration max_duration)> task) {
   static std::once_flag initialization;
   std::call_once(initialization, initialize_registry);
   std::unique_lock lock(registry->mutex);
   if (registry->is_exiting) {
+    const Instant now = read_unslewed_clock();
+    registry->exit_deadline = std::min(registry->exit_deadline, now + kCloseTimeout);
+    const Duration max_duration = registry->exit_deadline - now;
     lock.unlock();
-    return task();
+    return task(max_duration);
   }
   registry->threads.remove_if([](CloseThread& entry) {
     if (entry.is_done) entry.thread.join();
@@ -64,7 +70,7 @@ void start_close_thread(std::function<void()> task) {
   if (registry->threads.size() == kMaxThreadCount) return;
   std::list<CloseThread> added(1);
   added.front().thread = start_background_thread([task = std::move(task), &entry = added.front()]() mutable {
-    std::exchange(task, {})();
+    std::exchange(task, {})(kCloseTimeout);
     entry.is_done = true;
   });
   registry->threads.splice(registry->threads.end(), added);

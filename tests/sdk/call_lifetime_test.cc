@@ -84,5 +84,22 @@ TEST_P(ProcessExitTest, StaticObjectMayUseAndCloseItsCall) {
 
 INSTANTIATE_TEST_SUITE_P(LoopAndCleanup, ProcessExitTest, testing::Combine(testing::Bool(), testing::Bool()));
 
+[[noreturn]] void exit_with_connected_call_after_a_close() {
+  static TestMesh mesh{{TestRelayOptions{}}};
+  static std::optional<Call> call;
+  for (int index = 0; index < 2; ++index) {
+    Call& opened = call.emplace(CallOptions{.ticket = encode_ticket(mesh.make_tickets({{{0}, {0}}})[0])});
+    if (!wait_until([&] { return opened.get_statistics().clock_uncertainty_us > 0; })) std::abort();
+  }
+  // Ends a deadlock.
+  alarm(20);
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe): that is the subject of the test.
+}
+
+TEST(ProcessExitAfterCloseTest, StaticObjectMayCloseAConnectedCall) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_with_connected_call_after_a_close(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace wovenline

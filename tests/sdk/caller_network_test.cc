@@ -174,5 +174,26 @@ TEST_F(MiddleboxTest, ClosingRemovesTheFdFromTheApplicationsEpollAndTellsThePeer
   }
 }
 
+TEST_F(MiddleboxTest, ProcessIoDoesNotWaitForTheConfirmationOfACloseInItsCallback) {
+  std::optional<Call> caller;
+  Instant callback_end_time = kNever;
+  const auto close_call = [&](const wovenline_packet&) {
+    middlebox.udp_loss_percent = 100;
+    caller->close_call();
+    // Lets the thread that repeats the close start.
+    std::this_thread::sleep_for(100ms);
+    callback_end_time = read_boot_clock();
+  };
+  caller.emplace(CallOptions{
+      .ticket = encode_ticket(tickets[0]), .use_application_loop = true, .disable_tls = true, .on_packet = close_call});
+  ASSERT_TRUE(wait_until([&] {
+    const uint8_t payload = 0;
+    peer.call.send_packet(WOVENLINE_LAYER_AUDIO, &payload, 1);
+    caller->process_io();
+    return callback_end_time != kNever;
+  }));
+  EXPECT_LT(to_seconds(read_boot_clock() - callback_end_time), 1.5);
+}
+
 }  // namespace
 }  // namespace wovenline
