@@ -13,7 +13,11 @@ trunk that stays down.
 
 The hops are those of the callers' own routes, and a shed layer is a finding only if the call has it. Without a leader,
 both lookups say that the live state is unknown, and the command exits with 1. Former trunks of a dead or isolated
-relay, and the links of a dead region, are shown as down.
+relay, and the links of a dead region, are shown as down. So is any former trunk that one of its ends still dials, which
+load reports now say. Listing every former trunk would be wrong, because relays close those that they do not need.
+
+If a relay that may have a caller has no current report, the lookup says that the caller's state is unknown, and omits
+that relay's old trunk figures. `links` and `routes` name such a relay.
 
 ## Test
 
@@ -23,11 +27,10 @@ and `call_shows_live_call_as_ended.py`.
 
 ## Cost and limits
 
-Not fixed: one cut trunk between relays that have others still leaves `links --relays`, and a link that is cut while all
-its relays restart counts as never linked. `MeshViewTest.Cut*IsExpectedTo*` show both. Relays replace a trunk that stays
-down and close those that they do not need, and their reports do not tell the two apart. Nothing stores which regions
-were linked, and a mesh need not link all. Listing every former trunk or unlinked pair as down would be wrong in a
-healthy mesh.
+`links` and `routes` exit with 1 while a running relay does not report. Not fixed: a link that is cut while all its relays
+restart counts as never linked, so it is listed as down but last, and without its trunks.
+`MeshViewTest.CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart` shows it. Nothing stores which regions were
+linked, and a mesh need not link all.
 
 ## Report of its tester
 

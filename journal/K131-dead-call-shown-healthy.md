@@ -9,17 +9,20 @@ A relay described a session by its last heartbeat, without that heartbeat's age.
 
 ## Fix
 
-The description has `silence_ms`. A silence of 2 s and a lossy downlink are findings.
+The description has `silence_ms`. A silence of 2 s and a lossy downlink are findings. If both callers are cut off, neither can report that it is
+degraded, so relays also count their silent primary callers. `/v1/mesh` has `silent_callers`, and `status` and the
+dashboard list them as a problem. They are not counted as degraded, because a relay cannot tell them from callers that
+have gone elsewhere.
 
 ## Test
 
-`MeshViewTest.SilentCallerAndLossyDownlinkAreFindings` in tests/control.
+`MeshViewTest.SilentCallerAndLossyDownlinkAreFindings` and `SilentCallersAreAProblem` in tests/control, and
+`LoadReportTest.CountsCallersThatAreBothCutOffAsSilent` in tests/mesh.
 
 ## Cost and limits
 
-Not fixed: if both callers are cut off, the totals and `status` show nothing until they return, because a relay cannot
-tell them from callers that have gone elsewhere. Counting silent callers would make a healthy call degraded for 8 s after
-such a move. `ReportKnownIssue.CallWithBothCallersCutOffIsNotCountedAsDegraded` in tests/mesh is expected to fail.
+`status` has that problem for up to 8 s after a failover that the former primary did not hear of. A relay drops a session
+after 10 s of silence, and then counts its caller no more.
 
 ## Report of its tester
 

@@ -24,8 +24,6 @@ constexpr Duration kAttachmentTimeout = 4s;
 
 // A closing caller notices the failure of its primary within this time.
 constexpr Duration kStandbyLingerTime = 2s;
-// Four heartbeats. A session that has been silent for this long when its call is deleted had ended before.
-constexpr Duration kLostSessionSilence = 2s;
 // Past this silence on a suspect link, packets go to the caller's other relays.
 constexpr Duration kDeliveryTimeout = 1s;
 // The caller's heartbeats keep the link alive, so the relay's own probes are a last resort.
@@ -370,6 +368,8 @@ bool CallerSession::is_invited() const { return worker_.now - invitation_time_ <
 
 bool CallerSession::is_active() const { return worker_.now - last_active_time_ < kSessionTimeout; }
 
+bool CallerSession::is_silent() const { return worker_.now - link_.get_last_receive_time() > kSilentCallerTime; }
+
 void CallerSession::start_counting(const ReceptionCounts& counted_quality) {
   const uint32_t instance_id = instance_start_.instance_id;
   if (std::exchange(participant_->counted_instance_id, instance_id) != instance_id || instance_id == 0)
@@ -428,8 +428,8 @@ void CallerSession::announce_drain() {
 
 void CallerSession::end_call() {
   send_message(CallEnded{});
-  const bool is_lost = worker_.now - link_.get_last_receive_time() > kLostSessionSilence;
-  finish_recording(is_lost ? SessionEnd::kLost : SessionEnd::kClosed);
+  // A session that is silent when its call is deleted had ended before.
+  finish_recording(is_silent() ? SessionEnd::kLost : SessionEnd::kClosed);
   close_connection(kControlMessageLifetime);
 }
 

@@ -55,6 +55,7 @@ class CallerSession final : public Connection {
   bool is_assigned_elsewhere() const { return heartbeat_.is_assigned_elsewhere; }
   // Whether the control nodes hear of the call from this relay. A caller cannot avoid that by never claiming a primary.
   bool is_active() const;
+  bool is_silent() const;
   bool is_degraded() const {
     if (heartbeat_.reason == StatusReason::kPeerSilent) return !heartbeat_.awaits_peer;
     return heartbeat_.reason != StatusReason::kNone && heartbeat_.reason != StatusReason::kCallEnded;

@@ -161,6 +161,7 @@ void CallerTable::fill_status(WorkerStatus& worker_status) const {
     if (!session->is_primary()) continue;
     ++status.primary_caller_count;
     worker_status.moved_caller_count += session->is_assigned_elsewhere() ? 1 : 0;
+    worker_status.silent_caller_count += session->is_silent() ? 1 : 0;
     status.degraded_caller_count += session->is_degraded() ? 1 : 0;
     if (!session->get_route().empty()) status.routes.push_back({session->get_route(), 1});
   }

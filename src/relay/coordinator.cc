@@ -348,6 +348,7 @@ void Coordinator::post_to_lane(LaneKey key, std::function<void(Worker&, LaneKey)
 void Coordinator::fill_status(RelayStatus& status) const {
   for (const auto& [id, neighbour] : neighbours_) {
     if (!neighbour.lanes.empty()) status.links.push_back(neighbour.measurement);
+    if (neighbour.lanes.empty() && neighbour.requested_contact) status.dialled_neighbours.push_back(id);
   }
 }
 

@@ -78,6 +78,8 @@ struct RelayStatus {
   std::map<std::string, SentBytes> trunk_bytes;
   std::vector<LinkMeasurement> links;
   std::vector<RouteUsage> routes;
+  // Sorted. The router requests a trunk to each, but none is open.
+  std::vector<RelayId> dialled_neighbours;
 };
 
 // One caller's attachment to this relay.

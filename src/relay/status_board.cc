@@ -107,10 +107,12 @@ LoadReport StatusBoard::take_load_report() {
   }
   for (const auto& [relay, delay] : neighbour_delays_) {
     const auto link = std::ranges::find(report.links, relay, &LinkMeasurement::neighbour);
-    if (link == report.links.end() || !link->usable) report.former_neighbours.push_back({relay, delay});
+    if (link == report.links.end() || !link->usable)
+      report.former_neighbours.push_back({relay, delay, std::ranges::binary_search(status.dialled_neighbours, relay)});
   }
   for (const WorkerStatus& worker : workers_) {
     report.moved_caller_count += worker.moved_caller_count;
+    report.silent_caller_count += worker.silent_caller_count;
     std::copy_if(worker.active_calls.begin(), worker.active_calls.end(), std::back_inserter(report.active_calls),
                  [&](const ActiveCall& call) { return call.call_id % kCallSliceCount == report.slice_index; });
   }

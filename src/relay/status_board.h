@@ -17,6 +17,7 @@ struct WorkerStatus {
   std::vector<ActiveCall> active_calls;
   std::optional<MeshTime> ticket_time;
   uint32_t moved_caller_count = 0;
+  uint32_t silent_caller_count = 0;
 };
 
 class StatusBoard {

@@ -15,6 +15,9 @@ inline constexpr Duration kLoadReportInterval = 500ms;
 // At this load a relay gets no new calls, whatever its configured capacity, and routes avoid it for transit.
 inline constexpr double kSaturatedCpuLoad = 0.85;
 
+// Four heartbeats.
+inline constexpr Duration kSilentCallerTime = 2s;
+
 // Each report lists the calls of one slice: those with call_id % kCallSliceCount == slice_index.
 inline constexpr uint64_t kCallSliceCount = 16;
 
@@ -39,6 +42,8 @@ struct FormerNeighbour {
   RelayId relay = kNoRelay;
   // The last LinkMeasurement::delay.
   Duration delay{};
+  // The relay still needs the trunk, and has not closed it as unneeded.
+  bool is_dialled = false;
 };
 
 struct ActiveCall {
@@ -128,6 +133,8 @@ struct LoadReport {
   std::vector<FormerNeighbour> former_neighbours;
   // On the relay's monotonic clock.
   std::optional<Instant> send_time;
+  // The primary callers that have been silent for kSilentCallerTime. They are cut off, or have moved unheard.
+  uint32_t silent_caller_count = 0;
 };
 
 struct RateUpdate {

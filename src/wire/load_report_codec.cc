@@ -159,6 +159,8 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
   }
   codec::write_fields(writer, report.inventory.key_fingerprint, report.send_time.has_value());
   if (report.send_time) writer.write<uint64_t>(report.send_time->time_since_epoch().count());
+  writer.write<uint32_t>(report.silent_caller_count);
+  for (const FormerNeighbour& neighbour : report.former_neighbours) writer.write<uint8_t>(neighbour.is_dialled);
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -174,6 +176,8 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
   if (reader.get_remaining_size() == 0) return;
   if (reader.read<uint8_t>() != 0)
     report.send_time = std::clamp(Instant{Duration{reader.read<uint64_t>()}}, kDistantPast, kNever);
+  report.silent_caller_count = reader.read<uint32_t>();
+  for (FormerNeighbour& neighbour : report.former_neighbours) neighbour.is_dialled = reader.read<uint8_t>() != 0;
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

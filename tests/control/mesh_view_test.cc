@@ -1,6 +1,9 @@
 // The operator's views show nothing that is old or of another call, and keep what is down.
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
+#include "runtime/http/http_server.h"
+#include "runtime/operator/mesh_problems.h"
+#include "runtime/operator/mesh_views.h"
 #include "support/expected_failure.h"
 
 namespace wovenline {
@@ -66,7 +69,7 @@ TEST_F(MeshViewTest, FiguresOfARelayWithoutACurrentReportAreUnknown) {
   EXPECT_EQ(describe_view()["relays"][0]["degraded_callers"], nullptr);
 }
 
-TEST_F(MeshViewTest, CutTrunkBetweenConnectedRelaysIsExpectedToVanish) {
+TEST_F(MeshViewTest, FormerTrunkBetweenConnectedRelaysIsDownOnlyWhileItIsDialled) {
   const auto count_trunks = [&] { return describe_view()["links"].size(); };
   ASSERT_EQ(count_trunks(), 12);
   for (const auto& [from, to] : {std::pair<RelayId, RelayId>(1, 3), {3, 1}}) {
@@ -75,7 +78,10 @@ TEST_F(MeshViewTest, CutTrunkBetweenConnectedRelaysIsExpectedToVanish) {
     mesh_.get_report(from).former_neighbours = {{to, 30ms}};
   }
   run_for(3s);
-  report_expected_failure(count_trunks() < 12, "one cut trunk between relays that have others is not listed as down");
+  EXPECT_EQ(count_trunks(), 10);
+  mesh_.get_report(1).former_neighbours[0].is_dialled = true;
+  run_for(1s);
+  EXPECT_EQ(count_trunks(), 12);
 }
 
 TEST_F(MeshViewTest, CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart) {
@@ -88,6 +94,35 @@ TEST_F(MeshViewTest, CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart) {
   const json link = describe_view()["region_links"].at(0);
   ASSERT_EQ(link["usable"], false);
   report_expected_failure(link["was_usable"] == false, "a cut link looks never linked after all its relays restart");
+}
+
+TEST_F(MeshViewTest, CallerMayBeAttachedToARelayWithoutACurrentReport) {
+  EXPECT_THAT(describe_diagnostics({{"primary", false}})["findings"].dump(),
+              HasSubstr("1 of the 2 callers are attached"));
+  silent_relays_ = {2};
+  run_for(3s);
+  const json findings = describe_diagnostics({{"primary", false}})["findings"];
+  ASSERT_EQ(findings.size(), 1);
+  EXPECT_THAT(findings.dump(), HasSubstr("is unknown, because there is no current report of a-1"));
+}
+
+TEST_F(MeshViewTest, LinksAndRoutesNameARelayWithoutACurrentReport) {
+  silent_relays_ = {2};
+  run_for(3s);
+  const HttpServer node(
+      {.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
+      [body = describe_view().dump()](const HttpRequest&, const HttpResponder& respond) { respond({.body = body}); });
+  ControlClient client({{"http://" + node.get_local_address().to_string()}});
+  EXPECT_THAT(fetch_links_view(client, {})["problems"].dump(), HasSubstr("a-1"));
+  EXPECT_THAT(fetch_routes_view(client, {})["problems"].dump(), HasSubstr("a-1"));
+}
+
+TEST_F(MeshViewTest, SilentCallersAreAProblem) {
+  mesh_.get_report(1).silent_caller_count = 2;
+  run_for(1s);
+  json view = describe_view();
+  view["control_nodes"] = json::array();
+  EXPECT_THAT(list_mesh_problems(view), testing::Contains(HasSubstr("Relay a-0 has 2 silent callers")));
 }
 
 }  // namespace

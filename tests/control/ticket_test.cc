@@ -124,8 +124,9 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .slice_count = 3,
                     .ticket_time = MeshTime{1'800'000'000s},
                     .moved_caller_count = 4,
-                    .former_neighbours = {{9, 20ms}},
-                    .send_time = Instant{5s}};
+                    .former_neighbours = {{9, 20ms, true}},
+                    .send_time = Instant{5s},
+                    .silent_caller_count = 6};
   const ByteVector sealed = seal_load_report(report, keys_);
   const LoadReport opened = open_load_report(sealed, keys_).value();
   EXPECT_EQ(seal_load_report(opened, keys_), sealed);
@@ -136,6 +137,8 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
   EXPECT_EQ(opened.slice_count, 3);
   EXPECT_EQ(opened.ticket_time, report.ticket_time);
   EXPECT_EQ(opened.send_time, report.send_time);
+  EXPECT_EQ(opened.silent_caller_count, 6);
+  EXPECT_TRUE(opened.former_neighbours.at(0).is_dialled);
   EXPECT_EQ(opened.moved_caller_count, 4);
   EXPECT_EQ(opened.former_neighbours.at(0).delay, 20ms);
   EXPECT_EQ(opened.links[1].capacity, std::nullopt);

@@ -76,7 +76,7 @@ TEST(LoadReportTest, KeepsTheDelayOfANeighbourThatIsGone) {
   board.publish_status(0, {.status = {.links = {{.neighbour = 7, .usable = true, .delay = 20ms}}}});
   EXPECT_TRUE(board.take_load_report().former_neighbours.empty());
   board.publish_status(0, {});
-  EXPECT_THAT(board.take_load_report().former_neighbours, testing::ElementsAre(testing::FieldsAre(7, 20ms)));
+  EXPECT_THAT(board.take_load_report().former_neighbours, testing::ElementsAre(testing::FieldsAre(7, 20ms, false)));
 }
 
 TEST(LoadReportTest, StandbyListsACallOnlyIfItCannotReachThePrimary) {
@@ -94,6 +94,30 @@ TEST(LoadReportTest, StandbyListsACallOnlyIfItCannotReachThePrimary) {
     ASSERT_EQ(report.primary_caller_count, 0);
     EXPECT_EQ(report.active_calls.size(), is_partitioned ? 1 : 0);
   }
+}
+
+TEST(LoadReportTest, CountsCallersThatAreBothCutOffAsSilent) {
+  MemoryMesh mesh({{}, {}});
+  const auto callers = mesh.add_call(5);
+  mesh.run_for(3s);
+  EXPECT_EQ(mesh.get_relay(1).build_load_report().silent_caller_count, 0);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != callers.first.address && datagram.source != callers.second.address;
+  };
+  mesh.run_for(3s);
+  EXPECT_EQ(mesh.get_relay(1).build_load_report().silent_caller_count, 1);
+}
+
+TEST(LoadReportTest, TrunkThatStaysCutIsReportedAsDialled) {
+  MemoryMesh mesh({{}, {}, {}});
+  mesh.run_for(3s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return std::set{datagram.source, datagram.destination} != std::set{mesh.get_address(1), mesh.get_address(2)};
+  };
+  mesh.get_relay(1).build_load_report();
+  mesh.run_for(90s);
+  EXPECT_THAT(mesh.get_relay(1).build_load_report().former_neighbours,
+              testing::ElementsAre(testing::FieldsAre(2, testing::_, true)));
 }
 
 }  // namespace

@@ -7,19 +7,6 @@
 namespace wovenline {
 namespace {
 
-TEST(ReportKnownIssue, CallWithBothCallersCutOffIsNotCountedAsDegraded) {
-  MemoryMesh mesh({{}, {}});
-  const auto callers = mesh.add_call(5);
-  mesh.run_for(3s);
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    return datagram.source != callers.first.address && datagram.source != callers.second.address;
-  };
-  mesh.run_for(6s);
-  const LoadReport report = mesh.get_relay(1).build_load_report();
-  ASSERT_EQ(report.primary_caller_count, 1);
-  report_expected_failure(report.degraded_caller_count == 0, "a call whose callers are both cut off is not degraded");
-}
-
 TEST(ReportKnownIssue, LossOfAnIdleTrunkOutlastsTheFault) {
   MemoryMesh mesh({{}, {}});
   mesh.run_for(3s);

@@ -53,6 +53,7 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
           {"reserved_callers", make_optional_value(validity.has_current_ledger, relay.reserved_caller_count)},
           {"primary_callers", make_optional_value(is_known, report.primary_caller_count)},
           {"degraded_callers", make_optional_value(is_known, report.degraded_caller_count)},
+          {"silent_callers", make_optional_value(is_known, report.silent_caller_count)},
           {"cpu_load", make_optional_value(is_known, report.cpu_load)},
           {"layers",
            make_optional_value(is_known, describe_packet_counts(report.expected_packets, report.on_time_packets))}};
@@ -168,20 +169,35 @@ std::vector<RouteUsage> list_call_routes(const MeshSnapshot& snapshot, const std
   return routes;
 }
 
-// A former trunk may have been closed as unneeded, but not if one of its ends has no other.
+// A former trunk may have been closed as unneeded, but not if one of its ends dials it or has no other.
 std::vector<LinkMeasurement> list_lost_trunks(const MeshSnapshot& snapshot, const MeshSnapshot::Relay& relay) {
   const auto is_isolated = [](const MeshSnapshot::Relay& end) {
     return end.state == "down" || (is_current(end) && std::ranges::none_of(end.report.links, &LinkMeasurement::usable));
   };
   std::vector<LinkMeasurement> trunks;
-  for (const auto& [id, delay] : relay.report.former_neighbours) {
+  for (const auto& [id, delay, is_dialled] : relay.report.former_neighbours) {
     const auto neighbour = snapshot.relays.find(id);
-    if (neighbour != snapshot.relays.end() && (is_isolated(relay) || is_isolated(neighbour->second)) &&
-        std::ranges::count(relay.report.links, id, &LinkMeasurement::neighbour) == 0) {
+    if (neighbour == snapshot.relays.end() ||
+        std::ranges::count(relay.report.links, id, &LinkMeasurement::neighbour) > 0)
+      continue;
+    const MeshSnapshot::Relay& other = neighbour->second;
+    const bool is_dialled_by_other =
+        is_current(other) && std::ranges::any_of(other.report.former_neighbours, [&](const auto& entry) {
+          return entry.relay == relay.contact.id && entry.is_dialled;
+        });
+    if (is_dialled || is_dialled_by_other || is_isolated(relay) || is_isolated(other))
       trunks.push_back({.neighbour = id, .delay = delay});
-    }
   }
   return trunks;
+}
+
+// A caller may be on any relay that runs without reporting, and on one of its own that is only cut off.
+json list_unobserved_relays(const MeshSnapshot& snapshot, const std::set<RelayId>& carrying_relays) {
+  std::vector<RelayId> ids;
+  for (const auto& [id, relay] : snapshot.relays) {
+    if (!is_current(relay) && (relay.state != "down" || carrying_relays.contains(id))) ids.push_back(id);
+  }
+  return list_relay_names(snapshot, ids);
 }
 
 }  // namespace
@@ -253,12 +269,13 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
     call["callers"].push_back(std::move(caller));
   }
   call["routes"] = json::array();
-  for (const RouteUsage& usage : list_call_routes(snapshot, list_carrying_relays(record, activity), callers)) {
+  const std::set<RelayId> carrying_relays = list_carrying_relays(record, activity);
+  for (const RouteUsage& usage : list_call_routes(snapshot, carrying_relays, callers)) {
     json route = describe_route(snapshot, usage);
     route["links"] = json::array();
     for (size_t hop = 0; hop + 1 < usage.route.size(); ++hop) {
       const auto from = snapshot.relays.find(usage.route[hop]);
-      if (from == snapshot.relays.end()) continue;
+      if (from == snapshot.relays.end() || !is_current(from->second)) continue;
       for (const LinkMeasurement& link : from->second.report.links) {
         if (link.neighbour == usage.route[hop + 1])
           route["links"].push_back(describe_trunk(snapshot, from->second, link));
@@ -266,7 +283,7 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
     }
     call["routes"].push_back(std::move(route));
   }
-  call["findings"] = list_call_findings(call);
+  call["findings"] = list_call_findings(call, list_unobserved_relays(snapshot, carrying_relays));
   return call;
 }
 

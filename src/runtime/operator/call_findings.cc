@@ -64,7 +64,7 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
 
 }  // namespace
 
-json list_call_findings(const json& call) try {
+json list_call_findings(const json& call, const json& unobserved_relays) try {
   std::set<std::string> findings;
   for (const json& route : call.at("routes")) {
     for (const json& link : route.at("links")) add_link_findings(link, call.at("participants"), findings);
@@ -75,7 +75,13 @@ json list_call_findings(const json& call) try {
     ++primary_count;
     add_caller_findings(caller, call.at("participants"), findings);
   }
-  if (primary_count < 2) findings.insert(fmt::format("{} of the 2 callers are attached to a relay.", primary_count));
+  if (primary_count < 2) {
+    findings.insert(
+        unobserved_relays.empty()
+            ? fmt::format("{} of the 2 callers are attached to a relay.", primary_count)
+            : fmt::format("The state of {} of the 2 callers is unknown, because there is no current report of {}.",
+                          2 - primary_count, format_cell(unobserved_relays)));
+  }
   return findings;
 } catch (const json::exception& error) {
   return json::array({fmt::format("A relay's description of the call is malformed: {}", error.what())});

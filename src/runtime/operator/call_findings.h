@@ -8,6 +8,7 @@ namespace wovenline {
 inline constexpr double kNotableLossPercent = 2;
 
 // Sentences on what harms a live call. call is the reply of GET /v1/calls/{call_id}/diagnostics.
-nlohmann::json list_call_findings(const nlohmann::json& call);
+// unobserved_relays names those that may have its callers, but have no current report.
+nlohmann::json list_call_findings(const nlohmann::json& call, const nlohmann::json& unobserved_relays);
 
 }  // namespace wovenline

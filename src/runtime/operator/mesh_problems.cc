@@ -135,6 +135,10 @@ void add_relay_problems(const json& relay, bool is_view_complete, Problems& prob
   } else if (relay.at("degraded_callers") > 0) {
     problems.push_back(fmt::format("{} has {} degraded callers.", subject, relay.at("degraded_callers").dump()));
   }
+  if (state == "ready" && relay.value("silent_callers", json()) > 0) {
+    problems.push_back(fmt::format("{} has {} silent callers, which are cut off or have moved to another relay.",
+                                   subject, relay["silent_callers"].dump()));
+  }
 }
 
 }  // namespace
@@ -158,6 +162,16 @@ Problems list_view_problems(const json& mesh) {
                     subject, unknown_count, relays.size()));
   }
   return problems;
+}
+
+Problems list_table_problems(const json& mesh) {
+  if (!mesh.value("is_complete", true)) return list_view_problems(mesh);
+  std::vector<json> relays = mesh.at("relays");
+  std::erase_if(relays, [](const json& relay) { return relay.at("state") != "unknown"; });
+  if (relays.empty()) return {};
+  return {fmt::format(
+      "This view is incomplete: it lacks the trunks and routes of {}, whose reports no control node receives.",
+      format_cell(group_nodes(relays, {"state"}).at(0).at("names")))};
 }
 
 Problems list_mesh_problems(const json& mesh) {

@@ -13,5 +13,7 @@ nlohmann::json group_running_nodes(const nlohmann::json& mesh, const std::vector
 std::vector<std::string> list_mesh_problems(const nlohmann::json& mesh);
 // The part of those that concerns the reply itself, and so applies to every view of it.
 std::vector<std::string> list_view_problems(const nlohmann::json& mesh);
+// Why the links or the routes of mesh may lack rows.
+std::vector<std::string> list_table_problems(const nlohmann::json& mesh);
 
 }  // namespace wovenline

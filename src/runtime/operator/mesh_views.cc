@@ -148,7 +148,7 @@ json fetch_links_view(ControlClient& client, const ViewFilter& filter) {
   };
   std::stable_sort(links.begin(), links.end(),
                    [&](const json& first, const json& second) { return get_severity(first) > get_severity(second); });
-  return {{"links", std::move(links)}, {"problems", list_view_problems(mesh)}};
+  return {{"links", std::move(links)}, {"problems", list_table_problems(mesh)}};
 }
 
 void print_links_view(std::ostream& output, const json& view) {
@@ -167,7 +167,7 @@ json fetch_routes_view(ControlClient& client, const ViewFilter& filter) {
   std::stable_sort(routes.begin(), routes.end(), [](const json& first, const json& second) {
     return first.at("flow_count") > second.at("flow_count");
   });
-  return {{"routes", std::move(routes)}, {"problems", list_view_problems(mesh)}};
+  return {{"routes", std::move(routes)}, {"problems", list_table_problems(mesh)}};
 }
 
 void print_routes_view(std::ostream& output, const json& view) {
