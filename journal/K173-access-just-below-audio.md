@@ -1,4 +1,4 @@
-# K173: Links just below the audio rate deliver no audio (open)
+# K173: Links just below the audio rate delivered no audio
 
 ## Found by
 
@@ -6,17 +6,45 @@ A model-run simulation for K161.
 
 ## How it showed
 
-When both callers' links fall to 80 kbit/s behind 250 ms of queue, audio is late for as long as that lasts.
+When both callers' links fell to 80 kbit/s behind 250 ms of queue, audio was late for as long as that lasted. Links of
+85 to 90 kbit/s, which hold the audio, did the same. All figures are simulated.
 
 ## Cause
 
-By reading: a link that carries only audio, and has shown a higher capacity, takes a queue of up to 250 ms for that of
-other traffic. Two such queues exceed the deadline.
+Traced. The queue grew while the link sent a sixth of its former capacity, so it counted as that of other traffic. Its
+overflow set the capacity to the floor for loss, 185 kbit/s, which copies then filled. The link learned up to 45% as
+random loss, and forgot the queue with its base delay. Nothing could withdraw the verdict on other traffic.
+
+Gaps behind 500 ms queues had also grown since ec7ab6e. A downlink counted as having held its audio twice while the
+peer's uplink was losing most of that audio, and then waited for 280 ms of queue (K161). It now compares with the
+highest audio rate; that alone gains 0.2 points.
 
 ## Fix
 
-None was tried.
+`SaturationDetector` fits the intervals between arrivals to the delivered sizes, and to the intervals between the send
+times. Datagrams that have a queue to themselves leave it back to back, so the sizes fit better. The ratio of the squared
+errors had a median of 0.1 on narrow links, and was under 0.4 in about 0.2% of the intervals beside TCP or other calls.
+Below 0.4, the throughput becomes the capacity. Above 2, audio and its first copy get their rate back.
 
 ## Tests
 
-`access_just_below_the_audio_rate` is the expected failure.
+`NarrowAccessLinkTest`. The first case rose from 24 to 90% of its audio. On 160 links of 50 to 100 kbit/s with queues of
+50 to 1,000 ms:
+
+| | Audio on time | Mean of the longest gaps |
+|---|---|---|
+| ec7ab6e | 66.5% | 8.2 s |
+| Before the fix | 65.2% | 8.6 s |
+| With it | 84.9% | 1.8 s |
+
+The onset still costs about 2 s behind long queues; `fall_to_the_audio_rate` is the expected failure.
+
+## Cost
+
+None measured. 80 seeds of each of the six scorecard families with access links have 3 breaches before and after, and
+0.93 against 0.94% of bad windows.
+
+## What failed
+
+A standing queue with overflow as the only evidence gave 81%, but slowed the audio of calls that share a link: their
+worst flows lost 2 points. So did a ratio of 0.7 or more.

@@ -1,4 +1,4 @@
-# K175: After a failover, an access queue grows for seconds
+# K175: After a failover, an access queue grew for seconds
 
 ## Found by
 
@@ -6,13 +6,25 @@ A model-run comparison of the scorecard, in `mobile_failover` seed 515004.
 
 ## How it showed
 
-After one clean failover on a link of 1.24 Mbit/s with a 251 ms queue and 3% loss, the round trip creeps up and audio is
-late for 3.6 s. That scenario has a gap over 1 s on 8 of 20 seeds, and on 7 with ec7ab6e (simulated).
+After one clean failover on a link of 1.24 Mbit/s with a 251 ms queue and 3% loss, the round trip crept up and audio was
+late for 3.6 s. That scenario had a gap over 1 s on 8 of 20 seeds, and on 7 with ec7ab6e (simulated).
 
 ## Cause
 
-Not traced. The caller makes no further move, so the access rate controller is suspected.
+Traced. The new primary's first sample met 180 ms of queue from the failover. It had not sent that, so it concluded that
+other traffic shares the link. Its pulses then allowed for that traffic and raised the capacity to 1.41 Mbit/s. The
+link's own queue grew, the false capacity could not explain it, and that renewed the verdict.
 
-## State
+## Fix
 
-Open; no fix was tried. `access_queue_grows_after_failover.toml` is expected to fail.
+A queue in the 800 ms after a link adopts a capacity counts as its own. And the detector of K173 withdraws a verdict on
+other traffic, whatever led to it.
+
+## Tests
+
+`OwnAccessQueueTest.QueueDoesNotGrowAfterAFailover`. On 12 seeds, gaps over 1 s fell from 6 to none, and the mean of the
+worst flows rose from 87.7 to 99.3%. Either part alone gives that result.
+
+## Cost
+
+None measured.

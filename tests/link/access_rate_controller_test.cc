@@ -25,9 +25,12 @@ class AccessRateControllerTest : public testing::Test {
     Duration max_queue_delay{};
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       deliver_feedback();
-      rate_ = controller_.update_rate(
-          now_, {.essential_rate = kEssentialRate, .video_rate = video_rate_, .carried_video_rate = video_rate_},
-          bytes_in_flight_);
+      rate_ = controller_.update_rate(now_,
+                                      {.essential_rate = kEssentialRate,
+                                       .peak_essential_rate = kEssentialRate,
+                                       .video_rate = video_rate_,
+                                       .carried_video_rate = video_rate_},
+                                      bytes_in_flight_);
       DataRate send_rate = rate_.is_probing ? rate_.pacing_rate : kEssentialRate + video_rate_;
       if (rate_.pacing_rate > DataRate()) send_rate = std::min(send_rate, rate_.pacing_rate);
       const auto size = static_cast<uint32_t>(std::clamp(send_rate.get_bytes_in(10ms), 200.0, 1200.0));

@@ -186,6 +186,7 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
              .carried_video_rate = carried_video_.rate * get_video_repair_factor()};
   if (offered_audio_.averaged_time == kDemandAveragingTime)
     peak_audio_rate_ = std::max(peak_audio_rate_, offered_audio_.rate);
+  demand_.peak_essential_rate = std::max(peak_audio_rate_, offered_audio_.rate) + kOverheadRate;
   demand_.is_muted = carried_video_.rate == DataRate() &&
                      offered_audio_.rate <
                          std::clamp(peak_audio_rate_ * kMaxMutedAudioShare, kMinProbingAudioRate, kMaxMutedAudioRate);

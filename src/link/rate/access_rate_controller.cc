@@ -66,6 +66,8 @@ constexpr Duration kMinSharedAudioOverloadDelay = 280ms;
 constexpr Duration kSpareCapacityMemory = 30s;
 // The link's own queue has drained this long after a signal, even at kOverloadedHoldGain.
 constexpr Duration kMaxOwnQueueTime = 2500ms;
+// The other signals hardly lower the capacity below this multiple of the audio.
+constexpr double kMaxSaturatedAudioGain = 1.3;
 
 // A frame that is lost behind this much queue has overflowed it.
 constexpr Duration kMinOverflowDelay = 13ms;
@@ -107,7 +109,10 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   const AccessSpan span(previous, sample_);
   const double decay = std::min(to_seconds(span.send_duration) / to_seconds(kBurstRateMemory), 1.0);
   burst_rate_ = std::max(burst_rate_ * (1 - decay), span.get_throughput(0));
-  if (!measurement_) {
+  detect_saturation(now, span);
+  if (sample_.send_time < replay_end_time_) {
+    cross_traffic_.record_own_queue(now, get_excess_delay());
+  } else if (!measurement_ && !saturated_rate_) {
     cross_traffic_.add_sample(now, span, get_excess_delay(), std::max(capacity_, kMinCapacity));
     has_cross_traffic_ = cross_traffic_.has_cross_traffic(now);
   }
@@ -159,8 +164,30 @@ bool AccessRateController::had_spare_capacity(Instant now) const {
   return now - spare_capacity_time_ < kSpareCapacityMemory;
 }
 
+// Slowing audio down drains a queue that is the link's own, and only loses audio behind that of other traffic.
+void AccessRateController::detect_saturation(Instant now, const AccessSpan& span) {
+  if (capacity_ > demand_.peak_essential_rate * kCopiedAudioGain) saturated_rate_.reset();
+  const std::optional<QueuedInterval> interval =
+      saturation_.add_sample(span, get_standing_queue_delay(), get_random_loss_fraction());
+  if (!interval || demand_.is_muted) return;
+  if (interval->source == QueuedInterval::Source::kOtherTraffic &&
+      (!saturated_rate_ || now - saturation_time_ > kMaxOwnQueueTime)) {
+    saturated_rate_.reset();
+    capacity_ = std::max(capacity_, get_min_lossy_capacity());
+  }
+  const bool is_narrow = interval->throughput < demand_.peak_essential_rate * kMaxSaturatedAudioGain;
+  if (interval->source != QueuedInterval::Source::kOwnTraffic || !(is_narrow || cross_traffic_.is_certain(now))) return;
+  adopt_capacity(now, interval->throughput);
+  if (is_narrow) saturated_rate_ = capacity_;
+  saturation_time_ = now;
+  drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
+  loss_.set_random_loss_fraction(saturation_.get_unqueued_loss_fraction());
+  cross_traffic_ = {};
+  has_cross_traffic_ = is_policed_ = false;
+}
+
 void AccessRateController::raise_capacity(Instant now) {
-  if (is_limited_ && now > drain_end_time_ && capacity_ > demand_.essential_rate * kCopiedAudioGain)
+  if (is_limited_ && now > drain_end_time_ && capacity_ > demand_.peak_essential_rate * kCopiedAudioGain)
     spare_capacity_time_ = now;
   // Other traffic keeps the queue and takes what the link yields. No pulse runs behind it, so audio would stay limited.
   if (is_limited_ && had_spare_capacity(now) && now - signal_time_ > kMaxOwnQueueTime &&
@@ -223,6 +250,7 @@ void AccessRateController::start_measurement(Instant now, const Measurement& mea
   const DataRate max_capacity = get_capacity().value_or(kMaxCapacity);
   measurement_ = measurement;
   measurement_->signal = sample_;
+  if (saturated_rate_) measurement_->min_capacity = std::min(measurement.min_capacity, *saturated_rate_);
   measurement_->max_capacity = max_capacity;
   is_limited_ = true;
   signal_time_ = now;
@@ -298,7 +326,8 @@ void AccessRateController::adopt_capacity(Instant now, DataRate capacity) {
   is_limited_ = true;
   signal_time_ = now;
   // The replay of the failover has yet to drain.
-  prober_.postpone_pulses(now + 2 * kDeliveryDeadline, /*has_capacity_changed=*/false);
+  replay_end_time_ = now + 2 * kDeliveryDeadline;
+  prober_.postpone_pulses(replay_end_time_, /*has_capacity_changed=*/false);
   measurement_.reset();
   loss_test_.reset();
 }
@@ -325,6 +354,7 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
 void AccessRateController::update_probing(Instant now) {
   if (prober_.is_active() || measurement_ || loss_test_ || now < drain_end_time_) return;
   if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now)) return;
+  if (saturated_rate_ && get_standing_queue_delay() > kMinOverflowDelay) return;
   // A pulse adds no delay to a queue that is already full, and would pass.
   if (const auto limit = shared_link_.get_limit(); limit && capacity_ >= std::max(*limit, get_min_lossy_capacity()))
     return;

@@ -7,6 +7,7 @@
 #include "link/rate/access_prober.h"
 #include "link/rate/cross_traffic_detector.h"
 #include "link/rate/frame_smoother.h"
+#include "link/rate/saturation_detector.h"
 #include "link/rate/shared_link_limiter.h"
 
 namespace wovenline {
@@ -15,6 +16,8 @@ namespace wovenline {
 struct AccessDemand {
   // Original audio with its retransmissions, headers, acknowledgements and control messages.
   DataRate essential_rate;
+  // The same at the highest audio rate so far. Loss before this link does not lower it.
+  DataRate peak_essential_rate;
   // The copies of audio that take precedence over video, and all that the repair policy asks for.
   DataRate reserved_copy_rate;
   DataRate copy_rate;
@@ -101,6 +104,7 @@ class AccessRateController {
   void process_sample(Instant now, const AccessSample& previous, const AccessPathState& path);
   void restart_detection();
   bool had_spare_capacity(Instant now) const;
+  void detect_saturation(Instant now, const AccessSpan& span);
   void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
   void detect_excess_loss(Instant now, const AccessSample& previous);
@@ -126,16 +130,22 @@ class AccessRateController {
   AccessDemand demand_;
   DataRate capacity_;
   DataRate burst_rate_;
+  // The throughput of a link that audio alone has filled, until the capacity holds the audio twice.
+  std::optional<DataRate> saturated_rate_;
   bool is_limited_ = false;
   bool is_policed_ = false;
   // As of the newest sample.
   bool has_cross_traffic_ = false;
   Instant signal_time_ = kDistantPast;
+  Instant saturation_time_ = kDistantPast;
+  // Until then, a queue may remain from before adopt_capacity.
+  Instant replay_end_time_ = kDistantPast;
   Instant spare_capacity_time_ = kDistantPast;
   Instant drain_end_time_ = kDistantPast;
   AccessDelayDetector delay_;
   AccessLossDetector loss_;
   CrossTrafficDetector cross_traffic_;
+  SaturationDetector saturation_;
   SharedLinkLimiter shared_link_;
   FrameSmoother smoother_;
   AccessProber prober_;

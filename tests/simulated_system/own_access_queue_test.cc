@@ -1,0 +1,60 @@
+// A call must tell a queue of its own datagrams on an access link from that of other traffic, and drain it.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+nlohmann::json simulate_audio(uint64_t seed, std::string_view text) {
+  return Simulation(parse_scenario(fmt::format("seed = {}\n{}", seed, text), "test.toml"), 1).finish_run().at("audio");
+}
+
+// The capacity in Mbit/s, the queue in milliseconds, and the lowest share of audio on time.
+using NarrowAccessLinkTest = testing::TestWithParam<std::tuple<double, int, double>>;
+
+// The audio takes 0.084 Mbit/s.
+TEST_P(NarrowAccessLinkTest, AudioIsOnTimeAgainAfterTheFall) {
+  const auto& [capacity_mbit_s, queue_ms, min_percent] = GetParam();
+  const nlohmann::json audio = simulate_audio(1, fmt::format(R"(duration_s = 20
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 20 }}]
+calls = [{{ name = "main", count = 4, from = "a", to = "b", access = {{ delay_ms = 20 }} }}]
+events = [{{ at_s = 3, action = "set_access", group = "main", capacity_mbit_s = {}, queue_ms = {} }}]
+)",
+                                                             capacity_mbit_s, queue_ms));
+  EXPECT_GE(audio.at("on_time_percent").get<double>(), min_percent);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, NarrowAccessLinkTest,
+                         testing::Values(std::tuple(0.08, 250, 80), std::tuple(0.08, 100, 85),
+                                         std::tuple(0.06, 200, 50)));
+
+// The replay of the failover leaves a queue that the new primary has not sent itself.
+TEST(OwnAccessQueueTest, QueueDoesNotGrowAfterAFailover) {
+  for (const uint64_t seed : {515004, 515005, 515007}) {
+    const nlohmann::json audio = simulate_audio(seed, R"(duration_s = 23
+regions = [{ name = "r0", relays = 2 }, { name = "r1", relays = 3 }, { name = "hub", relays = 2 }]
+links = [
+  { between = ["r0", "r1"], delay_ms = 38.72, jitter_ms = 2 },
+  { between = ["r0", "hub"], delay_ms = 17.236, jitter_ms = 2 },
+  { between = ["hub", "r1"], delay_ms = 43.72, jitter_ms = 2, capacity_mbit_s = 6.242, queue_ms = 526.009 },
+]
+events = [{ at_s = 6, until_s = 22.6, action = "pause", target = "r1-1" }]
+
+[[calls]]
+name = "main"
+count = 19
+from = "r0"
+to = "r1"
+video_kbit_s = [300, 500]
+access = { delay_ms = 29.751, jitter_ms = 9.735, loss_percent = 2.893, capacity_mbit_s = 1.243, queue_ms = 251.302 }
+)");
+    EXPECT_LE(audio.at("max_gap_ms").get<double>(), 1000) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace wovenline
