@@ -184,6 +184,39 @@ TEST_F(RestoreTest, AutomaticRoundDoesNotReplaceThatOfAnOperator) {
   expect_all_calls_present();
 }
 
+TEST_F(RestoreTest, ReplacedHostDoesNotRestartTheClusterWithoutItsReplacement) {
+  create_cluster();
+  const fs::path former_config = get_node_file(0, ".toml");
+  const fs::path former_log = get_node_file(0, ".former.log");
+  cluster_->kill_node(0);
+  cluster_->rename_node(0);
+  for (size_t node : {1, 2}) cluster_->get_process(node).send_signal(SIGHUP);
+  cluster_->start_node(0);
+  ASSERT_EQ(cluster_->run_command({"replace-member", "--dead", "control-0"}).exit_status, 0);
+  expect_working_cluster();
+  cluster_->signal_node(1, SIGSTOP);
+  cluster_->save_disk(1);
+  cluster_->signal_node(1, SIGCONT);
+  cluster_->kill_node(2);
+  admit_call("missing-on-the-old-disks");
+  kill_nodes({0, 1});
+  cluster_->restore_saved_disk(1);
+  start_nodes({1, 2});
+
+  const ChildProcess former(
+      {.arguments = {WOVENLINE_BINARY, "control", "--config", former_config}, .log_file = former_log});
+  cluster_->wait_until("the replaced host begins a round", [&] {
+    return testing::Value(read_file(former_log), testing::ContainsRegex("omits node|restarting the cluster"));
+  });
+  EXPECT_THAT(read_file(former_log), testing::ContainsRegex("omits node ..control-3"));
+  ChildProcess recover({.arguments = {WOVENLINE_BINARY, "control", "recover", "--yes", "--config", former_config},
+                        .log_file = get_node_file(0, ".recover.log")});
+  EXPECT_EQ(recover.wait_for_exit(60s), 2);
+  EXPECT_THAT(read_file(get_node_file(0, ".recover.log")), HasSubstr("omits node 'control-3'"));
+  cluster_->start_node(0);
+  expect_working_cluster();
+}
+
 TEST_F(RestoreTest, DataThatAppearsAfterTheStartIsUsed) {
   create_stopped_cluster();
   for (size_t node : {0, 1, 2}) fs::rename(cluster_->get_data_directory(node) / "etcd", get_saved_directory(node));

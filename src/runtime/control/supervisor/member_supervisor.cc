@@ -114,7 +114,7 @@ MemberStatus MemberSupervisor::get_status() const {
     status.elected_node_name.clear();
   const auto config = config_.get_config();
   status.node_name = config->name;
-  for (const ControlNodeAddress& node : config->nodes) status.listed_peer_urls[node.name] = node.etcd_peer_url;
+  status.listed_peer_urls = list_peer_urls(*config);
   status.incarnation = incarnation_;
   status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
   if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
@@ -148,7 +148,10 @@ void MemberSupervisor::set_ledger_audit(uint64_t start_count, const LedgerAudit&
 
 json MemberSupervisor::execute_command(std::string_view command, const json& arguments) {
   if (command == "status") return get_status();
-  if (command == "stop") return stop_for_round(arguments.value("is_operator", false));
+  if (command == "stop") {
+    require_complete_round(arguments.value("peer_urls", PeerUrls()));
+    return stop_for_round(arguments.value("is_operator", false));
+  }
   if (command == "inspect") {
     const std::scoped_lock lock(transition_mutex_);
     return describe_disk();
@@ -453,6 +456,19 @@ void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
 void MemberSupervisor::set_problem(const std::string& problem) {
   const std::scoped_lock lock(status_mutex_);
   if (std::exchange(status_.problem, problem) != problem) log_warning("etcd member is waiting", {{"reason", problem}});
+}
+
+// A replaced host keeps its former [[nodes]], and would restart the cluster without the disk of its replacement.
+void MemberSupervisor::require_complete_round(const PeerUrls& sender_urls) {
+  const auto config = config_.get_config();
+  // An earlier release sends no list, and is obeyed while the node that coordinates rounds runs such a release.
+  if (sender_urls.empty()) {
+    const NodeStatus coordinator = peers_.fetch_status(config->nodes.front());
+    if (coordinator.member && coordinator.member->listed_peer_urls.empty()) return;
+  }
+  if (const auto name = find_omitted_node(list_peer_urls(*config), sender_urls))
+    throw ClusterError(fmt::format("refusing a restart by a sender whose [[nodes]] omits node '{}' at {}", *name,
+                                   config->find_node(*name)->etcd_peer_url));
 }
 
 json MemberSupervisor::stop_for_round(bool is_operator) {

@@ -138,8 +138,20 @@ void print_recovery_risks(const Statuses& statuses, const std::vector<NodeDisk>&
     fmt::print("That node starts alone, and admissions resume only when a majority of the nodes has joined.\n");
 }
 
+void require_complete_list(const Statuses& statuses, const PeerUrls& urls) {
+  for (const NodeStatus& status : statuses) {
+    if (!status.member) continue;
+    if (const auto name = find_omitted_node(status.member->listed_peer_urls, urls)) {
+      throw InputError(
+          fmt::format("this configuration omits node '{}' at {}, which {} lists; give all nodes the same [[nodes]]",
+                      *name, status.member->listed_peer_urls.at(*name), status.node.name));
+    }
+  }
+}
+
 Statuses wait_until_stoppable(Operator& operation) {
-  return operation.wait_for_cluster("the nodes that answer may be stopped", [](const Statuses& current) {
+  return operation.wait_for_cluster("the nodes that answer may be stopped", [&](const Statuses& current) {
+    require_complete_list(current, operation.get_peers().get_peer_urls());
     require_no_leader(current);
     return may_stop_all(current);
   });

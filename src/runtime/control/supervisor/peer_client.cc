@@ -14,6 +14,19 @@ Duration get_command_timeout(const ControlConfig& config) { return 10s + 6 * con
 
 }  // namespace
 
+PeerUrls list_peer_urls(const ControlConfig& config) {
+  PeerUrls urls;
+  for (const ControlNodeAddress& node : config.nodes) urls[node.name] = node.etcd_peer_url;
+  return urls;
+}
+
+std::optional<std::string> find_omitted_node(const PeerUrls& required_urls, const PeerUrls& urls) {
+  for (const auto& [name, url] : required_urls) {
+    if (!urls.contains(name) || urls.at(name) != url) return name;
+  }
+  return std::nullopt;
+}
+
 json parse_peer_reply(const std::string& node_name, const HttpResult& result) {
   if (!result.response) throw ClusterError(fmt::format("{}: {}", node_name, result.error));
   json reply = json::parse(result.response->body, nullptr, false);

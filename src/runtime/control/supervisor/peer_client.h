@@ -27,6 +27,13 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kWaiting, "waiting"},
 // What the node has found in the log of its running member. Earlier versions do not report it.
 enum class LedgerState : uint8_t { kUnknown, kLoading, kLoaded, kDamaged };
 
+// Each etcd_peer_url in a node's [[nodes]], by name.
+using PeerUrls = std::map<std::string, std::string>;
+
+PeerUrls list_peer_urls(const ControlConfig& config);
+// The name of a node of required_urls that urls lacks or has at another address.
+std::optional<std::string> find_omitted_node(const PeerUrls& required_urls, const PeerUrls& urls);
+
 struct MemberStatus {
   MemberState state = MemberState::kWaiting;
   bool has_data = false;
@@ -51,8 +58,8 @@ struct MemberStatus {
   // Why the node does not serve, if that is known.
   std::string problem;
   std::string node_name;
-  // Each etcd_peer_url in the node's [[nodes]], by name; empty if it does not report them.
-  std::map<std::string, std::string> listed_peer_urls;
+  // Empty if the node runs an earlier release.
+  PeerUrls listed_peer_urls;
   // Random for each process.
   uint64_t incarnation = 0;
   MemberId member_id = 0;
@@ -122,6 +129,7 @@ class PeerClient {
         execute_own_command_(std::move(execute_own_command)),
         client_(make_peer_client_config(*config.get_config())) {}
 
+  PeerUrls get_peer_urls() const { return list_peer_urls(*config_.get_config()); }
   // Asks all nodes at once.
   std::vector<NodeStatus> fetch_statuses();
   // These two ask the process at node.url, even for the node itself.

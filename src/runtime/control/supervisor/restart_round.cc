@@ -50,8 +50,8 @@ std::vector<NodeDisk> inspect_disks(PeerClient& client, const std::vector<Contro
 
 RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin)
     : client_(client), nodes_(std::move(nodes)) {
-  for (const json& reply :
-       send_to_each_node(client_, nodes_, "stop", {{"is_operator", origin == RoundOrigin::kOperator}})) {
+  const json arguments{{"is_operator", origin == RoundOrigin::kOperator}, {"peer_urls", client_.get_peer_urls()}};
+  for (const json& reply : send_to_each_node(client_, nodes_, "stop", arguments)) {
     tokens_.push_back(reply.at("token"));
     disks_.push_back(parse_node_disk(nodes_[disks_.size()], reply));
   }
