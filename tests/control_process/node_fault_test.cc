@@ -7,6 +7,7 @@
 
 #include "control_process/supervision_fixture.h"
 #include "runtime/control/supervisor/etcd_disk.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -18,6 +19,19 @@ class NodeFaultTest : public SupervisionTest {
   std::string get_port_url(size_t node, uint16_t port) const {
     return absl::StrReplaceAll(cluster_->get_url(node),
                                {{fmt::format(":{}", kLabControlApiPort), fmt::format(":{}", port)}});
+  }
+
+  // The accept loop of etcd's TLS listener ends when it is out of files.
+  void stop_peer_ports() {
+    for (size_t node : {0, 1, 2}) {
+      const pid_t pid = cluster_->fetch_status(node)["etcd_pid"];
+      rlimit limit{};
+      ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, nullptr, &limit), 0);
+      const rlimit exhausted_limit{0, limit.rlim_max};
+      ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, &exhausted_limit, nullptr), 0);
+      cluster_->get_client().fetch_response(get_port_url(node, kLabEtcdPeerPort), {}, 300ms);
+      prlimit(pid, RLIMIT_NOFILE, &limit, nullptr);
+    }
   }
 };
 
@@ -71,10 +85,7 @@ TEST_F(NodeFaultTest, FullRestartLeavesOutAStarterThatHangs) {
     return read_disk_state(cluster_->get_data_directory(node) / "etcd").value().last_index;
   };
   const size_t hung = read_last_index(0) <= read_last_index(1) ? 0 : 1;
-  const fs::path program = cluster_->get_directory() / "hung-etcd";
-  write_file_atomically(program, "#!/bin/sh\n[ $1 = --version ] && exec etcd $1\nexec sleep 600\n");
-  fs::permissions(program, fs::perms::owner_all);
-  insert_setting(hung, "client_listen", fmt::format("program = '{}'\n", program.string()));
+  replace_etcd_start(hung, "exec sleep 600");
   start_nodes({0, 1, 2});
   expect_all_calls_present();
 }
@@ -114,17 +125,24 @@ TEST_F(NodeFaultTest, CopyOfARunningNodeDoesNotEvictItsMember) {
 TEST_F(NodeFaultTest, MembersWhosePeerPortsRanOutOfFilesAreRestarted) {
   create_cluster({.use_tls = true});
   admit_call("first");
-  for (size_t node : {0, 1, 2}) {
-    const pid_t pid = cluster_->fetch_status(node)["etcd_pid"];
-    rlimit limit{};
-    ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, nullptr, &limit), 0);
-    const rlimit exhausted_limit{0, limit.rlim_max};
-    ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, &exhausted_limit, nullptr), 0);
-    cluster_->get_client().fetch_response(get_port_url(node, kLabEtcdPeerPort), {}, 300ms);
-    prlimit(pid, RLIMIT_NOFILE, &limit, nullptr);
-  }
+  stop_peer_ports();
   cluster_->kill_node(0);
   cluster_->start_node(0);
+  expect_working_cluster();
+}
+
+// A known issue: only a full restart reopens the ports, and that needs every node.
+TEST_F(NodeFaultTest, NodeJoinsAfterAllPeerPortsRanOutOfFilesWhileAnotherIsDown) {
+  create_cluster({.node_count = 5, .use_tls = true});
+  kill_nodes({3, 4});
+  admit_call("first");
+  stop_peer_ports();
+  cluster_->start_node(3);
+  // Twice the time that the members need to notice their ports.
+  std::this_thread::sleep_for(10s);
+  report_expected_failure(cluster_->fetch_status(3)["call_count"] != 1,
+                          "no node can join while all peer ports are stuck and another node is down");
+  cluster_->start_node(4);
   expect_working_cluster();
 }
 
@@ -151,9 +169,8 @@ TEST_F(NodeFaultTest, PeerPortWithoutTlsDoesNotServeTheLedger) {
                               "--http2-prior-knowledge -H 'content-type: application/grpc' --data-binary @- " +
                               get_port_url(0, kLabEtcdPeerPort) + "/etcdserverpb.KV/Range";
   ChildProcess({.arguments = {"sh", "-c", command}, .log_file = get_node_file(0, ".reply")}).wait_for_exit(60s);
-  std::cout << (read_file(get_node_file(0, ".reply")).find("raft_term") == std::string::npos ? "UNEXPECTED PASS"
-                                                                                             : "EXPECTED FAILURE")
-            << ": without [tls], etcd's peer port serves the ledger to any client\n";
+  report_expected_failure(read_file(get_node_file(0, ".reply")).find("raft_term") != std::string::npos,
+                          "without [tls], etcd's peer port serves the ledger to any client");
 }
 
 }  // namespace

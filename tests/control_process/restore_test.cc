@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "control_process/supervision_fixture.h"
+#include "runtime/control/supervisor/membership_editor.h"
 #include "runtime/control/supervisor/restart_round.h"
 
 namespace wovenline {
@@ -19,6 +20,23 @@ class RestoreTest : public SupervisionTest {
     admit_call("first");
     wait_until_each_node_has_all_calls();
     for (size_t node = 0; node < node_count; ++node) cluster_->kill_node(node);
+  }
+
+  // As the node would before it crashes in its join.
+  LearnerGrant request_learner(size_t node) {
+    const LiveConfig config(load_control_config(get_node_file(0, ".toml")));
+    PeerClient peers(config);
+    LearnerGrant grant;
+    cluster_->wait_until("the node has a learner", [&] {
+      try {
+        grant = peers.send_command(config.get_config()->nodes[cluster_->wait_for_leader()], "add-learner",
+                                   {{"name", cluster_->get_name(node)}, {"cluster_id", 0}});
+        return true;
+      } catch (const ClusterError&) {
+        return false;
+      }
+    });
+    return grant;
   }
 
   fs::path get_saved_directory(size_t node) const { return cluster_->get_data_directory(node).string() + ".saved"; }
@@ -126,21 +144,30 @@ TEST_F(RestoreTest, ThreeOfFiveNodesAdmitAfterTheOthersCrashedWhileJoining) {
   create_cluster({.node_count = 5, .election_timeout = 1s});
   kill_nodes({3, 4});
   admit_call("first");
-  const LiveConfig config(load_control_config(get_node_file(0, ".toml")));
-  PeerClient peers(config);
-  for (const char* name : {"control-3", "control-4"}) {
-    cluster_->wait_until("the node has a learner", [&] {
-      try {
-        return peers
-            .send_command(config.get_config()->nodes[cluster_->wait_for_leader()], "add-learner",
-                          {{"name", name}, {"cluster_id", 0}})
-            .contains("member_id");
-      } catch (const ClusterError&) {
-        return false;
-      }
-    });
-  }
+  for (size_t node : {3, 4}) request_learner(node);
   admit_call("second");
+}
+
+TEST_F(RestoreTest, FailingJoinsOfTwoNodesKeepAQuorumOfThree) {
+  create_cluster({.node_count = 5, .election_timeout = 1s});
+  kill_nodes({3, 4});
+  for (size_t node : {3, 4}) request_learner(node);
+  admit_call("first");
+  for (size_t node : {3, 4, 3})
+    EXPECT_EQ(std::ranges::count(request_learner(node).members, false, &EtcdMember::is_learner), 4);
+}
+
+TEST_F(RestoreTest, ThreeVotersOfFiveNodesSurviveACrashDuringASlowJoin) {
+  create_cluster({.node_count = 5, .election_timeout = 1s});
+  kill_nodes({3, 4});
+  request_learner(4);
+  replace_etcd_start(3, "sleep 6; exec etcd \"$@\"");
+  cluster_->start_node(3);
+  wait_for_log_text(3, "state=\"joining\"");
+  // Longer than the delay of a placeholder voter for nodes that are down.
+  std::this_thread::sleep_for(5s);
+  cluster_->kill_node((cluster_->wait_for_leader() + 1) % 3);
+  admit_call("first");
 }
 
 TEST_F(RestoreTest, DeclinedRecoverLeavesTheMembersRunning) {

@@ -117,6 +117,14 @@ class SupervisionTest : public testing::Test {
     write_file_atomically(path, config.insert(config.find(next_text), setting));
   }
 
+  // The node then runs shell_command in place of etcd.
+  void replace_etcd_start(size_t node, const std::string& shell_command) const {
+    const std::filesystem::path program = get_node_file(node, ".etcd");
+    write_file_atomically(program, "#!/bin/sh\n[ $1 = --version ] && exec etcd $1\n" + shell_command + "\n");
+    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+    insert_setting(node, "client_listen", "program = '" + program.string() + "'\n");
+  }
+
   void TearDown() override {
     if (HasFailure() && cluster_) std::cerr << cluster_->read_logs();
   }

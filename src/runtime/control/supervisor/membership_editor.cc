@@ -12,10 +12,20 @@ namespace {
 constexpr Duration kGrantTimeout = 2s;
 // A node that runs asks to join within this time, which makes a placeholder needless.
 constexpr Duration kPlaceholderDelay = 3s;
+// With a placeholder, one crash ends the quorum, so a running join gets the time that the largest ledger needs.
+constexpr Duration kPlaceholderDelayDuringJoin = 20s;
 
 size_t count_voters(const std::vector<EtcdMember>& members) {
   return std::count_if(members.begin(), members.end(), [](const EtcdMember& member) { return !member.is_learner; });
 }
+
+bool is_placeholder(const EtcdMember& member) { return !member.is_learner && member.name.empty(); }
+
+bool needs_placeholder(size_t voter_count, const ControlConfig& config) {
+  return voter_count >= config.get_majority_count() && !config.is_quorum_a_majority(voter_count);
+}
+
+bool is_joining(const NodeStatus& status) { return status.member && status.member->state == MemberState::kJoining; }
 
 bool belongs_to_node(const EtcdMember& member, const std::string& node_name, const ControlConfig& config) {
   const ControlNodeAddress* node = config.find_node(node_name);
@@ -49,9 +59,14 @@ LearnerGrant MembershipEditor::add_learner(const std::string& node_name, uint64_
   }
   // etcd allows one learner, so one that was abandoned goes too.
   for (const EtcdMember& member : members) {
-    if (!member.is_learner && !belongs_to_node(member, node_name, *config)) continue;
+    if (member.is_learner) remove_member(member, count_voters(members));
+  }
+  for (const EtcdMember& member : members) {
+    if (member.is_learner || !belongs_to_node(member, node_name, *config)) continue;
     if (member.id == own_status.member_id) throw ClusterError("a node cannot replace its own running member");
-    remove_member(member, count_voters(members));
+    // The join may fail, and changes would be refused until the next placeholder.
+    if (is_placeholder(member) && needs_placeholder(count_voters(members) - 1, *config)) add_placeholder();
+    remove_member(member, count_voters(etcd_.list_members()));
   }
   const MemberId member_id = etcd_.add_member(node->etcd_peer_url, /*is_learner=*/true);
   granted_node_name_ = node_name;
@@ -84,40 +99,45 @@ bool MembershipEditor::remove_dead_member(const std::string& node_name) {
 void MembershipEditor::update_placeholder_voters() {
   const auto config = config_.get_config();
   const auto is_obsolete = [&](const EtcdMember& member) {
-    return !member.is_learner && member.name.empty() &&
+    return is_placeholder(member) &&
            std::ranges::count(config->nodes, member.peer_url, &ControlNodeAddress::etcd_peer_url) == 0;
-  };
-  const auto needs_placeholder = [&](const std::vector<EtcdMember>& members) {
-    return count_voters(members) >= config->get_majority_count() &&
-           !config->is_quorum_a_majority(count_voters(members));
   };
   std::vector<EtcdMember> members = etcd_.list_members();
   const Instant now = read_monotonic_clock();
-  minority_quorum_time_ =
-      needs_placeholder(members) ? std::optional(minority_quorum_time_.value_or(now)) : std::nullopt;
-  const bool is_due = now - minority_quorum_time_.value_or(now) > kPlaceholderDelay;
-  if (!is_due && std::ranges::none_of(members, is_obsolete)) return;
+  minority_quorum_time_ = needs_placeholder(count_voters(members), *config)
+                              ? std::optional(minority_quorum_time_.value_or(now))
+                              : std::nullopt;
+  const Duration delay = now - minority_quorum_time_.value_or(now);
+  if (delay <= kPlaceholderDelay && std::ranges::none_of(members, is_obsolete)) return;
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const size_t serving_count = std::ranges::count_if(statuses, &NodeStatus::has_raft_leader);
 
   const std::scoped_lock lock(mutex_);
   members = list_current_members();
+  const size_t voter_count = count_voters(members);
   if (const auto obsolete = std::ranges::find_if(members, is_obsolete); obsolete != members.end())
-    return remove_member(*obsolete, count_voters(members));
-  if (!needs_placeholder(members) || serving_count < count_voters(members)) return;
+    return remove_member(*obsolete, voter_count);
+  if (delay <= kPlaceholderDelayDuringJoin && std::ranges::any_of(statuses, is_joining)) return;
+  if (!needs_placeholder(voter_count, *config) || serving_count < voter_count || add_placeholder()) return;
+  // A node that crashes during its join leaves a learner at the only address that a placeholder can take.
+  const auto learner = std::ranges::find(members, true, &EtcdMember::is_learner);
   for (const NodeStatus& status : statuses) {
-    const ControlNodeAddress& node = status.node;
-    const auto member =
-        std::ranges::find_if(members, [&](const auto& other) { return belongs_to_node(other, node.name, *config); });
-    if (member != members.end()) {
-      // A node that crashes during its join leaves a learner.
-      if (!member->is_learner || status.member) continue;
-      remove_member(*member, count_voters(members));
-    }
+    if (learner != members.end() && !status.member && belongs_to_node(*learner, status.node.name, *config))
+      remove_member(*learner, voter_count);
+  }
+}
+
+bool MembershipEditor::add_placeholder() {
+  const auto config = config_.get_config();
+  const std::vector<EtcdMember> members = etcd_.list_members();
+  for (const ControlNodeAddress& node : config->nodes) {
+    if (std::ranges::any_of(members, [&](const auto& member) { return belongs_to_node(member, node.name, *config); }))
+      continue;
     log_info("adding a placeholder voter", {{"node", node.name}});
     etcd_.add_member(node.etcd_peer_url, /*is_learner=*/false);
-    return;
+    return true;
   }
+  return false;
 }
 
 void MembershipEditor::refresh_voter_count() {
@@ -142,7 +162,7 @@ void MembershipEditor::require_no_other_join(const std::string& node_name) {
     throw ClusterError(fmt::format("node '{}' is joining first", granted_node_name_));
   }
   for (const NodeStatus& status : peers_.fetch_statuses()) {
-    if (status.node.name != node_name && status.member && status.member->state == MemberState::kJoining) {
+    if (status.node.name != node_name && is_joining(status)) {
       throw ClusterError(fmt::format("node '{}' is joining first", status.node.name));
     }
   }

@@ -29,7 +29,8 @@ class MembershipEditor {
   // Removes the member of a node that does not answer. Returns false if there is no such member.
   bool remove_dead_member(const std::string& node_name);
   // If a majority of the nodes vote but their quorum is smaller than that, adds a voter for an absent node, which
-  // raises the quorum. That voter never runs, so it has no name. It is removed when its node joins or leaves [[nodes]].
+  // raises the quorum. That voter never runs, so it has no name. A join of its node moves it to another absent node,
+  // if it is still needed. It is removed when its node leaves [[nodes]].
   void update_placeholder_voters();
 
   // It falls before this node removes a voter, and otherwise follows refresh_voter_count.
@@ -38,6 +39,8 @@ class MembershipEditor {
 
  private:
   std::vector<EtcdMember> list_current_members();
+  // Returns false if every node has a member.
+  bool add_placeholder();
   void remove_member(const EtcdMember& member, size_t voter_count);
   void require_no_other_join(const std::string& node_name);
 
