@@ -90,6 +90,23 @@ TEST_F(NodeFaultTest, FullRestartLeavesOutAStarterThatHangs) {
   expect_all_calls_present();
 }
 
+// Like a read-only disk, a directory at the socket's path fails the start before etcd runs.
+TEST_F(NodeFaultTest, FullRestartLeavesOutTheLongestLogIfItsDirectoryCannotBePrepared) {
+  create_cluster();
+  admit_call("first");
+  const size_t leader = cluster_->wait_for_leader();
+  kill_nodes({(leader + 1) % 3, (leader + 2) % 3});
+  wait_for_problem(leader, "a restart needs every node");
+  cluster_->kill_node(leader);
+  const fs::path directory = cluster_->get_data_directory(leader) / "etcd";
+  const RaftDiskState disk = read_disk_state(directory).value();
+  ASSERT_GT(disk.last_index, disk.commit_index);
+  fs::remove(directory / "client:0");
+  fs::create_directories(directory / "client:0/entry");
+  start_nodes({0, 1, 2});
+  expect_all_calls_present();
+}
+
 TEST_F(NodeFaultTest, NodeThatCannotReachItsOwnUrlBootstrapsAndRestartsTheCluster) {
   cluster_.emplace();
   cluster_->kill_node(0);

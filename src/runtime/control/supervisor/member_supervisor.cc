@@ -493,7 +493,14 @@ void MemberSupervisor::start_for_round(uint64_t token, StartOrder order) {
     std::ranges::transform(order.members, std::back_inserter(peer_urls), &EtcdMember::peer_url);
     order.cluster_id = peers_.fetch_cluster_id(peer_urls);
   }
-  start_member(order, MemberState::kStarting, order.timeout_factor * estimate_start_timeout(*config, order.mode));
+  try {
+    start_member(order, MemberState::kStarting, order.timeout_factor * estimate_start_timeout(*config, order.mode));
+  } catch (const std::system_error& error) {
+    const std::scoped_lock status_lock(status_mutex_);
+    if (order.mode == StartMode::kFromDisk || order.mode == StartMode::kAlone)
+      status_.disk_damage = fmt::format("etcd cannot start on this disk: {}", error.what());
+    throw;
+  }
 }
 
 json MemberSupervisor::describe_disk() const {
