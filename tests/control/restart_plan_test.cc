@@ -39,6 +39,23 @@ TEST(RestartPlanTest, HalfOfTheVotersSufficeWithOneEmptyStarterButFewerDoNot) {
   EXPECT_THAT(plan_restart({{"a"}, {"b"}, make_disk("c", 3, 3, 60)}).problem, HasSubstr("only 1 of 3"));
 }
 
+// The member at the address of c may still run, and would elect itself or b with the vote of b.
+TEST(RestartPlanTest, NewestDiskStartsAloneIfAVoterIsOutsideTheRound) {
+  std::vector disks{make_disk("a", 1, 3, 60), make_disk("b", 2, 3, 20), NodeDisk{"c"}};
+  for (NodeDisk& disk : disks) {
+    disk.peer_url = "http://" + disk.node_name;
+    if (disk.state) disk.state->peer_urls = {{1, "http://a"}, {2, "http://b"}, {3, "http://c"}};
+  }
+  EXPECT_THAT(plan_restart(disks).starter_names, ElementsAre("a", "b"));
+  disks[2].peer_url = "http://replacement";
+  for (const bool is_empty : {false, true}) {
+    if (is_empty) disks[1].state.reset();
+    const RestartPlan plan = plan_restart(disks);
+    EXPECT_THAT(plan.starter_names, ElementsAre("a"));
+    EXPECT_TRUE(plan.starts_alone);
+  }
+}
+
 TEST(RestartPlanTest, EmptyStarterOfAnEarlierRoundDoesNotCountAsData) {
   EXPECT_THAT(plan_restart({{"a"}, make_disk("b", 2, 0, 0, {}), make_disk("c", 3, 3, 60)}).problem,
               HasSubstr("only 1 of 3"));

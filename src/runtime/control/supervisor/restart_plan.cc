@@ -115,11 +115,12 @@ RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
   return plan;
 }
 
-bool has_quorum_of_addresses(const RaftDiskState& state, const std::vector<NodeDisk>& disks) {
-  const size_t present_count = std::ranges::count_if(state.voters, [&](MemberId id) {
-    return !state.peer_urls.contains(id) || std::ranges::count(disks, state.peer_urls.at(id), &NodeDisk::peer_url) > 0;
+// The round has not stopped such a voter. If it runs, an election does not need the vote of the newest disk.
+bool has_voter_outside_round(const RaftDiskState& state, const std::vector<NodeDisk>& disks) {
+  return std::ranges::any_of(state.peer_urls, [&](const auto& member) {
+    return (state.voters.contains(member.first) || state.last_voters.contains(member.first)) &&
+           std::ranges::count(disks, member.second, &NodeDisk::peer_url) == 0;
   });
-  return present_count >= get_quorum_size(state);
 }
 
 }  // namespace
@@ -135,7 +136,10 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
   RestartPlan plan = plan_from_intact_disks(disks);
   if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
     return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
-  if (!plan.starter_names.empty() && !has_quorum_of_addresses(plan.newest_disk, disks)) plan.start_alone();
+  for (const NodeDisk& disk : disks) {
+    if (std::ranges::count(plan.starter_names, disk.node_name) > 0 && has_voter_outside_round(*disk.state, disks))
+      plan.start_alone();
+  }
   std::string damages;
   for (const NodeDisk& disk : disks) {
     if (disk.damage.empty()) continue;

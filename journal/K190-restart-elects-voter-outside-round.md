@@ -1,0 +1,22 @@
+# K190: `recover` lost calls that were on the disk it restarted from
+
+Found by a model-run test of the storage and the operator's tools. One node was cut off and replaced in `[[nodes]]`, another
+lost its disk, and the cut healed. `recover` reported success, and 50 of 100 acknowledged calls were gone in 5 of 7 runs.
+
+## Cause
+
+A round starts exactly a quorum, so that an election needs the newest disk's vote. That holds only if no other voter runs. The
+replaced node still did, and the empty member voted for it. The earlier guard covered only empty members, and only listed nodes
+that `recover` left out. By reading, an old disk could cast the same vote, also in an automatic round.
+
+## Fix
+
+If any starter records a voter at an address that the round has not stopped, the newest disk starts alone, which removes all other members.
+
+## Test
+
+`RestartPlanTest.NewestDiskStartsAloneIfAVoterIsOutsideTheRound` fails without the fix. The original script loses no call.
+
+## Cost
+
+After a `recover` without some node, the other nodes now always copy the ledger, which takes about 8 s and disk space for two copies.
