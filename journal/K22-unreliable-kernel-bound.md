@@ -28,7 +28,7 @@ relay either delivers that late packet, or refuses all calls with a round trip o
 worlds, and the holdover and the baselines use it. There is none at a first start or after a reboot of the whole mesh, and it fails if one direction of a link changes by just *e*.
 
 `search-faults --unreported-clock-faults` produces the last case. On ec7ab6e, seeds 51001027 and 51001457 of 2,000 have 283 and 392 late packets (simulated). In both, a
-whole region reboots with an error that matches the change of a route: about 280 ms for a rise from 57 to 335 ms, and 316 ms for one from 21 to 342 ms with jitter. They still fail.
+whole region reboots with an error that matches the change of a route: about 280 ms for a rise from 57 to 335 ms, and 316 ms for one from 21 to 342 ms with jitter.
 
 One detectable case remains: a container that cannot see `/run/systemd`, between a step by systemd-timesyncd and its next update.
 
@@ -38,7 +38,22 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Read only, because a test would change the machine's clock. Nothing found.
 
-## After all fixes
+## Late packets in the fault search
 
-On 2,000 new seeds from 62000001 with that option, ec7ab6e has late packets in three (88, 226 and 5,819 packets). The fixed code has them in the same three
-(613, 65 and 5,875), and one packet in seed 62000940. Those four were not traced.
+A model traced every late seed among 2,000 from 62000001 and 6,000 from 63000001, with added logging. Most had evidence that the boot check ignored.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 62000940 | Most links showed an error of 79 ms with an unchanged round trip. One link with an outdated baseline matched in one direction, and decided. That rule is also in ec7ab6e. | The links vote. |
+| 62000398 | One of four links kept its round trip by chance, and bounded an error of 230 ms to 60 ms. | That bound needs half of the links. |
+| 62000796 | The kernel stepped by 300 ms during the check, and then matched the other direction of a link. | After a step, one direction confirms nothing. |
+| 63000493, 63002315, 63003095, 63003877, 63004362, 63004415, 63005044 | A reboot beside changed routes | The three rules above; not separated. |
+| 63002247, 63003882, 63005371, and 51001457 | No relay had evidence, but callers saw mesh time step. They covered the old time for only 1.5 s, while their peers kept it. | A caller covers it until its drift reaches the new time, unless the step was announced beforehand. |
+
+**Test.** Four new cases in `mesh_clock_startup_test.cc` and `running_calls_outlive_a_false_clock_bound.toml` fail without these.
+
+**Cost.** A correct clock stays unconfirmed more often if most routes change during its reboot. A call that has seen an unannounced step pays that step, or the return delay, from its deadline.
+
+**What remains.** In seed 62000212 the whole mesh reboots with false clocks. One caller keeps the true time, which its relay's wide interval still contains. Its peer gets its first proof afterwards, 206 ms
+behind. No caller sees a contradiction. The two regions' kernels contradict each other, but equally so if the first is right, and then its time must be used. Calls that start after an undetected reboot have no
+memory either: `undetectable_false_clock_bound.toml`.

@@ -25,8 +25,10 @@ still failed on 24 of 60, because a replaced offered clock discarded the peer's 
 
 **Cost.** Five offers a second for 20 s, and less time for repair while the peer's clock is used.
 
-**What remains.** The peer's clock costs the return delay, so calls with a round trip over about 300 ms stay on mesh time and keep their gap. They would need the old and the
-new mesh time to be separate scales, with an ID on which all relays agree. A time source that smears leap seconds avoids the step.
+**Long calls.** The peer's clock costs the return delay, so calls with a round trip over about 300 ms first kept their gap. Separate scales for the old and the new mesh time would need an ID on which all
+relays agree, and proved unnecessary. During the notice before the step, both callers still have the old time, which proves most of an offer's delay. An offer says so in a spare bit, and the
+peer's clock then costs no more than mesh time. In `shared_clock_step_on_a_long_call.toml` the gap falls from 2,240 to 21 ms, and likewise for steps of -60 ms, ±300 ms and +1 s (simulated). Before a step of over 2 s
+the relays' intervals do not widen, so callers cannot tell the two sides apart; that gap stays at 360 ms.
 
 ## Report of its tester
 

@@ -164,6 +164,7 @@ class Client::Implementation final : private RelayListener {
     const std::optional<PacketArrival> arrival = receiver.receive_packet(packet);
     if (!arrival) return;
     if (context.now - arrival->local_send_time <= kDeliveryDeadline) connection.last_delivery_time = context.now;
+    if (arrival->is_clock_offer) return;
     // A peer that has just joined or restarted cannot decode the video that is already running.
     if (arrival->report && std::exchange(peer_epoch_, packet.header.epoch) != packet.header.epoch) {
       for (size_t index = 1; index < kLayerCount; ++index) {

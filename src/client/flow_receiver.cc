@@ -13,6 +13,10 @@ constexpr Duration kHandoffMargin = 1ms;
 constexpr Duration kMaxArrivalAge = 1s;
 // Exceeds the interval of the peer's reports.
 constexpr Duration kCurrentEpochTimeout = 300ms;
+// A queue can explain a send time up to this old. If the peer's clock is behind by as much, the peer notices that.
+constexpr Duration kMaxQueuedAge = 16s;
+// Outlasts the packets that were under way when this caller started.
+constexpr Duration kMinMismatchDuration = kDeliveryDeadline;
 
 }  // namespace
 
@@ -65,8 +69,24 @@ std::optional<PacketArrival> FlowReceiver::receive_packet(const Packet& packet) 
     if (!arrival && packet.header.stream == Stream::kReport && scale != kUnprovenScale)
       arrival = open_packet(packet, scale, kUnprovenScale);
   }
-  if (arrival) accept_opened_packet(packet.header, *arrival);
+  if (!arrival) {
+    record_unopened_packet(packet.header.send_time_ms);
+    return std::nullopt;
+  }
+  arrival->is_clock_offer = packet.header.stream == Stream::kReport && is_clock_offer(opened_payload_);
+  if (arrival->time_scale != kUnprovenScale) mismatch_time_ = kDistantPast;
+  accept_opened_packet(packet.header, *arrival);
   return arrival;
+}
+
+void FlowReceiver::record_unopened_packet(uint16_t send_time_ms) {
+  const Instant now = context_.now;
+  const std::optional<TimeBounds> bounds = context_.clock.get_bounds(kMeshScale, now);
+  if (!bounds) return;
+  const Duration age = bounds->earliest - expand_send_time(send_time_ms, bounds->latest);
+  if (age > kMaxArrivalAge && age < kMaxQueuedAge) return;
+  if (now - std::exchange(mismatch_time_, now) > kMaxArrivalAge) mismatch_start_time_ = now;
+  if (now - mismatch_start_time_ >= kMinMismatchDuration) context_.clock.discard_holdover(now);
 }
 
 void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArrival& arrival) {

@@ -18,6 +18,8 @@ struct PacketArrival {
   Instant local_send_time;
   // Set for the first copy of a report.
   std::optional<PeerReport> report;
+  // A clock offer can be opened even if nothing else of the peer can.
+  bool is_clock_offer = false;
 };
 
 class FlowReceiver {
@@ -53,6 +55,7 @@ class FlowReceiver {
   // Fills opened_payload_. nullopt unless the packet is authentic, recent, stamped on scale and sealed on sealed_scale.
   std::optional<PacketArrival> open_packet(const Packet& packet, TimeScaleId scale, TimeScaleId sealed_scale);
   std::optional<PacketArrival> check_send_time(uint16_t send_time_ms, TimeScaleId scale) const;
+  void record_unopened_packet(uint16_t send_time_ms);
   void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
   Epoch& find_or_add_epoch(uint32_t id);
   // For a new packet of epoch, which becomes the current one if that is silent. Returns true if it is the current one.
@@ -66,6 +69,9 @@ class FlowReceiver {
   // Packets that may have been sent before this time are refused, because an earlier instance of the SDK, or an epoch
   // that is no longer kept, may have delivered them.
   Instant history_start_time_;
+  // The first and the last of a series of packets whose send times fit no clock of this caller.
+  Instant mismatch_start_time_ = kNever;
+  Instant mismatch_time_ = kDistantPast;
   // The last is the peer's current one.
   std::vector<Epoch> epochs_;
   ReceptionMonitor monitor_;

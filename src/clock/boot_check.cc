@@ -30,22 +30,35 @@ void BootCheck::record_join(bool is_neighbour_ready) {
 }
 
 std::optional<OffsetInterval> BootCheck::compare_report(const OffsetInterval& report,
-                                                        const BaselineComparison& comparison) {
-  if (!comparison.is_repeated) return std::nullopt;
-  const auto is_within_bound = [&](Duration error) {
-    const Duration tolerance = report.get_width() / 2 + kErrorTolerance;
-    return std::chrono::abs(error) <= tolerance || comparison.baseline_error.widen_by(tolerance).contains(error);
-  };
-  if (std::chrono::abs(comparison.incoming_error - comparison.outgoing_error) <= kRoundTripTolerance) {
+                                                        std::span<const BaselineComparison> comparisons,
+                                                        size_t pending_link_count) {
+  size_t confirmation_count = 0;
+  size_t contradiction_count = 0;
+  size_t one_way_confirmation_count = 0;
+  std::optional<Duration> max_error;
+  for (const BaselineComparison& comparison : comparisons) {
+    const auto is_within_bound = [&](Duration error) {
+      const Duration tolerance = report.get_width() / 2 + kErrorTolerance;
+      return std::chrono::abs(error) <= tolerance || comparison.baseline_error.widen_by(tolerance).contains(error);
+    };
     const Duration error = (comparison.incoming_error + comparison.outgoing_error) / 2;
-    if (!is_within_bound(error)) return report.widen_by(kErrorFactor * std::chrono::abs(error));
-    has_passed_ = true;
-  } else if (comparison.is_stable &&
-             (is_within_bound(comparison.incoming_error) || is_within_bound(comparison.outgoing_error))) {
-    // The route has changed in one direction only.
-    has_passed_ = true;
+    if (std::chrono::abs(comparison.incoming_error - comparison.outgoing_error) > kRoundTripTolerance) {
+      one_way_confirmation_count += comparison.is_stable && (is_within_bound(comparison.incoming_error) ||
+                                                             is_within_bound(comparison.outgoing_error));
+    } else if (is_within_bound(error)) {
+      confirmation_count += comparison.is_repeated;
+    } else {
+      ++contradiction_count;
+      if (comparison.is_repeated) max_error = std::max(max_error.value_or(0us), std::chrono::abs(error));
+    }
   }
-  return std::nullopt;
+  // Among many changed routes, one can match the error by chance.
+  const size_t link_count = comparisons.size() + (is_starting() ? pending_link_count : 0);
+  const auto is_half_of_links = [&](size_t count) { return count > 0 && 2 * count >= link_count; };
+  has_passed_ = has_passed_ || confirmation_count > contradiction_count ||
+                (contradiction_count == 0 && !has_stepped_ && is_half_of_links(one_way_confirmation_count));
+  if (has_passed_ || !max_error || !is_half_of_links(confirmation_count + contradiction_count)) return std::nullopt;
+  return report.widen_by(kErrorFactor * *max_error);
 }
 
 void BootCheck::check_timeouts(bool is_exchange_pending) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "clock/offset_interval.h"
 
@@ -31,9 +32,14 @@ class BootCheck {
   // For a claim that connects this relay with the rest of the mesh.
   void record_join(bool is_neighbour_ready);
   void record_baseline() { has_baseline_ = true; }
-  // Passes the check if comparison confirms report. Otherwise, if the round trip is unchanged, returns report widened
-  // by a multiple of the apparent error.
-  std::optional<OffsetInterval> compare_report(const OffsetInterval& report, const BaselineComparison& comparison);
+  // The kernel has contradicted itself, so a link that is unchanged in only one direction no longer confirms it.
+  void record_step() { has_stepped_ = true; }
+  // Passes the check if the vote of comparisons, one per link, confirms report. Otherwise, if at least half of the
+  // round trips are unchanged, returns report widened by a multiple of the largest apparent error.
+  // pending_link_count more links have not completed a probe exchange.
+  std::optional<OffsetInterval> compare_report(const OffsetInterval& report,
+                                               std::span<const BaselineComparison> comparisons,
+                                               size_t pending_link_count);
   // Passes the check if no baseline has arrived in time. is_exchange_pending extends that wait.
   void check_timeouts(bool is_exchange_pending);
   void skip_check() { has_passed_ = true; }
@@ -49,6 +55,7 @@ class BootCheck {
   // running_duration_ from which the wait for baselines counts.
   std::optional<Duration> join_duration_;
   bool has_baseline_ = false;
+  bool has_stepped_ = false;
   bool has_passed_;
 };
 

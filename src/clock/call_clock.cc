@@ -20,6 +20,12 @@ constexpr Duration kMaxOfferedClockError = 20ms;
 constexpr Duration kMaxBridgedRoundTrip = 360ms;
 // An offer that appears older was made on the other side of a step too large for CallerClock to cover both times.
 constexpr Duration kMaxOfferDelay = 1500ms;
+// Above the delay of any route that carries audio, and below a leap second.
+constexpr Duration kMaxProvenOfferDelay = 500ms;
+// From the notice of a step to the step, and as long again for other relays.
+constexpr Duration kMaxStepDelay = 20s;
+// Relays follow a shared step only after two minutes, so a notice this soon after a step is for that same step.
+constexpr Duration kMinStepInterval = 2min;
 
 // nullopt if second is absent or contradicts first.
 std::optional<TimeBounds> intersect_bounds(const TimeBounds& first, const std::optional<TimeBounds>& second) {
@@ -48,6 +54,12 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
     asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay);
   }
+  // A notice that starts with the step is from a relay that has gained its proof, which the peer may not notice.
+  if (now - pending_step_time_ <= kMaxStepDelay) mesh_clock_.accept_step();
+  if (!mesh_clock_.is_disputed()) asserted_clock_.accept_step();
+  // Until a relay takes a shared step, its interval covers both times.
+  if (sample.is_from_primary && sample.is_stepping && sample.is_proven && is_wide) pending_step_time_ = now;
+  if (mesh_clock_.is_disputed()) wide_bounds_time_ = now;
   // With a precise interval, this relay would have bounded mesh time to about one round trip.
   const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now);
   if (is_wide && (!bounds || bounds->get_width() >= now - sample.request_time + kMinWideInterval)) {
@@ -57,6 +69,17 @@ void CallClock::add_sample(const ClockSample& sample) {
 
 void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
   application_clock_.add_sample(start_time, utc, end_time);
+  application_clock_.accept_step();
+}
+
+void CallClock::discard_holdover(Instant now) {
+  if (now - wide_sample_time_ > kWideSampleLifetime) return;
+  mesh_clock_ = asserted_clock_ = {};
+  wide_bounds_time_ = now;
+}
+
+bool CallClock::is_before_step(Instant now) const {
+  return now - pending_step_time_ <= kWideSampleLifetime && now - mesh_clock_.get_step_time() > kMinStepInterval;
 }
 
 std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
@@ -154,7 +177,8 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   }
   ClockOffer offer{.scale = offered_clocks_.front().scale,
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
-                   .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime};
+                   .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
+                   .is_before_step = is_before_step(now)};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
   if (offer.latest_mesh_time) offer.peer_clock_cost = peer_clock_cost_;
   if (const OfferedClock& previous = offered_clocks_.back(); offer.peer_clock_cost && previous.scale != offer.scale)
@@ -173,9 +197,17 @@ void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
     peer_clock_->min_offset += offer.time - offer.previous_clock->time;
     if (!is_in_clock_range(peer_clock_->min_offset)) peer_clock_.reset();
   }
-  // The offer with the least delay gives the best bound.
-  if (!peer_clock_ || peer_clock_->scale != offer.scale || offer.time > peer_clock_->get_earliest_time(now)) {
-    peer_clock_ = {offer.scale, offer.time.time_since_epoch() - now.time_since_epoch(), now};
+  // While both callers have the mesh time from before a step, it proves a part of the offer's delay.
+  MeshTime earliest_time = offer.time;
+  if (offer.is_before_step && offer.latest_mesh_time && is_before_step(now)) {
+    if (const std::optional<TimeBounds> bounds = get_mesh_bounds(now)) {
+      const Duration min_delay = bounds->earliest - *offer.latest_mesh_time;
+      if (min_delay > 0us && min_delay < kMaxProvenOfferDelay) earliest_time += min_delay;
+    }
+  }
+  // The offer with the least unproven delay gives the best bound.
+  if (!peer_clock_ || peer_clock_->scale != offer.scale || earliest_time > peer_clock_->get_earliest_time(now)) {
+    peer_clock_ = {offer.scale, earliest_time.time_since_epoch() - now.time_since_epoch(), now};
   }
   peer_clock_->mesh_lead = offer.latest_mesh_time ? std::optional(*offer.latest_mesh_time - offer.time) : std::nullopt;
   peer_clock_->receive_time = now;

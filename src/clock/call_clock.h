@@ -66,6 +66,9 @@ class CallClock {
     if (scale != kUnprovenScale) peer_scale_ = scale;
   }
 
+  // The peer's packets contradict this caller's mesh time. If that is only held over, the callers' clocks replace it.
+  void discard_holdover(Instant now);
+
   // Returns an offer if one is due. It must be sealed on kUnprovenScale, which every peer can open.
   std::optional<ClockOffer> create_offer(Instant now, Random& random);
   void receive_offer(Instant now, const ClockOffer& offer);
@@ -92,6 +95,7 @@ class CallClock {
   };
 
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
+  bool is_before_step(Instant now) const;
 
   CallerClock mesh_clock_;
   // Mesh time by the backend's bound, and by the application's clock. Each is ignored while it contradicts mesh_clock_.
@@ -101,6 +105,8 @@ class CallClock {
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
   Instant step_notice_time_ = kDistantPast;
+  // When the primary last announced a step that it had not taken yet.
+  Instant pending_step_time_ = kDistantPast;
   // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
   Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;

@@ -20,14 +20,21 @@ void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time,
   const std::optional<OffsetInterval> old_samples = filter_.get_interval(reply_time);
   filter_.add_exchange(to_exchange(request_time, relay_time, reply_time), is_holdover);
   const std::optional<OffsetInterval> new_samples = filter_.get_interval(reply_time);
-  if (!old_offset || !old_samples || !new_samples || old_samples->overlaps(*new_samples)) return;
+  if (!old_offset || !old_samples || !new_samples) return;
+  const DriftingInterval original = original_offset_.value_or(DriftingInterval{*old_samples, reply_time});
+  const bool is_disputed = !original.get_offset_at(reply_time).overlaps(*new_samples) &&
+                           std::chrono::abs(new_samples->min - original.offset.min) <= kMaxTransitionDistance;
+  original_offset_ = is_disputed ? std::optional(original) : std::nullopt;
+  if (old_samples->overlaps(*new_samples)) return;
+  step_time_ = reply_time;
   const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;
   previous_offset_ = old_offset->widen_by(2 * get_max_drift(kTransitionDuration));
   transition_end_time_ = is_near ? reply_time + kTransitionDuration : kDistantPast;
 }
 
 std::optional<OffsetInterval> CallerClock::get_offset(Instant local_time) const {
-  const std::optional<OffsetInterval> offset = filter_.get_interval(local_time);
+  std::optional<OffsetInterval> offset = filter_.get_interval(local_time);
+  if (offset && original_offset_) offset = offset->extend_to(original_offset_->get_offset_at(local_time));
   if (!offset || local_time >= transition_end_time_) return offset;
   return offset->extend_to(previous_offset_);
 }

@@ -213,15 +213,18 @@ void MeshClock::set_estimate(Duration estimate) {
 }
 
 std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {
+  if (host_.get_step()) boot_check_.record_step();
   // No caller depends on the earlier reports.
   host_.accept_step();
   const std::optional<OffsetInterval> report = host_.get_interval(now);
   std::optional<OffsetInterval> result;
-  for (const auto& [id, neighbour] : neighbours_) {
-    if (!report) break;
-    const std::optional<BaselineComparison> comparison = neighbour.compare_with_baseline(now, report->get_midpoint());
-    const auto interval = comparison ? boot_check_.compare_report(*report, *comparison) : std::nullopt;
-    if (interval) result = interval->extend_to(result.value_or(*interval));
+  if (report) {
+    std::vector<BaselineComparison> comparisons;
+    for (const auto& [id, neighbour] : neighbours_) {
+      if (const auto comparison = neighbour.compare_with_baseline(now, report->get_midpoint()))
+        comparisons.push_back(*comparison);
+    }
+    result = boot_check_.compare_report(*report, comparisons, neighbours_.size() - claims_.size());
   }
   boot_check_.check_timeouts(claims_.size() < neighbours_.size());
   if (!boot_check_.has_passed()) return result;

@@ -23,6 +23,8 @@ struct ClockOffer {
   MeshTime time;
   // The sender's bounds on mesh time are wide or missing, so the peer should offer its clock too.
   bool requests_offer = false;
+  // The sender's primary announces a step, and latest_mesh_time is still on the time before it.
+  bool is_before_step = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
   // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
@@ -32,7 +34,8 @@ struct ClockOffer {
   std::optional<Reading> previous_clock;
 
   auto tie_fields() {
-    return std::tie(marker, scale, time, requests_offer, latest_mesh_time, peer_clock_cost, previous_clock);
+    return std::tie(marker, scale, time, requests_offer, is_before_step, latest_mesh_time, peer_clock_cost,
+                    previous_clock);
   }
 };
 

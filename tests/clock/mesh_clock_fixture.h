@@ -141,6 +141,8 @@ class MeshClockTest : public testing::Test {
   bool are_regions_connected_ = true;
   // Pairs of node indexes, the lower first, that exchange no probes.
   std::set<std::pair<size_t, size_t>> cut_links_;
+  // By the node indexes of sender and receiver.
+  std::map<std::pair<size_t, size_t>, Duration> extra_delays_;
 
  private:
   struct Probe {
@@ -161,7 +163,7 @@ class MeshClockTest : public testing::Test {
     probe.size = writer.get_size();
     const Duration delay =
         distance == 0 ? 250us : (distance > 0 ? eastward_delay_ : westward_delay_) + random_.draw_duration(0ms, 5ms);
-    if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay, probe);
+    if (!random_.draw_chance(loss_fraction_)) probes_.emplace(time_ + delay + extra_delays_[{sender, receiver}], probe);
   }
 
   void deliver_probe() {

@@ -313,5 +313,51 @@ TEST(MeshClockInputTest, IgnoresTruncatedExpiredAndFutureStates) {
   }
 }
 
+TEST_F(MeshClockTest, OneLinkThatChangesByTheErrorDoesNotOutvoteUnchangedLinks) {
+  start_mesh({{0ms, 0ms}, {0ms}});
+  run_for(12s);
+  nodes_[2].wall_error = -80ms;
+  extra_delays_[{0, 2}] = 80ms;
+  reboot_node(2);
+  run_for(20s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
+}
+
+TEST_F(MeshClockTest, OneOfSeveralChangedLinksDoesNotConfirmAClock) {
+  start_mesh({{0ms, 0ms, 0ms}, {0ms}});
+  run_for(12s);
+  nodes_[3].wall_error = -80ms;
+  extra_delays_ = {{{0, 3}, 80ms}, {{1, 3}, 130ms}, {{2, 3}, 180ms}};
+  reboot_node(3);
+  run_for(20s, [&] { expect_true_time(); });
+  expect_bounds(262ms);
+}
+
+TEST_F(MeshClockTest, OneUnchangedRoundTripAmongChangedLinksDoesNotBoundTheError) {
+  start_mesh({{0ms, 0ms, 0ms}, {0ms}});
+  run_for(12s);
+  nodes_[3].wall_error = 100ms;
+  eastward_delay_ -= 85ms;
+  westward_delay_ += 85ms;
+  extra_delays_ = {{{1, 3}, 50ms}, {{2, 3}, 70ms}};
+  reboot_node(3);
+  run_for(20s, [&] { expect_true_time(); });
+  expect_bounds(182ms);
+}
+
+TEST_F(MeshClockTest, ClockThatStepsAfterARebootIsNotConfirmedByOneDirection) {
+  start_mesh({{0ms}, {0ms}});
+  run_for(12s);
+  westward_delay_ += 300ms;
+  reboot_node(1);
+  run_for(1500ms);
+  nodes_[1].wall_error = 300ms;
+  run_for(20s, [&] { expect_true_time(); });
+  nodes_[1].wall_error = 0ms;
+  westward_delay_ -= 300ms;
+  run_for(4s);
+  expect_bounds(11ms);
+}
+
 }  // namespace
 }  // namespace wovenline

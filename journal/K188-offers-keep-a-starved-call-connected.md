@@ -1,0 +1,13 @@
+# K188: clock offers alone kept a call without audio `connected`
+
+**Found by** a model-run test of the whole system (`record2/clock_dispute_starves_connected_call.py`).
+
+**Symptom.** After a clock dispute, one direction had no audio for over 20 s, and both callers stayed `connected`.
+
+**Cause.** Only the peer's clock offers could be opened, because they are sealed on the estimate. They ended the silence, and without reports no audio counted as missing.
+
+**Fix.** An offer does not count as an arrival from the peer.
+
+**Test.** Both `callers_disagree_by_*.toml` had `silent_starvation`. The fix of [K189](K189-callers-hold-contradictory-times.md) also ends their outage, so they do not test this fix alone.
+
+**Cost.** None.
