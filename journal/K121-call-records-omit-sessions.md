@@ -12,8 +12,9 @@ Sessions of live calls were only in memory. The node kept writing to the replace
 ## Fix
 
 A record waits until the call's relays have reported 2 s after the deletion, or for 15 s. Its quality is the total of
-K120-quality-of-one-session.md, and an instance's sessions are ordered by their counts. A node saves the sessions of
-live calls when it stops, and `omitted_sessions` counts those that the failover counts show to be missing. The file is
+K120-quality-of-one-session.md, and an instance's sessions are ordered by their counts. A node appends the sessions of
+live calls to a file five times a second, and replaces that file when it has doubled, from pages of 1,000 calls, so that
+the admission lock is never held for the whole table. `omitted_sessions` counts those that the failover counts show to be missing. The file is
 opened for each write. If a session arrives within 10 minutes after an incomplete record, the record is written again.
 
 ## Test
@@ -24,10 +25,9 @@ opened for each write. If a session arrives within 10 minutes after an incomplet
 
 ## Cost and limits
 
-A record comes 2 to 3 s after the deletion at the earliest, instead of 1 s. A node that crashes still loses the earlier
-sessions of live calls, and with them the counts of earlier instances; the other nodes keep them. That is open, and
-`CallRecordTest.CrashIsExpectedToLoseSessionsOfALiveCall` shows it. Saving the table periodically was rejected without a
-trial: it copies up to 500,000 calls under the admission lock, and still loses the last period.
+A record comes 2 to 3 s after the deletion at the earliest, instead of 1 s. A node that crashes loses the sessions
+that arrived in its last 0.2 s; the other nodes keep them. Writing before the reply to the relay would let a slow disk
+delay load reports. `live-sessions` takes up to twice the size of its live entries, or 1 MiB.
 
 A call can have several lines in the file, of which the last is complete. Incomplete records wait in memory only while
 the table is at most half full.

@@ -532,8 +532,8 @@ void AdmissionService::add_session(Instant now, const ReportedSession& session) 
   self.quality_store.add_record(call_id, session.quality.participant, *total);
 }
 
-std::vector<ReportedSession> AdmissionService::list_live_sessions() const {
-  return implementation_->call_histories.list_live_sessions();
+LiveSessionPage AdmissionService::list_live_sessions(CallId first_call_id) {
+  return implementation_->call_histories.list_live_sessions(first_call_id);
 }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }

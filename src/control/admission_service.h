@@ -80,7 +80,7 @@ class AdmissionService {
   // See CallHistoryTable.
   EndedCalls take_ended_calls(Instant now);
   void add_session(Instant now, const ReportedSession& session);
-  std::vector<ReportedSession> list_live_sessions() const;
+  LiveSessionPage list_live_sessions(CallId first_call_id);
 
  private:
   class Implementation;

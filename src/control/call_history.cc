@@ -13,7 +13,7 @@ constexpr Duration kMaxBatchInterval = 2s;
 constexpr Duration kLiveCheckInterval = 5min;
 // A relay that is cut off repeats its sessions for this long.
 constexpr Duration kLateSessionWaitTime = 10min;
-// Bounds the time for which one take_ended_calls holds the service's lock to about a millisecond.
+// Bounds the time for which one take_ended_calls or list_live_sessions holds the service's lock to about a millisecond.
 constexpr size_t kMaxChecksPerCall = 1000;
 
 size_t count_unreported_sessions(const CallHistory& history) {
@@ -76,13 +76,17 @@ std::optional<ReceptionCounts> CallHistoryTable::add_session(Instant now, const 
     sessions.push_back(session);
     entry->is_taken = false;
   }
+  if (!entry->history.record && unsaved_sessions_.size() < kMaxUnsavedSessionCount)
+    unsaved_sessions_.push_back(session);
   schedule_check(now, quality.call_id, *entry);
   return has_left ? participant.get_total() : std::nullopt;
 }
 
-std::vector<ReportedSession> CallHistoryTable::list_live_sessions() const {
+LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
   std::vector<ReportedSession> sessions;
-  for (const auto& [call_id, entry] : entries_) {
+  auto next = entries_.lower_bound(first_call_id);
+  for (size_t count = 0; count < kMaxChecksPerCall && next != entries_.end(); ++count) {
+    const auto& [call_id, entry] = *next++;
     if (entry.history.record) continue;
     for (const ParticipantIndex index : {0, 1}) {
       for (const auto& [instance_id, counts] : entry.history.qualities[index].get_instances())
@@ -90,7 +94,11 @@ std::vector<ReportedSession> CallHistoryTable::list_live_sessions() const {
     }
     std::ranges::copy(entry.history.sessions, std::back_inserter(sessions));
   }
-  return sessions;
+  const std::optional<CallId> next_id = next != entries_.end() ? std::optional(next->first) : std::nullopt;
+  std::erase_if(unsaved_sessions_, [&](const ReportedSession& session) {
+    return session.quality.call_id >= first_call_id && (!next_id || session.quality.call_id < *next_id);
+  });
+  return {std::move(sessions), next_id};
 }
 
 void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
@@ -121,7 +129,7 @@ void CallHistoryTable::correct_deletion_time(CallHistory& history) const {
 }
 
 EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry) {
-  EndedCalls ended{.overflow_count = overflow_count_};
+  EndedCalls ended{.overflow_count = overflow_count_, .unsaved_sessions = std::exchange(unsaved_sessions_, {})};
   last_take_time_ = now;
   observe_sequence(now, ledger.get_applied_sequence());
   for (size_t check_count = 0; !checks_.empty() && std::get<0>(*checks_.begin()) <= now; ++check_count) {

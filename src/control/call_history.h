@@ -34,6 +34,14 @@ struct EndedCalls {
   bool has_more = false;
   // Since start: the sessions and deletions that were ignored because the table was full.
   uint64_t overflow_count = 0;
+  // The sessions of live calls that have arrived since the last result, and that no LiveSessionPage has had.
+  std::vector<ReportedSession> unsaved_sessions;
+};
+
+struct LiveSessionPage {
+  std::vector<ReportedSession> sessions;
+  // nullopt on the last page.
+  std::optional<CallId> next_call_id;
 };
 
 class CallHistoryTable {
@@ -41,13 +49,15 @@ class CallHistoryTable {
   static constexpr size_t kMaxSessionsPerParticipant = 8;
   // Four times the calls that await their last session at 8,000 deletions a second. Each takes about 1 KB.
   static constexpr size_t kMaxCallCount = 500'000;
+  // EndedCalls::unsaved_sessions may be incomplete if it has this size.
+  static constexpr size_t kMaxUnsavedSessionCount = 65'536;
 
   explicit CallHistoryTable(Instant now) : start_time_(now), last_take_time_(now) {}
 
   // A repeated record counts once. Returns the participant's total if the session shows that it has left.
   std::optional<ReceptionCounts> add_session(Instant now, const ReportedSession& session);
   // Of the calls that are not deleted, with a kOngoing entry for the counts of each instance.
-  std::vector<ReportedSession> list_live_sessions() const;
+  LiveSessionPage list_live_sessions(CallId first_call_id);
   // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
   // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
   void add_deletion(const CallRecord& record, bool is_leader);
@@ -76,6 +86,7 @@ class CallHistoryTable {
   std::map<CallId, Entry> entries_;
   // By check_time and deletion_number.
   std::set<std::tuple<Instant, uint64_t, CallId>> checks_;
+  std::vector<ReportedSession> unsaved_sessions_;
   uint64_t deletion_count_ = 0;
   Instant start_time_;
   Instant last_take_time_;

@@ -121,7 +121,7 @@ TEST_F(CallQualityTest, RecordWithoutAnInstanceIsNotAnotherInstance) {
 TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {
   for (uint32_t instance_id = 1; instance_id <= 10; ++instance_id)
     report_session(1, kClosed, make_counts(10, 10), instance_id);
-  const std::vector<ReportedSession> sessions = service_->list_live_sessions();
+  const std::vector<ReportedSession> sessions = service_->list_live_sessions(0).sessions;
   service_.emplace(config_, now_, entropy_);
   for (const ReportedSession& session : sessions) service_->add_session(now_, session);
   for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
@@ -179,14 +179,29 @@ TEST_F(CallQualityTest, ReportThatArrivesLateDoesNotMoveItsSessions) {
   run_for(20s);
   report.ended_calls = {{call_id_}};
   send_report(start_time + 1h + 1s);
-  EXPECT_EQ(service_->list_live_sessions().back().end_time - start_time, 1s);
+  EXPECT_EQ(service_->list_live_sessions(0).sessions.back().end_time - start_time, 1s);
 
   // The relay's host was suspended for 30 min, so all further reports look equally late.
   for (int count = 0; count < 2; ++count) {
     run_for(kLoadReportInterval);
     send_report(now_ + 30min);
   }
-  EXPECT_EQ(service_->list_live_sessions().back().end_time, now_);
+  EXPECT_EQ(service_->list_live_sessions(0).sessions.back().end_time, now_);
+}
+
+TEST_F(CallQualityTest, SessionThatArrivesDuringAListingIsSavedOnce) {
+  constexpr CallId kCallCount = 2500;
+  for (CallId call_id = 1; call_id <= kCallCount; ++call_id) service_->add_session(now_, {1, now_, {call_id}});
+  size_t added_count = kCallCount;
+  size_t saved_count = 0;
+  for (std::optional<CallId> next_id = 0; next_id;) {
+    const LiveSessionPage page = service_->list_live_sessions(*next_id);
+    saved_count += std::ranges::count(page.sessions, 1, &ReportedSession::relay);
+    next_id = page.next_call_id;
+    for (const CallId call_id : {CallId{1}, kCallCount}) service_->add_session(now_, {1, now_, {call_id}});
+    added_count += 2;
+  }
+  EXPECT_EQ(saved_count + service_->take_ended_calls(now_).unsaved_sessions.size(), added_count);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "control_support/control_cluster.h"
 #include "net/file_descriptor.h"
+#include "runtime/control/live_session_file.h"
 #include "runtime/http/http_server.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
@@ -63,6 +64,10 @@ json record_call_across_restart(int signal_number) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();
   close_session(cluster, "long", 0);
+  if (signal_number == SIGKILL) {
+    cluster.wait_until("the session is saved",
+                       [&] { return fs::exists(cluster.get_data_directory(0) / "call-records/live-sessions"); });
+  }
   cluster.get_process(0).send_signal(signal_number);
   EXPECT_EQ(cluster.get_process(0).wait_for_exit(60s).value() == 0, signal_number == SIGTERM);
   cluster.start_node(0);
@@ -76,11 +81,30 @@ TEST(CallRecordTest, SessionsOfALiveCallOutlastARestart) {
   for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
 }
 
-TEST(CallRecordTest, CrashIsExpectedToLoseSessionsOfALiveCall) {
-  const json participants = record_call_across_restart(SIGKILL)["participants"];
-  ASSERT_EQ(participants[1]["sessions"].size(), 1);
-  report_expected_failure(participants[0]["sessions"].empty(),
-                          "a crashed control node's record omits an earlier session");
+TEST(CallRecordTest, SessionsOfALiveCallOutlastACrash) {
+  const json record = record_call_across_restart(SIGKILL);
+  for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
+}
+
+TEST(CallRecordTest, LiveSessionFileThatIsCutShortKeepsItsWholeEntries) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "live-sessions";
+  LiveSessionFile file(path);
+  file.replace_sessions({{.relay = 1}});
+  file.append_sessions({{.relay = 2}, {.relay = 3}});
+  EXPECT_FALSE(file.needs_replacement());
+  EXPECT_EQ(file.load_sessions().size(), 3);
+  fs::resize_file(path, fs::file_size(path) - 1);
+  EXPECT_TRUE(file.needs_replacement());
+  EXPECT_EQ(file.load_sessions().size(), 2);
+}
+
+TEST(CallRecordTest, LiveSessionFileIsReplacedOnceItHasGrown) {
+  const TemporaryDirectory directory;
+  LiveSessionFile file(directory.get_path() / "live-sessions");
+  file.replace_sessions({});
+  file.append_sessions(std::vector<ReportedSession>(50'000));
+  EXPECT_TRUE(file.needs_replacement());
 }
 
 TEST(CallRecordTest, LookupWaitsForASlowSearch) {

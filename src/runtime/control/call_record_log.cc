@@ -7,7 +7,6 @@
 #include "net/clocks.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_json.h"
-#include "runtime/control/live_session_file.h"
 #include "runtime/operator/call_record_files.h"
 #include "runtime/support/logging.h"
 
@@ -37,26 +36,49 @@ CallRecordLog::CallRecordLog(const ControlConfig& config, LedgerReplicator& repl
       // Records stop well before admissions do.
       min_free_disk_bytes_(2 * config.min_free_disk_bytes),
       replicator_(replicator),
-      write_thread_([this] { return write_ended_calls(); }) {
+      session_file_(config_.directory / kLiveSessionFileName) {
   try {
-    const std::vector<ReportedSession> sessions = take_live_sessions(config_.directory / kLiveSessionFileName);
+    const std::vector<ReportedSession> sessions = session_file_.load_sessions();
     replicator_.modify_service([&](AdmissionService& service, Instant now) {
       for (const ReportedSession& session : sessions) service.add_session(now, session);
     });
   } catch (const std::exception& error) {
     log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
   }
+  write_thread_.emplace([this] { return write_ended_calls(); });
 }
 
 CallRecordLog::~CallRecordLog() {
-  try {
-    const std::vector<ReportedSession> sessions =
-        replicator_.read_service([](const AdmissionService& service, Instant) { return service.list_live_sessions(); });
-    if (!sessions.empty() && config_.max_bytes > 0)
-      save_live_sessions(config_.directory / kLiveSessionFileName, sessions);
-  } catch (const std::exception& error) {
-    log_warning("the sessions of live calls were not saved", {{"error", error.what()}});
+  write_thread_.reset();
+  if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
+  write_ended_calls();
+}
+
+void CallRecordLog::require_free_space() const {
+  if (fs::space(config_.directory).available < min_free_disk_bytes_)
+    throw std::runtime_error(config_.directory.string() + " has less than twice min_free_disk_mib free");
+}
+
+void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions) try {
+  const bool is_incomplete = replacement_time_ != kNever;
+  if (config_.max_bytes == 0 || (is_incomplete ? read_monotonic_clock() < replacement_time_ : unsaved_sessions.empty()))
+    return;
+  fs::create_directories(config_.directory);
+  require_free_space();
+  if (!is_incomplete && unsaved_sessions.size() < CallHistoryTable::kMaxUnsavedSessionCount &&
+      !session_file_.needs_replacement())
+    return session_file_.append_sessions(unsaved_sessions);
+  std::vector<ReportedSession> sessions;
+  for (LiveSessionPage page{.next_call_id = 0}; page.next_call_id;) {
+    replicator_.modify_service(
+        [&](AdmissionService& service, Instant) { page = service.list_live_sessions(*page.next_call_id); });
+    std::ranges::move(page.sessions, std::back_inserter(sessions));
   }
+  session_file_.replace_sessions(sessions);
+  replacement_time_ = kNever;
+} catch (const std::exception& error) {
+  log_warning("the sessions of live calls were not saved", {{"error", error.what()}});
+  replacement_time_ = read_monotonic_clock() + kLossLogInterval;
 }
 
 Duration CallRecordLog::write_ended_calls() {
@@ -72,6 +94,7 @@ Duration CallRecordLog::write_ended_calls() {
     unwritten_count_ += ended.calls.size();
     last_error_ = error.what();
   }
+  save_live_sessions(ended.unsaved_sessions);
   const uint64_t loss_count = unwritten_count_ + ended.overflow_count;
   if (loss_count > logged_loss_count_ && read_monotonic_clock() - loss_log_time_ > kLossLogInterval) {
     log_warning("call records were lost",
@@ -90,8 +113,7 @@ void CallRecordLog::write_records(const std::vector<CallHistory>& calls, const R
   terminate_last_line(path);
   spdlog::sinks::rotating_file_sink_st file(path, config_.max_bytes / kFileCount, kFileCount - 1);
   file.set_pattern("%v");
-  if (fs::space(config_.directory).available < min_free_disk_bytes_)
-    throw std::runtime_error(config_.directory.string() + " has less than twice min_free_disk_mib free");
+  require_free_space();
   const Instant now = read_monotonic_clock();
   const MeshTime wall_time = read_wall_clock();
   for (const CallHistory& call : calls) {

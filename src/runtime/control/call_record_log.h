@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/control/ledger_replicator.h"
+#include "runtime/control/live_session_file.h"
 #include "runtime/control/supervisor/periodic_thread.h"
 #include "runtime/control/worker_pool.h"
 #include "runtime/http/http_server.h"
@@ -29,10 +30,16 @@ class CallRecordLog {
   Duration write_ended_calls();
   // Throws if the disk is nearly full or the write fails.
   void write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays);
+  void require_free_space() const;
+  // Logs a failure, after which a later call replaces the whole file.
+  void save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions);
 
   const CallRecordConfig config_;
   const uint64_t min_free_disk_bytes_;
   LedgerReplicator& replicator_;
+  LiveSessionFile session_file_;
+  // When session_file_ must next be replaced; kNever while it has every session.
+  Instant replacement_time_ = kNever;
   uint64_t unwritten_count_ = 0;
   uint64_t logged_loss_count_ = 0;
   std::string last_error_;
@@ -40,7 +47,7 @@ class CallRecordLog {
   std::atomic<int> waiting_search_count_ = 0;
   std::stop_source search_stop_source_;
   WorkerPool search_thread_{1};
-  PeriodicThread write_thread_;
+  std::optional<PeriodicThread> write_thread_;
 };
 
 }  // namespace wovenline

@@ -1,4 +1,4 @@
-// Keeps the sessions of calls that have not ended through a restart of the node.
+// Keeps the sessions of calls that have not ended through a restart or a crash of the node.
 #pragma once
 
 #include <filesystem>
@@ -7,9 +7,22 @@
 
 namespace wovenline {
 
-// Throws if the file cannot be written.
-void save_live_sessions(const std::filesystem::path& path, const std::vector<ReportedSession>& sessions);
-// Removes the file, which may be absent. Throws if it is unreadable or damaged.
-std::vector<ReportedSession> take_live_sessions(const std::filesystem::path& path);
+// Every method throws if the file cannot be read or written.
+class LiveSessionFile {
+ public:
+  explicit LiveSessionFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Those before the first damaged entry. The file may be absent.
+  std::vector<ReportedSession> load_sessions() const;
+  // Whether the file has doubled since replace_sessions, or is not as this object left it.
+  bool needs_replacement() const;
+  void replace_sessions(const std::vector<ReportedSession>& sessions);
+  void append_sessions(const std::vector<ReportedSession>& sessions);
+
+ private:
+  std::filesystem::path path_;
+  size_t expected_size_ = 0;
+  size_t size_limit_ = 0;
+};
 
 }  // namespace wovenline
