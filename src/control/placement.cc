@@ -162,12 +162,24 @@ class Placer {
   // A caller learns further relays only from one that it has reached, and may have only one address family.
   void add_missing_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
     const auto has_family = [&](RelayId relay) { return map_.get_relay(relay).has_family[family_index]; };
-    if (!map_.has_family(family_index) || std::ranges::any_of(relays, has_family)) return;
+    const auto is_live_with_family = [&](RelayId relay) { return has_family(relay) && map_.get_relay(relay).live; };
+    if (!map_.has_family(family_index) || std::ranges::any_of(relays, is_live_with_family)) return;
     std::vector<RelayId> candidates;
-    std::ranges::copy_if(home.live_relays, std::back_inserter(candidates), has_family);
-    for (size_t index = 0; candidates.empty() && index < home.neighbours.size(); ++index)
-      std::ranges::copy_if(regions_[home.neighbours[index]].live_relays, std::back_inserter(candidates), has_family);
-    if (candidates.empty()) return;
+    const auto search_region = [&](const MeshRegion& region) {
+      if (candidates.empty()) std::ranges::copy_if(region.live_relays, std::back_inserter(candidates), has_family);
+    };
+    search_region(home);
+    for (const RegionIndex neighbour : home.neighbours) search_region(regions_[neighbour]);
+    std::ranges::for_each(regions_, search_region);
+    if (candidates.empty()) {
+      // A relay that is down may be restarting.
+      if (std::ranges::any_of(relays, has_family)) return;
+      for (const MeshRegion& region : regions_) {
+        for (const RegionRelay& relay : region.relays) {
+          if (relay.has_family[family_index]) candidates.push_back(relay.id);
+        }
+      }
+    }
     if (relays.size() < RelayList::kCapacity) relays.push_back(kNoRelay);
     relays[relays.size() - 1] = candidates[hash_ % candidates.size()];
   }

@@ -84,13 +84,13 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     if (!region) continue;
     relay_locations_[id] = {*region, static_cast<uint16_t>(regions_[*region].relays.size())};
     RegionRelay& relay = regions_[*region].relays.emplace_back(RegionRelay{.id = id});
-    const RelayState* state = registry.find_relay(id);
-    if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
-    relay.live = true;
     for (const SocketAddress& address : contact.addresses) {
       const size_t family_index = address.ip.is_ipv4() ? 0 : 1;
       relay.has_family[family_index] = has_family_[family_index] = true;
     }
+    const RelayState* state = registry.find_relay(id);
+    if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
+    relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
     if (state->report.cpu_load < kSaturatedCpuLoad) {
       relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->count_unreserved_callers());
@@ -103,7 +103,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     };
     const bool has_connected_relay = std::any_of(region.relays.begin(), region.relays.end(), is_connected);
     for (RegionRelay& relay : region.relays) {
-      if (has_connected_relay && !is_connected(relay)) relay = {.id = relay.id};
+      if (has_connected_relay && !is_connected(relay)) relay = {.id = relay.id, .has_family = relay.has_family};
       if (relay.live) region.live_relays.push_back(relay.id);
     }
     estimate_cpu_loads(region, registry);

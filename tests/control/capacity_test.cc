@@ -69,6 +69,24 @@ TEST_F(PlacementTest, EachTicketHasARelayOfEachAddressFamily) {
   for (const CallRecord& record : offer_calls(50)) EXPECT_THAT(record.placement, Each(testing::Contains(6)));
 }
 
+TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyWhileItRestarts) {
+  add_two_regions(6);
+  mesh_.get_report(6).contact.addresses.push_back({*IpAddress::parse_text("2001:db8::6"), 7000});
+  start_leader();
+  mesh_.set_running(6, false);
+  run_for(3s);
+  for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(testing::Contains(6)));
+}
+
+TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyFromBeyondTheNeighbours) {
+  add_two_regions(6);
+  mesh_.add_region("c", 1);
+  mesh_.link_regions("b", "c", 10ms);
+  mesh_.get_report(13).contact.addresses.push_back({*IpAddress::parse_text("2001:db8::6"), 7000});
+  start_leader();
+  for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(testing::Contains(13)));
+}
+
 TEST_F(PlacementTest, DeadDrainingStartingAndSaturatedRelaysGetNoCallers) {
   add_two_regions(5);
   start_leader();
