@@ -83,10 +83,10 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
     if ((demand.is_access || links_[direct].is_usable) && links_[direct].get_headroom_kbit_s() >= demand.kbit_s) {
       path = {direct};
     } else if (!demand.is_access && demand.kbit_s < refused_kbit_s_[direct]) {
-      const std::optional<Duration> cut_link_delay = choose_cut_link_delay(demand);
+      const std::optional<PathLimits> limits = choose_path_limits(demand);
       // No link is known that the demand could overload.
-      if (!cut_link_delay) continue;
-      path = find_path(demand.from, demand.to, demand.kbit_s, *cut_link_delay);
+      if (!limits) continue;
+      path = find_path(demand.from, demand.to, demand.kbit_s, *limits);
     }
     if (path.empty()) {
       if (!demand.is_access) refused_kbit_s_[direct] = std::min(refused_kbit_s_[direct], demand.kbit_s);
@@ -100,13 +100,13 @@ std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand
 }
 
 LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s,
-                                       Duration cut_link_delay) const {
+                                       PathLimits limits) const {
   struct Candidate {
-    Duration delay = kMaxPathDelay;
+    Duration delay;
     Path path;
   };
   // Bellman-Ford, with one round for each hop.
-  std::vector<Candidate> best(region_count_);
+  std::vector<Candidate> best(region_count_, {limits.max_delay});
   best[from].delay = {};
   std::vector<std::pair<size_t, Candidate>> frontier{{from, best[from]}};
   for (size_t hop_count = 1; hop_count <= Path::kCapacity && !frontier.empty(); ++hop_count) {
@@ -115,7 +115,7 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
         const size_t index = region * region_count_ + next;
         const Link& link = links_[index];
         if (!link.delay || link.get_headroom_kbit_s() < min_headroom_kbit_s) continue;
-        const Duration delay = candidate.delay + (link.is_usable ? *link.delay : cut_link_delay);
+        const Duration delay = candidate.delay + (link.is_usable ? *link.delay : limits.cut_link_delay);
         if (delay >= best[next].delay || (link.is_usable && !link.has_trunks && (region != from || next != to)))
           continue;
         best[next] = {delay, candidate.path};
@@ -132,10 +132,15 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
   return best[to].path;
 }
 
-std::optional<Duration> LinkBudget::choose_cut_link_delay(const AudioDemand& demand) const {
-  if (links_[demand.from * region_count_ + demand.to].is_usable) return kCutLinkDelays.front();
-  for (const Duration delay : kCutLinkDelays) {
-    if (!find_path(demand.from, demand.to, -kUnlimited, delay).empty()) return delay;
+std::optional<LinkBudget::PathLimits> LinkBudget::choose_path_limits(const AudioDemand& demand) const {
+  if (links_[demand.from * region_count_ + demand.to].is_usable)
+    return PathLimits{kCutLinkDelays.front(), kMaxPathDelay};
+  // Regions that have only a longer path still load its links.
+  for (const int scale : {1, 2}) {
+    for (const Duration delay : kCutLinkDelays) {
+      const PathLimits limits{scale * delay, scale * kMaxPathDelay};
+      if (!find_path(demand.from, demand.to, -kUnlimited, limits).empty()) return limits;
+    }
   }
   return std::nullopt;
 }
@@ -145,11 +150,11 @@ void LinkBudget::add_reserved_rate(const Path& path, double kbit_s) {
 }
 
 void LinkBudget::route_existing_demand(const AudioDemand& demand) {
-  const std::optional<Duration> cut_link_delay = choose_cut_link_delay(demand);
-  if (!cut_link_delay) return;
+  const std::optional<PathLimits> limits = choose_path_limits(demand);
+  if (!limits) return;
   double remaining_kbit_s = demand.kbit_s;
   for (int path_count = 0; path_count < kMaxPathsPerDemand && remaining_kbit_s > 0; ++path_count) {
-    const Path path = find_path(demand.from, demand.to, 1, *cut_link_delay);
+    const Path path = find_path(demand.from, demand.to, 1, *limits);
     if (path.empty()) return;
     double kbit_s = remaining_kbit_s;
     for (uint32_t index : path) kbit_s = std::min(kbit_s, links_[index].get_headroom_kbit_s());

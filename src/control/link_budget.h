@@ -49,11 +49,17 @@ class LinkBudget {
   // Indexes into links_.
   using Path = InlineVector<uint32_t, kMaxRouteLength - 1>;
 
-  // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and the
-  // deadline. Each cut link counts as cut_link_delay.
-  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s, Duration cut_link_delay) const;
-  // The value that gives the demand a path with the fewest cut links; nullopt if it has no path.
-  std::optional<Duration> choose_cut_link_delay(const AudioDemand& demand) const;
+  struct PathLimits {
+    // What each cut link counts as.
+    Duration cut_link_delay;
+    Duration max_delay;
+  };
+
+  // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and limits.
+  Path find_path(RegionIndex from, RegionIndex to, double min_headroom_kbit_s, PathLimits limits) const;
+  // Those that give the demand a path with the fewest cut links, if possible within the deadline; nullopt if it has no
+  // path.
+  std::optional<PathLimits> choose_path_limits(const AudioDemand& demand) const;
   void add_reserved_rate(const Path& path, double kbit_s);
   void route_existing_demand(const AudioDemand& demand);
 

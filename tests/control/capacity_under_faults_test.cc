@@ -85,6 +85,16 @@ TEST_F(CapacityUnderFaultsTest, ConfiguredCapacityAppliesToAVeryLongLink) {
   EXPECT_THAT(offer_calls(50), SizeIs(24));
 }
 
+TEST_F(CapacityUnderFaultsTest, ConfiguredCapacityAppliesToAVeryLongChainOfLinks) {
+  for (const char* region : {"a", "b", "middle"}) mesh_.add_region(region, 2);
+  for (const char* region : {"a", "b"}) mesh_.link_regions(region, "middle", 155ms);
+  limit_link("a", "middle");
+  start_leader();
+  EXPECT_THAT(offer_calls(50), SizeIs(24));
+  run_for(1s);
+  EXPECT_THAT(offer_calls(50), SizeIs(0));
+}
+
 TEST_F(CapacityUnderFaultsTest, CallsOfARemovedRelayKeepTheirReservations) {
   add_two_regions();
   limit_link("a", "b");
