@@ -18,6 +18,8 @@ constexpr size_t kMaxWaitingRequests = 32'768;
 constexpr int kSweepsPerIdleTimeout = 4;
 // Bounds one poll's work after a stall.
 constexpr size_t kMaxShardsPerPoll = kShardCount / 4;
+// A stopped relay is out of contact by then. A node that forwards a request waits at least 3.2 s.
+constexpr Duration kMaxRemovalWaitTime = 2800ms;
 
 CallReply make_unavailable_reply(std::string code, std::string message) {
   return make_error_reply(CallOutcome::kUnavailable, std::move(code), std::move(message));
@@ -45,6 +47,12 @@ AttachedRelays list_attached_relays(const CallRecord& record, const CallActivity
   std::for_each(activity.last_relays.begin(), activity.last_relays.end(), add_relay);
   return relays;
 }
+
+struct RelayRemoval {
+  RelayId relay = kNoRelay;
+  Instant deadline;
+  ReplyCallback callback;
+};
 
 // What waits for the confirmation of one batch.
 struct BatchWaiters {
@@ -258,6 +266,30 @@ class AdmissionService::Implementation {
            });
   }
 
+  void remove_relay(Instant now, RelayRemoval removal) {
+    const RelayId relay = removal.relay;
+    const RelayState* state = registry.find_relay(relay);
+    // A relay that has just drained may have stopped already.
+    if (state != nullptr && state->report.draining && registry.is_in_contact(now, relay) && now < removal.deadline &&
+        waiting_removals.size() < kMaxRelayCount) {
+      return waiting_removals.push_back(std::move(removal));
+    }
+    CallReply reply{.outcome = CallOutcome::kDeleted};
+    if (write_error) {
+      reply = {.outcome = CallOutcome::kUnavailable, .error = *write_error};
+    } else if (registry.is_in_contact(now, relay)) {
+      reply =
+          make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
+    } else if (is_last_relay(relay) && ledger.get_calls().get_call_count() > 0) {
+      reply = make_error_reply(CallOutcome::kConflict, "conflict", "the tickets of admitted calls need the last relay");
+    } else {
+      ledger.delete_relay(relay);
+      registry.remove_relay(relay);
+      planner.invalidate_view();
+    }
+    reply_when_confirmed(std::move(reply), std::move(removal.callback));
+  }
+
   // A restored ledger lacks the last revisions, and relays ignore any that is not above their own.
   void supersede_lost_revision(const CallEntry& entry, const ActiveCall& call) {
     CallRecord record = entry.get_record();
@@ -351,6 +383,7 @@ class AdmissionService::Implementation {
   // Those that wait for the next batch, and for the batch that is being stored.
   BatchWaiters open_waiters;
   std::optional<BatchWaiters> taken_waiters;
+  std::vector<RelayRemoval> waiting_removals;
   bool taken_batch_is_write = false;
   bool heartbeat_requested = false;
 
@@ -410,6 +443,7 @@ void AdmissionService::step_down() {
   self.heartbeat_requested = false;
   self.ledger.revert_unconfirmed_changes();
   self.outbox.clear_updates();
+  for (const RelayRemoval& removal : std::exchange(self.waiting_removals, {})) self.check_can_decide(removal.callback);
   if (auto taken_waiters = std::exchange(self.taken_waiters, std::nullopt)) {
     for (const ConfirmationCallback& waiter : taken_waiters->requests) waiter(false);
   }
@@ -437,20 +471,7 @@ void AdmissionService::request_confirmation(ConfirmationCallback callback) {
 void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback callback) {
   Implementation& self = *implementation_;
   if (!self.check_can_decide(callback)) return;
-  CallReply reply{.outcome = CallOutcome::kDeleted};
-  if (self.write_error) {
-    reply = {.outcome = CallOutcome::kUnavailable, .error = *self.write_error};
-  } else if (self.registry.is_in_contact(now, relay)) {
-    reply =
-        make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
-  } else if (self.is_last_relay(relay) && get_call_count() > 0) {
-    reply = make_error_reply(CallOutcome::kConflict, "conflict", "the tickets of admitted calls need the last relay");
-  } else {
-    self.ledger.delete_relay(relay);
-    self.registry.remove_relay(relay);
-    self.planner.invalidate_view();
-  }
-  self.reply_when_confirmed(std::move(reply), std::move(callback));
+  self.remove_relay(now, {relay, now + kMaxRemovalWaitTime, std::move(callback)});
 }
 
 void AdmissionService::request_heartbeat() { implementation_->heartbeat_requested = is_leader(); }
@@ -506,6 +527,8 @@ void AdmissionService::poll(Instant now) {
   implementation_->planner.refresh_view(now);
   if (!is_leader()) return;
   implementation_->register_unreporting_relays();
+  for (RelayRemoval& removal : std::exchange(implementation_->waiting_removals, {}))
+    implementation_->remove_relay(now, std::move(removal));
   implementation_->release_abandoned_calls(now);
 }
 

@@ -233,5 +233,27 @@ TEST_F(AbandonedCallTest, DrainedRelayDoesNotHoldIt) {
   EXPECT_FALSE(has_call("one"));
 }
 
+TEST_F(AbandonedCallTest, RemovalOfADrainingRelayWaitsUntilItsStopCanBeSeen) {
+  mesh_.get_report(2).draining = true;
+  run_for(1s);
+  for (const bool is_running : {true, false}) {
+    mesh_.set_running(2, is_running);
+    std::optional<CallOutcome> outcome;
+    service_->remove_relay(now_, 2, [&](const CallReply& reply) { outcome = reply.outcome; });
+    run_for(4s);
+    EXPECT_EQ(outcome, is_running ? CallOutcome::kConflict : CallOutcome::kDeleted);
+    EXPECT_EQ(service_->get_ledger().get_directory()->contains(2), is_running);
+  }
+}
+
+TEST_F(AbandonedCallTest, WaitingRemovalIsAnsweredWhenTheLeaderStepsDown) {
+  mesh_.get_report(2).draining = true;
+  run_for(1s);
+  std::optional<CallOutcome> outcome;
+  service_->remove_relay(now_, 2, [&](const CallReply& reply) { outcome = reply.outcome; });
+  service_->step_down();
+  EXPECT_EQ(outcome, CallOutcome::kUnavailable);
+}
+
 }  // namespace
 }  // namespace wovenline
