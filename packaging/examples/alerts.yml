@@ -1,4 +1,5 @@
 # Prometheus alert rules. runbook.md says what to do about each. The nodes are scraped as the job "wovenline".
+# Gauges that can flap are smoothed, because one sample below a threshold restarts `for`.
 groups:
   - name: wovenline
     rules:
@@ -11,8 +12,8 @@ groups:
         annotations: {summary: "The callers of {{ $labels.instance }} get under 98% of their audio on time."}
       - alert: WovenlineCallersDegraded
         expr: >-
-          wovenline_relay_degraded_callers > 2 and
-          wovenline_relay_degraded_callers > ignoring (role) 0.05 * wovenline_relay_callers{role="primary"}
+          avg_over_time(wovenline_relay_degraded_callers[2m]) > 2 and
+          avg_over_time(wovenline_relay_degraded_callers[2m]) > ignoring (role) 0.05 * wovenline_relay_callers{role="primary"}
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of the callers of {{ $labels.instance }} are degraded."}
@@ -27,7 +28,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A relay reports to no control node."}
       - alert: WovenlineRelayOverloaded
-        expr: max by (instance) (wovenline_worker_load_ratio) > 0.8
+        expr: max by (instance) (avg_over_time(wovenline_worker_load_ratio[2m])) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A worker of {{ $labels.instance }} is over 80% busy, so it has little reserve."}
@@ -37,7 +38,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The socket buffers of {{ $labels.instance }} overflow."}
       - alert: WovenlineLinkShedding
-        expr: max by (instance) (wovenline_link_shedding) == 1
+        expr: max by (instance) (avg_over_time(wovenline_link_shedding[2m])) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A trunk of {{ $labels.instance }} lacks capacity and sheds media."}
@@ -60,7 +61,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A control node cannot serve, or a former node still has a vote."}
       - alert: WovenlineControlStorageFull
-        expr: wovenline_control_storage_full == 1
+        expr: avg_over_time(wovenline_control_storage_full[2m]) > 0.25
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk or etcd quota of {{ $labels.instance }} is nearly full."}
@@ -70,7 +71,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Calls are refused for lack of capacity."}
       - alert: WovenlineControlDiskSlow
-        expr: wovenline_control_disk_slow == 1
+        expr: avg_over_time(wovenline_control_disk_slow[2m]) > 0.25
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is slow to sync."}

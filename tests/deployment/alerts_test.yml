@@ -67,3 +67,12 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname="WovenlineControlRedundancyLost"})
         eval_time: 15m
         exp_samples: [{value: 1}]
+  - name: faults that pause for one sample in eight
+    interval: 15s
+    input_series:
+      - {series: 'wovenline_worker_load_ratio{instance="n",worker="0"}', values: 0.75 0.95x6 0.75 0.95x6 0.75 0.95x6 0.75 0.95x6 0.75 0.95x6}
+      - {series: 'wovenline_control_storage_full{instance="n"}', values: 0 1x6 0 1x6 0 1x6 0 1x6 0 1x6}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname=~"WovenlineRelayOverloaded|WovenlineControlStorageFull"})
+        eval_time: 9m
+        exp_samples: [{value: 2}]
