@@ -29,8 +29,8 @@ A follower that cannot reach the leader's API for 3 s is not ready. `/v1/mesh` h
 
 A model-run test found no problem listed while the two followers were cut from each other
 (`control_fixes/status_hides_cut_between_followers.py`). Nodes now exchange the peers that they reach, and a node that
-lacks one of those reports it (`HealthReportTest.CutBetweenFollowersIsReported`). A cut of only etcd's port between two
-followers is still not seen.
+lacks one of those reports it (`HealthReportTest.CutBetweenFollowersIsReported`). Each node also requests `/version` from the others' `etcd_peer_url` once a
+second, and reports a serving peer after three failures (`CutOfOnlyEtcdsPeerPortBetweenFollowersIsReported`).
 
 ## Report of its tester
 

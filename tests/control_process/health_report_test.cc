@@ -14,11 +14,12 @@ using testing::HasSubstr;
 class HealthReportTest : public SupervisionTest {
  protected:
   // Makes node list other_node at an address on which nothing listens.
-  void replace_listed_address(size_t node, size_t other_node) {
+  void replace_listed_address(size_t node, size_t other_node,
+                              const std::vector<int>& ports = {kLabControlApiPort, kLabEtcdPeerPort}) {
     const std::filesystem::path path = get_node_file(node, ".toml");
     const std::string host = HttpUrl::parse_text(cluster_->get_url(other_node)).value().host;
     std::string config = read_file(path);
-    for (const int port : {kLabControlApiPort, kLabEtcdPeerPort})
+    for (const int port : ports)
       absl::StrReplaceAll({{fmt::format("{}:{}", host, port), fmt::format("{}:{}", host, port + 100)}}, &config);
     write_file_atomically(path, config);
     cluster_->get_process(node).send_signal(SIGHUP);
@@ -92,6 +93,21 @@ TEST_F(HealthReportTest, CutBetweenFollowersIsReported) {
   const size_t leader = cluster_->wait_for_leader();
   replace_listed_address((leader + 1) % 3, (leader + 2) % 3);
   wait_for_status_text(leader, "cannot reach " + cluster_->get_name((leader + 2) % 3));
+}
+
+TEST_F(HealthReportTest, CutOfOnlyEtcdsPeerPortBetweenFollowersIsReported) {
+  create_cluster({.use_tls = true, .election_timeout = 2s});
+  const size_t leader = cluster_->wait_for_leader();
+  const size_t follower = (leader + 1) % 3;
+  replace_listed_address(follower, (leader + 2) % 3, {kLabEtcdPeerPort});
+  const auto names_peer_port = [&](size_t node) {
+    return cluster_->fetch_status(node)["problem"].dump().find(
+               "etcd_peer_url of " + cluster_->get_name((leader + 2) % 3)) != std::string::npos;
+  };
+  cluster_->wait_until(
+      "the follower reports the cut", [&] { return names_peer_port(follower); }, 30s);
+  cluster_->wait_until("the leader has no problem",
+                       [&] { return cluster_->fetch_status(leader).value("problem", nlohmann::json("")).is_null(); });
 }
 
 TEST_F(HealthReportTest, SplitMeshIsReported) {

@@ -79,6 +79,8 @@ std::optional<CallError> NodeStatusPages::find_service_error(const MemberStatus&
 std::string NodeStatusPages::describe_problem(const MemberStatus& member) const {
   if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
   if (const auto error = find_service_error(member)) return error->message;
+  if (const std::string name = peers_.find_unreachable_etcd_peer(); !name.empty())
+    return "this node cannot reach the etcd_peer_url of " + name + ", which runs";
   const std::string peer_name = peers_.find_partitioned_peer();
   return peer_name.empty() ? "" : "this node cannot reach " + peer_name + ", which runs";
 }

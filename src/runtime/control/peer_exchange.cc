@@ -13,6 +13,8 @@ constexpr Duration kRequestTimeout = 1500ms;
 constexpr Duration kUnreachableTimeout = 2 * kRequestTimeout;
 // Each carries one report at a time, so these carry the reports of 1,000 relays over a round trip of 250 ms.
 constexpr size_t kMaxReportConnections = 512;
+constexpr Duration kEtcdProbeInterval = 1s;
+constexpr int kMaxEtcdProbeFailureCount = 3;
 
 HttpClientConfig make_report_client_config(const ControlConfig& config) {
   HttpClientConfig client_config = make_peer_client_config(config);
@@ -26,6 +28,7 @@ PeerExchange::PeerExchange(const LiveConfig& config)
     : config_(config),
       poll_client_(make_peer_client_config(*config.get_config())),
       report_client_(make_report_client_config(*config.get_config())),
+      etcd_probe_client_({.tls = make_peer_client_config(*config.get_config()).tls}),
       thread_([this] { return poll_peers(); }) {}
 
 json PeerExchange::answer_exchange(const json& request, json own_status) {
@@ -62,6 +65,29 @@ std::string PeerExchange::find_partitioned_peer() const {
     }
   }
   return "";
+}
+
+std::string PeerExchange::find_unreachable_etcd_peer() const {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& name : list_reachable_peers(kOverdueTimeout)) {
+    if (etcd_probes_.at(name).failure_count == kMaxEtcdProbeFailureCount) return name;
+  }
+  return "";
+}
+
+// Followers need each other only in an election, so nothing else shows a cut between their members.
+void PeerExchange::probe_etcd_peer(const ControlNodeAddress& node) {
+  EtcdProbe& probe = etcd_probes_[node.name];
+  if (read_monotonic_clock() < probe.next_time) return;
+  probe.next_time = kNever;
+  etcd_probe_client_.send_request(
+      node.etcd_peer_url, {.target = "/version"}, kRequestTimeout,
+      [this, &probe, name = node.name](const HttpResult& result) {
+        const std::scoped_lock lock(mutex_);
+        const bool has_failed = !result.response && list_reachable_peers(kOverdueTimeout).contains(name);
+        probe = {read_monotonic_clock() + kEtcdProbeInterval,
+                 has_failed ? std::min(probe.failure_count + 1, kMaxEtcdProbeFailureCount) : 0};
+      });
 }
 
 std::set<std::string> PeerExchange::list_reachable_peers(Duration max_age) const {
@@ -111,6 +137,7 @@ Duration PeerExchange::poll_peers() {
   size_t reachable_count = 1;
   for (const ControlNodeAddress& node : config->nodes) {
     if (node.name == config->name) continue;
+    probe_etcd_peer(node);
     Peer& peer = peers_[node.name];
     reachable_count += now - peer.reply_time <= kOverdueTimeout;
     if (std::exchange(peer.has_pending_request, true)) continue;

@@ -32,6 +32,8 @@ class PeerExchange {
   bool is_peer_reachable(const std::string& peer_name) const;
   // A peer that another one reaches but this node does not; empty if there is none.
   std::string find_partitioned_peer() const;
+  // A peer that serves, but whose etcd_peer_url does not answer this node; empty if there is none.
+  std::string find_unreachable_etcd_peer() const;
   NodeConnectivity get_connectivity() const;
   size_t count_indirect_relays() const;
 
@@ -52,6 +54,11 @@ class PeerExchange {
     // Of the last request, if it failed.
     std::string error;
   };
+  struct EtcdProbe {
+    // kNever while a request is pending.
+    Instant next_time = kDistantPast;
+    int failure_count = 0;
+  };
   // A series of events without a gap over kOverdueTimeout.
   struct EventSeries {
     Instant first_time;
@@ -64,16 +71,21 @@ class PeerExchange {
   // Those that serve and have replied within max_age. Needs mutex_.
   std::set<std::string> list_reachable_peers(Duration max_age) const;
   Duration poll_peers();
+  // Needs mutex_.
+  void probe_etcd_peer(const ControlNodeAddress& node);
   void store_reply(const std::string& peer_name, const HttpResult& result);
 
   const LiveConfig& config_;
   mutable std::mutex mutex_;
   ReportRouter router_;
   std::map<std::string, Peer> peers_;
+  std::map<std::string, EtcdProbe> etcd_probes_;
   EventSeries majority_contacts_;
   EventSeries reports_;
   HttpClient poll_client_;
   HttpClient report_client_;
+  // Without bind_ip, as etcd is.
+  HttpClient etcd_probe_client_;
   PeriodicThread thread_;
 };
 
