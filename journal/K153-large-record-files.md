@@ -9,20 +9,20 @@ The command gave each node 5 s. A stopping node closed its API and then waited f
 
 ## Fix
 
-The command asks all nodes at once and waits for as long as a node does, 30 s, and so does the dashboard. A stop
-cancels the search.
+The command asks all nodes at once and waits for each while it answers health checks. A node gives a search an hour,
+instead of the 30 s of other requests, and so does the dashboard. A stop cancels the search.
 
 ## Test
 
-`CallRecordTest.StopCancelsASearch` and `LookupWaitsForASlowSearch` in tests/control_process. The original cases are
+`CallRecordTest.StopCancelsASearch`, `LookupOutlastsTheTimeoutOfOtherRequestsAndIgnoresAPausedNode`
+and `LookupWaitsForASlowSearch` in tests/control_process. The original cases are
 `operations/large_record_files_fail_lookup.py` and `record_search_delays_handover.py`. The dashboard has
 `DashboardTest.a_lookup_waits_for_a_slow_search_of_the_records`.
 
 ## Cost and limits
 
-A search still reads every file, so one of over 30 s gets 503 `timeout`. A node that drops packets delays the command by
-35 s instead of 5. The timeout is open, and `CallRecordTest.SearchOfVeryLargeFilesIsExpectedToTimeOut` shows it. Removing
-it needs an index of files that operators may edit and move. `wovenline call --records` has no timeout.
+A search still reads every file: an index was rejected, because operators may edit and move the files. A node that drops
+packets delays the command by 20 s instead of 5.
 
 ## Report of its tester
 

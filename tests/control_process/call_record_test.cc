@@ -12,7 +12,6 @@
 #include "runtime/http/http_server.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -136,14 +135,20 @@ FileDescriptor add_endless_file(ControlCluster& cluster) {
   return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
 }
 
-TEST(CallRecordTest, SearchOfVeryLargeFilesIsExpectedToTimeOut) {
+TEST(CallRecordTest, LookupOutlastsTheTimeoutOfOtherRequestsAndIgnoresAPausedNode) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();
-  ASSERT_EQ(count_records(cluster, "one"), 0);
-  const FileDescriptor fifo = add_endless_file(cluster);
-  const HttpResult result = cluster.send_request(0, "GET", "/v1/call-records?call_id=one", "", 60s);
-  ASSERT_TRUE(result.has_status(200) || result.has_status(503)) << result.error;
-  report_expected_failure(result.has_status(503), "a search of call records that takes over 30 s gets 503");
+  const HttpServer paused_node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}, .handler_timeout = 1h},
+                               [](const HttpRequest&, const HttpResponder&) {});
+  const std::jthread writer([fifo = add_endless_file(cluster)]() mutable {
+    const FileDescriptor open_fifo = std::move(fifo);
+    std::this_thread::sleep_for(HttpServerConfig().handler_timeout + 3s);
+    const std::string line = R"({"call_id": "one", "internal_id": "1", "end_time": ""})";
+    EXPECT_GT(write(open_fifo.get(), line.data(), line.size()), 0);
+  });
+  ControlClient client({{cluster.get_url(0), "http://" + paused_node.get_local_address().to_string()},
+                        read_trimmed_file(cluster.get_directory() / "api.token")});
+  EXPECT_EQ(fetch_call_view(client, "one").at("records").size(), 1);
 }
 
 TEST(CallRecordTest, StopCancelsASearch) {

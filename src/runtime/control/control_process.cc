@@ -10,6 +10,7 @@
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_files.h"
+#include "runtime/operator/call_record_files.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
@@ -138,7 +139,11 @@ class ControlNode {
       return {make_unauthorized_response("the nodes do not share a mesh key and an API token")};
     }
     if (!path.starts_with("/v1/")) return {};
-    if (has_token(request, config->api_tokens)) return {.is_authenticated = true, .max_body_size = kMaxApiBodySize};
+    if (has_token(request, config->api_tokens)) {
+      return {.is_authenticated = true,
+              .max_body_size = kMaxApiBodySize,
+              .handler_timeout = path == kCallRecordsPath ? std::optional(kRecordSearchTimeout) : std::nullopt};
+    }
     status_pages_.count_api_response(401, Duration::zero());
     return {make_unauthorized_response("the Authorization header has no valid bearer token")};
   }

@@ -6,8 +6,8 @@ import {createElement, fillList, fillTable, findElement, formatCount, formatMill
 // The first request makes the leader ask the relays, which answer within two load reports.
 const FETCH_INTERVAL_MS = 500;
 const MAX_FETCH_COUNT = 5;
-// A node gives a search of its records 30 s.
-const SEARCH_TIMEOUT_MS = 35000;
+// A node gives a search of its records an hour.
+const SEARCH_TIMEOUT_MS = 3600000;
 
 let lookupCount = 0;
 

@@ -103,6 +103,7 @@ class ServerConnection final : public HttpConnection {
     if (decision.refusal)
       return write_response(std::move(*decision.refusal), parser_->is_done() && parser_->keep_alive());
     is_authenticated_ = is_authenticated_ || decision.is_authenticated;
+    handler_timeout_ = decision.handler_timeout.value_or(config.handler_timeout);
     if (parser_->is_done()) return dispatch_request();
 
     record_activity();
@@ -148,7 +149,7 @@ class ServerConnection final : public HttpConnection {
     request_.body = std::move(parser_->get().body());
     is_awaiting_handler_ = true;
     record_activity();
-    set_timeout(server_.config.handler_timeout);
+    set_timeout(handler_timeout_);
     try {
       server_.handler(std::move(request_), create_responder());
     } catch (const InputError& error) {
@@ -250,6 +251,7 @@ class ServerConnection final : public HttpConnection {
   bool is_awaiting_handler_ = false;
   // Whether any request so far had a valid credential.
   bool is_authenticated_ = false;
+  Duration handler_timeout_{};
 };
 
 }  // namespace

@@ -18,6 +18,8 @@ struct HeaderDecision {
   bool is_authenticated = false;
   // HttpServerConfig::max_body_size applies too.
   size_t max_body_size = SIZE_MAX;
+  // Replaces HttpServerConfig::handler_timeout.
+  std::optional<Duration> handler_timeout;
 };
 
 struct HttpServerConfig {

@@ -5,7 +5,12 @@
 #include <nlohmann/json.hpp>
 #include <stop_token>
 
+#include "common/units.h"
+
 namespace wovenline {
+
+// A search reads every file. This allows for 300 GB on a disk of 100 MB/s.
+inline constexpr Duration kRecordSearchTimeout = 1h;
 
 // The records of call_name in path, which is a file or a directory of *.jsonl files; see merge_call_records. A line
 // that is not a record, such as one that a crash cut short, is skipped. Throws InputError if path is unreadable, and

@@ -17,8 +17,6 @@ using nlohmann::json;
 
 // Relays answer within two load reports. The rest allows for their distance.
 constexpr int kMaxCallFetchCount = 5;
-// A node reads all its record files, and answers 503 if that takes over 30 s.
-constexpr Duration kSearchTimeout = 35s;
 
 json fetch_live_call(ControlClient& client, const std::string& call_id) {
   // The first request makes the leader ask the relays.
@@ -35,7 +33,7 @@ json fetch_live_call(ControlClient& client, const std::string& call_id) {
 json fetch_records(ControlClient& client, const std::string& call_id) {
   json records = json::array();
   for (const json& reply :
-       client.fetch_all_json("/v1/call-records?call_id=" + encode_percent_escapes(call_id), kSearchTimeout))
+       client.fetch_all_json("/v1/call-records?call_id=" + encode_percent_escapes(call_id), kRecordSearchTimeout))
     merge_call_records(records, reply.at("records"));
   return records;
 }

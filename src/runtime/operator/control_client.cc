@@ -57,8 +57,15 @@ ControlClient::ControlClient(OperatorConfig config)
     : config_(std::move(config)), client_({.tls = {.ca_file = config_.ca_file}}) {}
 
 HttpResult ControlClient::fetch_response(const std::string& url, const std::string& target, Duration timeout) {
-  return client_.fetch_response(url, {.target = target, .headers = {{"Authorization", "Bearer " + config_.api_token}}},
-                                timeout);
+  const auto promise = std::make_shared<std::promise<HttpResult>>();
+  std::future<HttpResult> result = promise->get_future();
+  client_.send_request(url, {.target = target, .headers = {{"Authorization", "Bearer " + config_.api_token}}}, timeout,
+                       [promise](HttpResult value) { promise->set_value(std::move(value)); });
+  while (timeout > kRequestTimeout && result.wait_for(kRequestTimeout) == std::future_status::timeout) {
+    HttpResult health = client_.fetch_response(url, {.target = "/healthz"}, 3 * kRequestTimeout);
+    if (!health.response && result.wait_for(0s) == std::future_status::timeout) return health;
+  }
+  return result.get();
 }
 
 json ControlClient::fetch_json(const std::string& target, const std::function<size_t(const json&)>& score_reply) {

@@ -35,6 +35,7 @@ class ControlClient {
   nlohmann::json fetch_node_statuses();
 
  private:
+  // Gives up before timeout if the node stops answering health checks.
   HttpResult fetch_response(const std::string& url, const std::string& target, Duration timeout);
   // In the order of control_urls.
   std::vector<std::future<HttpResult>> request_from_all(const std::string& target, Duration timeout);
