@@ -1,4 +1,4 @@
-# K107: Short cuts, and severe loss with jitter, lose audio (open)
+# K107: Short cuts, and severe loss with jitter, lose audio (fixed in part)
 
 ## Found by
 
@@ -6,16 +6,39 @@ An earlier model-run check of the promises.
 
 ## How it showed
 
-Flows fall under 98% when the only link is cut four times for 300 ms.
+Flows fall under 98% when the only link is cut four times for 300 ms (`media/known_breaches.py short_cuts`). All figures here are simulated.
 
 ## Cause
 
-Not traced.
+Audio has about 310 ms of slack there, so almost all of it could wait for the end of a cut. But a trunk resent nothing until a
+probe was answered, a round trip of 80 ms after that end.
 
 ## Fix
 
-None was tried.
+A suspect trunk whose peer has been silent sends each audio packet once more, 12 to 17 ms before it expires. One cut now costs a flow
+1.7 packets in place of 3.9. With four cuts, on 8 seeds, bad windows fell from 99 to 10%, and for video calls from 95 to 39%.
 
 ## Tests
 
-`media/known_breaches.py short_cuts`.
+`ShortCut.AudioIsRepeatedBeforeTheEndOfTheCutIsKnown`: its scenario misses 156 packets without the fix and 65 with it, and the bound is 100.
+
+## Cost
+
+A cut trunk sends its last 400 ms of audio twice. On 60 new seeds each, `trunk_fall`, `mobile_failover`, `lossy_path` and
+`packet_queue` had 1.14% bad windows before and 1.13% after, and the same one breach.
+
+## What remains
+
+A window of 5 s may miss five packets, and four cuts still cost some flows more, so `short_cuts.toml` stays an expected failure.
+
+The fix does nothing behind a known bottleneck. With a policer at twice the audio, the same cuts leave 86% of the audio and gaps of 2 s:
+the backlog overflows it, and the capacity is then estimated at half its value, so audio is shed (`short_cuts_behind_a_policer.toml`).
+
+`severe_loss_with_jitter`, with 45% loss, still has 2% bad windows. No change was tried for it.
+
+## What failed
+
+| Attempt | Bad windows, % |
+|---|---|
+| The repeat 3, 30 or 45 ms before the expiry | 64, 58, 97 |
+| Repeats that end with the peer's first datagram, which precedes its first report by 40 ms | 48 |

@@ -153,6 +153,9 @@ enum class TimeoutRepeat : uint8_t {
 
 struct RepairDecision {
   bool retransmits_media = true;
+  // Whether audio without a report is sent again just before it expires. The end of an outage is known only a round
+  // trip later.
+  bool sends_final_repeats = false;
   // By TrafficClass: LinkPolicy::plan_repair is called for an original with less time left than this, and for every
   // retransmission. Other originals get no copies or parity, and cost no call.
   std::array<Duration, kTrafficClassCount> planning_slack{};

@@ -266,6 +266,7 @@ void LinkSender::poll_sender(Instant now, DatagramSink& sink) {
     }
   }
   if (pacers_.get_padding_pacer().is_active()) send_padding(now, sink);
+  if (decision_.repair.sends_final_repeats) detector_.schedule_final_repeats(now);
 }
 
 void LinkSender::run_probe_timers(Instant now) {

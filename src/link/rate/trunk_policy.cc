@@ -95,6 +95,8 @@ constexpr double kMinConstrainedAudioShare = 0.2;
 constexpr double kMinLastingLoss = 0.06;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
 constexpr int kMaxOutageRepeatCount = 12;
+// About 300 flows. The failure of a busier lane needs the CPU for its detours.
+constexpr DataRate kMaxRepeatedAudioRate = DataRate::from_mbit_s(20);
 // A surge is twice the earlier audio plus that of four flows. It lasts until the controller has measured the capacity.
 constexpr DataRate kMinSurgeRate = DataRate::from_kbit_s(300);
 constexpr Duration kSurgeDuration = 400ms;
@@ -325,6 +327,12 @@ void TrunkPolicy::decide_repair(const LinkSummary& summary, RepairDecision& deci
   if (!tuning_.uses_retransmission || !repair_.get_conditions().allows_copies) {
     decision.timeout_repeat = TimeoutRepeat::kNone;
   }
+  // Behind a queue, which repeats would lengthen, the peer is never silent. After a cut, its datagrams precede its
+  // reports.
+  const bool was_silent = decision.sends_final_repeats || summary.now - summary.last_receive_time > kMaxAckLag;
+  decision.sends_final_repeats = tuning_.uses_retransmission && summary.is_suspect && was_silent &&
+                                 !allocation_.has_capacity() && allocation_.ack_delay < AckDelayState::kLate &&
+                                 summary.audio_rate < kMaxRepeatedAudioRate;
 }
 
 void TrunkPolicy::decide_acks(const LinkSummary& summary, AckDecision& decision) const {

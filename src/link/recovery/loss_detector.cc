@@ -275,6 +275,15 @@ void LossDetector::repeat_overdue_chunks(Instant now, bool is_outage) {
   }
 }
 
+void LossDetector::schedule_final_repeats(Instant now) {
+  for (uint64_t number = std::max(unreported_begin_, final_repeat_end_number_); number < get_next_number(); ++number) {
+    SentDatagram& datagram = sent_[number];
+    for (size_t offset = 0; offset < datagram.chunk_count; ++offset)
+      tracker_.schedule_final_repeat(now, sent_chunks_[datagram.first_chunk_index + offset]);
+  }
+  final_repeat_end_number_ = get_next_number();
+}
+
 void LossDetector::release_idle_storage() {
   sent_.release_storage_if_empty();
   sent_chunks_.release_storage_if_empty();

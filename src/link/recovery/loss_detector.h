@@ -84,6 +84,8 @@ class LossDetector {
   const LossEstimator& get_loss() const { return loss_; }
   PathMtu& get_path_mtu() { return path_mtu_; }
   const PathMtu& get_path_mtu() const { return path_mtu_; }
+  // Passes each chunk without a report to RepairTracker::schedule_final_repeat, once.
+  void schedule_final_repeats(Instant now);
   void release_idle_storage();
   // The records that the next acknowledgement reads, and those that the next datagrams write.
   void prefetch_unreported_records() const {
@@ -130,6 +132,7 @@ class LossDetector {
   uint64_t unreported_begin_;
   // detect_outage_losses has handed the chunks of the unreported datagrams below this back to the queue.
   uint64_t outage_end_number_ = 0;
+  uint64_t final_repeat_end_number_ = 0;
   // The acknowledgements so far cover all parity for the datagrams below this.
   uint64_t settled_number_ = 0;
   // In ascending order.

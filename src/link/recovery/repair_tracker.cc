@@ -1,10 +1,18 @@
 #include "link/recovery/repair_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/assertion.h"
 
 namespace wovenline {
+namespace {
+
+// For the batches of this hop and those ahead, and the receiver's proof of the deadline.
+constexpr Duration kMinFinalRepeatSlack = 12ms;
+constexpr Duration kMaxFinalRepeatSlack = 17ms;
+
+}  // namespace
 
 const StoredMessage* RepairTracker::find_unexpired_message(Instant now, const ChunkReference& chunk) const {
   const StoredMessage* message = queue_.get_store().find_message(chunk.position);
@@ -67,6 +75,20 @@ void RepairTracker::repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool
   enqueue_copy(get_queue_index(message->traffic_class, message->priority, TransmissionKind::kCopy), repeat, *fragment);
 }
 
+void RepairTracker::schedule_final_repeat(Instant now, ChunkReference& chunk) {
+  const StoredMessage* message = find_unexpired_message(now, chunk);
+  if (message == nullptr || message->traffic_class != TrafficClass::kAudio || message->is_duplicate) return;
+  Fragment* fragment = track_chunk(chunk, *message);
+  if (fragment == nullptr || std::exchange(fragment->has_final_repeat, true) ||
+      budget_.charge_copies(TrafficClass::kAudio, chunk.size, 1) == 0)
+    return;
+  ChunkReference repeat = chunk;
+  repeat.fragment_id |= ChunkReference::kRepeatFlag;
+  copies_.push_back({message->latest_departure - kMaxFinalRepeatSlack, message->latest_departure - kMinFinalRepeatSlack,
+                     repeat, kAudioCopyQueue});
+  std::push_heap(copies_.begin(), copies_.end());
+}
+
 void RepairTracker::record_sent_copy(const ChunkReference& chunk) {
   Fragment* fragment = find_fragment(chunk);
   if (fragment == nullptr) return;
@@ -90,7 +112,9 @@ void RepairTracker::release_due_copies(Instant now) {
   while (!copies_.empty() && copies_.front().earliest_time <= now) {
     std::pop_heap(copies_.begin(), copies_.end());
     const ScheduledCopy& copy = copies_.back();
-    if (Fragment* fragment = find_fragment(copy.chunk)) enqueue_copy(copy.queue_index, copy.chunk, *fragment);
+    Fragment* fragment = find_fragment(copy.chunk);
+    if (fragment != nullptr && (!copy.chunk.is_repeat() || decision_.sends_final_repeats))
+      enqueue_copy(copy.queue_index, copy.chunk, *fragment);
     copies_.pop_back();
   }
 }

@@ -15,7 +15,7 @@ class RepairTracker {
  public:
   RepairTracker(SendQueue& queue, const RepairDecision& decision) : queue_(queue), decision_(decision) {}
 
-  // These three track chunk, which was transmitted, unless it is tracked already.
+  // These four track chunk, which was transmitted, unless it is tracked already.
   // Schedules as many of the copies of plan as the budget allows, and returns the new fragment_id of chunk.
   uint32_t schedule_copies(Instant now, ChunkReference chunk, const RepairPlan& plan);
   // If the transmission was the fragment's last in flight, it is queued again as its time and the budget allow.
@@ -23,6 +23,8 @@ class RepairTracker {
   // Queues an extra transmission of a control or audio fragment whose acknowledgement is overdue, unless it has had
   // one. With is_outage, audio gets one whenever none is queued.
   void repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool is_outage);
+  // Schedules one more transmission of an audio fragment, just before it expires.
+  void schedule_final_repeat(Instant now, ChunkReference& chunk);
 
   // Call at most once for each transmission.
   void acknowledge_chunk(const ChunkReference& chunk) {
@@ -63,6 +65,7 @@ class RepairTracker {
     bool is_acknowledged = false;
     bool is_repeated = false;
     bool has_queued_copy = false;
+    bool has_final_repeat = false;
   };
   struct ScheduledCopy {
     Instant earliest_time;

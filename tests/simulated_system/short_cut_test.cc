@@ -1,0 +1,25 @@
+// A cut of the only path that ends within the slack of its audio.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+TEST(ShortCut, AudioIsRepeatedBeforeTheEndOfTheCutIsKnown) {
+  constexpr int kFlowCount = 40;
+  const Scenario scenario = parse_scenario(R"(duration_s = 7
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 40 }]
+calls = [{ from = "a", to = "b", name = "main", count = 20, video_kbit_s = [], access = { delay_ms = 20 } }]
+events = [{ at_s = 2.5, until_s = 2.8, action = "cut_link", between = ["a", "b"] }]
+)",
+                                           "test.toml");
+  const auto audio = Simulation(scenario, 1).finish_run()["audio"];
+  // Waiting a round trip for the first report costs each flow four packets.
+  EXPECT_LE(audio["offered"].get<int64_t>() - audio["delivered"].get<int64_t>(), kFlowCount * 5 / 2);
+}
+
+}  // namespace
+}  // namespace wovenline
