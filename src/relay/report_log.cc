@@ -26,10 +26,14 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
   Node& node = nodes_[node_index];
   LoadReport report = newest_report_;
   report.send_time = now;
-  report.slice_count = std::min(slice_end_ - node.next_slice, node.slice_limit);
-  for (uint64_t number = slice_end_ - report.slice_count; number < slice_end_; ++number)
+  const uint64_t pending_count = std::min(slice_end_ - node.next_slice, kCallSliceCount);
+  // The oldest go first, so that repeated outages cannot hide the same slices each time.
+  report.slice_count = std::min(pending_count, node.slice_limit);
+  const uint64_t deferred_count = pending_count - report.slice_count;
+  report.slice_index = (report.slice_index + kCallSliceCount - deferred_count) % kCallSliceCount;
+  node.sent_slice_end = slice_end_ - deferred_count;
+  for (uint64_t number = slice_end_ - pending_count; number < node.sent_slice_end; ++number)
     std::ranges::copy(slices_[number % kCallSliceCount], std::back_inserter(report.active_calls));
-  node.sent_slice_end = slice_end_;
   node.sent_record_start = find_next_record(node);
   node.sent_record_end =
       std::min(first_record_ + records_.size(), node.sent_record_start + node.slice_limit * kRecordsPerSlice);

@@ -95,5 +95,22 @@ TEST_F(ReportLogTest, FailuresShrinkTheReportAndExpiredRecordsAreCounted) {
   EXPECT_EQ(log_.get_lost_record_count(), 5000 - first_size / 2);
 }
 
+TEST_F(ReportLogTest, OutagesThatRepeatWithEachCycleHideNoSlice) {
+  std::set<uint64_t> received_slices;
+  for (uint64_t number = 0; number < 3 * kCallSliceCount; ++number) {
+    add_report();
+    if (number % kCallSliceCount < 5) {
+      send_report(0, ReportResult::kFailed);
+      continue;
+    }
+    while (log_.has_backlog(0)) {
+      const LoadReport report = send_report(0, ReportResult::kAcceptedByLeader);
+      for (uint64_t offset = 0; offset < report.slice_count; ++offset)
+        received_slices.insert((report.slice_index - offset) % kCallSliceCount);
+    }
+  }
+  EXPECT_THAT(received_slices, SizeIs(kCallSliceCount));
+}
+
 }  // namespace
 }  // namespace wovenline
