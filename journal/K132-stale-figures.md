@@ -16,6 +16,7 @@ and no share across an outage. It names its node on any connection error, and ha
 ## Test
 
 `MeshViewTest.FiguresOfARelayWithoutACurrentReportAreUnknown` in tests/control, and `DashboardTest` in Chromium.
+All four dashboard tests added since ec7ab6e were seen to fail with its scripts, while the four older ones passed.
 
 ## Cost and limits
 

@@ -17,7 +17,8 @@ instead of the 30 s of other requests, and so does the dashboard. A stop cancels
 `CallRecordTest.StopCancelsASearch`, `LookupOutlastsTheTimeoutOfOtherRequestsAndIgnoresAPausedNode`
 and `LookupWaitsForASlowSearch` in tests/control_process. The original cases are
 `operations/large_record_files_fail_lookup.py` and `record_search_delays_handover.py`. The dashboard has
-`DashboardTest.a_lookup_waits_for_a_slow_search_of_the_records`.
+`DashboardTest.a_lookup_waits_for_a_slow_search_of_the_records`, which was seen to fail in Chromium with the scripts
+of ec7ab6e.
 
 ## Cost and limits
 
