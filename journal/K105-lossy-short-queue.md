@@ -10,12 +10,26 @@ Flows fall under 98% on a trunk of 5 Mbit/s with a queue of 5 ms, 15% loss and 1
 
 ## Cause
 
-Not traced.
+Most bad windows hold the onset, where the worst flows miss 5 to 8 packets in 0.5 s, and a window may miss 5. The link carried
+several times the new capacity, the queue drops audio and video alike, and the senders learn of it a round trip of 220 ms
+later. The slack is about one round trip, so a retransmission is rarely in time. Later, single flows miss up to 12 packets
+at once, by reading when a block of parity fails.
 
-## Fix
+## What failed
 
-None was tried.
+Simulated, on 12 seeds of `short_queue_lossy_bottleneck.toml`:
+
+| Attempt | Audio on time, % | Bad windows, % |
+|---|---|---|
+| Unchanged | 99.63 | 3.5 |
+| Before the onset, copies for 10 points more loss | 99.60 | 4.6 |
+| Parity for 6 points more loss | 99.61 | 4.3 |
+| Parity for 10 points more during probes | 99.64 | 4.0 |
+| Copies in place of parity | 97.11 | 59 |
+| No padding in probes, which video needs to return | 99.68 | 3.0 |
+
+More redundancy overflows the queue by as much as it repairs.
 
 ## Tests
 
-`media/known_breaches.py short_queue`.
+That scenario is expected to fail, and `media/known_breaches.py short_queue` shows it on real processes.

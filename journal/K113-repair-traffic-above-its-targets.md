@@ -16,9 +16,19 @@ and find few datagrams to share.
 With ten video calls, video2 is 93.8 to 98.1% on time, with a mean of 97.2%. `probe_storm` and `world_brownouts` were not run again, and
 have no small test.
 
-## Fix
+## What failed
 
-Not tried.
+No change reached twice the bytes of a clean path, and each missed audio. Simulated, on 12 seeds of those three calls:
+
+| Attempt | Bytes per payload byte | Audio on time, % |
+|---|---|---|
+| Unchanged | 6.2 | 100 |
+| A miss under bursts costs no more than another | 5.3 | 99.992 |
+| One repeat while acknowledgements are overdue | 5.9 | 99.992 |
+| No immediate or redundant acknowledgements | 6.0 | 99.995 |
+| All three | 4.8 | 99.979 |
+
+The traffic stays within the repair budget of eight times the audio, so none was kept.
 
 ## Test
 
