@@ -24,10 +24,27 @@ tests/simulated_system/failover_scenarios/transit_relay_replaces_a_cut_trunk.tom
 
 After a partition, transit regions spend their budget of trial trunks too, while packets still reach them.
 
+## Calls that start after the cut
+
+They got no audio if no other call crossed the cut, because no packet reaches the transit relay. Now a relay whose planned peer is
+unreachable tries the other unreachable relays of that region without waiting for a call. A request that travels to the cut was
+rejected: it needs a new record, and each first call would wait for the search.
+
+Several trunks across one cut were also released together once idle, since none of them is a bridge. A relay now keeps one for each
+region to which its planned trunks are down.
+
+`new_call_finds_trunk_between_transit_regions.toml` had no audio before. Its first audio now takes 0.76 to 1.0 s (4 simulated seeds), and 8 of 8 seeds keep
+every promise. That chain needs a route of exactly six relays, so the ingress needs a trial trunk too. It now starts with the relays
+that bring the route within the limit; without that, 1 of the 8 seeds lost audio after its first second.
+`RouterTest.PartitionedMeshReconnectsWithoutARequestAndReturnsToThePlan` covers keeping and releasing the trunks.
+
+The cost: every relay dials each relay of a dead region once, and then one every 10 s or more. At two trials a second per relay, 320
+simulated routers needed 4.3 s to converge after a region's restart, against 2.2 s before. The rate now falls with the number of
+regions that a relay reaches: 3.2 s, and a peak of 523 kbit/s against 480. If only one pair of two regions of n relays works, the first pass
+takes up to n/2 s in a chain, and about 14 times that among 40 regions. A call from or to either region still searches at once.
+
 ## What remains
 
-- A call that starts after the cut gets no audio if no other call crossed it, because no packet reaches the transit relay.
-  tests/known_issues/scenarios/new_call_misses_trunk_between_transit_regions.toml is expected to fail.
 - Priorities do not hold between region pairs on one bottleneck. A scenario cannot express such a bottleneck, so this has no test.
 - A caller that reaches no relay it knows, and queues that downloads keep on both access links, were not investigated.
 

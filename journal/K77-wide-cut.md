@@ -35,6 +35,30 @@ At most one more probe per trunk every 5 s while trunks with media fail.
 Probing all trunks alone, as first suggested, changed nothing (1,149 to 1,190 ms). With the cost but without the prompt
 advert, the gaps were 1,010 to 1,111 ms.
 
+## Trunks on demand over long links
+
+A trace with links of 50 and 60 ms showed three more delays:
+
+1. The rest of the mesh learned the cut region's other adverts by digest, 0.6 s after the new trunk was up, and tried dead links
+   meanwhile. A relay of a minority now sends its region's adverts over a trunk that reconnects it. Receivers apply them together before
+   they compute the trees, which holds an urgent full advert for 3 ms per hop.
+2. Only the end that dialled advertised the trunk at once. The other direction waited up to 0.6 s.
+3. The ingress started the search only after the 300 ms grace of its last route.
+
+Longest gap in ms, simulated, with one working relay pair:
+
+| Variant | 9 regions of 4, 60 ms, 12 seeds | 16 regions of 8, 50 ms, 4 seeds |
+|---|---|---|
+| Before | 820 to 1,421 | 571 to 1,671 |
+| 1, and an early search from failed hops | 620 to 1,321 | 1,231 to 1,361 |
+| And 2 | 620 to 1,081 | 691 to 702 |
+| And 3 in place of that early search (chosen; 24 seeds of the first) | 620 to 862 | 691 to 702 |
+
+Moving flows off an unanswered path as soon as another is 150 ms cheaper gained nothing, and was dropped.
+`WideCutTest.AudioResumesWithinASecondOverATrunkOnDemand` now has a case with links of 60 ms. Detection, the handshake and the advert
+still take about four round trips in sequence, so longer links exceed a second: 1,042 ms in one run at 70 ms, and 0.8 to 1.5 s at
+110 ms. tests/known_issues/scenarios/trunk_on_demand_over_long_links.toml, now at 110 ms, is expected to fail.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

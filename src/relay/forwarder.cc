@@ -52,7 +52,9 @@ PathChoice Forwarder::route_from_caller(Packet& packet, bool is_from_standby, Re
     if (egress != self) {
       const PathChoice* choice = worker_.paths.select_path(worker_.now, egress, header.call_id + header.sender,
                                                            header.get_priority(), packet.body.size());
-      if (choice == nullptr && egress == targets.front() && !is_video_packet) worker_.request_path(egress);
+      // select_path keeps a failed route for a grace period, which a trunk on demand needs for its handshake.
+      const bool lacks_path = choice == nullptr || (choice->is_egress_suspect && !worker_.topology->is_live(egress));
+      if (lacks_path && egress == targets.front() && !is_video_packet) worker_.request_path(egress);
       if (choice == nullptr) continue;
       path = *choice;
       // The path's own probes need 350 ms longer to notice that relay.

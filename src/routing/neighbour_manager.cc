@@ -27,8 +27,43 @@ constexpr Duration kTrialRefillTime = 10s;
 // A live destination lacks a route only because of the hop limit, or until the next search.
 constexpr size_t kTrialsPerRoundWhileLive = 3;
 constexpr size_t kMaxSearchCount = 64;
+// A dead region looks like a partition to every other relay, and accepts all their current trials when it returns. So
+// a relay with more adjacent regions than this, which probably all do the same, skips reviews in proportion.
+constexpr size_t kMaxFullRateRegionCount = 2;
+constexpr size_t kPartitionTrialsPerReview = 2;
+constexpr Duration kPartitionRetryInterval = 10s;
 
 const Advert& get_own_advert(const Topology& topology) { return topology.get_advert(0); }
+
+// The regions that the owner has a usable trunk to, which can include its own.
+RegionSet find_adjacent_regions(const Topology& topology) {
+  RegionSet regions;
+  for (const VersionedLink& link : get_own_advert(topology).links) {
+    if (link.state.usable) regions.set(topology.get_directory().find_region(link.state.neighbour));
+  }
+  return regions;
+}
+
+// The relays in regions that the owner has a trunk to, through which a route to destination fits kMaxRouteLength.
+NodeSet find_shortcut_relays(const Topology& topology, NodeIndex destination) {
+  const Directory& directory = topology.get_directory();
+  const RegionSet adjacent_regions = find_adjacent_regions(topology);
+  NodeSet visited(directory.nodes.size());
+  NodeSet shortcuts(directory.nodes.size());
+  std::vector<NodeIndex> level{destination};
+  for (size_t route_length = 3; route_length <= kMaxRouteLength; ++route_length) {
+    for (const NodeIndex node : std::exchange(level, {})) {
+      for (const VersionedLink& link : topology.get_advert(node).links) {
+        const NodeIndex next = directory.find_node(link.state.neighbour);
+        if (!link.state.usable || next == kNoNode || visited.test_set(next)) continue;
+        level.push_back(next);
+        shortcuts[next] = adjacent_regions[directory.nodes[next].region];
+      }
+    }
+  }
+  // If the owner is within the limit itself, the length is not what the route lacks.
+  return visited[0] ? shortcuts.reset() : shortcuts;
+}
 
 }  // namespace
 
@@ -44,6 +79,12 @@ bool NeighbourManager::request_path(Instant now, RelayId destination, bool is_de
   search.is_delegated = is_delegated;
   next_timeout_ = now;
   return true;
+}
+
+bool NeighbourManager::is_outside_plan(RelayId neighbour) const {
+  return !std::ranges::binary_search(planned_, neighbour) &&
+         std::ranges::find(planned_members_, neighbour, &DirectoryEntry::id) != planned_members_.end() &&
+         database_.find_advert(neighbour) != nullptr;
 }
 
 void NeighbourManager::notify_members_changed(Instant now) {
@@ -105,9 +146,13 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
   const DirectoryEntry& target = directory.nodes[node];
   // A relay that the majority cannot reach is dead or cut off, and more trunks within the majority cannot change that.
   const bool is_target_isolated = !topology.is_live(destination) && 2 * failure_times_.size() < directory.nodes.size();
+  const NodeSet shortcuts =
+      topology.is_live(destination) ? find_shortcut_relays(topology, node) : NodeSet(directory.nodes.size());
   std::vector<std::tuple<int, uint64_t, RelayId>> ranking;
   for (const DirectoryEntry& entry : directory.nodes) {
-    const int tier = entry.id == destination         ? 0
+    const bool is_shortcut = !search.is_delegated && shortcuts[directory.find_node(entry.id)];
+    const int tier = entry.id == destination         ? -1
+                     : is_shortcut                   ? 0
                      : entry.region == target.region ? 1
                      : entry.plane == target.plane   ? 2
                                                      : 3;
@@ -130,10 +175,63 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
   }
 }
 
+// Tries once each unreachable relay in a region whose planned trunk has failed. Later, and where the planned trunk has
+// never worked, it tries one at random per kPartitionRetryInterval.
+void NeighbourManager::start_partition_trials(Instant now, const Topology& topology) {
+  const Directory& directory = topology.get_directory();
+  std::erase_if(tried_unreachable_relays_, [&](RelayId relay) { return !failure_times_.contains(relay); });
+  if (failure_times_.empty() ||
+      random_.draw_below(find_adjacent_regions(topology).count() + 1) > kMaxFullRateRegionCount)
+    return;
+  RegionSet unreachable_regions;
+  RegionSet cut_regions;
+  for (RelayId neighbour : planned_) {
+    if (topology.is_live(neighbour)) continue;
+    unreachable_regions.set(directory.find_region(neighbour));
+    if (get_own_advert(topology).find_link(neighbour) != nullptr) cut_regions.set(directory.find_region(neighbour));
+  }
+  std::vector<RelayId> untried_relays;
+  std::vector<RelayId> absent_relays;
+  for (const auto& [relay, failure_time] : failure_times_) {
+    const RegionSlot region = directory.find_region(relay);
+    if (!unreachable_regions[region] || !can_start_trial(topology, relay)) continue;
+    if (cut_regions[region] && !tried_unreachable_relays_.contains(relay)) {
+      untried_relays.push_back(relay);
+    } else if (now - failure_time >= kSubstitutionDelay) {
+      absent_relays.push_back(relay);
+    }
+  }
+  const auto start_random_trial = [&](std::vector<RelayId>& relays) {
+    if (relays.empty() || trials_.size() >= kMaxTrialCount) return;
+    const RelayId relay = relays[random_.draw_below(relays.size())];
+    std::erase(relays, relay);
+    trials_.emplace(relay, now + kTrialDuration);
+    tried_unreachable_relays_.insert(relay);
+    next_partition_retry_time_ =
+        now + random_.draw_duration(kPartitionRetryInterval / 2, kPartitionRetryInterval * 3 / 2);
+  };
+  for (size_t count = 0; count < kPartitionTrialsPerReview; ++count) start_random_trial(untried_relays);
+  if (now >= next_partition_retry_time_) start_random_trial(absent_relays);
+}
+
 void NeighbourManager::expire_trials(Instant now, const Topology& topology) {
+  const Directory& directory = topology.get_directory();
+  RegionSet planned_regions;
+  RegionSet connected_regions;
+  for (RelayId neighbour : planned_) {
+    const LinkAdvert* link = get_own_advert(topology).find_link(neighbour);
+    planned_regions.set(directory.find_region(neighbour));
+    if (link != nullptr && link->usable) connected_regions.set(directory.find_region(neighbour));
+  }
   for (auto& [neighbour, release_time] : trials_) {
     const LinkAdvert* link = get_own_advert(topology).find_link(neighbour);
     if (link == nullptr) continue;
+    // None of several trunks across one cut is a bridge, so their relays would release them all together.
+    const RegionSlot region = directory.find_region(neighbour);
+    if (link->usable && planned_regions[region] && !connected_regions[region]) {
+      connected_regions.set(region);
+      release_time = std::max(release_time, now + kTrialDuration);
+    }
     if (link->carries_media || (link->usable && now >= release_time && database_.is_bridge(neighbour))) {
       release_time = now + kIdleTrunkDuration;
     }
@@ -166,6 +264,7 @@ void NeighbourManager::poll(Instant now, const Topology& topology, RouterOutput&
   if (now >= next_review_time_) {
     update_plan(now, topology);
     expire_trials(now, topology);
+    start_partition_trials(now, topology);
     next_review_time_ = now + kReviewInterval;
   }
   for (auto& [destination, search] : searches_) {

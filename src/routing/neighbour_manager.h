@@ -19,6 +19,8 @@ class NeighbourManager {
   // if the last round for destination was too recent.
   bool request_path(Instant now, RelayId destination, bool is_delegated);
   bool is_trial_neighbour(RelayId neighbour) const { return trials_.contains(neighbour); }
+  // False for a member that the plan does not cover yet.
+  bool is_outside_plan(RelayId neighbour) const;
   // Makes the next poll compare the plan with the members.
   void notify_members_changed(Instant now);
 
@@ -36,6 +38,8 @@ class NeighbourManager {
 
   void update_plan(Instant now, const Topology& topology);
   void start_trials(Instant now, const Topology& topology, RelayId destination, PathSearchState& search);
+  // Reconnects a partitioned mesh before a call needs it: no call's packet reaches the relays next to the cut.
+  void start_partition_trials(Instant now, const Topology& topology);
   bool can_start_trial(const Topology& topology, RelayId relay) const;
   void expire_trials(Instant now, const Topology& topology);
   void update_requests(const Topology& topology, RouterOutput& output);
@@ -50,6 +54,9 @@ class NeighbourManager {
   // Trunks outside the plan, each with the time at which it is released unless it is needed.
   std::map<RelayId, Instant> trials_;
   TokenBucket trial_budget_;
+  // The unreachable relays that start_partition_trials has tried since they failed.
+  std::set<RelayId> tried_unreachable_relays_;
+  Instant next_partition_retry_time_ = kDistantPast;
   std::map<RelayId, PathSearchState> searches_;
   std::map<RelayId, RelayContact> requested_;
   Instant next_review_time_;

@@ -16,6 +16,9 @@ constexpr Duration kMaxTopologyAge = 1min;
 constexpr Duration kPlaneClaimDelay = 30s;
 // The relays of this region that are asked to probe new pairs too.
 constexpr size_t kMaxDelegateCount = 8;
+// The adverts of send_region_adverts arrive within this time. A tree that is computed from only some of them leads over
+// the failed links of the others.
+constexpr Duration kFullAdvertForwardDelay = 3ms;
 
 }  // namespace
 
@@ -38,8 +41,10 @@ void Router::add_members(Instant now, std::span<const RelayContact> members) {
 void Router::update_link(Instant now, const LinkMeasurement& measurement) {
   const RelayId neighbour = measurement.neighbour;
   const bool was_usable = flooding_queue_.is_neighbour_usable(neighbour);
-  const Urgency urgency =
-      advertiser_.record_measurement(now, measurement, neighbour_manager_.is_trial_neighbour(neighbour));
+  // Each direction needs its own advert, so the end that has accepted a trial trunk must be prompt too.
+  const bool is_trial = neighbour_manager_.is_trial_neighbour(neighbour) ||
+                        (new_sessions_.contains(neighbour) && neighbour_manager_.is_outside_plan(neighbour));
+  const Urgency urgency = advertiser_.record_measurement(now, measurement, is_trial);
   if (urgency == Urgency::kNone) return;
   const LinkAdvert& link = *advertiser_.find_link(neighbour);
   flooding_queue_.set_neighbour_usable(neighbour, link.usable);
@@ -87,11 +92,17 @@ void Router::begin_drain(Instant now) {
 Instant Router::poll(Instant now, RouterOutput& output) {
   if (now >= next_topology_time_) publish_topology(now);
   if (now >= advertiser_.get_next_timeout()) publish_advert(now);
+  if (now >= deferred_forward_time_) {
+    deferred_forward_time_ = kNever;
+    for (const auto& [origin, deferred] : std::exchange(deferred_updates_, {})) {
+      if (database_.find_advert(origin) != nullptr) forward_update(now, deferred.source, deferred.update, kNoVersion);
+    }
+  }
   neighbour_manager_.poll(now, *topology_, output);
   gap_repairer_.poll(now);
   flooding_queue_.send_messages(now, output);
   return std::min({next_topology_time_, advertiser_.get_next_timeout(), neighbour_manager_.get_next_timeout(),
-                   gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout()});
+                   gap_repairer_.get_next_timeout(), flooding_queue_.get_next_timeout(), deferred_forward_time_});
 }
 
 RegionSlot Router::get_region(RelayId relay) const { return topology_->get_directory().find_region(relay); }
@@ -129,10 +140,19 @@ void Router::publish_advert(Instant now) {
 void Router::synchronize_neighbour(Instant now, RelayId neighbour) {
   plane_claim_time_ = std::min(plane_claim_time_, now + kPlaneClaimDelay);
   // A restarted neighbour must number its adverts above those of its earlier process.
-  if (new_sessions_.contains(neighbour) && database_.find_advert(neighbour) != nullptr) {
-    flooding_queue_.push_notice(now, neighbour, neighbour);
+  const bool is_reconnection = new_sessions_.contains(neighbour) && database_.find_advert(neighbour) != nullptr;
+  if (is_reconnection) flooding_queue_.push_notice(now, neighbour, neighbour);
+  if (topology_->is_live(neighbour)) return;
+  gap_repairer_.prioritize_neighbour(now, neighbour);
+  if (is_reconnection && topology_->is_in_minority()) send_region_adverts(now, neighbour);
+}
+
+// The majority has missed the adverts of a region that was cut off, and would try each of its failed links in turn.
+void Router::send_region_adverts(Instant now, RelayId neighbour) {
+  for (const DirectoryEntry& entry : topology_->get_directory().nodes) {
+    if (entry.id != self_ && entry.region == get_region(self_) && topology_->is_live(entry.id))
+      flooding_queue_.push_update(now, neighbour, entry.id, kNoVersion, UpdateKind::kUrgent);
   }
-  if (!topology_->is_live(neighbour)) gap_repairer_.prioritize_neighbour(now, neighbour);
 }
 
 void Router::forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version) {
@@ -168,7 +188,12 @@ void Router::handle_record(Instant now, RelayId neighbour, const AdvertUpdate& u
   }
   const UpdateResult result = database_.apply_update(now, update);
   if (result == UpdateResult::kApplied) {
-    forward_update(now, neighbour, update, previous.version);
+    if (update.kind == UpdateKind::kUrgent && update.base == kNoVersion) {
+      deferred_updates_[header.origin] = {neighbour, update};
+      deferred_forward_time_ = std::min(deferred_forward_time_, now + kFullAdvertForwardDelay);
+    } else {
+      forward_update(now, neighbour, update, previous.version);
+    }
     invalidate_topology(now, update.kind == UpdateKind::kUrgent ? Urgency::kUrgent : urgency);
   } else if (result != UpdateResult::kObsolete) {
     gap_repairer_.record_gap(now, neighbour, {header.origin, header.version},

@@ -1,6 +1,7 @@
 // A relay's routing control plane: neighbour choice, the link-state database and its dissemination.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -46,11 +47,17 @@ class Router {
   std::shared_ptr<const Topology> get_topology() const { return topology_; }
 
  private:
+  struct DeferredUpdate {
+    RelayId source = kNoRelay;
+    AdvertUpdate update;
+  };
+
   RegionSlot get_region(RelayId relay) const;
   void invalidate_topology(Instant now, Urgency urgency);
   void publish_topology(Instant now);
   void publish_advert(Instant now);
   void synchronize_neighbour(Instant now, RelayId neighbour);
+  void send_region_adverts(Instant now, RelayId neighbour);
   void forward_update(Instant now, RelayId source, const AdvertUpdate& update, Version previous_version);
   void handle_record(Instant now, RelayId neighbour, const AdvertUpdate& update);
   void handle_record(Instant now, RelayId neighbour, const VersionNotice& notice);
@@ -66,6 +73,9 @@ class Router {
   NeighbourManager neighbour_manager_;
   // The neighbours that need a full advert.
   std::set<RelayId> new_sessions_;
+  // Urgent full adverts that are applied and not yet forwarded, by origin.
+  std::map<RelayId, DeferredUpdate> deferred_updates_;
+  Instant deferred_forward_time_ = kNever;
   std::vector<RelayId> children_;
   std::shared_ptr<const Topology> topology_;
   Instant last_topology_time_;

@@ -38,6 +38,8 @@ class Topology {
   bool crosses_full_region_pair(const Route& route) const;
   // True if usable links, any number of them, lead from the owner to relay.
   bool is_live(RelayId relay) const;
+  // True if most members are not live.
+  bool is_in_minority() const { return 2 * reachable_.count() < adverts_.size(); }
   const LinkAdvert* find_link(RelayId origin, RelayId neighbour) const;
 
   const Directory& get_directory() const { return *directory_; }

@@ -117,6 +117,26 @@ TEST(RouterTest, RequestPathFindsTheOnlyOpenPairOutsideThePlan) {
   }
 }
 
+TEST(RouterTest, PartitionedMeshReconnectsWithoutARequestAndReturnsToThePlan) {
+  bool is_cut = false;
+  RouterMesh mesh(make_contacts({8, 8, 8, 8, 8}), [&](const RelayContact& first, const RelayContact& second) {
+    const bool is_planned_across_cut = first.id <= 24 && second.id > 24 && first.id % 8 == second.id % 8;
+    return Conditions{.open = !is_cut || !is_planned_across_cut};
+  });
+  mesh.start_all_relays();
+  mesh.run_for(3s);
+  const auto planned_trunks = mesh.list_trunks();
+  is_cut = true;
+  mesh.run_for(4s);
+  for (int second = 0; second < 40; ++second) {
+    ASSERT_TRUE(find_route(mesh, 1, 25)) << "second " << second;
+    mesh.run_for(1s);
+  }
+  is_cut = false;
+  mesh.run_for(30s);
+  EXPECT_EQ(mesh.list_trunks(), planned_trunks);
+}
+
 TEST(RouterTest, DeadRelayExpiresAndCanStillReturn) {
   const auto contacts = make_contacts({1, 1, 1});
   RouterMesh mesh(contacts, get_world_conditions);

@@ -9,7 +9,8 @@ namespace wovenline {
 namespace {
 
 // Each letter of names is a region. Those of the calls are a and b, and both are remaining_delay_ms from g.
-double measure_gap_ms(std::string_view names, int relay_count, int remaining_delay_ms, const std::string& events) {
+double measure_gap_ms(std::string_view names, int relay_count, int remaining_delay_ms, const std::string& events,
+                      int delay_ms = 20) {
   std::string regions;
   std::string links;
   std::string cut_regions;
@@ -18,7 +19,7 @@ double measure_gap_ms(std::string_view names, int relay_count, int remaining_del
     if (name != 'a' && name != 'g') cut_regions += fmt::format("'{}',", name);
     for (char other = 'a'; other < name; ++other) {
       links += fmt::format("{{ between = ['{}', '{}'], delay_ms = {} }},", other, name,
-                           name == 'g' && other <= 'b' ? remaining_delay_ms : 20);
+                           name == 'g' && other <= 'b' ? remaining_delay_ms : delay_ms);
     }
   }
   const std::string text = fmt::format(R"(duration_s = 6
@@ -44,6 +45,7 @@ TEST(WideCutTest, AudioResumesWithinASecondOverATrunkOnDemand) {
     }
   }
   EXPECT_LT(measure_gap_ms("abcdefghi", 4, 20, events), 1000);
+  EXPECT_LT(measure_gap_ms("abcdefghi", 4, 60, events, 60), 1000);
 }
 
 }  // namespace
