@@ -176,7 +176,9 @@ SendList decide_at_overloaded_hop(const PacketHeader& header, const ForwardingVi
   SendList sends{{.header = header, .stays_on_hop = true}};
   if (header.stream != Stream::kAudio || header.has_duplicate || !may_duplicate(header, view)) return sends;
   const std::optional<Detour> detour = find_detour(header, header.route.back(), get_next_hop(header), view);
-  if (detour && detour->bypasses_bottleneck) add_duplicate(sends, apply_detour(header, *detour, view));
+  // The bottleneck may be this trunk's alone. A trunk of the same region pair that shares it refuses duplicates.
+  if (detour && (detour->bypasses_bottleneck || !detour->is_full))
+    add_duplicate(sends, apply_detour(header, *detour, view));
   return sends;
 }
 
