@@ -21,6 +21,7 @@ shares the bottleneck already refuses duplicates once its own acknowledgements a
 ## Tests
 
 `sibling_trunk_bypasses_a_narrowed_trunk.toml` had 6 to 23% bad windows on 12 simulated seeds, and has none now.
+The original case, `media/known_breaches.py capped_relay_pair`, passes with every window at 100%.
 
 ## Cost
 

@@ -54,6 +54,9 @@ Longest gap in ms, simulated, with one working relay pair:
 | And 2 | 620 to 1,081 | 691 to 702 |
 | And 3 in place of that early search (chosen; 24 seeds of the first) | 620 to 862 | 691 to 702 |
 
+Real runs of the first mesh then still had 1.25 to 1.33 s: the relay's own advert waited for a token, so its region's adverts arrived
+without the new link. It now gets a token back, and they leave together. Two real runs had 0.66 and 0.79 s.
+
 Moving flows off an unanswered path as soon as another is 150 ms cheaper gained nothing, and was dropped.
 `WideCutTest.AudioResumesWithinASecondOverATrunkOnDemand` now has a case with links of 60 ms. Detection, the handshake and the advert
 still take about four round trips in sequence, so longer links exceed a second: 1,042 ms in one run at 70 ms, and 0.8 to 1.5 s at

@@ -86,6 +86,8 @@ void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer
   record_change(now, is_usability_new ? link.get_usability_urgency() : metrics_urgency);
 }
 
+void Advertiser::refund_token() { bucket_full_time_ -= kTokenInterval; }
+
 void Advertiser::begin_drain(Instant now) {
   header_.draining = true;
   record_change(now, Urgency::kUrgent);

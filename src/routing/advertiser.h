@@ -23,6 +23,8 @@ class Advertiser {
 
   // Media may be waiting for a trial trunk, so its start is urgent.
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
+  // For a relay that was cut off, whose last updates reached few others.
+  void refund_token();
   void begin_drain(Instant now);
   void set_cpu_load(Instant now, double load, bool is_saturated);
   void set_clock_precise(Instant now, bool is_precise);

@@ -128,6 +128,7 @@ void Router::publish_advert(Instant now) {
   const std::optional<Publication> publication = advertiser_.publish_advert(now);
   if (!publication) return;
   database_.store_advert(now, publication->advert);
+  if (reconnecting_neighbour_ != kNoRelay) send_region_adverts(now, std::exchange(reconnecting_neighbour_, kNoRelay));
   database_.list_children(self_, children_);
   for (RelayId neighbour : flooding_queue_.list_usable_neighbours()) {
     const bool needs_full_advert = new_sessions_.erase(neighbour) != 0;
@@ -144,7 +145,10 @@ void Router::synchronize_neighbour(Instant now, RelayId neighbour) {
   if (is_reconnection) flooding_queue_.push_notice(now, neighbour, neighbour);
   if (topology_->is_live(neighbour)) return;
   gap_repairer_.prioritize_neighbour(now, neighbour);
-  if (is_reconnection && topology_->is_in_minority()) send_region_adverts(now, neighbour);
+  if (is_reconnection && topology_->is_in_minority() && reconnecting_neighbour_ == kNoRelay) {
+    reconnecting_neighbour_ = neighbour;
+    advertiser_.refund_token();
+  }
 }
 
 // The majority has missed the adverts of a region that was cut off, and would try each of its failed links in turn.

@@ -73,6 +73,8 @@ class Router {
   NeighbourManager neighbour_manager_;
   // The neighbours that need a full advert.
   std::set<RelayId> new_sessions_;
+  // Gets the adverts of this region together with the next own one, which has the link that their trees need.
+  RelayId reconnecting_neighbour_ = kNoRelay;
   // Urgent full adverts that are applied and not yet forwarded, by origin.
   std::map<RelayId, DeferredUpdate> deferred_updates_;
   Instant deferred_forward_time_ = kNever;
