@@ -1,6 +1,6 @@
 # K111: the onset of a herd loses audio
 
-Open.
+Partly fixed.
 
 ## How it showed
 
@@ -20,8 +20,36 @@ The recovery traffic that sustains a collapse has no failing seed; see [trunk on
 
 ## Fix
 
-Not tried.
+A trace showed that the first evacuation was right, and that three later moves did the damage:
 
-## Test
+1. One late acknowledgement ended the collapsed link's outage, so all flows returned as after a false alarm, and were then duplicated
+   into the detours. Flows that are mostly audio now return only after a timely probe.
+2. The collapsed link reported no bottleneck once it was empty, and so was an offload's target of unlimited capacity. Such a path is now
+   excluded while it has a long queue or unrepairable loss.
+3. The detours' first notices counted the replayed audio, so flows left two detours for the one that had not reported yet. For 0.6 s
+   after a failure, an offload now needs more load than the replay explains.
 
-tests/known_issues/scenarios/herd_onset_overflows_detours.toml is expected to fail.
+| Variant, simulated | Seeds | Mean bad windows | Longest gap |
+|---|---|---|---|
+| Before | 12 | 45.6% | 733 ms |
+| 1 | 8 | 18.1% | 981 ms |
+| 1 and 2 | 8 | 13.9% | 230 ms |
+| 1, 2, and no target with a probed queue of 25 ms | 8 | 7.9% | 378 ms |
+| 1, 2, and 3 for 0.4 s | 8 | 3.8% | 312 ms |
+| 1, 2 and 3 (chosen) | 12 | 1.9% | 284 ms |
+
+Excluding every target with a long queue, even of known capacity, kept flows on a thin detour beside TCP and cost 2 to 5 points of audio.
+
+## Cost
+
+A detour that holds 60 to 100% of its new audio is offloaded up to 0.4 s later.
+
+## What remains
+
+The replay still overflows detours that hold less than twice their audio, before any feedback can arrive.
+
+## Tests
+
+`PathSelectorTest` has one test for each move: `AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTime`,
+`OffloadAvoidsAPathWithALongQueueOfUnknownCapacity` and `ReplayedAudioMovesNoFlowsOffADetourButLastingOverloadDoes`.
+tests/known_issues/scenarios/herd_onset_overflows_detours.toml is still expected to fail.

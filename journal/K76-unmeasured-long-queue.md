@@ -36,6 +36,21 @@ Nothing.
 
 In a region with much more traffic, most flows still wait for the controller.
 
+## Beside TCP
+
+The offload also fired on a queue that TCP keeps on a whole region pair, and moved flows to a thin detour. It now leaves a bottleneck
+that the controller reports as shared to the ordinary offload. In one such scenario, moves per flow fell from 2.75 to 1.54 (ec7ab6e:
+1.34; 4 seeds). Audio on time in three of them, simulated, as means of 8 seeds:
+
+| Variant | 16 Mbit/s | 10 Mbit/s | 12 Mbit/s, audio only |
+|---|---|---|---|
+| ec7ab6e | 98.7% | 98.8% | 95.5% |
+| Without this rule | 98.4% | 97.8% | 95.4% |
+| With it | 98.2% | 98.4% | 95.9% |
+
+Single seeds vary by 2 to 4 points. Removing the offload altogether gives the last row too.
+`PathSelectorTest.LongQueueOfARegionPairThatHoldsItsLoadMovesNoFlows` is the test.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

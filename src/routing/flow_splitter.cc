@@ -22,6 +22,12 @@ constexpr float kAudioSpreadTolerance = 200;
 
 // An outage this short is undone, so a false alarm leaves every flow where it was.
 constexpr Duration kFalseAlarmWindow = 150ms;
+// A probe confirms that if it meets less queue delay than this, within kMaxRevertDelay of the failure.
+constexpr Duration kMaxFalseAlarmQueueDelay = 40ms;
+constexpr Duration kMaxRevertDelay = 1s;
+// For this long after a failure, notices count the replayed audio, which at most doubles a detour's load and then ends.
+constexpr Duration kReplayNoticeTime = 600ms;
+constexpr double kMaxReplayUtilization = 1.9;
 
 // Flows leave an overloaded bottleneck until it has this utilization: by its audio, and by all its media.
 constexpr double kTargetAudioUtilization = 0.72;
@@ -100,6 +106,17 @@ bool can_carry_audio(Instant now, const CandidatePath& path) {
          !is_overloaded_by_audio(now, path) && path.get_queue_delay(now) < kLongQueueDelay;
 }
 
+// A link whose capacity has collapsed also ends its outage, with one late acknowledgement. Audio that returns to it is
+// duplicated, which overflows the detours unless it is a small share of the load. Video cannot wait for a probe.
+bool needs_recovery_probe(const SlotTable& slots) { return slots.get_audio_rate() * 2 > slots.get_rate(); }
+
+bool has_recovered(Instant now, const CandidatePath& path, const SlotTable& slots) {
+  if (!needs_recovery_probe(slots)) return path.is_healthy() && !path.is_shedding_audio() && !path.is_unrepairable();
+  return can_carry_audio(now, path) && path.probes.get_answered_send_time() >= path.failure_start &&
+         path.get_queue_delay(now) < kMaxFalseAlarmQueueDelay &&
+         (!path.bottleneck || path.bottleneck->load.capacity * kTargetAudioUtilization > slots.get_audio_rate());
+}
+
 bool share_bottleneck(const CandidatePath& first, const CandidatePath& second) {
   return first.bottleneck && second.bottleneck && first.bottleneck->key == second.bottleneck->key;
 }
@@ -109,6 +126,9 @@ bool can_take_offload(Instant now, const CandidatePath& path, const CandidatePat
       target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
     return false;
   }
+  // A collapsed link reports no bottleneck once its flows have left.
+  if (!target.bottleneck && (target.is_unrepairable() || target.get_queue_delay(now) >= kMinOffloadQueueDelay))
+    return false;
   // Only audio is worth testing whether another trunk of the same region pair shares the bottleneck.
   return is_for_audio || (!target.is_unrepairable() && now >= target.next_trial_time &&
                           target.metrics.region_pairs != path.metrics.region_pairs);
@@ -202,6 +222,10 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
   path.overload_start = std::min(path.overload_start, now);
   const Duration interval = is_for_audio ? kAudioOffloadInterval : kVideoOffloadInterval;
   if (path.bottleneck->notice_time < path.offload_time + interval) return std::nullopt;
+  if (is_for_audio && path.bottleneck->notice_time < path.choice.failure_time + kReplayNoticeTime &&
+      path.bottleneck->get_audio_utilization() < kMaxReplayUtilization) {
+    return std::nullopt;
+  }
 
   const auto get_load = [&](const CandidatePath& other) {
     return other.bottleneck->load.capacity * get_utilization(other, is_for_audio);
@@ -262,6 +286,8 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_queue_offload(Instant now, 
       now < path.offload_time + kAudioOffloadInterval) {
     return std::nullopt;
   }
+  // plan_offload knows the excess of a whole region pair. Its queue may be that of TCP, and the detours narrower.
+  if (path.bottleneck && path.bottleneck->load.is_shared) return std::nullopt;
   const Instant late_probe_time = now - path.probes.get_latest_round_trip(now);
   const auto weights = choose_targets(0, [&](const CandidatePath& target) {
     return can_take_offload(now, path, target, /*is_for_audio=*/true) && can_carry_audio(now, target) &&
@@ -333,9 +359,10 @@ void FlowSplitter::revert_moves(Instant now) {
   for (FlowSlot& slot : slots_.get_slots()) {
     if (slot.evacuated_path != kNoPath) {
       const CandidatePath& evacuated = paths_[slot.evacuated_path];
-      if (now - evacuated.failure_start > kFalseAlarmWindow) {
+      if (evacuated.failure_end - evacuated.failure_start > kFalseAlarmWindow ||
+          now - evacuated.failure_start > (needs_recovery_probe(slots_) ? kMaxRevertDelay : kFalseAlarmWindow)) {
         slot.evacuated_path = kNoPath;
-      } else if (evacuated.is_healthy() && !evacuated.is_shedding_audio() && !evacuated.is_unrepairable()) {
+      } else if (has_recovered(now, evacuated, slots_)) {
         slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
         slot.move_time = kDistantPast;
       }

@@ -63,6 +63,8 @@ DataRate SlotTable::get_rate() const {
   return DataRate::from_bytes_per_second(std::accumulate(layer_demands_.begin(), layer_demands_.end(), 0.0F));
 }
 
+DataRate SlotTable::get_audio_rate() const { return DataRate::from_bytes_per_second(layer_demands_[0]); }
+
 DataRate SlotTable::get_audio_rate_per_slot() const {
   float slot_count = 0;
   for (const CandidatePath& path : paths_) slot_count += static_cast<float>(path.slot_count);

@@ -59,6 +59,7 @@ class SlotTable {
   // Converts the counts into rates and frees the slots of flows that have ended.
   void update_rates(Instant now);
   DataRate get_rate() const;
+  DataRate get_audio_rate() const;
   // The mean of the slots in use.
   DataRate get_audio_rate_per_slot() const;
   // False if the flows have only reports, as those of a standby or a muted caller do.

@@ -59,7 +59,7 @@ class PathSelectorTest : public testing::Test {
   void send_packets() {
     for (size_t flow = 0; flow < kFlowCount; ++flow) {
       const PathChoice* video_choice =
-          selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, flow), 850);
+          selector_->select_path(now_, kEgress, mix_bits(flow), make_priority(Layer::kVideo0, flow), video_size_);
       video_next_hops_[flow] =
           video_choice != nullptr && video_choice->route.size() > 1 ? video_choice->route[1] : kNoRelay;
       const PathChoice* choice =
@@ -114,6 +114,7 @@ class PathSelectorTest : public testing::Test {
   std::array<int, kFlowCount> move_counts_{};
   std::optional<PathChoice> last_choice_;
   size_t probe_count_ = 0;
+  size_t video_size_ = 850;
 };
 
 TEST_F(PathSelectorTest, PauseDuringAVideoRampGivesNoEmptyRoute) {
@@ -311,6 +312,55 @@ TEST_F(PathSelectorTest, FalseAlarmLeavesEveryFlowWhereItWas) {
   selector_->set_neighbour_usable(now_, kEgress, true);
   run_for(kStep);
   EXPECT_EQ(count_flows(kEgress), kFlowCount);
+}
+
+TEST_F(PathSelectorTest, AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTime) {
+  video_size_ = 0;
+  for (const Duration queue_delay : {0ms, 150ms}) {
+    run_for(2s);
+    extra_round_trips_[kEgress] = queue_delay;
+    selector_->set_neighbour_usable(now_, kEgress, false);
+    run_for(60ms);
+    selector_->set_neighbour_usable(now_, kEgress, true);
+    run_for(300ms);
+    EXPECT_EQ(count_flows(kEgress), queue_delay == 0ms ? kFlowCount : 0);
+  }
+}
+
+TEST_F(PathSelectorTest, ReplayedAudioMovesNoFlowsOffADetourButLastingOverloadDoes) {
+  run_for(1s);
+  selector_->set_neighbour_usable(now_, kEgress, false);
+  run_for(200ms);
+  const double flow_count = count_flows(3);
+  const auto report_overload = [&] {
+    selector_->record_bottleneck(
+        now_, kIngress, 3, {.capacity = kFlowRate * 30, .audio_rate = kFlowRate * 36, .media_rate = kFlowRate * 36});
+    run_for(100ms);
+  };
+  report_overload();
+  EXPECT_EQ(count_flows(3), flow_count);
+  run_for(400ms);
+  report_overload();
+  EXPECT_LT(count_flows(3), flow_count);
+}
+
+TEST_F(PathSelectorTest, OffloadAvoidsAPathWithALongQueueOfUnknownCapacity) {
+  extra_round_trips_[3] = 220ms;
+  run_for(2500ms);
+  capacities_ = {{kEgress, 10}};
+  run_for(kStep);
+  EXPECT_EQ(count_flows(kEgress), 0);
+  EXPECT_EQ(count_flows(3), 0);
+}
+
+TEST_F(PathSelectorTest, LongQueueOfARegionPairThatHoldsItsLoadMovesNoFlows) {
+  capacities_ = {{kEgress, 2 * kFlowCount}};
+  measured_hops_ = {kEgress};
+  for (Duration queue_delay = 0ms; queue_delay <= 240ms; queue_delay += 40ms) {
+    extra_round_trips_[kEgress] = queue_delay;
+    run_for(2s);
+  }
+  EXPECT_EQ(get_max_move_count(), 0);
 }
 
 TEST_F(PathSelectorTest, BlackHoleGetsAudioCopiesAndIsThenAvoided) {
