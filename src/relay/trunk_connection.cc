@@ -16,6 +16,14 @@ constexpr Duration kIdleReportInterval = 1s;
 constexpr Duration kIdleProbeInterval = 2s;
 // After this long without an acknowledgement the neighbour has probably lost the session.
 constexpr Duration kRedialDelay = 500ms;
+// Another address of the neighbour may work, and its handshake must fit into the second of promise 3.
+constexpr Duration kMultihomedRedialDelay = 200ms;
+// A lane probes the neighbour's other addresses at these intervals: while they are silent, and after a slower reply.
+constexpr Duration kBusyAddressProbeInterval = 400ms;
+constexpr Duration kIdleAddressProbeInterval = 10s;
+constexpr Duration kAnsweredAddressProbeInterval = 1min;
+// Another address must have a round trip that is shorter by this much, and by a tenth.
+constexpr Duration kMinAddressGain = 5ms;
 constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
@@ -47,7 +55,9 @@ TrunkConnection::TrunkConnection(WorkerContext& worker, const Parts& parts, cons
       parts_(parts),
       policy_(static_cast<TrunkPolicy&>(link_.get_policy())),
       session_(session),
-      open_time_(worker.now) {}
+      open_time_(worker.now),
+      lowest_round_trip_time_(round_trip_time),
+      address_probe_time_(worker.now) {}
 
 void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOptions& options) {
   if (options.priority) {
@@ -77,6 +87,21 @@ std::optional<BottleneckLoad> TrunkConnection::get_bottleneck_load() const {
 }
 
 Duration TrunkConnection::get_suspect_duration() const { return std::max(worker_.now - suspect_since_, Duration{}); }
+
+const RelayContact* TrunkConnection::find_multihomed_contact() const {
+  const RelayContact* contact = worker_.topology->find_contact(session_.key.neighbour);
+  return contact != nullptr && contact->addresses.size() > 1 ? contact : nullptr;
+}
+
+Duration TrunkConnection::get_redial_delay() const {
+  return find_multihomed_contact() != nullptr ? kMultihomedRedialDelay : kRedialDelay;
+}
+
+bool TrunkConnection::record_address_probe(Duration round_trip_time) {
+  address_reply_time_ = worker_.now;
+  return link_.is_suspect() ||
+         round_trip_time + std::max(kMinAddressGain, lowest_round_trip_time_ / 10) < lowest_round_trip_time_;
+}
 
 void TrunkConnection::handle_open() {
   if (!parts_.trunks.add_lane(*this)) return;
@@ -123,7 +148,7 @@ void TrunkConnection::handle_suspicion_change() {
   // The detours below must already avoid this hop; the coordinator's update comes later.
   parts_.trunks.update_usability(session_.key.neighbour);
   if (!link_.is_suspect()) return parts_.trunks.cancel_dial(session_.key);
-  request_maintenance(worker_.now + kRedialDelay);
+  request_maintenance(worker_.now + get_redial_delay());
   parts_.forwarder.replay_unacknowledged(*this, link_);
 }
 
@@ -143,12 +168,20 @@ Instant TrunkConnection::run_maintenance() {
   }
   if (has_retired_key) {
     worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.rekey_lane(key); });
-  } else if (get_suspect_duration() >= kRedialDelay) {
+  } else if (get_suspect_duration() >= get_redial_delay()) {
     worker_.post_to_coordinator([key = session_.key](Coordinator& coordinator) { coordinator.redial_lane(key); });
   }
   link_.set_receives_media(std::exchange(has_received_media_, false));
   report_measurement();
   const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
+  lowest_round_trip_time_ = std::min(lowest_round_trip_time_, round_trip_time_);
+  // A dial keeps the first address that answers, which during an outage of another may be a much worse one.
+  if (session_.initiator != session_.key.neighbour &&
+      worker_.now - address_probe_time_ >= (is_busy ? kBusyAddressProbeInterval : kIdleAddressProbeInterval) &&
+      worker_.now - address_reply_time_ >= kAnsweredAddressProbeInterval) {
+    address_probe_time_ = worker_.now;
+    if (const RelayContact* contact = find_multihomed_contact()) parts_.trunks.probe_other_addresses(*this, *contact);
+  }
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 

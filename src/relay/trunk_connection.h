@@ -3,6 +3,7 @@
 #include "link/rate/trunk_policy.h"
 #include "relay/connection.h"
 #include "relay/sent_bytes.h"
+#include "wire/relay_contact.h"
 
 namespace wovenline {
 
@@ -53,6 +54,9 @@ class TrunkConnection final : public Connection {
   // What the ingresses that use this lane need to know: its bottleneck, or that it has just ended.
   std::optional<BottleneckLoad> get_bottleneck_load() const;
 
+  // Another address of the neighbour has answered after round_trip_time. Returns true if the lane should move there.
+  bool record_address_probe(Duration round_trip_time);
+
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
   Duration get_suspect_duration() const;
@@ -70,6 +74,9 @@ class TrunkConnection final : public Connection {
   void check_overload() override;
   Instant run_maintenance() override;
 
+  // Null unless the neighbour has several addresses.
+  const RelayContact* find_multihomed_contact() const;
+  Duration get_redial_delay() const;
   void count_sent_bytes();
   double estimate_loss(const LinkStatistics& statistics) const;
   void report_measurement();
@@ -82,6 +89,10 @@ class TrunkConnection final : public Connection {
   Instant suspect_since_ = kNever;
   Instant last_media_time_ = kDistantPast;
   Duration round_trip_time_ = Duration::max();
+  // Of the whole session, so that a queue is no reason to change the address.
+  Duration lowest_round_trip_time_;
+  Instant address_probe_time_;
+  Instant address_reply_time_ = kDistantPast;
   Instant growing_queue_time_ = kDistantPast;
   // When the lane last had a bottleneck.
   Instant bottleneck_time_ = kDistantPast;

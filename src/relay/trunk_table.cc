@@ -19,10 +19,21 @@ void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
   const auto [entry, is_new] = dials_.try_emplace(key);
   Dial& dial = entry->second;
   dial.contact = contact;
-  if (!is_new) return;
-  dial.local_id = parts_.connections.allocate_id();
+  if (is_new) {
+    dial.local_id = parts_.connections.allocate_id();
+  } else if (!std::exchange(dial.is_address_probe, false)) {
+    return;
+  }
   dial.interval = kFirstHelloInterval;
   dial.next_hello_time = next_hello_time_ = worker_.now;
+}
+
+void TrunkTable::probe_other_addresses(const TrunkConnection& lane, RelayContact contact) {
+  const LaneKey key = lane.get_session().key;
+  if (const auto entry = dials_.find(key); entry != dials_.end() && !entry->second.is_address_probe) return;
+  contact.addresses.remove_element(lane.get_link().get_path().remote);
+  dial_lane(key, contact);
+  dials_[key].is_address_probe = true;
 }
 
 void TrunkTable::cancel_dial(LaneKey key) { dials_.erase(key); }
@@ -55,7 +66,7 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
       parts_.connections.queue_datagram({address}, dial.initiator->build_hello(worker_.now));
     }
   }
-  dial.next_hello_time = worker_.align_timeout(worker_.now + dial.interval);
+  dial.next_hello_time = dial.is_address_probe ? kNever : worker_.align_timeout(worker_.now + dial.interval);
   dial.interval = std::min(dial.interval * 3 / 2, kMaxHelloInterval);
 }
 
@@ -92,6 +103,10 @@ void TrunkTable::receive_reply(ConnectionId id, const NetworkPath& source, Bytes
   const auto reply = dial.initiator->read_reply(worker_.now, datagram);
   const auto* acceptance = std::get_if<Acceptance>(&reply);
   if (acceptance == nullptr) return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
+  if (TrunkConnection* lane = find_lane(entry->first);
+      dial.is_address_probe && (lane == nullptr || !lane->record_address_probe(acceptance->round_trip_time))) {
+    return cancel_dial(entry->first);
+  }
   const LaneSession session{entry->first, std::min(acceptance->lane_count, worker_.shared.lanes.get_max_lane_count()),
                             dial.key_id, worker_.shared.config.self.id};
   parts_.connections.add_connection(std::make_unique<TrunkConnection>(worker_, parts_, session, acceptance->keys,

@@ -26,6 +26,8 @@ class TrunkTable {
 
   // Sends hellos until the lane has a new session or cancel_dial is called. It does nothing if already dialling.
   void dial_lane(LaneKey key, const RelayContact& contact);
+  // Sends one hello to the addresses of contact that lane does not use. A clearly faster reply replaces its session.
+  void probe_other_addresses(const TrunkConnection& lane, RelayContact contact);
   void cancel_dial(LaneKey key);
   void receive_hello(const NetworkPath& source, const Hello& hello);
   void receive_reply(ConnectionId id, const NetworkPath& source, Bytes datagram);
@@ -56,6 +58,8 @@ class TrunkTable {
     std::optional<HandshakeInitiator> initiator;
     Instant next_hello_time;
     Duration interval{};
+    // See probe_other_addresses.
+    bool is_address_probe = false;
   };
 
   void send_hello(LaneKey key, Dial& dial);

@@ -8,9 +8,12 @@ class MemoryMesh::Sink final : public DatagramSink {
 
   MutableBytes begin_datagram() override { return buffer_; }
   void commit_datagram(const NetworkPath& path, size_t size) override {
+    SocketAddress source = source_;
+    for (const RelayConfig& config : mesh_.configs_) {
+      if (!path.remote.ip.is_ipv4() && config.self.addresses.front() == source_) source = config.self.addresses.back();
+    }
     if (size > 0)
-      mesh_.inject_datagram(source_, path.remote, Bytes(buffer_).first(size),
-                            std::min(path.transport, Transport::kTls));
+      mesh_.inject_datagram(source, path.remote, Bytes(buffer_).first(size), std::min(path.transport, Transport::kTls));
   }
 
  private:
@@ -28,6 +31,7 @@ MemoryMesh::MemoryMesh(std::vector<RelayConfig> configs) : configs_(std::move(co
                         "relay-" + std::to_string(id),
                         region.empty() ? "region-" + std::to_string(id) : region,
                         {{IpAddress::from_ipv4(0xc0000200 + id), 7000}}});
+    for (const SocketAddress& address : configs_[index].self.addresses) contacts.back().addresses.push_back(address);
   }
   for (size_t index = 0; index < configs_.size(); ++index) {
     RelayConfig& config = configs_[index];
@@ -116,7 +120,7 @@ void MemoryMesh::run_for(Duration duration) {
 void MemoryMesh::deliver_datagram(Datagram& datagram) {
   const NetworkPath source{.remote = datagram.source, .transport = datagram.transport};
   for (size_t index = 0; index < relays_.size(); ++index) {
-    if (configs_[index].self.addresses.front() != datagram.destination) continue;
+    if (!configs_[index].self.addresses.contains(datagram.destination)) continue;
     relays_[index]->receive_datagram(random_.draw_below(configs_[index].worker_count), now_, source, datagram.bytes);
   }
   for (Caller& caller : callers_) {

@@ -36,6 +36,7 @@ class MemoryMesh {
   static constexpr LayerRates kDefaultRates{64, 300, 500, 800};
 
   // Each entry configures one relay; its identity, seeds and keys are filled in. Relay i has the ID i + 1.
+  // An IPv6 address in an entry becomes that relay's second address.
   explicit MemoryMesh(std::vector<RelayConfig> configs);
 
   Ticket issue_ticket(CallId call_id, ParticipantIndex participant, const AttachmentList& relays,

@@ -1,0 +1,34 @@
+# K191: a trunk stayed on a worse IP family, and switched too late
+
+## Found by
+
+A model-run check of callers' records against the promises.
+
+## How it showed
+
+After IPv4 between two dual-stack regions failed for 2 s, trunks stayed on a slower, narrow IPv6 path, and the upper video layers never
+returned (`record2/trunks_stay_on_slow_family.py`). The switch itself took 1.00 to 1.08 s on links of 120 to 130 ms
+(`record2/one_family_cut_exceeds_one_second.py`).
+
+## Cause
+
+A dial keeps the first address that answers, and only a suspect lane was dialled again, 500 ms after the suspicion.
+
+## Fix
+
+The end that dialled sends single hellos to the neighbour's other address. A reply replaces the session if its round trip is clearly
+below the lowest that the session has seen, so neither a queue nor an equal path causes a switch. A suspect lane to a relay with two
+addresses is dialled after 200 ms.
+
+## Tests
+
+Both `TrunkAddressTest`s.
+
+## Cost
+
+Between dual-stack relays, each lane has one more handshake a minute. While the other address is silent, a lane with media sends a
+hello every 0.4 s.
+
+## What remains
+
+A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.

@@ -1,0 +1,64 @@
+// Which IP family a trunk between two dual-stack relays uses.
+#include <gtest/gtest.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+RelayConfig make_dual_stack_config(std::string_view ipv6_address) {
+  RelayConfig config{.self = {.addresses = {*SocketAddress::parse_text(ipv6_address)}}};
+  config.has_ipv6 = true;
+  return config;
+}
+
+class TrunkAddressTest : public testing::Test {
+ protected:
+  TrunkAddressTest() {
+    mesh_.filter = [this](MemoryMesh::Datagram& datagram) {
+      const auto involves = [&](const SocketAddress& address) {
+        return datagram.source == address || datagram.destination == address;
+      };
+      // Neither caller can bypass the trunk.
+      if (involves(sender_.address)) return involves(mesh_.get_address(1));
+      if (involves(receiver_.address)) return involves(mesh_.get_address(2));
+      const bool is_ipv4 = datagram.destination.ip.is_ipv4();
+      datagram.arrival_time += is_ipv4 ? 0ms : ipv6_delay_;
+      ipv6_datagram_count_ += is_ipv4 ? 0 : 1;
+      return !is_ipv4 || !is_ipv4_cut_;
+    };
+    mesh_.run_for(3s);
+  }
+
+  MemoryMesh mesh_{{make_dual_stack_config("[2001:db8::1]:7000"), make_dual_stack_config("[2001:db8::2]:7000")}};
+  MemoryMesh::Caller& sender_ = mesh_.add_caller(mesh_.issue_ticket(5, 0, {1}, {2}));
+  MemoryMesh::Caller& receiver_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1}));
+  Duration ipv6_delay_ = 2ms;
+  bool is_ipv4_cut_ = false;
+  int ipv6_datagram_count_ = 0;
+};
+
+TEST_F(TrunkAddressTest, TrunkReturnsToTheFasterFamilyAfterItsOutage) {
+  ipv6_delay_ = 100ms;
+  is_ipv4_cut_ = true;
+  mesh_.run_for(2s);
+  ASSERT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
+  is_ipv4_cut_ = false;
+  EXPECT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
+  ipv6_datagram_count_ = 0;
+  mesh_.run_for(5s);
+  EXPECT_LT(ipv6_datagram_count_, 20);
+}
+
+TEST_F(TrunkAddressTest, TrunkSwitchesPromptlyAndStaysOnAnEquallyFastFamily) {
+  is_ipv4_cut_ = true;
+  EXPECT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.6);
+  is_ipv4_cut_ = false;
+  mesh_.run_for(2s);
+  ipv6_datagram_count_ = 0;
+  mesh_.run_for(1s);
+  EXPECT_GE(ipv6_datagram_count_, 100);
+}
+
+}  // namespace
+}  // namespace wovenline
