@@ -170,6 +170,39 @@ TEST_F(RestoreTest, ThreeVotersOfFiveNodesSurviveACrashDuringASlowJoin) {
   admit_call("first");
 }
 
+TEST_F(RestoreTest, RecoverSucceedsIfANodeThatItLeftOutReturnsMeanwhile) {
+  create_stopped_cluster();
+  replace_etcd_start(0, "sleep 1; exec etcd \"$@\"");
+  cluster_->start_node(0);
+  wait_for_problem(0, "a restart needs every node");
+  ChildProcess recover(
+      {.arguments = {WOVENLINE_BINARY, "control", "recover", "--yes", "--config", get_node_file(0, ".toml")},
+       .log_file = get_node_file(0, ".recover.log")});
+  cluster_->wait_until("the member starts", [&] { return cluster_->fetch_status(0)["etcd_pid"] > 0; });
+  // The command has its reply by then, and polls for the end of the start.
+  std::this_thread::sleep_for(500ms);
+  recover.send_signal(SIGSTOP);
+  start_nodes({1, 2});
+  expect_working_cluster();
+  recover.send_signal(SIGCONT);
+  EXPECT_EQ(recover.wait_for_exit(60s), 0) << read_file(get_node_file(0, ".recover.log"));
+}
+
+TEST_F(RestoreTest, ReplaceMemberRepeatsItsRequestAfterAnElection) {
+  create_cluster({.node_count = 5});
+  cluster_->kill_node(4);
+  const size_t leader = cluster_->wait_for_leader();
+  const pid_t etcd_pid = cluster_->fetch_status(leader)["etcd_pid"];
+  ASSERT_GT(etcd_pid, 0);
+  kill(etcd_pid, SIGSTOP);
+  const fs::path log_file = get_node_file(0, ".replace.log");
+  ChildProcess command({.arguments = {WOVENLINE_BINARY, "control", "replace-member", "--dead", "control-4", "--config",
+                                      get_node_file(0, ".toml")},
+                        .log_file = log_file});
+  cluster_->wait_until("the command has a result", [&] { return read_file(log_file).ends_with('\n'); });
+  EXPECT_THAT(read_file(log_file), HasSubstr("Waiting for every node"));
+}
+
 TEST_F(RestoreTest, DeclinedRecoverLeavesTheMembersRunning) {
   create_cluster();
   cluster_->kill_node(2);

@@ -81,11 +81,7 @@ void MembershipEditor::promote_learner(MemberId member_id) {
 }
 
 bool MembershipEditor::remove_dead_member(const std::string& node_name) {
-  for (const NodeStatus& status : peers_.fetch_statuses()) {
-    if (status.node.name == node_name && status.member && status.member->state != MemberState::kWaiting) {
-      throw ClusterError(fmt::format("node '{}' is running", node_name));
-    }
-  }
+  require_no_running_member(peers_.fetch_statuses(), node_name);
   const std::scoped_lock lock(mutex_);
   const std::vector<EtcdMember> members = list_current_members();
   for (const EtcdMember& member : members) {

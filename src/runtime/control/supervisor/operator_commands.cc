@@ -49,9 +49,21 @@ class Operator {
   void wait_until_all_serve() { wait_for_each_node("every node serves", &NodeStatus::has_raft_leader); }
 
   bool remove_member(const std::string& node_name) {
-    const Statuses statuses = wait_for_cluster(
-        "the cluster has a leader", [](const Statuses& current) { return find_raft_leader(current) != nullptr; });
-    return peers_.send_command(find_raft_leader(statuses)->node, "remove-member", {{"name", node_name}}).at("removed");
+    bool is_removed = false;
+    wait_for_cluster("a leader removes the member", [&](const Statuses& statuses) {
+      const NodeStatus* leader = find_raft_leader(statuses);
+      if (leader == nullptr) return false;
+      require_no_running_member(statuses, node_name);
+      try {
+        is_removed =
+            peers_.send_command(leader->node, "remove-member", {{"name", node_name}}).at("removed").get<bool>();
+      } catch (const ClusterError&) {
+        // The leader has just changed.
+        return false;
+      }
+      return true;
+    });
+    return is_removed;
   }
 
   // Stops the members of nodes once all of them allow it. check_statuses throws if that is no longer appropriate.
@@ -271,9 +283,6 @@ bool recover_cluster(const ControlConfig& config, const std::function<bool()>& c
   while (outcome == RecoveryOutcome::kDiskFailed)
     outcome = attempt_recovery(operation, statuses, present_nodes, confirm, damages);
   if (outcome == RecoveryOutcome::kDeclined) return false;
-  for (const NodeStatus& status : statuses) {
-    if (!status.member) operation.remove_member(status.node.name);
-  }
   const bool has_majority = present_nodes.size() >= config.get_majority_count();
   operation.wait_for_cluster("a quorum is a majority of the nodes", [&](const Statuses& current) {
     const NodeStatus* leader = find_raft_leader(current);

@@ -45,6 +45,14 @@ const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses) {
   return leader;
 }
 
+void require_no_running_member(const std::vector<NodeStatus>& statuses, const std::string& node_name) {
+  for (const NodeStatus& status : statuses) {
+    if (status.node.name == node_name && status.member && status.member->state != MemberState::kWaiting) {
+      throw ClusterError(fmt::format("node '{}' is running", node_name));
+    }
+  }
+}
+
 bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses) {
   return find_raft_leader(statuses) != nullptr && std::ranges::all_of(statuses, [](const NodeStatus& status) {
            return !status.has_raft_leader() || status.member->has_unreadable_ledger();

@@ -109,6 +109,8 @@ struct NodeStatus {
 };
 
 const NodeStatus* find_raft_leader(const std::vector<NodeStatus>& statuses);
+// Throws ClusterError if the etcd of node_name runs.
+void require_no_running_member(const std::vector<NodeStatus>& statuses, const std::string& node_name);
 // Whether etcd has a quorum, but none of its members can load the ledger.
 bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses);
 
