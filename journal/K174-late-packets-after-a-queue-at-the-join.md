@@ -11,6 +11,9 @@ uplink queue that lasted 0.9 s, which the documented choice of the bound did not
 
 **Cost.** A call that has a deadline proof only through the bound has no audio for about 2 s longer at its start. Other calls are not affected.
 
+That cost cannot be removed. For its first 1.5 s, a link of 10 ms with an uplink queue of 200 ms gives every exchange, including the handshakes of TCP, the timestamps of a symmetric link of 110 ms
+and a clock that differs by 100 ms. The documented bound is true of both. Audio that is provable on the second is up to 100 ms late on the first. `read_utc_us` needs no such wait.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

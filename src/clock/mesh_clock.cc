@@ -170,6 +170,7 @@ void MeshClock::update_interval(Instant now) {
   is_ready_ = is_ready_ || interval || boot_check_.has_passed() || boot_check_.has_startup_timed_out();
   const std::optional<OffsetInterval> host_interval = get_host_interval(now);
   is_outvoted_ = !vote || !host_interval || !vote->majority_range.overlaps(*host_interval);
+  update_opposing_claims(now, host_interval);
   detect_dispute(now, interval);
   if (interval && interval->get_width() <= kMaxProvenWidth && now >= dispute_end_time_) {
     // The wall clock is more accurate than the midpoint of an interval that has crossed an asymmetric link.
@@ -186,6 +187,26 @@ void MeshClock::update_interval(Instant now) {
   for (const auto& [id, neighbour] : neighbours_) {
     const std::optional<OffsetInterval> estimate = neighbour.get_estimate_interval(now);
     if (estimate && estimate->min > estimate_) set_estimate(estimate->get_midpoint());
+  }
+}
+
+std::optional<ClockClaim> MeshClock::find_claim(Instant now, RelayId neighbour) const {
+  const auto entry = neighbours_.find(neighbour);
+  return entry != neighbours_.end() ? entry->second.get_claim(now) : std::nullopt;
+}
+
+void MeshClock::update_opposing_claims(Instant now, const std::optional<OffsetInterval>& host_interval) {
+  const auto is_opposing = [&](const OffsetInterval& interval) {
+    return host_interval && !interval.overlaps(*host_interval) && interval.get_width() <= kMaxProvenWidth;
+  };
+  std::erase_if(opposing_claims_, [&](const auto& entry) {
+    return find_claim(now, entry.first) || !is_opposing(entry.second.get_offset_at(now));
+  });
+  if (!is_outvoted_ || !boot_check_.has_passed()) return;
+  for (const auto& [id, neighbour] : neighbours_) {
+    const ClockClaim claim = neighbour.get_claim(now).value_or(ClockClaim{});
+    if (claim.interval && claim.is_from_own_kernel() && is_opposing(*claim.interval))
+      opposing_claims_[id] = {*claim.interval, now};
   }
 }
 
@@ -283,6 +304,9 @@ std::optional<IntervalVote> MeshClock::select_interval(Instant now) const {
     }
   };
   add_claims(false);
+  for (const auto& [id, claim] : opposing_claims_) {
+    if (!find_claim(now, id)) candidates.push_back(claim.get_offset_at(now));
+  }
   // A derived interval would give its kernel a second vote.
   if (candidates.empty()) {
     add_claims(true);

@@ -83,6 +83,8 @@ class MeshClock {
   std::optional<OffsetInterval> run_boot_check(Instant now);
   void set_estimate(Duration estimate);
   void review_step(Instant now);
+  void update_opposing_claims(Instant now, const std::optional<OffsetInterval>& host_interval);
+  std::optional<ClockClaim> find_claim(Instant now, RelayId neighbour) const;
   void detect_dispute(Instant now, const std::optional<OffsetInterval>& interval);
   std::optional<OffsetInterval> get_host_interval(Instant now) const;
   std::optional<IntervalVote> select_interval(Instant now) const;
@@ -110,6 +112,8 @@ class MeshClock {
   std::map<RelayId, NeighbourClock> neighbours_;
   // They outlive the trunks.
   std::map<RelayId, Baseline> baselines_;
+  // The claims that have outvoted this relay's kernel. Each keeps its vote while that neighbour is silent.
+  std::map<RelayId, DriftingInterval> opposing_claims_;
   // The results of the last update_interval, on the local clock.
   std::vector<ClockClaim> claims_;
   std::optional<DriftingInterval> interval_;

@@ -144,5 +144,17 @@ TEST(MeshClockInputTest, SingleRelayIsReadyAtOnceAndIgnoresRandomProbes) {
   }
 }
 
+TEST_F(MeshClockTest, OutvotedRelayKeepsTheMajoritysTimeInIsolation) {
+  start_mesh({{0ms, 0ms, 0ms}});
+  run_for(5s);
+  run_for(100s, [&] { nodes_[2].wall_error += 35us; });
+  expect_bounds(15ms);
+  cut_links_ = {{0, 2}, {1, 2}};
+  run_for(60s, [&] { expect_bounds(30ms); });
+  run_for(100s, [&] { nodes_[2].wall_error -= 35us; });
+  run_for(1s);
+  expect_bounds(11ms);
+}
+
 }  // namespace
 }  // namespace wovenline
