@@ -53,6 +53,17 @@ within 166 s, which also gives `call_ended`. A longer `idle_timeout_s` leaves `p
 `HangUpAtStandbyTest.RecordsTheFinalCountsIfThePrimaryHasJustCrashed` and `HangUpTest.ReachesAPeerThatWasOfflineForAMinute` fail without
 these two changes.
 
+## Late hang-ups
+
+| Fault | Change | Test |
+|---|---|---|
+| A caller that was offline for over 2 s gave `peer_silent`. | The close is repeated for 10 s, as long as the relay keeps the session. `exit` still waits only 2 s. | `LateHangUpTest` |
+| The time until a late hang-up counted as lost audio. | The last location dates the close. Later packets, gaps, bad windows and freezes are withdrawn. | The same, and `LateArrivalKeepsTheLossBeforeTheClose` |
+| A peer that was restarting ignored the close of an epoch that it had not heard (`clients2/hang_up_during_restart_is_ignored.py`). | A caller that has heard nothing accepts any close. | `ReachesAPeerThatWasRestarting` |
+
+A hang-up that needs a new session is still lost: after 10 s offline, or if UDP is blocked just before it (`clients2/hang_up_needs_new_session.py`). A dial by a closed call could
+displace a newer instance at a relay of ec7ab6e, so it was not tried. A process that has exited can tell nobody. `IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds` shows the first case.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
@@ -61,4 +72,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   hang-ups were lost, a regression. So was a hang-up just after the primary's crash. Both were then fixed, and pass.
 - Hang-ups arrive at 30% loss, with the primary cut off, over TLS and at a peer that was offline for 16 s. With relays
   or SDKs of ec7ab6e, plain hang-ups and rejoins work, but a cut-off primary can give peer_silent, as does an offline
-  peer with old relays. A peer that learns of the close late counts the time since as lost audio; this is open.
+  peer with old relays. A peer that learns of the close late counts the time since as lost audio.

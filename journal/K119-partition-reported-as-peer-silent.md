@@ -32,7 +32,7 @@ that region are down. `RingingTest` checks it.
 That remainder has no fix while it lasts. A callee that has not joined and whose home relays are down, and a callee that is sending
 behind a partition of its region, both cause the same datagrams on the caller's side: none. The second must count as an outage, so the
 first does too. Once the callee is heard, its uptime tells the two apart and the count is corrected, which
-`CallStatisticsTest.CutBeforeThePeerJoinsIsNoLoss` checks.
+`CallStatisticsTest.CutBeforeThePeerJoinsIsNoLoss` checks. `RingingTest.LossOfTheAbsentPeersRegionIsExpectedToCountAsAnOutage` shows the remainder.
 
 ## Report of its tester
 

@@ -21,3 +21,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Paused either gateway for 0.1 to 0.7 s at random. The oldest datagram took 373 ms from socket to socket, and the
   record counted the losses.
+- After a pause of 3 s of the sending gateway, the peer counted the lost packets but no gap (`clients2/gateway_pause_is_no_gap.py`). A report left before the backlog was
+  numbered, so the time passed for a pause. The receiver now counts a gap if more packets are missing than fit the time since that pause
+  (`ReceptionMonitorTest.BacklogThatIsDroppedAfterAReportIsAGap`).

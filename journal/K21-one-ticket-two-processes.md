@@ -31,11 +31,19 @@ tests/mesh/participant_test.cc: all 13 cases fail without the fix.
 ## Cost
 
 If the first heartbeat of a redial is lost, the downlink moves only with its repeat. The first heartbeats of a link and
-of a role are about 30 bytes longer. Both instances need a relay in common; each keeps dialling the assigned one. An SDK
+of a role are about 30 bytes longer. An SDK
 of ec7ab6e behaves as before.
 
-Two instances that reach no common relay both keep running. `DisjointInstancesTest.OlderInstanceIsReplaced` shows that as an expected
-failure. The rendezvous relays could order them, which was not tried.
+## Instances without a common relay
+
+These first both kept running. The peer hears both, so it now orders them, by bounds on their starts from their send totals. It requires both epochs to
+be live for 1 s, because one instance also changes its epoch when its clock steps. Its packets reach only one of them, so it publishes the older one's epoch with its
+location. The older instance hears nothing, and therefore asks for that location anyway. A caller with a silent peer sends its totals once a second, since a peer that
+joins last may talk to the older instance.
+
+Ordering at the rendezvous relays was rejected: an instance whose call works publishes nothing there.
+
+Both cases of `DisjointInstancesTest` fail without this. It costs a ringing call one packet a second. Until the peer joins, nobody sees both instances, and neither gets audio.
 
 ## Report of its tester
 

@@ -55,14 +55,18 @@ class Client::Implementation final : private RelayListener {
     if (context.now - offer_time >= kDeliveryDeadline) return skip_frame(layer, payloads.size());
     size_t frame_size = 0;
     for (const Bytes payload : payloads) frame_size += payload.size();
-    const bool is_admitted = policer_.admit_frame(context.now, layer, payloads, context.ticket.rates_kbit_s);
-    if (is_admitted && fits_uplink(frame_size)) allocator_.record_offered_bytes(layer, frame_size);
+    const LayerRates& rates_kbit_s = context.ticket.rates_kbit_s;
+    if (offer_policer_.admit_frame(context.now, layer, payloads, rates_kbit_s) && fits_uplink(frame_size))
+      allocator_.record_offered_bytes(layer, frame_size);
     // While the call connects or changes its relay, the sender keeps packets for their deadline.
     const bool is_offline = attachments.get_primary() == nullptr && status.get_status() == CallStatus::kUnreachable;
-    if (!is_admitted && layer == Layer::kAudio) context.excess_audio_time = context.now;
-    if (!is_admitted || is_offline) return skip_frame(layer, payloads.size());
+    if (is_offline) return skip_frame(layer, payloads.size());
     // Audio that a trunk sheds is still sent, so that it resumes at once.
     if (layer == Layer::kAudio ? is_audio_stopped() : !is_active(layer) || !fits_uplink(frame_size)) {
+      return skip_frame(layer, payloads.size());
+    }
+    if (!policer_.admit_frame(context.now, layer, payloads, rates_kbit_s)) {
+      if (layer == Layer::kAudio) context.excess_audio_time = context.now;
       return skip_frame(layer, payloads.size());
     }
     bool is_carried = true;
@@ -186,7 +190,10 @@ class Client::Implementation final : private RelayListener {
 
   void handle_relay_message(const DownlinkMessage& message) override {
     if (const auto* list = std::get_if<RelayList>(&message)) attachments.add_candidates(list->relays);
-    if (const auto* location = std::get_if<CallerLocation>(&message)) peer.record_location(*location);
+    if (const auto* location = std::get_if<CallerLocation>(&message)) {
+      peer.record_location(*location);
+      is_replaced_ |= !location->relays.empty() && location->closed_epoch == sender.get_epoch();
+    }
     is_replaced_ |= std::holds_alternative<InstanceReplaced>(message);
     if (is_replaced_ || std::holds_alternative<CallEnded>(message)) {
       has_ended_ = true;
@@ -210,7 +217,7 @@ class Client::Implementation final : private RelayListener {
     interruption.run_maintenance();
     selector.run_maintenance();
     router.run_maintenance();
-    location_publisher.run_maintenance();
+    location_publisher.run_maintenance(receiver.find_replaced_epoch());
     sender.run_maintenance();
     update_status();
     update_target();
@@ -218,8 +225,11 @@ class Client::Implementation final : private RelayListener {
     attachments.run_maintenance();
     if (attachments.get_ticket_rejection() == RejectReason::kCallEnded) has_ended_ = true;
     if (is_report_due() && sender.can_send()) send_report(context.now);
-    if (peer.get_report().requests_totals && peer.is_report_fresh() && sender.can_send() &&
-        context.now >= next_totals_time_) {
+    // A silent peer may be in a call with another instance, and needs the uptime to find the newer one.
+    const bool needs_totals =
+        (peer.get_report().requests_totals && peer.is_report_fresh()) ||
+        (peer.get_silence_duration() > kLongSilenceTime && status.get_reason() == StatusReason::kPeerSilent);
+    if (needs_totals && sender.can_send() && context.now >= next_totals_time_) {
       next_totals_time_ = context.now + kTotalsInterval;
       sender.send_totals();
     }
@@ -362,6 +372,8 @@ class Client::Implementation final : private RelayListener {
 
   Instant maintenance_time_;
   Policer policer_;
+  // Also charged for frames that are not sent. It bounds the demand that the allocator sees.
+  Policer offer_policer_;
   std::optional<uint32_t> peer_epoch_;
   bool has_sent_since_poll_ = false;
   bool has_ended_ = false;

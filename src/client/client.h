@@ -16,8 +16,8 @@ inline constexpr Duration kApplicationClockInterval = 1s;
 // Covers the age of the samples in a link's least round trip.
 inline constexpr Duration kLocalDelayWindow = 2s;
 
-// Covers a short outage, or a few retransmission timeouts of TCP.
-inline constexpr Duration kCloseTimeout = 2s;
+// As long as a relay keeps the session of a silent caller.
+inline constexpr Duration kCloseTimeout = 10s;
 
 // The driver calls poll after each batch of other calls, and again at the time that poll returns.
 class Client {

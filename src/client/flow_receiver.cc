@@ -106,6 +106,12 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
   } else if (const std::optional<ClockOffer> offer = decode_clock_offer(opened_payload_)) {
     if (is_current_epoch) context_.clock.receive_offer(context_.now, *offer);
   } else if (const std::optional<SendTotals> totals = decode_send_totals(opened_payload_)) {
+    const Duration uptime = totals->uptime_ms * 1ms;
+    // Both clocks drift, and the uptime is rounded down.
+    const Duration max_error = 2 * get_max_drift(uptime) + 1ms;
+    epoch.latest_start_time = std::min(epoch.latest_start_time, context_.now - uptime + max_error);
+    if (arrival.time_scale != kUnprovenScale) epoch.earliest_start_time = arrival.local_send_time - uptime - max_error;
+    epoch.earliest_start_time = std::min(epoch.earliest_start_time, epoch.latest_start_time);
     if (is_current_epoch) monitor_.record_totals(context_.now, arrival.local_send_time, *totals);
   } else if (is_current_epoch && (arrival.report = decode_message<PeerReport>(opened_payload_))) {
     monitor_.record_peer_uptime(arrival.local_send_time, arrival.report->uptime);
@@ -125,13 +131,29 @@ FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
     epochs_.erase(epochs_.begin());
   }
   monitor_.start_epoch(context_.now);
-  return epochs_.emplace_back(Epoch{.id = id});
+  return epochs_.emplace_back(Epoch{.id = id, .first_receive_time = context_.now});
+}
+
+bool FlowReceiver::is_replaced(const Epoch& epoch) const {
+  return std::ranges::any_of(epochs_, [&](const Epoch& other) {
+    const Instant overlap_end_time = std::min(epoch.last_receive_time, other.last_receive_time);
+    // Two epochs of one instance overlap only by reordering.
+    return context_.now - overlap_end_time < kMaxArrivalAge &&
+           overlap_end_time - std::max(epoch.first_receive_time, other.first_receive_time) > kMaxArrivalAge &&
+           other.id != epoch.id && other.earliest_start_time > epoch.latest_start_time;
+  });
+}
+
+std::optional<uint32_t> FlowReceiver::find_replaced_epoch() const {
+  const auto epoch = std::ranges::find_if(epochs_, [this](const Epoch& entry) { return is_replaced(entry); });
+  return epoch != epochs_.end() ? std::optional(epoch->id) : std::nullopt;
 }
 
 // Reordering can make the first packet of an epoch arrive after that of its successor.
 bool FlowReceiver::update_current_epoch(Epoch& epoch) {
   if (&epoch == &epochs_.back()) return true;
-  if (context_.now - epochs_.back().last_receive_time < kCurrentEpochTimeout) return false;
+  if (context_.now - epochs_.back().last_receive_time < kCurrentEpochTimeout && !is_replaced(epochs_.back()))
+    return false;
   std::swap(epoch, epochs_.back());
   monitor_.start_epoch(context_.now);
   return true;

@@ -31,6 +31,9 @@ class FlowReceiver {
   // See Client::discard_popped_packet.
   void discard_popped_packet(Instant send_time);
 
+  // The epoch of an instance of the peer that still sends, although a newer instance does too.
+  std::optional<uint32_t> find_replaced_epoch() const;
+
   ReceptionMonitor& get_monitor() { return monitor_; }
   const ReceptionMonitor& get_monitor() const { return monitor_; }
   void fill_statistics(ClientStatistics& statistics) const;
@@ -38,7 +41,11 @@ class FlowReceiver {
  private:
   struct Epoch {
     uint32_t id = 0;
+    Instant first_receive_time;
     Instant last_receive_time;
+    // Bounds on the start of the instance that uses the epoch.
+    Instant earliest_start_time = kDistantPast;
+    Instant latest_start_time = first_receive_time;
     std::array<DuplicateFilter, kSealedStreamCount> filters;
   };
   struct QueuedPacket {
@@ -57,9 +64,10 @@ class FlowReceiver {
   std::optional<PacketArrival> check_send_time(uint16_t send_time_ms, TimeScaleId scale) const;
   void record_unopened_packet(uint16_t send_time_ms);
   void accept_opened_packet(const PacketHeader& header, PacketArrival& arrival);
+  bool is_replaced(const Epoch& epoch) const;
   Epoch& find_or_add_epoch(uint32_t id);
-  // For a new packet of epoch, which becomes the current one if that is silent. Returns true if it is the current one.
-  // It invalidates references to epochs.
+  // For a new packet of epoch, which becomes the current one if that is silent or replaced. Returns true if it is the
+  // current one. It invalidates references to epochs.
   bool update_current_epoch(Epoch& epoch);
   void queue_opened_packet(const PacketHeader& header, const PacketArrival& arrival);
   void report_discarded_packets();

@@ -27,9 +27,16 @@ class FreezeCounter {
       delivery_time_ = kNever;
     }
     if (delivered_count == delivered_count_) return;
+    count_at_delivery_ = freeze_count_ + (confirmation_time_ != kNever);
     delivery_time_ = now;
     delivered_count_ = delivered_count;
     missed_count_ = missed_count;
+  }
+
+  // Withdraws a freeze since the last delivery if counts show that the peer sent nothing in it.
+  void review_open_freeze(const ReceptionCounts& counts) {
+    if (sum_video_packets(counts.expected_packets) - delivered_count_ <= missed_count_)
+      freeze_count_ = std::min(freeze_count_, count_at_delivery_);
   }
 
   uint32_t get_count() const { return freeze_count_; }
@@ -49,6 +56,8 @@ class FreezeCounter {
   Instant confirmation_time_ = kNever;
   int64_t earlier_missed_count_ = 0;
   uint32_t freeze_count_ = 0;
+  // Includes a freeze that was not confirmed yet.
+  uint32_t count_at_delivery_ = 0;
 };
 
 }  // namespace wovenline

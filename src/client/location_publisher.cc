@@ -12,11 +12,13 @@ constexpr Duration kOverloadSilenceTime = 3s;
 
 }  // namespace
 
-void LocationPublisher::run_maintenance() {
+void LocationPublisher::run_maintenance(std::optional<uint32_t> replaced_epoch) {
   const Instant now = context_.now;
   // Relay messages are never shed, so they wait for this caller's own silence if a trunk is full.
-  if (attachments_.is_trunk_congested() || !peer_.is_call_settled() ? !peer_.is_peer_silent()
-                                                                    : !peer_.is_either_caller_silent()) {
+  const bool is_silent = attachments_.is_trunk_congested() || !peer_.is_call_settled()
+                             ? peer_.is_peer_silent()
+                             : peer_.is_either_caller_silent();
+  if (!is_silent && !replaced_epoch) {
     next_request_time_ = kDistantPast;
     request_count_ = 0;
     return;
@@ -30,7 +32,7 @@ void LocationPublisher::run_maintenance() {
   if (!time || !attachments_.has_healthy_relay()) return;
   const ConnectionList standbys = attachments_.list_standbys();
   if (now < next_request_time_ && relays == published_relays_) return;
-  const CallerLocation location{time->earliest, relays};
+  const CallerLocation location{time->earliest, relays, replaced_epoch};
   if (primary != nullptr && primary->is_healthy()) primary->send_message(location);
   // The primary may be the relay that has failed. Each relay that a search finds may be one that the peer finds too.
   for (size_t index = 0; index < standbys.size(); ++index) {

@@ -11,8 +11,9 @@ class LocationPublisher {
   LocationPublisher(const CallContext& context, AttachmentSet& attachments, const PeerTracker& peer)
       : context_(context), attachments_(attachments), peer_(peer) {}
 
-  // Called every few tens of milliseconds.
-  void run_maintenance();
+  // Called every few tens of milliseconds. replaced_epoch is published for that instance of the peer, which no packet
+  // reaches.
+  void run_maintenance(std::optional<uint32_t> replaced_epoch);
 
  private:
   const CallContext& context_;

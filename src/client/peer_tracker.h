@@ -24,6 +24,8 @@ class PeerTracker {
   RelayId get_primary_relay() const { return location_.relays.empty() ? kNoRelay : location_.relays.front(); }
   const PeerReport& get_report() const { return report_; }
   bool is_report_fresh() const;
+  // When the peer closed the call, on this caller's clock; kNever until its last location has arrived.
+  Instant get_close_time() const { return report_.closed ? close_time_ : kNever; }
   // When the peer sent its newest report, on this caller's clock.
   Instant get_report_time() const { return report_local_send_time_; }
   // This caller's relays through which the peer receives it on time, best first; empty without a fresh report.
@@ -61,6 +63,7 @@ class PeerTracker {
   const CallContext& context_;
   CallerLocation location_;
   PeerReport report_;
+  Instant close_time_ = kNever;
   uint32_t report_epoch_ = 0;
   // When the first report of that epoch arrived.
   Instant report_epoch_time_ = kNever;

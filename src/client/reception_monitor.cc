@@ -50,7 +50,8 @@ void ReceptionMonitor::start_epoch(Instant now) {
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   has_epoch_changed_ = first_contact_time_ != kNever;
   rejoin_.reset();
-  if (end_time_ != kNever)
+  audio_delivery_time_ = kNever;
+  if (end_time_ != kNever && has_epoch_changed_)
     std::ranges::transform(sent_, rejoin_.emplace(Rejoin{now}).counts.begin(), &SentPacketCounter::get_count);
   // New sequence numbers cannot show that the time before them was an outage and not a pause.
   counts_.longest_audio_gap_ms = get_longest_gap_ms(now);
@@ -69,8 +70,8 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   const bool is_slow = now - send_time > kMaxTimelyAge;
   slow_start_time_ = is_slow ? std::min(slow_start_time_, now) : kNever;
   if (is_slow) slow_arrival_time_ = now;
-  if (!advance) return;
-  exclude_pause_from_gap(now, send_time, *advance);
+  if (!advance) return exclude_reordered_pause(now, send_time, sequence);
+  exclude_pause_from_gap(now, send_time, sequence, *advance);
   if (now - start_time_ < kSetUpTime) return;
   has_slow_set_up_ = has_slow_set_up_ || counts_.on_time_packets[kAudioIndex] == 0;
   // Across a restart of the peer, no sequence number names the missed packets, and the counter estimates them.
@@ -86,13 +87,38 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   }
 }
 
-void ReceptionMonitor::exclude_pause_from_gap(Instant now, Instant send_time, int advance) {
+void ReceptionMonitor::exclude_pause_from_gap(Instant now, Instant send_time, uint16_t sequence, int advance) {
   if (send_time <= excluded_pause_end_time_) return;
   if (advance <= 1 && send_time - audio_send_time_ > kMaxAudioInterval) {
     gap_start_time_ = std::min(now, gap_start_time_ + (send_time - excluded_pause_end_time_));
     excluded_pause_end_time_ = send_time;
+  } else if (send_time - audio_send_time_ > kMaxAudioInterval) {
+    finish_undecided_silence();
+    undecided_silence_ = {static_cast<uint16_t>(sequence - advance + 1), audio_send_time_, excluded_pause_end_time_};
   }
   if (advance > 0) audio_send_time_ = excluded_pause_end_time_ = send_time;
+}
+
+void ReceptionMonitor::exclude_reordered_pause(Instant now, Instant send_time, uint16_t sequence) {
+  if (!undecided_silence_ || sequence != undecided_silence_->first_missing_sequence) return;
+  UndecidedSilence& silence = *undecided_silence_;
+  if (send_time - silence.audio_send_time > kMaxAudioInterval) {
+    const Duration pause = std::max(send_time - silence.excluded_pause_end_time, 0us);
+    if (silence.gap) {
+      *silence.gap -= pause;
+    } else {
+      gap_start_time_ = std::min(now, gap_start_time_ + pause);
+    }
+  }
+  finish_undecided_silence();
+}
+
+void ReceptionMonitor::finish_undecided_silence() {
+  if (const auto silence = std::exchange(undecided_silence_, std::nullopt)) record_gap(silence->gap.value_or(0us));
+}
+
+void ReceptionMonitor::record_gap(Duration gap) {
+  counts_.longest_audio_gap_ms = std::max<int64_t>(counts_.longest_audio_gap_ms, gap / 1ms);
 }
 
 // No sequence number tells how much audio was lost before the first that is heard, so all since the set-up counts.
@@ -188,11 +214,20 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
 
 void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t sequence) {
   ++counts_.on_time_packets[to_index(layer)];
+  if (sent_[to_index(layer)].is_before_count(sequence)) ++counts_.expected_packets[to_index(layer)];
   if (layer != Layer::kAudio) return;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return packet.sequence == sequence; });
-  const auto gap_ms = static_cast<uint32_t>((now - std::min(now, gap_start_time_)) / 1ms);
-  counts_.longest_audio_gap_ms = std::max(counts_.longest_audio_gap_ms, gap_ms);
-  gap_start_time_ = now;
+  Duration gap = now - std::min(now, gap_start_time_);
+  // A sender that was stalled reports a pause before it numbers and drops its backlog.
+  const int skipped_count = static_cast<int16_t>(sequence - std::exchange(delivered_audio_sequence_, sequence)) - 1;
+  if (audio_delivery_time_ != kNever && skipped_count * kMinAudioInterval > gap + kMaxAudioInterval)
+    gap = std::min(now - audio_delivery_time_, skipped_count * kAssumedAudioInterval);
+  if (undecided_silence_ && !undecided_silence_->gap) {
+    undecided_silence_->gap = gap;
+  } else {
+    record_gap(gap);
+  }
+  gap_start_time_ = audio_delivery_time_ = now;
 }
 
 void ReceptionMonitor::revoke_delivery(Layer layer, uint16_t sequence, Instant send_time) {
@@ -208,6 +243,18 @@ double ReceptionMonitor::get_max_loss_count(Instant now) const {
   return kMaxLossFraction * rate * to_seconds(SentPacketCounter::kRateWindow);
 }
 
+void ReceptionMonitor::set_call_ended(Instant end_time, bool has_ended) {
+  if (!has_ended) end_time_ = kNever;
+  if (!has_ended || end_time >= end_time_) return;
+  end_time_ = std::max(end_time, start_time_);
+  // A step of mesh time can make the close appear too early.
+  if (audio_delivery_time_ != kNever) end_time_ = std::max(end_time_, audio_delivery_time_ - kDeliveryDeadline);
+  const int64_t end_index = std::clamp<int64_t>((end_time_ - start_time_ - kSetUpTime) / kWindowDuration,
+                                                bad_window_start_index_, bad_window_end_index_);
+  counts_.bad_window_count -= std::exchange(bad_window_end_index_, end_index) - end_index;
+  freezes_.review_open_freeze(get_counts(end_time_));
+}
+
 void ReceptionMonitor::update_counts(Instant now) {
   freezes_.record_counts(now, get_counts(now));
   counts_.video_freeze_count = freezes_.get_count();
@@ -219,7 +266,11 @@ void ReceptionMonitor::judge_windows(Instant now) {
   for (int step = 0; judged_window_count_ < due_count; ++step) {
     // Nothing has arrived since the start of the third overdue window, so the rest are like it.
     const int64_t window_count = step < 2 ? 1 : due_count - judged_window_count_;
-    if (is_window_bad(now, judged_window_count_)) counts_.bad_window_count += window_count;
+    if (is_window_bad(now, judged_window_count_)) {
+      counts_.bad_window_count += window_count;
+      if (bad_window_end_index_ != judged_window_count_) bad_window_start_index_ = judged_window_count_;
+      bad_window_end_index_ = judged_window_count_ + window_count;
+    }
     judged_window_count_ += window_count;
   }
 }
@@ -284,6 +335,7 @@ uint32_t ReceptionMonitor::get_longest_gap_ms(Instant now) const {
   const Instant end_time = std::min(now, end_time_);
   Duration open_gap = end_time - std::min(end_time, gap_start_time_);
   if (open_gap < kMaxNewestPacketAge || sent_[kAudioIndex].get_rate(end_time) == 0) open_gap = {};
+  if (undecided_silence_) open_gap = std::max(open_gap, undecided_silence_->gap.value_or(0us));
   return std::max<uint32_t>(counts_.longest_audio_gap_ms, open_gap / 1ms);
 }
 

@@ -34,7 +34,8 @@ class ReceptionMonitor {
   // that has not joined.
   void record_blocked_time(Duration duration);
   // Nothing is expected while the call has ended. A peer that has closed the call may open it again.
-  void set_call_ended(Instant now, bool has_ended) { end_time_ = has_ended ? std::min(end_time_, now) : kNever; }
+  // What has been counted since end_time, which can be in the past, is withdrawn.
+  void set_call_ended(Instant end_time, bool has_ended);
   // Counts bad windows and video freezes. Called at least every 50 ms.
   void update_counts(Instant now);
 
@@ -61,6 +62,16 @@ class ReceptionMonitor {
     std::array<uint32_t, kLayerCount> counts{};
   };
 
+  // A silence that ended with missing packets. It was a pause if the first of them was sent at its end.
+  struct UndecidedSilence {
+    uint16_t first_missing_sequence = 0;
+    // As audio_send_time_ and excluded_pause_end_time_ were before it ended.
+    Instant audio_send_time;
+    Instant excluded_pause_end_time;
+    // Set by the next delivery.
+    std::optional<Duration> gap;
+  };
+
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
   // From the end of both callers' set-up to the first contact, as far as the peer's start is known.
   Duration get_initial_outage() const;
@@ -69,7 +80,10 @@ class ReceptionMonitor {
   void add_initial_loss(Instant now, ReceptionCounts& counts) const;
   // Since the first contact.
   uint32_t get_longest_gap_ms(Instant now) const;
-  void exclude_pause_from_gap(Instant now, Instant send_time, int advance);
+  void exclude_pause_from_gap(Instant now, Instant send_time, uint16_t sequence, int advance);
+  void exclude_reordered_pause(Instant now, Instant send_time, uint16_t sequence);
+  void finish_undecided_silence();
+  void record_gap(Duration gap);
   void judge_windows(Instant now);
   bool is_window_bad(Instant now, int64_t window_index) const;
   // The most audio packets that the window which is judged at now may miss.
@@ -103,11 +117,17 @@ class ReceptionMonitor {
   ReceptionCounts counts_;
   FreezeCounter freezes_;
   int64_t judged_window_count_ = 0;
+  // The last series of bad windows, as a half-open range of indexes.
+  int64_t bad_window_start_index_ = 0;
+  int64_t bad_window_end_index_ = 0;
   // The last delivery of audio or else the first contact, plus the time for which the peer has paused since.
   Instant gap_start_time_ = kNever;
   // When the peer sent its newest audio packet, and up to when the pause after it is excluded from the gap.
   Instant audio_send_time_ = kDistantPast;
   Instant excluded_pause_end_time_ = kDistantPast;
+  std::optional<UndecidedSilence> undecided_silence_;
+  Instant audio_delivery_time_ = kNever;
+  uint16_t delivered_audio_sequence_ = 0;
   // The first slow arrival since the last timely one.
   Instant slow_start_time_ = kDistantPast;
   Instant slow_arrival_time_ = kDistantPast;

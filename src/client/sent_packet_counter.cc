@@ -16,13 +16,18 @@ constexpr int kSequenceRange = 1 << 16;
 }  // namespace
 
 std::optional<int> SentPacketCounter::record_sequence(Instant send_time, uint16_t sequence) {
-  if (!highest_sequence_) first_time_ = update_time_ = send_time;
+  if (!highest_sequence_) {
+    first_time_ = update_time_ = base_time_ = send_time;
+    base_sequence_ = sequence;
+  }
   int advance = static_cast<uint16_t>(sequence - highest_sequence_.value_or(sequence));
   int estimated_count = 0;
   const std::optional<Instant> epoch_end_time = std::exchange(epoch_end_time_, std::nullopt);
   if (epoch_end_time && advance > kMaxAdvanceAcrossEpochs) {
     advance = 0;
     estimated_count = static_cast<int>(estimate_unreported_count(std::min(send_time, *epoch_end_time)));
+    base_time_ = estimated_count == 0 ? send_time : kDistantPast;
+    base_sequence_ = sequence;
   } else if (send_time - update_time_ > kMaxReorderTime) {
     const int shortfall = static_cast<int>(estimate_unreported_count(send_time)) - advance;
     may_have_wrapped_ = true;
@@ -34,6 +39,10 @@ std::optional<int> SentPacketCounter::record_sequence(Instant send_time, uint16_
   highest_sequence_ = sequence;
   add_packets(send_time, advance + estimated_count);
   return advance;
+}
+
+bool SentPacketCounter::is_before_count(uint16_t sequence) const {
+  return update_time_ - base_time_ < kMaxReorderTime && static_cast<int16_t>(sequence - base_sequence_) <= 0;
 }
 
 void SentPacketCounter::record_total(uint16_t sequence, uint32_t total_count) {

@@ -31,6 +31,8 @@ class SentPacketCounter {
   bool needs_total() const { return highest_sequence_ && (!uncounted_count_ || may_have_wrapped_); }
 
   uint32_t get_count() const { return count_; }
+  // Whether get_count omits a packet that has just arrived, because the count began at it or after it.
+  bool is_before_count(uint16_t sequence) const;
   // The time up to which get_count is complete.
   Instant get_update_time() const { return update_time_; }
   // Packets per second in the kRateWindow before end_time, or in the nearest span that has been observed. nullopt just
@@ -50,6 +52,9 @@ class SentPacketCounter {
   // Set until the first sequence number of a new epoch.
   std::optional<Instant> epoch_end_time_;
   Instant first_time_;
+  // Where the count began, or resumed after a close.
+  uint16_t base_sequence_ = 0;
+  Instant base_time_ = kDistantPast;
   Instant update_time_;
   uint32_t count_ = 0;
   std::optional<uint32_t> uncounted_count_;

@@ -18,7 +18,7 @@ bool is_mesh_fault(StatusReason reason) {
 }  // namespace
 
 bool StatusMonitor::update_status(Instant now, std::optional<StatusReason> end_reason) {
-  monitor_.set_call_ended(now, end_reason.has_value());
+  monitor_.set_call_ended(std::min(now, peer_.get_close_time()), end_reason.has_value());
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now);

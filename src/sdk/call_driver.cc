@@ -156,27 +156,24 @@ wovenline_statistics CallDriver::close_call() {
     if (!has_own_thread()) sockets_.replace_fd();
     // During an exit, finish_close runs on this thread.
     lock.unlock();
-    start_close_thread([driver = shared_from_this(), clock_offset](Duration max_duration) {
-      driver->finish_close(clock_offset, max_duration);
-    });
+    start_close_thread([driver = shared_from_this(), clock_offset] { driver->finish_close(clock_offset); });
   } catch (const std::system_error&) {
     // Without a descriptor or a thread, the copies that have been sent must do.
   }
   return statistics;
 }
 
-void CallDriver::finish_close(Duration clock_offset, Duration max_duration) {
+void CallDriver::finish_close(Duration clock_offset) {
   std::unique_lock lock(mutex_);
   const auto read_time = [&] { return read_unslewed_clock() + clock_offset; };
-  const Instant deadline = read_time() + max_duration;
   try {
     while (OpenSslUser::is_available()) {
       const Instant timeout = client_.poll_close(read_time(), sockets_);
       sockets_.flush_datagrams();
-      if (timeout == kNever || read_time() >= deadline) return;
+      if (timeout == kNever || has_exit_timed_out()) return;
       // If a callback has closed the call, process_io needs the lock to return.
       lock.unlock();
-      wait_until_readable(sockets_.get_fd(), std::min(timeout, deadline) - read_time());
+      wait_until_readable(sockets_.get_fd(), timeout - read_time());
       lock.lock();
       sockets_.receive_datagrams([&](const NetworkPath& source, MutableBytes datagram, Instant /*arrival_time*/) {
         client_.receive_datagram(read_time(), source, datagram);

@@ -51,7 +51,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   wovenline_state read_state() const;
   void run_thread();
   // Calls nothing of the application, not even its clock. clock_offset is that clock minus read_unslewed_clock.
-  void finish_close(Duration clock_offset, Duration max_duration);
+  void finish_close(Duration clock_offset);
   // Joins the call's thread, unless that is the current one or waits for it.
   void release_thread();
 

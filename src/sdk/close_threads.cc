@@ -9,7 +9,6 @@
 #include <mutex>
 #include <utility>
 
-#include "client/client.h"
 #include "net/clocks.h"
 #include "sdk/background_thread.h"
 
@@ -18,6 +17,10 @@ namespace {
 
 // A close takes one round trip, so this allows thousands a second.
 constexpr size_t kMaxThreadCount = 256;
+// Covers a short outage, or a few retransmission timeouts of TCP.
+constexpr Duration kExitTimeout = 2s;
+
+constinit std::atomic<Instant> exit_deadline = kNever;
 
 struct CloseThread {
   std::thread thread;
@@ -39,7 +42,10 @@ void create_registry() { registry = new ThreadRegistry; }
 void join_threads() {
   const std::scoped_lock lock(registry->mutex);
   registry->is_exiting = true;
+  exit_deadline = read_unslewed_clock() + kExitTimeout;
   for (CloseThread& entry : std::exchange(registry->threads, {})) entry.thread.join();
+  // Static objects that close calls share a second timeout.
+  exit_deadline = kNever;
 }
 
 void initialize_registry() {
@@ -52,16 +58,16 @@ void initialize_registry() {
 
 }  // namespace
 
-void start_close_thread(std::function<void(Duration max_duration)> task) {
+bool has_exit_timed_out() { return read_unslewed_clock() >= exit_deadline.load(); }
+
+void start_close_thread(std::function<void()> task) {
   static std::once_flag initialization;
   std::call_once(initialization, initialize_registry);
   std::unique_lock lock(registry->mutex);
   if (registry->is_exiting) {
-    const Instant now = read_unslewed_clock();
-    registry->exit_deadline = std::min(registry->exit_deadline, now + kCloseTimeout);
-    const Duration max_duration = registry->exit_deadline - now;
+    exit_deadline = std::min(exit_deadline.load(), read_unslewed_clock() + kExitTimeout);
     lock.unlock();
-    return task(max_duration);
+    return task();
   }
   registry->threads.remove_if([](CloseThread& entry) {
     if (entry.is_done) entry.thread.join();
@@ -70,7 +76,7 @@ void start_close_thread(std::function<void(Duration max_duration)> task) {
   if (registry->threads.size() == kMaxThreadCount) return;
   std::list<CloseThread> added(1);
   added.front().thread = start_background_thread([task = std::move(task), &entry = added.front()]() mutable {
-    std::exchange(task, {})(kCloseTimeout);
+    std::exchange(task, {})();
     entry.is_done = true;
   });
   registry->threads.splice(registry->threads.end(), added);

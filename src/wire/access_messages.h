@@ -174,7 +174,8 @@ struct RelayList {
 struct CallerLocation {
   MeshTime time;
   AttachmentList relays;
-  // Set, with no relays, if the caller has closed the call: the epoch of its last packets.
+  // Set, with no relays, if the caller has closed the call: the epoch of its last packets. With relays, it is the epoch
+  // of an instance of the peer that a newer one has replaced.
   std::optional<uint32_t> closed_epoch;
 
   auto tie_fields() { return std::tie(time, relays, closed_epoch); }

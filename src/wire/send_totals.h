@@ -5,7 +5,7 @@
 namespace wovenline {
 
 // What the short fields of a PeerReport cannot tell after an outage. Sealed end to end in Stream::kReport, and sent
-// while the peer sets PeerReport::requests_totals.
+// while the peer sets PeerReport::requests_totals or has long been silent.
 struct SendTotals {
   // No PeerReport starts with this byte.
   static constexpr uint8_t kMarker = 0xfe;

@@ -193,7 +193,7 @@ TEST(ReceptionMonitorTest, LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber)
       monitor.record_delivered(Instant{index * 20ms}, Layer::kAudio, index);
     }
     EXPECT_TRUE(monitor.is_audio_degraded(Instant{end_index * 20ms}));
-    EXPECT_EQ(monitor.get_counts(Instant{end_index * 20ms}).expected_packets[0], end_index);
+    EXPECT_EQ(monitor.get_counts(Instant{end_index * 20ms}).expected_packets[0], end_index + 1);
   }
 }
 
@@ -265,6 +265,24 @@ TEST(ReceptionMonitorTest, PeerThatJoinsLateHasLostNothing) {
   ReceptionMonitor monitor(Instant{});
   EXPECT_FALSE(play_audio(monitor, 1800ms, 2s));
   EXPECT_EQ(monitor.get_counts(Instant{4s}).expected_packets[0], 100);
+}
+
+TEST_F(FlowReceiverTest, PacketsBeforeTheFirstSequenceNumberDoNotHideLaterLoss) {
+  for (const uint16_t sequence : {5, 1, 2, 3, 4, 6, 10}) ASSERT_TRUE(is_delivered(900ms + sequence * 1ms, sequence));
+  ClientStatistics statistics;
+  receiver.fill_statistics(statistics);
+  EXPECT_EQ(statistics.expected_packets[0], 10);
+}
+
+TEST(ReceptionMonitorTest, BacklogThatIsDroppedAfterAReportIsAGap) {
+  ReceptionMonitor monitor(Instant{});
+  for (int index = 0; index <= 250; index += index == 100 ? 150 : 1) {
+    const Instant now{index * 20ms};
+    if (index == 250) monitor.record_sent(now - 1ms, now - 1ms, Layer::kAudio, 100);
+    monitor.record_sent(now, now, Layer::kAudio, index);
+    monitor.record_delivered(now, Layer::kAudio, index);
+  }
+  EXPECT_NEAR(monitor.get_counts(Instant{5s}).longest_audio_gap_ms, 3000, 20);
 }
 
 }  // namespace

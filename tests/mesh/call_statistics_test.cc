@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -186,6 +187,14 @@ TEST(RingingTest, LossOfTheFirstRelayOfTheAbsentPeerIsNoOutage) {
   EXPECT_EQ(caller.client->get_statistics().expected_packets[0], 0);
 }
 
+TEST(RingingTest, LossOfTheAbsentPeersRegionIsExpectedToCountAsAnOutage) {
+  MemoryMesh mesh({{}, {.self = {.region = "b"}}, {.self = {.region = "c"}}});
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 3}));
+  mesh.block_address(mesh.get_address(2), 12s);
+  report_expected_failure(caller.client->get_status_reason() == StatusReason::kNoRoute,
+                          "a ringing call has no_route while the callee's home relays are down");
+}
+
 TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller) {
   for (Duration delay = 100ms; delay < 500ms; delay += 37ms) {
     MemoryMesh mesh({{}, {}});
@@ -202,6 +211,26 @@ TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCall
       ASSERT_NE(waiting.client->get_status(), CallStatus::kDegraded) << to_seconds(delay) << ", " << step;
     }
   }
+}
+
+TEST_F(CallStatisticsTest, PauseIsNoGapIfItsNextPacketIsOvertaken) {
+  MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(3s);
+  for (int pause_index = 0; pause_index < 10; ++pause_index) {
+    sender.payload_sizes[0] = 0;
+    mesh.run_for(280ms);
+    mesh.filter = [&, end_time = mesh.get_time() + 5ms](MemoryMesh::Datagram& datagram) {
+      if (datagram.source == sender.address && mesh.get_time() < end_time) datagram.arrival_time += 12ms;
+      return true;
+    };
+    for (int packet_index = 0; packet_index < 2; ++packet_index) {
+      mesh.send_frame(sender, Layer::kAudio, 1, 120);
+      mesh.run_for(6ms);
+    }
+    sender.payload_sizes[0] = 120;
+    mesh.run_for(508ms);
+  }
+  EXPECT_LT(to_milliseconds(receiver.client->get_statistics().longest_audio_gap), 100);
 }
 
 }  // namespace

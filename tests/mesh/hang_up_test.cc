@@ -53,14 +53,62 @@ TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
-TEST_F(HangUpTest, LateArrivalIsExpectedToCountUnsentAudio) {
+class LateHangUpTest : public HangUpTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LateHangUpTest, CountsNoLossAfterTheClose) {
+  caller.payload_sizes[1] = 300;
+  mesh.run_for(4s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return !GetParam() || datagram.source != caller.address; };
   mesh.begin_close(caller);
-  const uint32_t offered_count = caller.offered_counts[0];
-  mesh.block_address(peer.address, 10s);
+  mesh.block_address(GetParam() ? caller.address : peer.address, GetParam() ? 7s : 10s);
   mesh.run_for(5s);
   ASSERT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
-  report_expected_failure(peer.client->get_statistics().expected_packets[0] > offered_count,
-                          "a peer that learns of a hang-up late expects audio that was never sent");
+  Relay& primary = mesh.get_relay(peer.client->get_statistics().primary_relay);
+  mesh.close_caller(peer);
+  mesh.run_for(100ms);
+  const ReceptionCounts counts = primary.build_load_report().ended_calls.back().counts;
+  for (const size_t index : {0, 1}) {
+    EXPECT_LE(counts.expected_packets[index], caller.offered_counts[index]);
+    EXPECT_GE(counts.expected_packets[index], caller.offered_counts[index] - 60);
+  }
+  EXPECT_LT(counts.longest_audio_gap_ms, 500);
+  EXPECT_EQ(counts.bad_window_count, 0);
+  EXPECT_EQ(counts.video_freeze_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfflinePeerAndCaller, LateHangUpTest, testing::Bool());
+
+TEST_F(HangUpTest, LateArrivalKeepsTheLossBeforeTheClose) {
+  mesh.block_address(peer.address, 4s);
+  mesh.begin_close(caller);
+  mesh.block_address(peer.address, 10s);
+  mesh.run_for(5s);
+  const ClientStatistics statistics = peer.client->get_statistics();
+  EXPECT_NEAR(statistics.expected_packets[0] - statistics.delivered_packets[0], 200, 25);
+  EXPECT_NEAR(to_seconds(statistics.longest_audio_gap), 4, 0.1);
+}
+
+TEST_F(HangUpTest, ReachesAPeerThatWasRestarting) {
+  peer.client.reset();
+  mesh.begin_close(caller);
+  mesh.run_for(2s);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.run_for(2s);
+  EXPECT_EQ(restarted.client->get_status_reason(), StatusReason::kCallEnded);
+  mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(3s);
+  EXPECT_EQ(restarted.client->get_status(), CallStatus::kConnected);
+  const ClientStatistics statistics = restarted.client->get_statistics();
+  EXPECT_EQ(statistics.expected_packets[0], statistics.delivered_packets[0]);
+}
+
+TEST_F(HangUpTest, IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds) {
+  mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
+  mesh.begin_close(caller);
+  mesh.block_address(caller.address, 12s);
+  mesh.run_for(10s);
+  report_expected_failure(peer.client->get_status_reason() != StatusReason::kCallEnded,
+                          "a hang-up is lost if the closing caller is offline for over 10 s");
 }
 
 TEST_F(HangUpTest, IsRevokedByARejoinThatTheOfflinePeerHasMissed) {

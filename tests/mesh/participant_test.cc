@@ -172,24 +172,43 @@ TEST_P(CallAgeTest, OldCallKeepsItsAudioAfterARedialWhileNewerCallsAreShed) {
 }
 
 // Known issue: only a relay that both instances reach orders them.
-TEST(DisjointInstancesTest, OlderInstanceIsReplaced) {
-  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
-  const MemoryMesh::Caller& older = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
-  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
-  std::optional<SocketAddress> newer_address;
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    return (datagram.source != older.address || datagram.destination == mesh.get_address(1)) &&
-           (datagram.source != newer_address || datagram.destination == mesh.get_address(3));
-  };
+class DisjointInstancesTest : public testing::Test {
+ protected:
+  DisjointInstancesTest() {
+    mesh.filter = [this](const MemoryMesh::Datagram& datagram) {
+      return (datagram.source != older.address || datagram.destination == mesh.get_address(1)) &&
+             (newer == nullptr || datagram.source != newer->address || datagram.destination == mesh.get_address(3));
+    };
+  }
+
+  MemoryMesh::Caller& add_instance() { return mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2})); }
+  MemoryMesh::Caller& add_peer() { return mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3})); }
+
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}}};
+  const MemoryMesh::Caller& older = add_instance();
+  const MemoryMesh::Caller* newer = nullptr;
+};
+
+TEST_F(DisjointInstancesTest, OlderInstanceIsReplaced) {
+  const MemoryMesh::Caller& peer = add_peer();
   mesh.run_for(8s);
   ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected);
-  const MemoryMesh::Caller& newer = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
-  newer_address = newer.address;
-  mesh.run_for(10s);
-  ASSERT_EQ(newer.client->get_statistics().primary_relay, 3);
-  std::cout << (older.client->get_status_reason() == StatusReason::kReplaced
-                    ? "UNEXPECTED PASS: the older instance has the reason replaced\n"
-                    : "EXPECTED FAILURE: the older instance still runs 10 s after the start of the newer one\n");
+  newer = &add_instance();
+  mesh.run_for(3s);
+  ASSERT_EQ(newer->client->get_statistics().primary_relay, 3);
+  EXPECT_EQ(older.client->get_status_reason(), StatusReason::kReplaced);
+  EXPECT_EQ(mesh.measure_delivery(peer, *newer, 7s)[0], 1);
+  EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
+}
+
+TEST_F(DisjointInstancesTest, OlderInstanceIsReplacedIfThePeerJoinsLast) {
+  mesh.run_for(8s);
+  newer = &add_instance();
+  mesh.run_for(8s);
+  const MemoryMesh::Caller& peer = add_peer();
+  mesh.run_for(8s);
+  EXPECT_EQ(older.client->get_status_reason(), StatusReason::kReplaced);
+  EXPECT_EQ(mesh.measure_delivery(peer, *newer, 3s)[0], 1);
 }
 
 }  // namespace

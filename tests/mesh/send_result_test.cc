@@ -58,5 +58,13 @@ TEST_F(SendResultTest, AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery) {
   EXPECT_EQ(receiver.client->get_statistics().duplicate_packets, 0);
 }
 
+TEST_F(SendResultTest, DroppedFrameLeavesTheBurstAllowanceForTheNextKeyFrame) {
+  mesh.block_address(sender.address, 12s);
+  ASSERT_EQ(mesh.send_frame(sender, Layer::kVideo0, 65, 1000), SendResult::kDropped);
+  const Instant end_time = mesh.get_time() + 1200ms;
+  while (sender.client->get_statistics().primary_relay == kNoRelay && mesh.get_time() < end_time) mesh.run_for(20ms);
+  EXPECT_EQ(mesh.send_frame(sender, Layer::kVideo0, 65, 1000), SendResult::kAccepted);
+}
+
 }  // namespace
 }  // namespace wovenline
