@@ -26,6 +26,7 @@ socket ([K126](K126-gateway-input-wait.md)). A send that waited over 500 ms for 
 counted. A relay reports the wait in its UDP socket as hold time, so that is not part of *R*.
 
 **Test.** `SlowApplicationLoopTest`, over UDP and TLS. The original case now has 0 late packets of 6,646, the oldest 383 ms (real processes).
+Over TLS, the cap of [K170](K170-late-packets-over-tls.md) now excludes the same delay, so that variant fails only without both: by 34 ms, in two of two runs.
 
 **Cost.** The bound saves less by half the longest local delay. Over TLS that is up to 25 ms, and each pass with TLS input makes two more system calls.
 

@@ -11,6 +11,7 @@ namespace wovenline {
 namespace {
 
 // The parameter is whether UDP is blocked.
+// Over TLS, both the measured local delay and the cap by TCP's round trip exclude the loop's delay. Either suffices.
 class SlowApplicationLoopTest : public testing::TestWithParam<bool> {};
 
 TEST_P(SlowApplicationLoopTest, SendTimeRemainsALowerBoundWithATrueAsymmetryBound) {

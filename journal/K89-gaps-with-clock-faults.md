@@ -1,0 +1,16 @@
+# K89: gaps with clock faults
+
+**Found by** `search-faults`. A model grouped the failing seeds among 2,000 from 62000001, with added logging and by replaying each without its clock events. The bug is open.
+
+After the repairs of [K22](K22-unreliable-kernel-bound.md), 11 seeds failed with `--clock-faults` (10 before) and 12 with `--unreported-clock-faults` (16 before). The table gives their last four digits.
+
+| Reported | Unreported | Cause | State |
+|---|---|---|---|
+| 0569, 1373 | 0197, 0430, 0743, 0861, 0868, 0871, 1368 | A relay reboots while its routes rise to over 300 ms. Only its own kernel could prove the deadline. | In six of the unreported seeds that kernel is wrong. In the rest, the changed routes leave too little evidence that it is right. Promise 1 comes first. Seed 0569 passed before the stricter boot check. |
+| 0193, 1905 | | A region has no NTP, and the call starts after its routes have lengthened. The only proof uses relays' timestamps from before that. | Not tried. Relays would have to keep old exchanges, and without any NTP relate their clocks along a route. |
+| 0736 | | The round trip is 392 ms. The peer's clock saves less than the 20 ms at which it replaces mesh time. | A threshold of 2 ms shortened the gap from at least 3.4 to 1.15 s. It is below the bounds' jitter and cured no seed of three, so it was not kept. |
+| 1464 | | Loss of 15% while the relays' estimates are an hour apart | Not traced further. |
+| 1520, 1748, 1782 | 1112, 1725, 1783, 1877 | They fail without the clock events too, on routes of over 300 ms. | Not a fault of the clocks. |
+| 1521, 1954 | | They pass since later changes. | |
+
+**Test.** `gap_with_clock_faults.toml` is expected to fail.
