@@ -8,6 +8,24 @@ admission took 33 to 64% more calls than had full quality, and 5 to 10% of the w
 Load is nearly flat above 0.7, where batches grow. It is also smoothed, reported twice a second, and shows a call only
 once its callers send. So admission learns of a burst after it has accepted it.
 
+## Partial fix
+
+When a relay's callers grow by over 20 and by over a quarter between two reports, admission adds the rise of the load to
+the reported load, which makes up for the smoothing. A slow ramp, a stall and noise are judged as before. Simulated as
+below, with the admitted calls and the bad windows on three seeds:
+
+| Offered | Before | After |
+|---|---|---|
+| 300 in 1 s | 278 to 320; 45 to 49% | 260 to 320; 39 to 49% |
+| In 2 s | 233 to 282; 24 to 42% | 151 to 221; 0 to 16% |
+| In 4 s | 200 to 221; 3.4 to 6.7% | 144 to 194; 0% |
+| In 12 s | 176 to 184; 0% | The same |
+| In 2 s, with twice the CPU | 320; 0% | The same |
+| 900 in 2 s, with seven times the CPU | 920; 0% | 861 to 920; 0% |
+
+The cost is in the last row, and in the 4 s row, where about 180 fit: a burst can get 429 for calls that would fit. A
+burst that is admitted before its callers send shows in no load at all, so only `capacity_callers` can bound it.
+
 ## What failed
 
 Simulated: two relays under a CPU limit carry 20 calls and are offered 300 more. Each cell has the admitted calls and
@@ -26,6 +44,7 @@ machines were not repeated, and the simulator did not show their overload under 
 
 ## Test
 
+`PlacementTest.RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers`.
 tests/known_issues/scenarios/call_burst_overloads_relay_cpu.toml is expected to fail.
 
 ## Report of its tester

@@ -22,7 +22,7 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
   double total_share = 0;
   for (const RelayId id : region.live_relays) {
     const LoadReport& report = registry.find_relay(id)->report;
-    max_load = std::max(max_load, report.cpu_load);
+    max_load = std::max(max_load, registry.find_relay(id)->current_cpu_load);
     total_load += report.cpu_load;
     total_share += get_used_share(report);
   }
@@ -33,8 +33,8 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
     const LoadReport& report = state.report;
     relay.load_scale = total_load / total_share;
     relay.load_offset = report.cpu_load - relay.load_scale * get_used_share(report);
-    if (report.cpu_load < kMinBusyCpuLoad) continue;
-    const double headroom = report.primary_caller_count * (kSaturatedCpuLoad / report.cpu_load - 1);
+    if (state.current_cpu_load < kMinBusyCpuLoad) continue;
+    const double headroom = report.primary_caller_count * (kSaturatedCpuLoad / state.current_cpu_load - 1);
     relay.cpu_caller_limit =
         state.reserved_caller_count + static_cast<uint32_t>(std::max(headroom, kMinCpuHeadroomCallers));
   }
@@ -92,7 +92,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
-    if (state->report.cpu_load < kSaturatedCpuLoad) {
+    if (state->current_cpu_load < kSaturatedCpuLoad) {
       relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->count_unreserved_callers());
     }
   }

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMaxContinuousGap = 5s;
 constexpr size_t kMaxSeriesCount = 16;
 constexpr Duration kMaxDelayJitter = kLoadReportInterval / 2;
+constexpr uint32_t kMinBurstCallerCount = 20;
 
 // Returns true for the first report of a series.
 bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
@@ -36,6 +37,14 @@ Duration estimate_report_delay(Instant now, const LoadReport& report, const Rela
   const Duration change = (now - previous.report_time) - (*report.send_time - *previous.report.send_time);
   // A delay that stays the same is the path's, or a difference of the clocks.
   return std::chrono::abs(change) < kMaxDelayJitter ? Duration{} : std::max(previous.report_delay + change, Duration{});
+}
+
+// A rise without a burst of callers may be a stall or noise, which does not continue.
+double estimate_current_load(const LoadReport& report, const LoadReport& previous) {
+  const bool is_burst =
+      report.primary_caller_count >
+      previous.primary_caller_count + std::max(previous.primary_caller_count / 4, kMinBurstCallerCount);
+  return report.cpu_load + (is_burst ? std::max(report.cpu_load - previous.cpu_load, 0.0) : 0);
 }
 
 }  // namespace
@@ -72,6 +81,7 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
     ++change_count_;
   }
   state.report_delay = estimate_report_delay(now, report, state);
+  state.current_cpu_load = restarted ? report.cpu_load : estimate_current_load(report, state.report);
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};

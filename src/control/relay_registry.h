@@ -34,6 +34,8 @@ struct RelayState {
   Instant report_time = kDistantPast;
   // How much longer than usual the report took to arrive, as when TCP delivers it after an outage.
   Duration report_delay{};
+  // report.cpu_load is smoothed over about one report interval. In a burst of callers, this makes up for that lag.
+  double current_cpu_load = 0;
   // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.

@@ -126,6 +126,17 @@ TEST_F(PlacementTest, BusyRelayGetsOnlyTheCallersThatItsSpareCpuHolds) {
   EXPECT_THAT(count_relays(offer_calls(300), 0), testing::Contains(Pair(1, 83)));
 }
 
+TEST_F(PlacementTest, RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers) {
+  add_two_regions(2);
+  start_leader();
+  mesh_.get_report(1).primary_caller_count = 100;
+  for (const RelayId relay : {1, 2}) mesh_.get_report(relay).cpu_load = 0.45;
+  run_for(kLoadReportInterval);
+  EXPECT_THAT(count_relays(offer_calls(300), 0), testing::ElementsAre(Pair(2, 300)));
+  run_for(kLoadReportInterval);
+  EXPECT_THAT(count_relays(offer_calls(10), 0), testing::ElementsAre(Pair(1, 10)));
+}
+
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
   add_two_regions();
   mesh_.add_region("cut", 1);
