@@ -17,9 +17,8 @@ known relays have reported it absent at one time. A relay that returns from a ga
 the gap, up to the idle timeout, because it may have carried the call until then.
 
 The one exemption is a vacant call: this leader admitted it or saw it closed, no relay has listed it since, and no
-report of a relay in its tickets was skipped since. Its callers can know only those relays. A drained relay does not hold
-a vacant call, unless its whole region is gone. A standby that cannot reach a caller's primary lists the call once, which
-ends the vacancy.
+report of a relay in its tickets was skipped since. Its callers can know only those relays. Each of them must report it
+absent, even one that has drained. So that a drained relay does not hold later calls too, new tickets omit it.
 
 ## What failed
 
@@ -28,14 +27,17 @@ ends the vacancy.
 - Exempting calls that were admitted after the loss, while another relay of that region reported, depends on what relays
   offer to callers. A pause of 3 s made them offer the lost relay (`last_fixes/short_pause_offers_partitioned_relay.py`).
   Those rules also took absences at different times for proof, a late record of a close for the newest event, and a call
-  for unused across a gap in its relays' reports. They released a live call in 104 of 1,000 seeds of the model below, and
-  the present rule in none.
+  for unused across a gap in its relays' reports. They released a live call in 104 of 1,000 seeds of the model
+  below, even without the next case. That case alone failed 78 seeds. The present rule fails none.
+- Exempting a drained relay of the tickets releases a call whose callers first join on it after it has restarted behind a
+  partition: the reports equal those of an unused call. Having standbys list such a call helped only if the callers
+  reached one. Having a restarted relay refuse callers until it has reported was rejected, because it would starve
+  admitted calls whenever the control nodes are down.
 
 ## Test
 
 `ReleaseModelTest` moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
 elections. It also checks that every call is released in time once the faults end. Single cases are
-`LoadReportTest.StandbyListsACallOnlyIfItCannotReachThePrimary` in tests/mesh,
 `ReleaseEvidenceTest.DrainedRegionMayHaveRestartedBehindAPartition` in tests/control,
 `CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall`, `CallersMayMoveTo*` and
 `NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartition`. The original case is
@@ -46,10 +48,9 @@ elections. It also checks that every call is released in time once the faults en
 While any relay is lost and not removed, every call stays whose callers vanished without closing it and whose backend
 does not delete it. So does an unused or closed call if a relay in its tickets has also restarted or skipped a report.
 
-One case is open: a relay drains, starts again cut off from all relays and control nodes, and the callers of a vacant
-call reach only that relay from their first dial. The control nodes then receive exactly the reports of an unused call
-beside a drained relay, which must be released (`admission/drained_relay_blocks_releases.py`), so no rule can decide both.
-`CallThatOnlyEverReachesARelayRestartedBehindAPartitionIsExpectedToBeReleased` shows it, and the model leaves it out.
+A relay that drains for good holds the abandoned calls that were admitted with it in their tickets, until it is removed.
+In a mesh with fewer than three other live relays, that includes later calls.
+
 By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 
 ## Report of its tester

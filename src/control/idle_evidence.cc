@@ -55,9 +55,7 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
                          std::ranges::all_of(record.placement[0], proves_vacancy) &&
                          std::ranges::all_of(record.placement[1], proves_vacancy);
   if (!is_vacant && last_active_time > mesh_cutoff_) return false;
-  const auto proves_idle = [&](RelayId relay) {
-    return last_active_time <= get_relay_cutoff(relay) || (is_vacant && has_drained(relay));
-  };
+  const auto proves_idle = [&](RelayId relay) { return last_active_time <= get_relay_cutoff(relay); };
   for (size_t index = 0; index < record.participants.size(); ++index) {
     const auto region = region_cutoffs_.find(record.participants[index].region);
     if ((region != region_cutoffs_.end() && last_active_time > region->second) ||
@@ -65,7 +63,8 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
       return false;
     }
   }
-  return std::ranges::all_of(activity.last_relays, proves_idle);
+  return std::ranges::all_of(activity.last_relays,
+                             [&](RelayId relay) { return proves_idle(relay) || (is_vacant && has_drained(relay)); });
 }
 
 bool IdleEvidence::has_drained(RelayId relay) const {

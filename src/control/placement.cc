@@ -187,9 +187,12 @@ class Placer {
   // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one
   // relay of each region, nearest first.
   void fill_spares(RelayList& relays, const MeshRegion& home) const {
+    // A draining relay may never report again, and a call is not released without the reports of its tickets' relays.
+    const bool omits_draining = relays.size() >= AttachmentList::kCapacity;
     const auto add_spare = [&](const MeshRegion& region) {
       for (size_t offset = 0; offset < region.relays.size() && relays.size() < RelayList::kCapacity; ++offset) {
         const RelayId relay = region.relays[(hash_ % region.relays.size() + offset) % region.relays.size()].id;
+        if (omits_draining && map_.get_relay(relay).is_draining) continue;
         if (!relays.contains(relay)) return relays.push_back(relay);
       }
     };

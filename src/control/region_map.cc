@@ -89,6 +89,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
       relay.has_family[family_index] = has_family_[family_index] = true;
     }
     const RelayState* state = registry.find_relay(id);
+    relay.is_draining = state != nullptr && state->report.draining;
     if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
@@ -103,7 +104,8 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     };
     const bool has_connected_relay = std::any_of(region.relays.begin(), region.relays.end(), is_connected);
     for (RegionRelay& relay : region.relays) {
-      if (has_connected_relay && !is_connected(relay)) relay = {.id = relay.id, .has_family = relay.has_family};
+      if (has_connected_relay && !is_connected(relay))
+        relay = {.id = relay.id, .has_family = relay.has_family, .is_draining = relay.is_draining};
       if (relay.live) region.live_relays.push_back(relay.id);
     }
     estimate_cpu_loads(region, registry);

@@ -27,6 +27,8 @@ struct RegionRelay {
   uint32_t cpu_caller_limit = UINT32_MAX;
   // IPv4 and IPv6.
   std::array<bool, 2> has_family{};
+  // Its last report was of a drain.
+  bool is_draining = false;
 };
 
 struct MeshRegion {

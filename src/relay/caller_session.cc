@@ -287,10 +287,6 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
     if (!is_primary())
       start_counting(heartbeat.introduction ? heartbeat.introduction->counted_quality : heartbeat.quality);
     count_quality(heartbeat.quality);
-  } else if (last_active_time_ == kDistantPast && !caller_relays_.empty() &&
-             !worker_.topology->is_live(caller_relays_.front())) {
-    // The control nodes may not hear from the primary either, and would take the call for one that nobody joined.
-    mark_active();
   }
   heartbeat_ = heartbeat;
   if (is_primary() && !recorder_) start_recording();

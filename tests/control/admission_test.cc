@@ -225,12 +225,14 @@ TEST_F(AbandonedCallTest, DeadRelayHoldsItUntilTheOperatorRemovesThatRelay) {
   EXPECT_FALSE(has_call("one"));
 }
 
-TEST_F(AbandonedCallTest, DrainedRelayDoesNotHoldIt) {
+TEST_F(AbandonedCallTest, DrainedRelayHoldsItButNoLaterCall) {
   mesh_.get_report(2).draining = true;
   run_for(1s);
   mesh_.set_running(2, false);
+  ASSERT_EQ(execute_request(make_put("later")).outcome, CallOutcome::kCreated);
   run_for(kReleaseTime);
-  EXPECT_FALSE(has_call("one"));
+  EXPECT_TRUE(has_call("one"));
+  EXPECT_FALSE(has_call("later"));
 }
 
 TEST_F(AbandonedCallTest, RemovalOfADrainingRelayWaitsUntilItsStopCanBeSeen) {

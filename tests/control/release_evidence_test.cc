@@ -2,7 +2,6 @@
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/operator/mesh_problems.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -99,8 +98,9 @@ TEST_F(ReleaseEvidenceTest, DrainedRegionMayHaveRestartedBehindAPartition) {
 }
 
 TEST_F(ReleaseEvidenceTest, CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall) {
-  admit_call();
+  start_mesh();
   drain_relay(1);
+  admit_call();
   carry_call(2);
   EXPECT_FALSE(wait_for_release());
   mesh_.get_report(2).ended_calls = {{.call_id = call_id_, .session = {.end = SessionEnd::kClosed}}};
@@ -108,9 +108,10 @@ TEST_F(ReleaseEvidenceTest, CallersMayHaveReturnedToADrainedRelayUnlessTheyClose
 }
 
 TEST_F(ReleaseEvidenceTest, DrainThatEndsWithCallersLeftHoldsNoUnusedCall) {
-  admit_call();
+  start_mesh();
   mesh_.get_report(2).primary_caller_count = 3;
   drain_relay(2);
+  admit_call();
   EXPECT_TRUE(wait_for_release());
 }
 
@@ -148,12 +149,12 @@ TEST_F(ReleaseEvidenceTest, DrainedRelayThatWasReachableAgainHoldsAnUnusedCall) 
   EXPECT_FALSE(wait_for_release());
 }
 
-// The reports equal those of DrainThatEndsWithCallersLeftHoldsNoUnusedCall.
-TEST_F(ReleaseEvidenceTest, CallThatOnlyEverReachesARelayRestartedBehindAPartitionIsExpectedToBeReleased) {
+TEST_F(ReleaseEvidenceTest, CallersMayFirstJoinOnARelayOfTheirTicketsThatRestartedBehindAPartition) {
   admit_call();
   drain_relay(2);
-  mesh_.get_report(2).active_calls = {{call_id_}};
-  report_expected_failure(wait_for_release(), "a call is released although a drained relay carries it");
+  EXPECT_FALSE(wait_for_release());
+  service_->remove_relay(now_, 2, [](const CallReply&) {});
+  EXPECT_TRUE(wait_for_release());
 }
 
 // During the pause, no trunk reaches the region, so relays offer its lost relay to the new callers.

@@ -13,8 +13,6 @@ enum class RelayCondition : uint8_t { kHealthy, kReportsBlocked, kPartitioned, k
 struct ModelRelay {
   RelayCondition condition = RelayCondition::kHealthy;
   Instant fault_end_time = kNever;
-  // The last report that arrived was of a drain.
-  bool has_reported_drain = false;
   std::vector<ActiveCall> new_calls;
   // With the time of the close. They are kept until a report arrives.
   std::vector<std::pair<CallId, Instant>> closed_calls;
@@ -37,7 +35,7 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     mesh_.add_region("far", 1);
     mesh_.add_region("farther", 2);
     mesh_.link_regions("far", "farther", 10ms);
-    for (RelayId id = 1; id <= mesh_.get_relay_count(); ++id) relays_[id] = {};
+    for (size_t id = 1; id <= mesh_.get_relay_count(); ++id) relays_[id] = {};
     start_leader();
   }
 
@@ -49,7 +47,7 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
   void set_condition(RelayId id, RelayCondition condition) {
     ModelRelay& relay = relays_[id];
     if (condition == RelayCondition::kStopped) {
-      relay = {.has_reported_drain = relay.has_reported_drain};
+      relay = {};
       ++mesh_.get_report(id).incarnation;
     }
     relay.condition = condition;
@@ -82,8 +80,6 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     const RelayId id = call.knows_all_relays ? draw_relay() : ticket_relays[draw_below(ticket_relays.size())];
     ModelRelay& relay = relays_[id];
     if (relay.condition == RelayCondition::kStopped || relay.condition == RelayCondition::kDraining) return;
-    // No report tells this from an unused call. ReleaseEvidenceTest has the case.
-    if (!call.knows_all_relays && relay.has_reported_drain) return;
     relay.new_calls.push_back({call.record.call_id});
     call.relay = id;
     call.knows_all_relays = true;
@@ -117,7 +113,6 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     report->active_calls = std::move(active_calls);
     for (const auto& [call_id, time] : std::exchange(relay.closed_calls, {}))
       report->ended_calls.push_back({call_id, 0, {}, {.age_ms = static_cast<uint32_t>((now_ - time) / 1ms)}});
-    relay.has_reported_drain = report->draining;
     service_->receive_load_report(now_, *report);
   }
 

@@ -79,23 +79,6 @@ TEST(LoadReportTest, KeepsTheDelayOfANeighbourThatIsGone) {
   EXPECT_THAT(board.take_load_report().former_neighbours, testing::ElementsAre(testing::FieldsAre(7, 20ms, false)));
 }
 
-TEST(LoadReportTest, StandbyListsACallOnlyIfItCannotReachThePrimary) {
-  for (const bool is_partitioned : {false, true}) {
-    MemoryMesh mesh({{}, {}});
-    mesh.run_for(3s);
-    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-      return !is_partitioned ||
-             std::set{datagram.source, datagram.destination} != std::set{mesh.get_address(1), mesh.get_address(2)};
-    };
-    mesh.run_for(5s);
-    for (const ParticipantIndex index : {0, 1}) mesh.add_caller(mesh.issue_ticket(5, index, {1, 2}, {1, 2}));
-    mesh.run_for(5s);
-    const LoadReport report = mesh.get_relay(2).build_load_report();
-    ASSERT_EQ(report.primary_caller_count, 0);
-    EXPECT_EQ(report.active_calls.size(), is_partitioned ? 1 : 0);
-  }
-}
-
 TEST(LoadReportTest, CountsCallersThatAreBothCutOffAsSilent) {
   MemoryMesh mesh({{}, {}});
   const auto callers = mesh.add_call(5);
