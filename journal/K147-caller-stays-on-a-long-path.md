@@ -9,7 +9,11 @@ after either caller's move, and later for participant 1, so that the two do not 
 
 **Test.** `caller_leaves_an_outside_standby_whose_route_is_too_slow.toml` failed on 10 of 10 seeds before, and on 0 of 20 after. The original case has 100% from 5 s on.
 
-**Not fixed.** In that case 3 of 20 flows still have a first gap over 1 s, at most 1.42 s. The only timely relay has a round trip of 260 ms, and must be dialled first.
+**The first gap.** In that case 3 of 20 flows still had a first gap over 1 s, at most 1.42 s. The only timely relay has a round trip of 260 ms, and must be dialled first.
+The search waited 100 ms for a failover that takes a whole round trip to such a standby. It now starts at once if the primary is silent and every standby is over 200 ms away.
+`region_crash_with_a_too_slow_outside_standby_takes_under_a_second.toml` failed on 15 of 16 seeds before, and on 0 of 32 after.
+
+**Limit.** The gap is 200 ms of silence and two round trips to the new relay, one for the hello and one for the attachment, plus about 100 ms. That exceeds 1 s from a round trip of about 350 ms.
 
 ## Report of its tester
 

@@ -24,6 +24,11 @@ Applied to calls that were already failing, the rule let shed calls search acros
 `oldest_calls_stay_whole` failed on 1 of 4 seeds. It now applies only in the first second of an interruption (47.1%, and 0 of 4). So a cut just after seconds
 of shed audio still took 1.4 and 1.8 s in 2 of 8 runs, against over 1 s in all 8 before.
 
+**A cut just after shed audio.** Both callers had found a common relay, but one sent it no reports, because the overload of 2 s before still counted. A failing call now also ignores
+the holds once its routes have stopped answering and it has been silent for 400 ms after the last shedding. `cut_just_after_shed_audio.toml` failed on 12 of 12 seeds before, and
+on 4 after. The mean of its longest gaps fell from 2.4 to 0.9 s. It remains expected to fail: probes across the cut can make a route report shedding again, which restarts the 400 ms.
+`changing_audio_bottleneck` went from 47.6 to 46.8% of audio and `cap_lifted_after_overload` from 75.5 to 76.1% (six seeds, with the changes of K89).
+
 **Cost.** None beyond the noise in `access_fall`, `trunk_fall`, `cpu_faults`, `cpu_overload` and 16 overload scenarios, except perhaps `cap_lifted_after_overload`
 (75.7 to 74.0% of audio). On real processes, `metastable_collapse.py` recovered to 100% at all three loads.
 

@@ -24,6 +24,9 @@ rate allows.
 The other observations have no deterministic test. `herding_small` had passed in the simulator and on idle cores, and the real runs were
 not repeated, because no idle machine was available. Their causes remain unknown.
 
+One simulated seed of `world_mobile` had a worst flow of 97.7% on c2b4848, against 99.4% on ec7ab6e. Seeds 7001 to 7004 show no regression: the worst flows had 99.6, 99.4, 99.3 and 99.4%,
+against 99.5, 99.6, 99.3 and 98.9%. The worst ones that were looked at miss 8 to 14 packets at one crash or pause, so the share depends on the length of the call.
+
 ## Fix
 
 Not tried.

@@ -19,6 +19,9 @@ primary is the old relay sends its audio there. And a standby in the caller's ow
 
 **Cost.** The audio is sent twice for 2 s after each such move. Callers on narrow links, and moves off a slow link, have no trial.
 
+**Not fixed.** On access links of 0.35 Mbit/s, a return still costs over 2% of a window on 3 of 60 seeds; on links of 0.25, 0.45 and 1 Mbit/s, on 0 of 24 each. In the traced run, video
+grew into the trunk only 1.6 s after the move, when a queue on the access link had ended the copies. `return_on_a_narrow_access_link.toml` is expected to fail.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

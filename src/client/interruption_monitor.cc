@@ -28,10 +28,11 @@ void InterruptionMonitor::run_maintenance() {
     if (primary->get_quality().has_queue())
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
     // Any other relay would police the same audio. The replay of a failover fills a narrow link before any round trip
-    // can show it.
+    // can show it, and one with a short queue shows its overload only as loss.
     if ((primary->is_answering() &&
          (primary->get_state().has_policed_audio || now - context_.excess_audio_time < kExcessHoldTime)) ||
-        (primary->get_link()->is_suspect() && !primary->is_remote() && primary->get_policy().is_narrow()))
+        ((primary->get_link()->is_suspect() || primary->get_quality().is_lossy()) && !primary->is_remote() &&
+         primary->get_policy().is_narrow()))
       access_congestion_time_ = now;
   }
   track_total_silence();
@@ -71,8 +72,9 @@ void InterruptionMonitor::track_total_silence() {
   const bool is_unheard = peer_.is_report_fresh() && peer_.get_report().peer_silent && peer_.is_call_settled();
   unheard_start_time_ = is_unheard ? std::min(unheard_start_time_, now - kAudioSilenceTime) : kNever;
   if (!peer_.has_received_from_peer() || !peer_.is_either_caller_silent()) return;
-  // A call that was already failing is a victim of the overload, and its recovery would prolong that.
-  if (duration_ >= kRecoveryHoldTime) return;
+  // A call that was already failing is a victim of the overload, and its recovery would prolong that. So only a silence
+  // after the overload counts, and only if the routes have stopped answering.
+  const bool was_failing = duration_ >= kRecoveryHoldTime;
   const Duration silence = std::max(now - unheard_start_time_, peer_.get_silence_duration());
   if (const RelayConnection* primary = attachments_.get_primary(); primary != nullptr && primary->is_healthy()) {
     const ServiceState& service = primary->get_state().service;
@@ -80,9 +82,11 @@ void InterruptionMonitor::track_total_silence() {
     // The peer's own recovery may reach a standby, which says nothing about the primary's route.
     const Duration primary_silence =
         now - std::max(primary->last_delivery_time, attachments_.get_primary_change_time());
-    if ((service.route_suspect || !service.has_route) && std::max(silence, primary_silence) >= kFaultSilenceTime)
+    if ((service.route_suspect || !service.has_route) &&
+        (was_failing ? std::min(silence, now - shed_time_) : std::max(silence, primary_silence)) >= kFaultSilenceTime)
       total_silence_time_ = now;
   }
+  if (was_failing) return;
   const bool has_lost_all_relays = !attachments_.has_healthy_relay() && !attachments_.is_narrow();
   if (silence >= (has_lost_all_relays ? kFaultSilenceTime : kCongestedSilenceTime) && now - shed_time_ > silence)
     total_silence_time_ = now;

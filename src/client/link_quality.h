@@ -39,7 +39,8 @@ class LinkQuality {
   Duration get_repair_time() const { return from_seconds(loss_fraction_ * to_seconds(kRepairTimePerLoss)); }
   bool exceeds_max_cost() const { return get_cost() > kMaxCost; }
   // Whether the link loses or queues packets, so that further traffic on its path would probably harm the call.
-  bool is_congested() const { return loss_fraction_ > kCongestedLossFraction || has_queue(); }
+  bool is_congested() const { return is_lossy() || has_queue(); }
+  bool is_lossy() const { return loss_fraction_ > kCongestedLossFraction; }
   bool has_queue() const { return get_queue_delay() > std::max(kCongestedQueueDelay, harmless_delay_ + kMaxJitter); }
   Duration get_queue_delay() const {
     return round_trip_time_ - std::min(base_round_trip_time_.get_minimum(), round_trip_time_);

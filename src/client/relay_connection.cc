@@ -25,6 +25,7 @@ constexpr Duration kMaxFallbackTime = 750ms;
 constexpr Duration kMinStreamLossDelay = 30ms;
 // At 15% loss, a link becomes suspect about once in five minutes.
 constexpr Duration kSuspicionWindow = 1s;
+constexpr double kRepeatedSuspicionLossFraction = 0.3;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
 constexpr Duration kFastHeartbeatInterval = 100ms;
@@ -190,7 +191,8 @@ size_t RelayConnection::run_maintenance() {
   const double loss_fraction = !primary_ && quality_.has_lossless_heartbeats()
                                    ? 0
                                    : std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0);
-  quality_.record_measurement(context_.now, statistics.round_trip_time, loss_fraction);
+  const double min_loss_fraction = is_remote_ && has_repeated_suspicion() ? kRepeatedSuspicionLossFraction : 0;
+  quality_.record_measurement(context_.now, statistics.round_trip_time, std::max(loss_fraction, min_loss_fraction));
   min_round_trip_time_ = statistics.min_round_trip_time;
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
   // The state of a standby can be seconds old.

@@ -160,6 +160,7 @@ RelayScore RelaySelector::score_standby(const RelayConnection& standby, RelaySco
   if (quality.exceeds_max_cost() &&
       quality.get_round_trip_time() > attachments_.get_first().get_quality().get_round_trip_time() + kMinLinkCostGain)
     score |= kFaultSlowLink;
+  if (is_last_resort(standby)) score &= ~kFaultSlowLink;
   for (RelayScore faults = primary_score & ~score; faults != 0; faults &= faults - 1) {
     const auto fault = static_cast<RelayFault>(1U << std::countr_zero(faults));
     if (!disproves_fault(standby, fault)) score |= fault;
@@ -198,13 +199,16 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
-      if (was_demoted) return false;
+      if (was_demoted || (standby.is_home() && now < return_time_ && !interruption_.is_interrupted() &&
+                          !primary.get_quality().has_queue() && primary.get_quality().is_lossy()))
+        return false;
       if (!primary.is_remote()) return standby.is_faster_than(primary);
       return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary);
     case kFaultLossyRoute:
       // The peer's relay needs no route, and has time to be dialled before another one is taken.
-      return fits_deadline && !standby.get_quality().is_congested() &&
-             (is_peer_relay || (is_other_region && standby.is_delivering() && now - bypass_time_ > kRerouteTime));
+      return fits_deadline && (!standby.get_quality().is_congested() || is_last_resort(standby)) &&
+             (is_peer_relay || (is_other_region && (standby.is_delivering() || is_last_resort(standby)) &&
+                                now - bypass_time_ > kRerouteTime));
     case kFaultOutsideHomeRegion:
     case kFaultUnassigned:
       return is_return_due(standby) && has_timely_path(kDeadlineMargin);
@@ -227,10 +231,19 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
   return fits_deadline;
 }
 
+// A standby is better than a route that passes no audio, even if it is untried or its link has loss to repair.
+bool RelaySelector::is_last_resort(const RelayConnection& standby) const {
+  const RelayConnection& primary = attachments_.get_first();
+  return context_.now >= bypass_time_ && primary.get_state().allows_bypass && !primary.is_remote() &&
+         peer_.is_either_caller_silent() && !standby.get_quality().has_queue() &&
+         context_.now - standby.demotion_time >= kDemotionHoldTime;
+}
+
 Duration RelaySelector::get_access_delay(const RelayConnection& connection) const {
   const LinkQuality& quality = connection.get_quality();
-  const bool is_primary = &connection == &attachments_.get_first();
-  return std::max(quality.get_round_trip_time(), is_primary ? 0us : quality.get_heartbeat_round_trip_time()) -
+  // Over a lossy link, a heartbeat may have waited for a retransmission.
+  const bool ignores_heartbeat = &connection == &attachments_.get_first() || is_last_resort(connection);
+  return std::max(quality.get_round_trip_time(), ignores_heartbeat ? 0us : quality.get_heartbeat_round_trip_time()) -
          context_.heartbeat.clock_savings + peer_.get_report().access_round_trip_time;
 }
 
@@ -287,7 +300,9 @@ void RelaySelector::move_call(RelayConnection& standby, RelayScore avoided_fault
     black_hole_time_ = now;
     avoid_relay(black_hole_);
   } else if ((fault & (kFaultSilent | kFaultDraining | kPlacementFaults)) == 0 && attachments_.get_first().is_home()) {
-    return_time_ = now + kReturnHoldTime;
+    // A cut of the relay's trunks has ended once the peer confirms that relay again, unless the fault recurs.
+    const bool may_be_cut = (fault & (kFaultNoRoute | kFaultNotCarrying)) != 0 && !attachments_.is_trunk_congested();
+    return_time_ = now + (may_be_cut && now - return_time_ > kReturnHoldTime ? 0s : kReturnHoldTime);
   }
   if (fault == kFaultLossyRoute) {
     const bool is_repeated = now - next_bypass_time_ < kMaxBypassInterval;
@@ -370,8 +385,13 @@ bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
   const RelayConnection& primary = attachments_.get_first();
   // On evidence from before the peer's move to this primary, the two callers would swap relays.
   const Instant meeting_time = primary.get_contact().id == peer_.get_primary_relay() ? peer_move_time_ : kDistantPast;
-  if (peer_.get_report_time() - std::max(attachments_.get_primary_change_time(), meeting_time) < kMoveSettlingTime)
-    return false;
+  const Duration settled_time =
+      peer_.get_report_time() - std::max(attachments_.get_primary_change_time(), meeting_time);
+  // For a primary that has not delivered since the move, kMinNotCarryingTime is part of the settling time.
+  if (settled_time < kMoveSettlingTime) {
+    return settled_time >= kMoveSettlingTime - kMinNotCarryingTime && attachments_.get_failover_count() > 0 &&
+           standby.is_delivering() && primary.last_delivery_time < attachments_.get_primary_change_time();
+  }
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
   return (confirmed_relays.contains(standby.get_contact().id) &&
           !confirmed_relays.contains(primary.get_contact().id)) ||
@@ -451,6 +471,13 @@ Duration RelaySelector::choose_search_delay() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (!attachments_.has_healthy_relay() && peer_.has_received_from_peer()) return 0ms;
   if (interruption_.is_path_broken()) return 0ms;
+  // A distant standby shows too late whether its path meets the deadline.
+  const auto is_distant = [](const RelayConnection* standby) {
+    return standby->get_quality().get_round_trip_time() > kAudioSilenceTime;
+  };
+  if (primary != nullptr && !primary->is_answering() && peer_.has_received_from_peer() &&
+      std::ranges::all_of(attachments_.list_standbys(), is_distant))
+    return 0ms;
   if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
   if (context_.now - interruption_.get_shed_time() < kOverloadSearchHoldTime) return Duration::max();
   const ServiceState& service = primary->get_state().service;

@@ -35,6 +35,7 @@ class RelaySelector {
   RelayScore score_primary(const RelayConnection& primary) const;
   RelayScore score_standby(const RelayConnection& standby, RelayScore primary_score) const;
   bool disproves_fault(const RelayConnection& standby, RelayFault fault) const;
+  bool is_last_resort(const RelayConnection& standby) const;
   void select_primary();
   void move_call(RelayConnection& standby, RelayScore avoided_faults);
 

@@ -54,6 +54,28 @@ events = [{ at_s = 4, action = "drain", target = "a-0" }]
   EXPECT_EQ(simulation.get_caller(0).get_client()->get_statistics().failover_count, 1U);
 }
 
+TEST(FailoverRegression, CallersReturnSoonAfterAShortCutOfTheirRelaysTrunks) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 22
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "main", count = 4, from = "a", to = "b", video_kbit_s = [] }]
+events = [{ at_s = 3, until_s = 4.5, action = "cut_link", between = ["a-0", "a-1"], one_way = true },
+          { at_s = 3, until_s = 4.5, action = "cut_link", between = ["a-0", "b-0"], one_way = true }]
+)",
+                                           "test.toml");
+  Simulation simulation(scenario, 1);
+  const auto list_primaries = [&](Duration time) {
+    simulation.run_until(time);
+    std::vector<RelayId> primaries(8);
+    for (size_t index = 0; index < primaries.size(); ++index)
+      primaries[index] = simulation.get_caller(index).get_client()->get_statistics().primary_relay;
+    return primaries;
+  };
+  const std::vector<RelayId> assigned_relays = list_primaries(2s);
+  ASSERT_NE(list_primaries(5s), assigned_relays);
+  EXPECT_EQ(list_primaries(19s), assigned_relays);
+}
+
 TEST(FailoverRegression, CallersThatLeaveTheSameBlackHolesMeetAtTheNextRelay) {
   const Scenario scenario = parse_scenario(R"(duration_s = 8
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }, { name = "c", relays = 1 }]
