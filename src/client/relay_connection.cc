@@ -22,6 +22,8 @@ constexpr Duration kTlsHelloInterval = 200ms;
 // margin, they must fit into a second.
 constexpr int kFallbackRoundTripCount = 4;
 constexpr Duration kMaxFallbackTime = 750ms;
+// The round trip that another IP family must save. A return to the preferred one may cost half of this.
+constexpr Duration kMinFamilyGain = 40ms;
 constexpr Duration kMinStreamLossDelay = 30ms;
 // At 15% loss, a link becomes suspect about once in five minutes.
 constexpr Duration kSuspicionWindow = 1s;
@@ -76,7 +78,11 @@ bool RelayConnection::receive_datagram(const DatagramHeader& header, const Netwo
 }
 
 void RelayConnection::handle_acceptance(const Acceptance& acceptance, const NetworkPath& source) {
-  if (uses_tls() && is_healthy() && source.transport == Transport::kUdp) {
+  const bool changes_family = link_ && !uses_tls() && is_other_family(source.remote);
+  const bool is_ipv4 = source.remote.ip.is_ipv4();
+  if ((uses_tls() || changes_family) && is_healthy() && source.transport == Transport::kUdp) {
+    const Duration gain = min_round_trip_time_ - acceptance.round_trip_time;
+    if (changes_family && gain < (context_.prefers_ipv4 == is_ipv4 ? -kMinFamilyGain / 2 : kMinFamilyGain)) return;
     if (!udp_trial_.is_running()) {
       udp_trial_address_ = source.remote;
       next_hello_time_ = context_.now;
@@ -87,6 +93,8 @@ void RelayConnection::handle_acceptance(const Acceptance& acceptance, const Netw
       return;
   }
   udp_trial_.record_new_link();
+  if (changes_family && source.transport == Transport::kUdp)
+    context_.prefers_ipv4 = is_healthy() ? is_ipv4 : context_.prefers_ipv4.value_or(!is_ipv4);
   // The relay was left for a fault of UDP, not of its own.
   if (!uses_tls() && source.transport == Transport::kTls) demotion_time = kDistantPast;
   start_link(acceptance, source);
@@ -115,7 +123,8 @@ void RelayConnection::start_link(const Acceptance& acceptance, const NetworkPath
       link->send_message(context_.now, encode_packet_header(packet.header, buffer), packet.body, options);
     });
   }
-  const std::optional<DataRate> capacity = link_ ? get_policy().get_capacity() : std::nullopt;
+  const std::optional<DataRate> capacity =
+      link_ && !(is_healthy() && is_other_family(path.remote)) ? get_policy().get_capacity() : std::nullopt;
   link_ = std::move(link);
   compressor_ = {};
   link_->set_background(background_);
@@ -357,12 +366,31 @@ bool RelayConnection::needs_early_tls() const {
   return delay < kRedialDelay && get_unchanged_time() >= delay;
 }
 
+bool RelayConnection::can_reach(const SocketAddress& address) const {
+  return address.ip.is_ipv4() ? context_.config.has_ipv4 : context_.config.has_ipv6;
+}
+
+bool RelayConnection::is_other_family(const SocketAddress& address) const {
+  return address.ip.is_ipv4() != link_->get_path().remote.ip.is_ipv4();
+}
+
+// The first answer chooses the family of a link, and during an outage of the better one it comes from the worse.
+bool RelayConnection::needs_other_family() const {
+  const bool is_too_slow = primary_ && context_.heartbeat.reason == StatusReason::kPathTooSlow;
+  if ((!context_.prefers_ipv4 && !is_too_slow) || state_.service.relay_overloaded) return false;
+  return std::ranges::any_of(contact_.addresses, [&](const SocketAddress& address) {
+    return can_reach(address) && is_other_family(address) &&
+           (is_too_slow || context_.prefers_ipv4 == address.ip.is_ipv4());
+  });
+}
+
 void RelayConnection::update_dial() {
   const Duration unchanged_time = get_unchanged_time();
   const bool is_udp_retry_due =
       (dial_ || unchanged_time >= udp_trial_.get_retry_interval()) && !udp_throttle_.is_udp_suspended(context_.now);
   const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
-                          needs_early_tls() || is_udp_throttled() || (uses_tls() && is_udp_retry_due);
+                          needs_early_tls() || is_udp_throttled() ||
+                          ((uses_tls() || needs_other_family()) && is_udp_retry_due);
   if (!needs_dial || close_time != kNever) return dial_.reset();
   if (dial_) return;
   const Ticket& ticket = context_.ticket;
@@ -380,7 +408,6 @@ bool RelayConnection::is_stream_alive() const {
 }
 
 void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
-  const ClientConfig& config = context_.config;
   const bool needs_tls = is_udp_throttled() || (allow_tls && !is_healthy() && !is_stream_alive());
   const bool tries_tls = needs_tls && context_.now >= next_tls_hello_time_;
   const bool tries_udp = !link_ || uses_tls() || (link_->is_suspect() && get_unchanged_time() >= kRedialDelay);
@@ -389,9 +416,10 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   dial_->set_credential(context_.ticket.sealed_grant);
   const ByteVector hello = dial_->build_hello(context_.now);
   for (const SocketAddress& address : contact_.addresses) {
-    if (!(address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6)) continue;
+    if (!can_reach(address)) continue;
     if (is_trial && address != udp_trial_address_) continue;
-    if (tries_udp) sink.send_datagram({address}, hello);
+    if (tries_udp || (is_healthy() && is_other_family(address) && needs_other_family()))
+      sink.send_datagram({address}, hello);
     unreported_hello_bytes_ += hello.size() + address.ip.get_header_size();
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }

@@ -121,6 +121,9 @@ class RelayConnection final : private MessageHandler {
   void send_echo_probe();
   void update_health();
   void handle_acceptance(const Acceptance& acceptance, const NetworkPath& source);
+  bool can_reach(const SocketAddress& address) const;
+  bool is_other_family(const SocketAddress& address) const;
+  bool needs_other_family() const;
   bool is_udp_throttled() const;
   Duration get_unchanged_time() const { return context_.now - std::max(health_change_time_, link_start_time_); }
   bool needs_early_tls() const;

@@ -288,6 +288,36 @@ TEST_F(RelayDialTest, NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach) {
   EXPECT_EQ(get_statistics().primary_relay, 2);
 }
 
+// The parameter is when the outage of IPv4 begins.
+class DualStackTest : public RelayDialTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(DualStackTest, CallerLeavesASlowFamilyWhenTheOtherReturns) {
+  const IpAddress ipv6{{0x20, 0x01, 0x0d, 0xb8}};
+  Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4});
+  ticket.region = "a";
+  // The port names the relay.
+  for (RelayContact& relay : ticket.relays) relay.addresses.push_back({ipv6, relay.id});
+  caller_ = &mesh_.add_caller(ticket);
+  const SocketAddress caller_ipv6{ipv6, 9};
+  mesh_.filter = [&, outage_time = mesh_.get_time() + GetParam()](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == caller_->address && datagram.destination == mesh_.get_address(4)) return false;
+    if (datagram.destination.ip != ipv6) {
+      return (datagram.source != caller_->address && datagram.destination != caller_->address) ||
+             mesh_.get_time() < outage_time || mesh_.get_time() > outage_time + 3s;
+    }
+    const bool is_downlink = datagram.destination == caller_ipv6;
+    datagram.source = is_downlink ? SocketAddress{ipv6, datagram.source.ip.bytes.back()} : caller_ipv6;
+    datagram.destination = is_downlink ? caller_->address : mesh_.get_address(datagram.destination.port);
+    datagram.arrival_time += 220ms;
+    return true;
+  };
+  mesh_.run_for(GetParam() + 6s);
+  EXPECT_EQ(measure_received_audio(2s), 1);
+  EXPECT_LT(get_statistics().access_round_trip_time, 50ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(RelayDial, DualStackTest, testing::Values(0s, 4s));
+
 TEST_F(RelayDialTest, UdpToATooDistantRelayDoesNotPreventTlsToANearOne) {
   start_call();
   mesh_.filter = [this, block_time = mesh_.get_time() + 5s](MemoryMesh::Datagram& datagram) {
