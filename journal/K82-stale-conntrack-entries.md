@@ -9,7 +9,11 @@ draining relay counted as one.
 
 **Tests.** `RelayDialTest.DrainLosesNoAudio...` and `CrashTakesUnderASecond...` failed before the fix. The original case has a gap of 29 ms.
 
-**Not fixed.** A call still has one UDP port, and its hellos keep the stale entry alive. So it stays on TLS or on another relay, and with `disable_tls` it does not reach that relay.
+**Without TLS.** A call had one UDP port, and its hellos kept the stale entry alive. It now changes its port when no relay but a draining one has been heard for 300 ms and a failed relay is being redialled, and
+again every 3 s. `connect` with `AF_UNSPEC` releases a port that Linux chose itself (`__udp_disconnect`), so the application's file descriptor stays.
+`MiddleboxTest.CallWithoutTlsPassesAStaleNatEntryFromANewPort` failed before. Datagrams that are under way to the old port are lost.
+
+**Limit.** A call that works over TLS or another relay keeps its port, and stays there.
 
 ## Report of its tester
 

@@ -32,6 +32,11 @@ constexpr double kMinRecoveryBurstBytes = 4500;
 constexpr Duration kStandbyTlsDelay = 2s;
 // One standby is dialled sooner, and so are the others if TCP has not reached the primary, which rules out a stall.
 constexpr Duration kFirstStandbyTlsDelay = 400ms;
+// The hellos from the old port have this long. A new port loses the datagrams that are under way to the old one, so it
+// is changed less often while a draining relay still carries the call.
+constexpr Duration kPortChangeDelay = 300ms;
+constexpr Duration kPortChangeInterval = 3s;
+constexpr Duration kDrainingPortChangeInterval = 10s;
 
 }  // namespace
 
@@ -109,6 +114,7 @@ AttachmentList AttachmentSet::list_relays() const {
 void AttachmentSet::run_maintenance() {
   remove_failed_connections();
   dialler_.add_connections();
+  avoid_stale_nat_entries();
   RelayConnection* primary = get_primary();
   for (const auto& connection : connections_) {
     const size_t sent_size = connection->run_maintenance();
@@ -119,6 +125,26 @@ void AttachmentSet::run_maintenance() {
   if (primary != nullptr && primary->is_remote() && primary->get_quality().get_queue_start_time() == context_.now) {
     for (RelayConnection* standby : list_standbys()) standby->send_heartbeat();
   }
+}
+
+// A NAT in front of a restarted relay may lead this caller's flow to the old address, and each hello renews that entry.
+void AttachmentSet::avoid_stale_nat_entries() {
+  const auto is_unreached = [](const auto& connection) {
+    return connection->is_retry && connection->get_link() == nullptr;
+  };
+  const auto is_heard = [this](const auto& connection) {
+    const Link* link = connection->get_link();
+    return link != nullptr && !connection->get_state().service.draining &&
+           (!link->is_suspect() || context_.now - link->get_last_receive_time() < kPortChangeDelay);
+  };
+  if (std::ranges::any_of(connections_, is_heard)) {
+    port_change_time_ = kNever;
+    return;
+  }
+  if (port_change_time_ == kNever) port_change_time_ = context_.now + kPortChangeDelay;
+  if (context_.now < port_change_time_ || std::ranges::none_of(connections_, is_unreached)) return;
+  port_change_time_ = context_.now + (has_healthy_relay() ? kDrainingPortChangeInterval : kPortChangeInterval);
+  context_.config.change_udp_port();
 }
 
 void AttachmentSet::track_transport(bool is_call_interrupted) {

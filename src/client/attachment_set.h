@@ -73,6 +73,7 @@ class AttachmentSet {
  private:
   bool is_background(const RelayConnection& connection) const;
   bool allows_tls(const RelayConnection& connection) const;
+  void avoid_stale_nat_entries();
   void remove_failed_connections();
 
   CallContext& context_;
@@ -85,6 +86,8 @@ class AttachmentSet {
   Instant search_end_time_ = kDistantPast;
   // When a link over UDP to a relay that can carry the call was last healthy.
   Instant udp_time_ = kDistantPast;
+  // kNever while a relay can carry the call.
+  Instant port_change_time_ = kNever;
   // In bytes.
   TokenBucket recovery_bucket_;
 };

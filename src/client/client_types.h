@@ -26,6 +26,8 @@ struct ClientConfig {
   std::function<Duration(const SocketAddress& relay)> read_tcp_round_trip_time = [](const SocketAddress&) {
     return Duration{};
   };
+  // Makes the datagrams that follow leave from another UDP port.
+  std::function<void()> change_udp_port = [] {};
 };
 
 enum class SendResult : uint8_t {

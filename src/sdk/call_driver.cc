@@ -102,6 +102,7 @@ ClientConfig CallDriver::make_client_config() {
   config.read_tcp_round_trip_time = [this](const SocketAddress& relay) {
     return sockets_.read_tcp_round_trip_time(relay);
   };
+  config.change_udp_port = [this] { sockets_.change_udp_port(); };
   if (options_.on_discarded_packet != nullptr) {
     config.observe_discarded_packet = [this](Layer layer, Bytes payload) {
       const wovenline_packet packet = make_packet(layer, payload, {});

@@ -60,6 +60,12 @@ void CallSockets::replace_fd() {
   tls_transport_->register_streams();
 }
 
+// Linux releases a port that it has chosen itself when the socket is disconnected, and the next send binds another.
+void CallSockets::change_udp_port() {
+  const sockaddr address{.sa_family = AF_UNSPEC, .sa_data = {}};
+  std::ignore = connect(udp_socket_->get_fd(), &address, sizeof address);
+}
+
 bool CallSockets::can_reach(const IpAddress& remote) const {
   const bool may_use_nat64 = remote.is_ipv4() && !udp_socket_->get_local_address().ip.is_loopback();
   return udp_socket_->can_reach(remote) || may_use_nat64;

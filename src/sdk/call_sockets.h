@@ -25,6 +25,8 @@ class CallSockets final : public DatagramSink {
   int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }
   // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
   void replace_fd();
+  // Keeps the file of get_fd.
+  void change_udp_port();
   bool can_reach(const IpAddress& remote) const;
   // See TlsTransport::read_min_round_trip_time.
   Duration read_tcp_round_trip_time(const SocketAddress& remote);

@@ -95,6 +95,13 @@ TEST_F(MiddleboxTest, CallSurvivesANewSourcePort) {
   EXPECT_TRUE(peer.exchange_audio(caller));
 }
 
+TEST_F(MiddleboxTest, CallWithoutTlsPassesAStaleNatEntryFromANewPort) {
+  RecordingCaller caller(tickets[0], {.disable_tls = true});
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.has_stale_entry = true;
+  EXPECT_TRUE(caller.exchange_audio(peer));
+}
+
 TEST_F(MiddleboxTest, LargePayloadsSurviveASilentlyShrinkingMtu) {
   RecordingCaller caller(tickets[0], {.disable_tls = true});
   ASSERT_TRUE(caller.transfer_packet(peer, WOVENLINE_LAYER_VIDEO0, 1300));

@@ -48,7 +48,11 @@ void Middlebox::forward_datagram(const UdpSocket& input) {
   if (size <= 0 || static_cast<size_t>(size) > max_datagram_size || random_.draw_chance(udp_loss_percent / 100.0))
     return;
   const bool is_from_caller = &input == &caller_socket_;
-  if (is_from_caller) caller_address_ = from_kernel_address(source);
+  if (is_from_caller) {
+    const SocketAddress previous_address = std::exchange(caller_address_, from_kernel_address(source));
+    if (previous_address != caller_address_) has_stale_entry = false;
+    if (has_stale_entry) return;
+  }
   const SocketAddress& destination = is_from_caller ? relay_address_ : caller_address_;
   const KernelAddress target = to_kernel_address(destination, get_family(destination.ip));
   sendto((is_from_caller ? *relay_socket_ : caller_socket_).get_fd(), buffer.data(), size, 0, &target.generic,

@@ -19,6 +19,8 @@ class Middlebox {
   std::atomic<int> udp_loss_percent = 0;
   // Setting it gives the caller a new outside UDP port; the old one stops working.
   std::atomic<bool> should_rebind = false;
+  // Setting it drops all further datagrams from the caller's present port, like a stale entry of a NAT at the relay.
+  std::atomic<bool> has_stale_entry = false;
   std::atomic<size_t> forwarded_tcp_bytes = 0;
 
  private:
