@@ -15,6 +15,10 @@ The original case has gaps of 332 to 381 ms.
 
 **Cost.** One `getsockopt` per main stream at most every 15 ms, and at times a needless handshake after an outage.
 
+**Limit.** The gap is about 100 ms and five round trips: two of silence, one each for TCP and TLS, and one until audio returns. That exceeds 1 s above (1,000 - 100) / 5 = 180 ms. One round trip
+of silence is the least that shows anything, and would move the limit to 225 ms, at the cost of a handshake after many delay spikes. That was not tried. No test has a real TCP path this long;
+the expected failure of [K79](K79-slow-fallback-to-tls.md) shows the same handshakes.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -12,6 +12,8 @@ The hello's round trip includes both handshakes, and the peer charged those 600 
 **Cost.** On links with a round trip above 110 ms, an outage of 120 to 420 ms can cause a needless TLS handshake.
 
 **Limit.** From about 220 ms, four round trips do not fit. Only a TLS connection that every UDP caller keeps open would avoid that.
+The gap is 120 ms of suspicion and one round trip each for TCP, TLS, the hello and the first audio: (1,000 - 120) / 4 = 220 ms. Early data could save one, but needs an earlier TLS session.
+`RelayDialTest.FallbackOnAVeryLongLinkTakesUnderASecond` models the two handshakes, and is expected to fail.
 
 ## Report of its tester
 

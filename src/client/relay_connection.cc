@@ -430,6 +430,8 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
     interval = std::min(kSlowHelloInterval * (1 << std::min(slow_count - 1, 8)), kMaxHelloInterval);
     interval = context_.random.draw_duration(interval / 2, interval);
   }
+  // A hello is lost with a stream that the transport replaces.
+  if (needs_tls && primary_) interval = std::min(interval, kTlsHelloInterval);
   next_hello_time_ = context_.now + (is_healthy() ? udp_trial_.get_retry_interval() : interval);
   if (background_ && !is_healthy()) next_hello_time_ = context_.now + draw_background_interval();
   if (!is_trial) return;

@@ -18,6 +18,8 @@ constexpr Duration kOutageCheckInterval = 15ms;
 // A client redials an address that refuses it after half to all of an interval between these.
 constexpr Duration kMinDialInterval = 250ms;
 constexpr Duration kMaxDialInterval = 2s;
+// An unanswered SYN costs the server nothing, and the kernel repeats it only after a second or more.
+constexpr Duration kUnansweredDialInterval = 400ms;
 // Bounds the handshakes on a network that allows no second connection, or at a relay that has no room for it.
 constexpr Duration kFurtherDialInterval = 3s;
 // After this long, the link has adapted to the congestion for which a stream was reset.
@@ -42,6 +44,10 @@ constexpr size_t kMaxUnauthenticatedDatagramCount = 1024;
 IpAddress get_source_prefix(IpAddress ip) {
   if (!ip.is_ipv4()) std::fill(ip.bytes.begin() + 8, ip.bytes.end(), 0);
   return ip;
+}
+
+bool is_unanswered(const TlsStream& stream) {
+  return !stream.is_established() && stream.read_min_round_trip_time() == 0us;
 }
 
 }  // namespace
@@ -233,6 +239,7 @@ void TlsTransport::request_main_stream(Instant now, const SocketAddress& remote)
   Peer& peer = add_peer(now, remote);
   if (!draw_peer_id(peer)) return;
   schedule_next_dial(peer, now);
+  peer.redial_time = now + kUnansweredDialInterval;
   dial_stream(now, {.remote = remote, .transport = Transport::kTls});
 }
 
@@ -262,17 +269,19 @@ void TlsTransport::check_main_streams(Instant now) {
       close_stream(peer);
       continue;
     }
-    if (!stream->is_established()) continue;
-    const std::optional<Duration> round_trip_time = stream->detect_outage(now);
-    const bool has_outage = round_trip_time && now - peer.last_receive_time > *round_trip_time;
-    if (has_outage && now < peer.next_dial_time) continue;
+    const std::optional<Duration> round_trip_time =
+        stream->is_established() ? stream->detect_outage(now) : std::nullopt;
+    const bool has_outage = round_trip_time ? now - peer.last_receive_time > *round_trip_time : is_unanswered(*stream);
+    const TlsStream& newest_stream = peer.replacement ? *peer.replacement : *stream;
+    if (has_outage && now < (is_unanswered(newest_stream) ? peer.redial_time : peer.next_dial_time)) continue;
     close_replacement(peer);
     if (!has_outage) continue;
     const NetworkPath path{.remote = remote, .transport = Transport::kTls};
     FileDescriptor socket = connect_socket(path);
     if (!socket.is_open()) continue;
     // The handshakes of TCP and TLS take two round trips, and the new network may be slower.
-    schedule_next_dial(peer, now + 2 * *round_trip_time + kMinDialInterval);
+    schedule_next_dial(peer, now + 2 * round_trip_time.value_or(kMinDialInterval) + kMinDialInterval);
+    peer.redial_time = now + kUnansweredDialInterval + round_trip_time.value_or(0ms);
     paths_by_token_[socket.get()] = path;
     peer.replacement = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
     peer.replacement->flush_output();
@@ -380,7 +389,12 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
 void TlsTransport::remove_idle_peers(Instant now) {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;
-    if (now - std::min(peer.last_receive_time, peer.last_send_time) > config_.idle_timeout) close_stream(peer);
+    if (now - std::min(peer.last_receive_time, peer.last_send_time) > config_.idle_timeout) {
+      // The backoff is for a server that refuses or is stalled, not for a network that is out.
+      const TlsStream* newest_stream = (peer.replacement ? peer.replacement : peer.get_stream().tls).get();
+      if (newest_stream != nullptr && is_unanswered(*newest_stream)) peer.next_dial_time = kDistantPast;
+      close_stream(peer);
+    }
     entry =
         peer.get_stream().tls || now < peer.next_dial_time + kMaxDialInterval ? std::next(entry) : peers_.erase(entry);
   }

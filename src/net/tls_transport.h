@@ -88,6 +88,8 @@ class TlsTransport {
     // A client's backoff. It doubles with each dial of the main stream, until a datagram arrives.
     Duration dial_interval{};
     Instant next_dial_time = kDistantPast;
+    // Replaces next_dial_time while the SYN of the last dial is unanswered.
+    Instant redial_time = kDistantPast;
     size_t unauthenticated_datagram_count = 0;
     bool is_authenticated = false;
     bool needs_flush = false;

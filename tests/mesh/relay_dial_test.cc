@@ -152,6 +152,26 @@ TEST_F(RelayDialTest, FallbackOnALongLinkLeavesFourRoundTripsOfASecondForTls) {
   EXPECT_NE(first_tls_time_, kNever);
 }
 
+TEST_F(RelayDialTest, FallbackOnAVeryLongLinkTakesUnderASecond) {
+  constexpr Duration kRoundTripTime = 300ms;
+  access_delay_ = kRoundTripTime / 2 - MemoryMesh::kDelay;
+  // The handshakes of TCP and TLS.
+  draw_tls_delay_ = [&] {
+    return std::max(2 * kRoundTripTime - (mesh_.get_time() - std::min(first_tls_time_, mesh_.get_time())), 0us);
+  };
+  start_call();
+  mesh_.run_for(5s);
+  ASSERT_EQ(measure_received_audio(1s), 1);
+  block_udp();
+  mesh_.run_for(kRoundTripTime / 2 + 1ms);
+  const size_t delivery_count = caller_->deliveries[0].size();
+  mesh_.run_for(1s);
+  report_expected_failure(caller_->deliveries[0].size() == delivery_count,
+                          "four round trips of 300 ms exceed a second");
+  mesh_.run_for(1s);
+  EXPECT_EQ(measure_received_audio(1s), 1);
+}
+
 TEST_F(RelayDialTest, TlsCallerReturnsOnlyToUdpThatCarriesTheRateOfAudio) {
   block_udp();
   start_call();

@@ -6,6 +6,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <fstream>
+#include <iterator>
 #include <thread>
 
 #include "net/socket_calls.h"
@@ -456,6 +458,28 @@ TEST_F(TlsTransportQueueTest, ReplacesAMainStreamThatTheNetworkDropsBeforeItsIdl
   ASSERT_TRUE(server.transport.queue_datagram(now, server.last_source, to_bytes("reply")));
   ASSERT_TRUE(process_until([&] { return !client.datagrams.empty(); }));
   EXPECT_THAT(client.datagrams, testing::ElementsAre(testing::ElementsAreArray(to_bytes("reply"))));
+}
+
+TEST_F(TlsTransportQueueTest, ClientDialsWithoutBackoffWhileItsSynIsUnanswered) {
+  connect_client();
+  run_command("ip rule add priority 2 lookup local && ip rule delete priority 0");
+  run_command(("ip rule add priority 1 blackhole sport " + std::to_string(path.remote.port)).c_str());
+  const auto run_for = [&](Duration duration) {
+    for (const Instant end_time = now + duration; now < end_time; now += 20ms) {
+      client.transport.queue_datagram(now, path, to_bytes("hello"));
+      client.transport.flush_streams(now);
+    }
+  };
+  const auto read_dial_count = [] {
+    std::ifstream fields("/proc/thread-self/net/snmp");
+    std::vector<std::string> words{std::istream_iterator<std::string>(fields), {}};
+    const auto name = std::ranges::find(words, "ActiveOpens");
+    return std::stoi(std::find(name, words.end(), "Tcp:")[name - std::ranges::find(words, "Tcp:")]);
+  };
+  run_for(4s);
+  const int dial_count = read_dial_count();
+  run_for(5s);
+  EXPECT_GE(read_dial_count() - dial_count, 10);
 }
 
 TEST_F(TlsTransportTest, SegmentHoldsTwoAudioPacketsOfAHighRate) {
