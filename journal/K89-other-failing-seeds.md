@@ -18,18 +18,17 @@ Three more causes were in the caller:
 
 | Seed or scenario | Cause | Fix | Failing seeds before and after |
 |---|---|---|---|
-| 51702588, `region_crash_with_a_narrow_link_from_the_nearest_standby.toml` | The downlink dropped most acknowledgements. A suspect link counts no loss, so it looked clean | Two suspicions in a second count as 30% loss on a remote link | Gaps: 3 of 16, 0 of 32. Under 98%: 16 of 16, 7 of 32 |
-| `narrow_later_hop_does_not_stop_the_recovery.toml` | A new primary that never delivered got 600 ms to settle and then 350 ms more | The two times overlap for such a primary | 15 of 16, 8 of 32 |
+| 51702588, `region_crash_with_a_narrow_link_from_the_nearest_standby.toml` | The downlink dropped most acknowledgements. A suspect link counts no loss, so it looked clean | Two suspicions in a second count as 30% loss on a remote primary that delivers nothing | Gaps: 3 of 16, 0 of 32. Under 98%: 16 of 16, 12 of 32 |
+| `narrow_later_hop_does_not_stop_the_recovery.toml` | A new primary that never delivered got 600 ms to settle and then 350 ms more. The peer moved too, and sent to that relay until it heard of the move | The two times overlap for such a primary, and audio is replayed when two moves cross | 15 of 16, 0 of 32 |
 | 51902548, `narrow_trunk_with_a_lossy_link_to_the_only_standby.toml` | The only standby was ruled out by its 15% loss, by retransmitted heartbeats, and because it had never delivered | None of these counts while the route passes no audio and the relay allows a bypass | 15 of 16, 11 of 24 |
 
-Seeds 51702588, 51902548 and 51908241 pass.
+Two wider rules failed. Counting any two suspicions as loss moved 22 of 100 callers off a healthy relay at 15% loss. Keeping every caller that had left its relay on a lossy link cost audio after a partition.
 
 ## Still open
 
 | Seeds | Cause |
 |---|---|
 | `narrow_trunk_with_a_lossy_link...` | Most gaps are now 1.0 to 1.7 s. In the one of 5 s that was traced, the relay never allowed a bypass. |
-| `narrow_later_hop...` | The peer moves too, and sends to the useless relay until it hears of the caller's move. That costs about 8 packets. |
 | 62100003 (`--cpu-faults`) | A call starts in a region at 600% of its CPU. An overloaded primary forbids a search, and the only outside standby had just restarted. The gap is 1.5 s. |
 | 77002779 | Two black holes and a crash behind real access queues. The echo check waits for the queue. |
 | 51500085, 51701386 | After a partition, the mesh takes about 0.7 s to find a path over idle trunks. The callers search in time. |

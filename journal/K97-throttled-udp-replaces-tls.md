@@ -42,7 +42,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 a link counts no loss while it is suspect, so its estimate read 0% while the throttle dropped three quarters of the audio.
 
 **Fix.** `UdpThrottleDetector` holds one state for the call. A suspension moves all links to TLS, forbids a return to a relay over UDP, and lasts 16 minutes. Jitter with which the call
-was whole does not end it, and a degraded call ends it with backoff. Two suspicions in a second are a sign of a throttle, and count at once in the first 15 s on UDP.
+was whole does not end it, and a degraded call ends it with backoff. Three suspicions in a second are a sign of a throttle, and count at once in the first 15 s on UDP.
 
 **Tests.** `ThrottledUdpTest.CallLeavesWorkingTlsAtMostOnce`, and `UdpThrottleDetectorTest`, which takes over the cases of `UdpTrialTest`. On real processes, six calls each:
 

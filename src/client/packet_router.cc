@@ -91,7 +91,11 @@ bool PacketRouter::replay_audio() {
     const AudioLoss* loss = peer_.get_reported_loss();
     const bool was_dropped = selector_.get_black_hole() != kNoRelay ||
                              (loss != nullptr && (loss->black_hole != kNoRelay || !interruption_.is_congested()));
-    replay_missing_audio(*primary, was_dropped ? kDistantPast : acknowledged_time_);
+    // If both callers' moves have crossed, the audio since this one's went only to the relay that the peer has left.
+    const Instant move_time = attachments_.get_primary_change_time();
+    const bool have_moves_crossed = interruption_.needs_recovery() && context_.now - move_time < kAttemptTime;
+    replay_missing_audio(
+        *primary, was_dropped ? kDistantPast : std::min(acknowledged_time_, have_moves_crossed ? move_time : kNever));
   }
   if (!is_down) acknowledged_time_ = kNever;
   return has_failed || previous != primaries;

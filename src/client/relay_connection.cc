@@ -25,8 +25,10 @@ constexpr Duration kMaxFallbackTime = 750ms;
 // The round trip that another IP family must save. A return to the preferred one may cost half of this.
 constexpr Duration kMinFamilyGain = 40ms;
 constexpr Duration kMinStreamLossDelay = 30ms;
-// At 15% loss, a link becomes suspect about once in five minutes.
+// At 15% loss, a link becomes suspect twice within this time every few minutes, but hardly three times.
 constexpr Duration kSuspicionWindow = 1s;
+// Assumed for a link that does so and delivers nothing.
+constexpr double kMaxHiddenLossFraction = 0.05;
 constexpr double kRepeatedSuspicionLossFraction = 0.3;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
@@ -200,7 +202,9 @@ size_t RelayConnection::run_maintenance() {
   const double loss_fraction = !primary_ && quality_.has_lossless_heartbeats()
                                    ? 0
                                    : std::max(statistics.recent_loss_fraction, state_.downlink_loss_percent / 100.0);
-  const double min_loss_fraction = is_remote_ && has_repeated_suspicion() ? kRepeatedSuspicionLossFraction : 0;
+  const bool hides_loss =
+      is_remote_ && primary_ && !context_.heartbeat.awaits_peer && !is_delivering() && count_recent_suspicions() > 1;
+  const double min_loss_fraction = hides_loss ? kRepeatedSuspicionLossFraction : 0;
   quality_.record_measurement(context_.now, statistics.round_trip_time, std::max(loss_fraction, min_loss_fraction));
   min_round_trip_time_ = statistics.min_round_trip_time;
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
@@ -334,7 +338,7 @@ void RelayConnection::update_health() {
   if (is_healthy() == was_healthy_) return;
   was_healthy_ = !was_healthy_;
   health_change_time_ = context_.now;
-  if (link_->is_suspect()) previous_suspicion_time_ = std::exchange(suspicion_time_, context_.now);
+  if (link_->is_suspect()) *std::ranges::min_element(suspicion_times_) = context_.now;
   if (!was_healthy_) next_hello_time_ = context_.now;
 }
 
@@ -343,8 +347,9 @@ bool RelayConnection::has_stream_loss() const {
   return uses_tls() && quality_.get_round_trip_time() > min_round_trip_time_ + kMinStreamLossDelay;
 }
 
-bool RelayConnection::has_repeated_suspicion() const {
-  return context_.now - previous_suspicion_time_ < kSuspicionWindow;
+ptrdiff_t RelayConnection::count_recent_suspicions() const {
+  return std::ranges::count_if(suspicion_times_,
+                               [this](Instant time) { return context_.now - time < kSuspicionWindow; });
 }
 
 bool RelayConnection::has_tcp_connection() const {

@@ -92,7 +92,7 @@ class RelayConnection final : private MessageHandler {
   // When is_healthy last changed, or the first dial began.
   Instant get_health_change_time() const { return health_change_time_; }
   // A link counts no loss while it is suspect, so very heavy loss shows only in this.
-  bool has_repeated_suspicion() const;
+  bool has_repeated_suspicion() const { return count_recent_suspicions() == std::ssize(suspicion_times_); }
   bool is_stream_alive() const;
   bool has_stream_loss() const;
   // Whether the relay's kernel has answered a dial over TLS, as it does while the relay is stalled.
@@ -121,6 +121,7 @@ class RelayConnection final : private MessageHandler {
   void send_echo_probe();
   void update_health();
   void handle_acceptance(const Acceptance& acceptance, const NetworkPath& source);
+  ptrdiff_t count_recent_suspicions() const;
   bool can_reach(const SocketAddress& address) const;
   bool is_other_family(const SocketAddress& address) const;
   bool needs_other_family() const;
@@ -153,9 +154,8 @@ class RelayConnection final : private MessageHandler {
   bool primary_ = false;
   bool was_healthy_ = false;
   Instant health_change_time_;
-  // The last two times at which the link became suspect.
-  Instant suspicion_time_ = kDistantPast;
-  Instant previous_suspicion_time_ = kDistantPast;
+  // The last times at which the link became suspect, in any order.
+  std::array<Instant, 3> suspicion_times_{kDistantPast, kDistantPast, kDistantPast};
   Instant link_start_time_;
   Instant overload_time_ = kDistantPast;
   // What run_maintenance has reported of the link's bytes, and has yet to report of hellos.

@@ -199,8 +199,10 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
              (context_.ticket.participant == 0 || !is_peer_relay ||
               now - not_carrying_start_time_ >= kMinNotCarryingTime + kSecondParticipantDelay);
     case kFaultSlowLink:
-      if (was_demoted || (standby.is_home() && now < return_time_ && !interruption_.is_interrupted() &&
-                          !primary.get_quality().has_queue() && primary.get_quality().is_lossy()))
+      // Loss that the link repairs is no reason to return to a route that the caller has bypassed.
+      if (was_demoted ||
+          (standby.is_home() && now - next_bypass_time_ < kReturnHoldTime && !interruption_.is_interrupted() &&
+           !primary.get_quality().has_queue() && primary.get_quality().is_lossy()))
         return false;
       if (!primary.is_remote()) return standby.is_faster_than(primary);
       return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary);

@@ -1,8 +1,6 @@
 // Scenarios that need the caller's recovery to keep promises 3 and 4. Each file is named after the behaviour.
 #include <gtest/gtest.h>
 
-#include <iostream>
-
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
 #include "lab/simulator/simulation.h"
@@ -17,25 +15,11 @@ std::vector<std::filesystem::path> list_scenario_files() {
   return files;
 }
 
-// A known issue: audio resumes in time, but over 2% of it is still lost after the first second.
-constexpr auto kScenariosWithLowAudioShare = std::to_array<std::string_view>({
-    "narrow_later_hop_does_not_stop_the_recovery",
-});
-
 using FailoverScenario = testing::TestWithParam<std::filesystem::path>;
 
 TEST_P(FailoverScenario, BreaksNoPromise) {
-  const bool expects_low_share = std::ranges::count(kScenariosWithLowAudioShare, GetParam().stem().string()) > 0;
-  bool has_expected_failure = false;
-  for (const BrokenPromise& breach : check_scenario(load_scenario(GetParam()))) {
-    if (expects_low_share && breach.kind == "audio_share") {
-      has_expected_failure = true;
-      std::cout << "EXPECTED FAILURE: " << breach.details << '\n';
-    } else {
-      ADD_FAILURE() << breach.kind << ": " << breach.details;
-    }
-  }
-  if (expects_low_share && !has_expected_failure) std::cout << "UNEXPECTED PASS\n";
+  for (const BrokenPromise& breach : check_scenario(load_scenario(GetParam())))
+    ADD_FAILURE() << breach.kind << ": " << breach.details;
 }
 
 INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverScenario, testing::ValuesIn(list_scenario_files()),
