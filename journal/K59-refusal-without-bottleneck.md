@@ -1,31 +1,50 @@
-# K59: Calls are refused on links that hold them (open)
+# K59: Calls were refused on links that hold them
 
 Found by a model-run review of the tests, in two simulated runs, and by a model-run test of admission: 11 refusals in
 211 at 30% loss on real processes.
 
 ## Reproduction
 
-The two simulated seeds refuse nothing on ec7ab6e. Loss alone refused nothing either: not in 18 simulated runs with 30
-or 45% loss, nor in three real runs of 240 offers at 30%, one of them on ec7ab6e.
-
-It takes late relays too. With 30% loss and relays that stall for 20 to 25% of the time, 3 of 8 simulated runs refused 4
-to 11 of about 330 calls. The same 8 runs without the loss refused none.
+Loss alone refused nothing: not in 18 simulated runs with 30 or 45% loss, nor in three real runs of 240 offers at 30%.
+It takes late relays too. With 30% loss and relays that stall for 25% of the time, 7 of 36 simulated runs refused 1 to 11
+of about 330 calls.
 
 ## Cause
 
-The trunks then report capacities of 0.01 to 2.7 Mbit/s on a link without a cap. Admission cannot tell those from a real
-bottleneck. Why the trunks conclude that was not traced.
+Traced. The trunks reported a capacity on a link without a cap, from backoffs that saw no queue. A signal is selected
+for its loss, about 35%. Its test had 50 to 80 datagrams of unequal sizes, and lost 16 to 24% by chance, which counted
+as the effect of the lower rate.
+
+Stalls also biased the test. An acknowledgement that ended a silence counted its deliveries but none of its losses, so
+one test lost 2% of 62 datagrams.
+
+## Fix
+
+- Without a queue and below 45% loss, a test continues until the loss has fallen by four standard errors, for up to
+  800 ms.
+- Over 20% loss in a large sample, below the rate that has arrived, is the path's own.
+- After a silence, only the longest gap is left out of the loss.
+
+## Tests
+
+`CapacityEstimatorTest.HeavyRandomLossIsNoBottleneck` finds a false capacity on 85 of 400 seeds without the fix, and
+allows 2. `LinkRegression.HeavyLossBetweenStallingRelaysRefusesNoCall` plays the scenario. Simulated:
+
+| | Backoffs that found a false capacity | Runs with a refusal |
+|---|---|---|
+| Before | 23 of 70 | 7 of 36 |
+| Only the losses after a silence | 19 of 73 | 7 of 36 |
+| Only the other two | 4 of 68 | 1 of 36 |
+| All three | 9 of 141 | 0 of 72 |
+
+Those nine had at most 31 datagrams in their test, so a refusal remains possible.
+
+## Cost
+
+A policer beside 15% of random loss was found within 4 s on 390 of 400 seeds, against 395. On 120 simulated trunks with
+policers or queues of 3 ms, audio was 97.56 against 97.58%.
 
 ## What failed
 
-| Rule in `AudioLimit` | Refusals on four seeds, simulated |
-|---|---|
-| Unchanged | 4, 11, 2, 0 |
-| Keep admitting the reserved load for as long as no audio is shed | 4, 11, 2, 0 |
-| Ignore a measured capacity while nothing is shed | 1, 2, 2, 0 |
-
-The last rule also overfills real bottlenecks: 7 cases of `LinkCapacityTest` fail. A fix belongs in the trunks' estimate.
-
-## Test
-
-tests/known_issues/scenarios/loss_with_stalls_refuses_calls.toml is expected to fail.
+Repeating a doubtful test three times left 4 of 36 runs with refusals. In `AudioLimit`, admitting the reserved load
+while no audio is shed changed nothing. Ignoring the capacity meanwhile overfilled real bottlenecks.

@@ -26,6 +26,23 @@ calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 8, video_kb
   EXPECT_LE(missed_count, 50);
 }
 
+TEST(LinkRegression, HeavyLossBetweenStallingRelaysRefusesNoCall) {
+  for (const int seed : {10, 18}) {
+    const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + R"(
+duration_s = 40
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 10 }]
+calls = [{ name = "churn", count = 20, from = "a", to = "b", video_kbit_s = [], mean_duration_s = 3 }]
+events = [
+  { at_s = 2, action = "set_link", between = ["a", "b"], loss_percent = 30 },
+  { at_s = 2, action = "stall", target = "*", percent = 25, stall_ms = 100 },
+]
+)",
+                                             "test.toml");
+    EXPECT_EQ(Simulation(scenario, 1).finish_run()["calls"]["refused"], 0) << "seed " << seed;
+  }
+}
+
 TEST(LinkRegression, ParityProtectsAudioWhereItsCopiesWouldExceedTheBottleneck) {
   const Scenario scenario = parse_scenario(R"(duration_s = 20
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]

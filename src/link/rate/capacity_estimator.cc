@@ -43,6 +43,11 @@ constexpr double kMinTestDatagramCount = 50;
 constexpr double kMinPreciseDatagramCount = 150;
 constexpr double kMinLossSeparation = 0.12;
 constexpr double kVerdictDeviationCount = 1.4;
+// A signal up to this, without a queue, may be a run of random loss. Its test then lasts until the loss has fallen by
+// this many standard errors, which allows for the selection of the signal and for unequal datagrams.
+constexpr double kMaxRandomSignalLoss = 0.45;
+constexpr double kMinLossFallDeviationCount = 4;
+constexpr Duration kMaxExtendedTestDuration = 800ms;
 // Random loss may begin together with a bottleneck, and be this share of its signal.
 constexpr double kMaxRandomLossShare = 0.6;
 // A delay that keeps growing beyond this is a queue, and needs no test. Jitter and a longer path add theirs at once.
@@ -266,10 +271,27 @@ void CapacityEstimator::continue_backoff(Instant now, const LanePool& pool) {
       (test.duration < kMinTestDuration || test.datagram_count < kMinTestDatagramCount)) {
     return;
   }
+  if (needs_larger_sample(now, test)) return;
   const Duration queue_change = queue_delay_ - std::exchange(backoff_.test_queue_delay, queue_delay_);
   backoff_.test_range.reported_after = now;
   if (!has_queue() || queue_change >= -kMinQueueChange)
     judge_test(now, test, queue_change > kMinQueueChange, has_grown);
+}
+
+// Without any queue, the only evidence of a bottleneck is that the loss has fallen, which a small sample shows by
+// chance.
+bool CapacityEstimator::needs_larger_sample(Instant now, const Delivery& test) const {
+  const double signal_loss = backoff_.signal.get_loss();
+  const double deviation =
+      std::hypot(std::sqrt(signal_loss / (test.datagram_count + 1)), backoff_.signal.get_loss_deviation());
+  return may_be_lossy_path() && test.get_loss() < signal_loss &&
+         test.get_loss() > signal_loss - kMinLossFallDeviationCount * deviation && !is_loss_independent(test) &&
+         now - phase_start_time_ < kMaxExtendedTestDuration;
+}
+
+bool CapacityEstimator::may_be_lossy_path() const {
+  return !backoff_.is_confirmed && backoff_.max_queue_delay < kMaxPolicerDelay &&
+         backoff_.signal.get_loss() < kMaxRandomSignalLoss;
 }
 
 void CapacityEstimator::judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown) {
@@ -347,6 +369,10 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   const double signal_loss = backoff_.signal.get_loss();
   const double overflow = 1 - backoff_.signal.delivered_rate / std::max(test.send_rate, kMinCapacity);
   if (std::max(signal_loss, test.get_loss()) < path_loss_ + kProbeMargin.loss) return true;
+  // No bottleneck explains this loss below the rate that it has delivered.
+  if (may_be_lossy_path() && overflow < 0 && test.get_loss() > kMaxBottleneckPathLoss &&
+      test.datagram_count > kMinPreciseDatagramCount)
+    return true;
   // A small sample must not confirm a bottleneck that would cost the redundancy of audio.
   const double deviation = std::hypot(test.get_loss_deviation(), backoff_.signal.get_loss_deviation());
   const bool is_ambiguous = has_queue() || overflow > signal_loss - kHoldMargin.loss;

@@ -74,6 +74,8 @@ class CapacityEstimator {
   void start_backoff(Instant now, const LanePool& pool, const Delivery& signal);
   bool is_signal_refuted(Instant now, const LanePool& pool) const;
   void continue_backoff(Instant now, const LanePool& pool);
+  bool needs_larger_sample(Instant now, const Delivery& test) const;
+  bool may_be_lossy_path() const;
   void judge_test(Instant now, const Delivery& test, bool is_growing, bool has_grown);
   bool is_bottleneck_confirmed(const Delivery& test) const;
   void finish_backoff(Instant now, const Delivery& test, bool is_bottleneck);

@@ -37,6 +37,16 @@ class RangeCursor {
   size_t remaining_;
 };
 
+// An outage loses consecutive datagrams. If the silence was a stall instead, the other gaps are the path's own loss.
+NumberRange find_longest_gap(const RangeList& received, uint64_t first_number) {
+  NumberRange longest{};
+  for (size_t index = 1; index < received.size() && received[index - 1].begin > first_number; ++index) {
+    const NumberRange gap{std::max(received[index].end, first_number), received[index - 1].begin};
+    if (gap.end - gap.begin >= longest.end - longest.begin) longest = gap;
+  }
+  return longest;
+}
+
 }  // namespace
 
 LossDetector::LossDetector(Instant now, const LinkSession& session, RepairTracker& tracker)
@@ -105,17 +115,19 @@ void LossDetector::record_timing(Instant now, const SentDatagram& newest, const 
 void LossDetector::process_new_numbers(Instant now, const RangeList& received, bool ends_outage) {
   RangeCursor cursor(received);
   const uint64_t known_begin = received[received.size() - 1].begin;
+  const NumberRange outage = ends_outage ? find_longest_gap(received, unreported_begin_) : NumberRange{};
   for (; unreported_begin_ < received[0].end; ++unreported_begin_) {
     SentDatagram& datagram = sent_[unreported_begin_];
     bytes_in_flight_ -= datagram.ip_size;
     const bool is_received = cursor.contains(unreported_begin_);
     const bool is_known = unreported_begin_ >= known_begin && !datagram.is_mtu_probe;
+    const bool is_counted = is_known && (unreported_begin_ < outage.begin || unreported_begin_ >= outage.end);
     if (is_received) {
       record_delivery(datagram);
       if (is_known) path_mtu_.record_delivered_packet(now, datagram.ip_size, loss_.get_loss_fraction());
     } else {
       if (is_known) path_mtu_.record_missing_packet(datagram.ip_size);
-      gaps_.push_back({unreported_begin_, now, is_known && !ends_outage});
+      gaps_.push_back({unreported_begin_, now, is_counted});
       gaps_.back().is_resolved = unreported_begin_ < outage_end_number_;
     }
     if (is_known && !ends_outage) loss_.record_arrival_pattern(datagram.send_time, !is_received);

@@ -44,8 +44,8 @@ class LossDetector {
     sent_.push_back(datagram);
   }
 
-  // Returns true if frame acknowledges a datagram newer than all before. ends_outage keeps the datagrams that it
-  // reports missing out of the loss estimates.
+  // Returns true if frame acknowledges a datagram newer than all before. ends_outage keeps the longest gap that it
+  // reports out of the loss estimates.
   bool process_ack(Instant now, Instant arrival_time, const AckFrame& frame, bool ends_outage);
   // Call after process_ack. The datagrams that should have arrived during frame's hold time are lost in an outage that
   // still lasts. Their chunks are retransmitted without waiting for its end.

@@ -1,0 +1,52 @@
+// The estimator alone, against a model of one lane without a queue.
+#include "link/rate/capacity_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "common/random.h"
+
+namespace wovenline {
+namespace {
+
+constexpr int kSeedCount = 400;
+constexpr DataRate kAudioRate = DataRate::from_mbit_s(1.5);
+// With the copies that pacing ends.
+constexpr DataRate kUnpacedRate = DataRate::from_mbit_s(4);
+
+bool finds_capacity(uint64_t seed, double loss_fraction, DataRate policed_rate) {
+  Random random(seed);
+  CapacityEstimator estimator;
+  LanePool pool;
+  for (Instant now{10s}; now < Instant{14s}; now += kTrunkReportInterval) {
+    const DataRate send_rate = estimator.get_send_rate() > DataRate() ? kAudioRate : kUnpacedRate;
+    const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
+    DeliverySample sample{.send_duration_us = duration_us, .arrival_duration_us = duration_us};
+    for (; sample.delivered_bytes + sample.lost_bytes < send_rate.get_bytes_in(kTrunkReportInterval);
+         ++sample.datagram_count) {
+      const bool arrives = random.draw_chance((1 - loss_fraction) * std::min(policed_rate / send_rate, 1.0));
+      (arrives ? sample.delivered_bytes : sample.lost_bytes) += random.draw_chance(0.25) ? 1200 : 220;
+    }
+    pool.add_report(now, 1, {.samples = {sample}});
+    estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 20ms});
+    if (estimator.get_capacity() > DataRate()) return true;
+  }
+  return false;
+}
+
+int count_found_capacities(double loss_fraction, DataRate policed_rate) {
+  int count = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) count += finds_capacity(seed, loss_fraction, policed_rate) ? 1 : 0;
+  return count;
+}
+
+TEST(CapacityEstimatorTest, HeavyRandomLossIsNoBottleneck) {
+  EXPECT_LE(count_found_capacities(0.3, kUnpacedRate), kSeedCount / 200);
+}
+
+TEST(CapacityEstimatorTest, PolicerIsFoundBesideRandomLoss) {
+  for (const double loss_fraction : {0.0, 0.15})
+    EXPECT_GE(count_found_capacities(loss_fraction, kUnpacedRate * 0.65), kSeedCount * 95 / 100) << loss_fraction;
+}
+
+}  // namespace
+}  // namespace wovenline
