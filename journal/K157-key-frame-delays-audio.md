@@ -41,6 +41,17 @@ a frame takes at most two thirds of the time that its path leaves. On a long and
 
 The bug remains with access links of 70 and 60 ms, where the original case has 90% of its audio, against 89% before.
 
+## Second fix
+
+On a long path, the link measured its capacity from the first large frame, forgot it after 8 s because it held the mean
+rate 2.5 times, and sent the next frame unpaced again. A limit now stays until the capacity would transmit the largest
+frame of about the last minute in 150 ms. `AccessLinkTest.LinkKeepsTheCapacityThatItsKeyFramesExceed` fails without
+that. On 8 simulated seeds, audio after the first frame rose from 95.3 to 100%, and complete frames from 90 to 99%.
+
+The first such frame remains, as `large_key_frame_on_a_long_narrow_path`. Its 200 KB have about 100 ms to leave, and the
+first acknowledgement takes 130 ms. A sender must either truncate it on every fast link or overfill every slow one,
+unless each call first probes for 16 Mbit/s.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -38,6 +38,29 @@ A stricter limiter halved the breaches of 24 other links, but stopped video afte
 Applying the 280 ms to every link cost links below their audio rate about 12 points. Tolerating 2 points of loss in
 place of 5 gained nothing.
 
+## Second fix
+
+A trace showed two more causes. A pulse adds no delay to a queue that is full, and 10 points of loss are within its
+noise. So every pulse passed, and one call raised its capacity from 0.3 to 3.3 Mbit/s in 3 s, on a link of 3 Mbit/s for
+six. And calls still stayed below their audio behind the others' queue.
+
+No pulse now probes beyond audio and its first copy while a queue of 60 ms stands that has grown by 30 ms in a quarter
+second within the last 4 s. The detector of K173 restores the audio's rate. `SharedLongQueueTest` fails without the
+first. On 40 simulated links (4 to 16 calls, 0.21 to 0.7 Mbit/s a call, 20 to 300 ms, 0 to 8% loss), which also served
+for tuning:
+
+| | Links with a settled flow under 98% | Worst settled flow | Bad windows | Complete video0 |
+|---|---|---|---|---|
+| Before | 11 | 34.3% | 5.6% | 42% |
+| The detector | 8 | 79.3% | 4.3% | 42% |
+| Both | 4 | 95.9% | 1.5% | 48% |
+
+The four have at most 250 kbit/s a call. The cost: fitting video beside TCP fell from 92.1 to 90.0% on 30 seeds.
+
+Without the condition on growth, bad windows were 0.6%, but video beside TCP fell to 83%. Stopping pulses near the
+queue's highest delay gave 1.2% and 66%. Stopping them behind any 100 ms failed `VideoSharesALongQueueWithTcp`.
+Bounding copies by the shared limit took bad windows only from 3.8 to 3.1%.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

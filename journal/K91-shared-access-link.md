@@ -57,6 +57,17 @@ video still returns in 3.3 s, against 1.2 s.
 With these changes, `media/relay_host_link_cap.py` failed one of four runs, with a worst flow of 94.1%. The others had at
 least 99.6%. That was not traced. Three runs without the withdrawal passed, which is too few to blame or to clear it.
 
+## Video after a burst of loss (partly repaired)
+
+The limit kept falling during a burst of random loss, and regrew from about the audio rate. If heavy loss without a
+queue persists below the rate that arrived at its onset, its end now restores that rate, and up to 2 s of it count
+towards the growth. `SharedLinkLimiterTest.EndOfALossBurstRestoresTheRateThatArrivedAtItsOnset` covers it.
+
+In the 10 s after 24 simulated bursts (50 to 90% for 1 to 4 s), complete video0 rose from 61 to 70%; ec7ab6e has 85%.
+On 24 shared links with policers and short queues, audio was 99.65 against 99.60%, and bad windows 4.7 against 4.0%.
+Withdrawing the limit altogether gave 82% of video, but those links overflowed again and again, and had 97.8% of audio.
+`video_returns_slowly_after_heavy_loss` is the expected failure.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -111,23 +111,36 @@ TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAu
   EXPECT_GE(rate_.pacing_rate, kEssentialRate);
 }
 
+// Advances sample by 20 ms each time.
+void add_samples(SharedLinkLimiter& limiter, AccessSample& sample, int sample_count, int delivered_size, int lost_size,
+                 Duration queue_delay) {
+  for (int index = 0; index < sample_count; ++index) {
+    sample = {sample.send_time + 20ms, sample.arrival_time + 20ms, sample.delivered_bytes + delivered_size,
+              sample.lost_bytes + lost_size, sample.index + 1};
+    limiter.add_sample(sample.send_time, sample, queue_delay, 0ms);
+  }
+}
+
 TEST(SharedLinkLimiterTest, LimitStaysLowBehindALongQueueUntilItProvesIneffective) {
   SharedLinkLimiter limiter;
   AccessSample sample{.send_time = Instant(10s)};
   // 200 kbit/s arrive.
-  const auto add_samples = [&](int sample_count, uint64_t lost_size) {
-    for (int index = 0; index < sample_count; ++index) {
-      sample = {sample.send_time + 20ms, sample.arrival_time + 20ms, sample.delivered_bytes + 500,
-                sample.lost_bytes + lost_size, sample.index + 1};
-      limiter.add_sample(sample.send_time, sample, 200ms, 0ms);
-    }
-  };
-  add_samples(50, 500);
-  add_samples(500, 0);
+  add_samples(limiter, sample, 50, 500, 500, 200ms);
+  add_samples(limiter, sample, 500, 500, 0, 200ms);
   EXPECT_LT(limiter.get_limit().value_or(DataRate::from_mbit_s(1)), DataRate::from_kbit_s(600));
   // 15% of loss that no reduction changes.
-  add_samples(250, 88);
+  add_samples(limiter, sample, 250, 500, 88, 200ms);
   EXPECT_FALSE(limiter.get_limit());
+}
+
+TEST(SharedLinkLimiterTest, EndOfALossBurstRestoresTheRateThatArrivedAtItsOnset) {
+  SharedLinkLimiter limiter;
+  AccessSample sample{.send_time = Instant(10s)};
+  // 60% of 1,000 kbit/s are lost, then 60% of 200 kbit/s, and then nothing.
+  for (const auto& [sample_count, delivered_size, lost_size] :
+       {std::tuple(25, 1000, 1500), {75, 200, 300}, {30, 500, 0}})
+    add_samples(limiter, sample, sample_count, delivered_size, lost_size, 0ms);
+  EXPECT_GE(limiter.get_limit(), DataRate::from_kbit_s(400));
 }
 
 TEST_F(AccessRateControllerTest, FallIsMeasuredItsQueueDrainedAndProbesStayHarmless) {

@@ -48,6 +48,13 @@ TEST_F(AccessLinkTest, VideoSurvivesRandomLossThatBeginsWithALongerPath) {
   EXPECT_GE(get_field("/video0/on_time_percent"), 90);
 }
 
+// The path leaves so little time that an unpaced frame has left before its first acknowledgement.
+TEST_F(AccessLinkTest, LinkKeepsTheCapacityThatItsKeyFramesExceed) {
+  simulate_scenario(make_scenario(R"(to = "b", count = 4, video_kbit_s = [1000], key_frame_multiple = 90, )"
+                                  "access = { delay_ms = 65, capacity_mbit_s = 3, queue_ms = 600 }"));
+  EXPECT_EQ(get_field("/audio/bad_window_percent"), 0);
+}
+
 TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));

@@ -15,6 +15,8 @@ constexpr Duration kDemandInterval = 200ms;
 constexpr Duration kDemandAveragingTime = 1s;
 // A rise by more than a key frame causes is the start of a flow, which an average follows at once.
 constexpr double kStartFactor = 4;
+// Several intervals between key frames.
+constexpr Duration kKeyFrameMemory = 60s;
 constexpr Duration kBaseRoundTripWindow = 10s;
 // The headers and acknowledgements of 50 datagrams a second, and control messages.
 constexpr DataRate kOverheadRate = DataRate::from_kbit_s(24);
@@ -175,6 +177,9 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
 
 void AccessPolicy::update_demand(const LinkSummary& summary) {
   const Duration elapsed = summary.now - std::exchange(interval_start_time_, summary.now);
+  const double key_frame_bytes =
+      std::max({demand_.key_frame_bytes * (1 - to_seconds(elapsed) / to_seconds(kKeyFrameMemory)),
+                offered_video_.pending_bytes - video_demand_.get_bytes_in(elapsed), 0.0});
   for (RateAverage* average : {&offered_audio_, &offered_video_, &carried_video_, &requested_copies_})
     average->finish_interval(elapsed);
   repair_.finish_rate_interval(elapsed, summary.send_rate);
@@ -183,7 +188,8 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
              .reserved_copy_rate = std::min(requested_copies_.rate, offered_audio_.rate * kReservedCopyCount),
              .copy_rate = requested_copies_.rate,
              .video_rate = video_rate * get_video_repair_factor(),
-             .carried_video_rate = carried_video_.rate * get_video_repair_factor()};
+             .carried_video_rate = carried_video_.rate * get_video_repair_factor(),
+             .key_frame_bytes = key_frame_bytes};
   if (offered_audio_.averaged_time == kDemandAveragingTime)
     peak_audio_rate_ = std::max(peak_audio_rate_, offered_audio_.rate);
   demand_.peak_essential_rate = std::max(peak_audio_rate_, offered_audio_.rate) + kOverheadRate;

@@ -78,6 +78,8 @@ constexpr double kMaxSteadyCapacityRatio = 1.25;
 // Probing ends at these multiples of the demand. Key frames need more than the mean rate of video.
 constexpr double kAudioHeadroom = 1.2;
 constexpr double kVideoHeadroom = 2.5;
+// A larger key frame needs the rate that transmits it in this time, or its queue would make audio late.
+constexpr Duration kMaxKeyFrameTime = 150ms;
 // A link that has had that headroom for this long sends each frame at once again.
 constexpr Duration kLimitLifetime = 8s;
 
@@ -358,12 +360,14 @@ void AccessRateController::update_probing(Instant now) {
   // A pulse adds no delay to a queue that is already full, and would pass.
   if (const auto limit = shared_link_.get_limit(); limit && capacity_ >= std::max(*limit, get_min_lossy_capacity()))
     return;
+  if (shared_link_.has_contended_queue(now) && capacity_ >= get_min_lossy_capacity()) return;
   const bool has_video = demand_.video_rate > DataRate();
   const bool needs_recovery_rate = demand_.recovery_rate > DataRate();
   DataRate goal = needs_recovery_rate ? demand_.essential_rate + demand_.recovery_rate : DataRate();
   if (is_limited_)
-    goal = std::max(
-        goal, (demand_.essential_rate + demand_.copy_rate) * kAudioHeadroom + demand_.video_rate * kVideoHeadroom);
+    goal = std::max(goal, (demand_.essential_rate + demand_.copy_rate) * kAudioHeadroom +
+                              std::max(demand_.video_rate * kVideoHeadroom,
+                                       DataRate::from_bytes(demand_.key_frame_bytes, kMaxKeyFrameTime)));
   if (capacity_ < goal) {
     const DataRate media_rate =
         demand_.essential_rate + (has_video ? demand_.reserved_copy_rate + demand_.video_rate : DataRate());

@@ -24,6 +24,8 @@ struct AccessDemand {
   // Of all video, and of the layers that are being sent.
   DataRate video_rate;
   DataRate carried_video_rate;
+  // The bytes by which the largest recent frames have exceeded the mean rate of video.
+  double key_frame_bytes = 0;
   // What a failover could add. A link is probed up to that, even if it has shown no limit.
   DataRate recovery_rate;
   // The call sends next to nothing, so its throughput says nothing about the capacity.

@@ -17,6 +17,11 @@ constexpr Duration kBaseDelayWindow = 15s;
 // next.
 constexpr Duration kMinQueueGrowth = 15ms;
 constexpr Duration kQueueGrowthMemory = 20s;
+// TCP in congestion avoidance adds less to a queue per interval. The probes of several calls add more.
+constexpr Duration kMinContendedGrowth = 30ms;
+constexpr Duration kContentionMemory = 4s;
+// Bridges the moments in which one sender's backoff shortens the queue.
+constexpr Duration kLongQueueMemory = 1s;
 // Above the 15% that repair is designed for.
 constexpr double kMaxRandomLoss = 0.2;
 // Without a queue, only this much loss sets a first limit. Audio survives it, and so should video if it is random.
@@ -40,6 +45,8 @@ constexpr int kMaxIneffectiveReductionCount = 3;
 constexpr DataRate kAdditiveGrowth = DataRate::from_kbit_s(15);
 constexpr double kLinearGrowth = 0.02;
 constexpr double kQuadraticGrowth = 0.1;
+// After a burst of loss, this much of its duration counts as time since the reduction.
+constexpr Duration kMaxGrowthAdvance = 2s;
 // Behind a long queue, a limit above this multiple of the send rate is untested, and grows only additively.
 constexpr double kMaxUnusedLimitRatio = 2;
 constexpr DataRate kMaxLimit = DataRate::from_mbit_s(200);
@@ -48,6 +55,7 @@ constexpr DataRate kMaxLimit = DataRate::from_mbit_s(200);
 
 void SharedLinkLimiter::add_sample(Instant now, const AccessSample& sample, Duration queue_delay, Duration jitter) {
   base_delay_.add_sample(now, sample.get_delay() - queue_delay, kBaseDelayWindow);
+  if (sample.get_delay() - base_delay_.get_minimum() - 3 * jitter > kMinLongQueueDelay) long_queue_time_ = now;
   if (interval_start_.send_time <= reduction_time_) {
     interval_start_ = sample;
     return;
@@ -59,9 +67,14 @@ void SharedLinkLimiter::add_sample(Instant now, const AccessSample& sample, Dura
   if (previous_min_queue_delay_ > kMinStandingQueueDelay &&
       min_queue_delay_ > previous_min_queue_delay_ + kMinQueueGrowth)
     queue_growth_time_ = now;
+  if (min_queue_delay_ > std::max(previous_min_queue_delay_, 0us) + kMinContendedGrowth) contention_time_ = now;
   previous_min_queue_delay_ = std::exchange(min_queue_delay_, Duration::max());
   const AccessSpan span(std::exchange(interval_start_, sample), sample);
   update_limit(now, span, std::exchange(queue_delay_sum_, {}) / static_cast<int>(span.sample_count));
+}
+
+bool SharedLinkLimiter::has_contended_queue(Instant now) const {
+  return now - long_queue_time_ < kLongQueueMemory && now - contention_time_ < kContentionMemory;
 }
 
 double SharedLinkLimiter::get_tolerated_loss(Instant now, bool has_queue) const {
@@ -81,10 +94,28 @@ void SharedLinkLimiter::update_limit(Instant now, const AccessSpan& span, Durati
     unqueued_loss_fraction_ +=
         (std::clamp(loss_fraction, 1e-6, 2 * kMaxRandomLoss) - unqueued_loss_fraction_) / kLossAveragingIntervalCount;
   }
+  track_loss_burst(now, span, has_queue);
   if (excess_loss_sum_ > kExcessLossThreshold) {
     reduce_limit(now, span);
   } else if (excess_loss < 0) {
     raise_limit(now, span, queue_delay);
+  }
+}
+
+// Loss that outlasts the reductions is no overload, so its end restores the rate that arrived despite it. A policer
+// that several senders share holds that rate too, whereas it would overflow again without any limit.
+void SharedLinkLimiter::track_loss_burst(Instant now, const AccessSpan& span, bool has_queue) {
+  if (has_queue && now - queue_growth_time_ < kQueueGrowthMemory) return burst_.reset();
+  const double loss_fraction = span.get_loss_fraction();
+  if (loss_fraction > kMaxUnlimitedLoss) {
+    if (!burst_ && !limit_) burst_ = {now, span.get_throughput(0)};
+    if (burst_ && span.get_send_rate() < burst_->throughput) burst_->has_outlasted_reduction = true;
+  } else if (burst_ && loss_fraction < kMaxUnprovenQueueLoss) {
+    const LossBurst burst = *std::exchange(burst_, std::nullopt);
+    if (!limit_ || !burst.has_outlasted_reduction) return;
+    limit_ = std::max(*limit_, burst.throughput);
+    reduction_time_ = std::max(burst.start_time, now - kMaxGrowthAdvance);
+    excess_loss_sum_ = 0;
   }
 }
 
