@@ -20,3 +20,13 @@ If any starter records a voter at an address that the round has not stopped, the
 ## Cost
 
 After a `recover` without some node, the other nodes now always copy the ledger, which takes about 8 s and disk space for two copies.
+
+## Test of the fix
+
+A model-run test found two regressions, both while a replaced node still had its vote.
+
+- A damaged ledger on the selected disk blocked the restart until `recover`, because a sole member leads and no other round ran. The
+  coordinator now runs one, and does not count what the start alone committed.
+  `DamagedDiskTest.SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne` times out without that.
+- In mid-upgrade, the round refused to start a newest disk of 0.2.0 alone, and all members stayed stopped. Such a disk now starts in a
+  quorum, with the risk that it has in that release.

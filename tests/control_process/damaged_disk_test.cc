@@ -6,6 +6,7 @@
 
 #include "control_process/supervision_fixture.h"
 #include "runtime/control/ledger_store.h"
+#include "runtime/control/supervisor/etcd_disk.h"
 
 namespace wovenline {
 namespace {
@@ -72,6 +73,27 @@ class DamagedDiskTest : public SupervisionTest {
     wait_for_voter_count(3);
   }
 };
+
+// The replaced node keeps its vote, so the disk that a round selects starts alone.
+TEST_F(DamagedDiskTest, SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne) {
+  create_cluster();
+  admit_call("call-with-a-long-name");
+  cluster_->kill_node(2);
+  cluster_->rename_node(2);
+  for (size_t node : {0, 1}) cluster_->get_process(node).send_signal(SIGHUP);
+  cluster_->start_node(2);
+  wait_for_voter_count(4);
+  // Lets etcd write its database.
+  std::this_thread::sleep_for(500ms);
+  kill_nodes({2, 1, 0});
+  const size_t newest = std::ranges::max({0, 1, 2}, {}, [&](size_t node) {
+    const RaftDiskState disk = read_disk_state(cluster_->get_data_directory(node) / "etcd").value();
+    return std::pair(disk.last_term, disk.last_index);
+  });
+  replace_text(newest, "/db", "call-with-a-long-name");
+  start_nodes({0, 1, 2});
+  expect_working_cluster();
+}
 
 TEST_F(DamagedDiskTest, DatabaseThatDoesNotOpenIsReplaced) {
   create_cluster();

@@ -275,14 +275,14 @@ Duration MemberSupervisor::repair_member() try {
   if (status.state == MemberState::kServing && status.needs_replacement()) discard_damaged_member(status);
   if (get_status().has_raft_leader) {
     maintain_member(get_status());
-    return kMaintenanceInterval;
+    if (!status.has_unreadable_ledger() || status.voter_count > 1) return kMaintenanceInterval;
   }
   check_free_space();
   if (!status.may_stop) return kRepairInterval;
   const bool is_joining = status.state == MemberState::kJoining && !check_join_progress();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const NodeStatus* leader = find_raft_leader(statuses);
-  if (leader == nullptr) {
+  if (leader == nullptr || coordinator_.has_sole_start_failed(statuses)) {
     coordinator_.restart_cluster(statuses);
   } else if (is_joining) {
     promote_member(leader->node, get_status());

@@ -13,12 +13,14 @@ class RestartCoordinator {
 
   // Runs a round if it is this node's task and one is due. Throws ClusterError with what the cluster waits for.
   void restart_cluster(const std::vector<NodeStatus>& statuses);
+  // Whether the member that the last round started alone cannot load the ledger. It leads, but needs another round.
+  bool has_sole_start_failed(const std::vector<NodeStatus>& statuses) const;
   // Call it while the member has a leader.
   void reset_backoff();
 
  private:
-  void record_failed_round(const std::vector<NodeStatus>& statuses);
-  void run_round();
+  void record_failed_round(const RestartPlan& plan, const std::vector<NodeStatus>& statuses);
+  void run_round(const RestartPlan& previous_plan);
 
   const LiveConfig& config_;
   PeerClient& peers_;

@@ -136,8 +136,11 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
   RestartPlan plan = plan_from_intact_disks(disks);
   if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
     return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
+  // An earlier release cannot start alone.
+  const bool needs_quorum = plan.newest_disk.peer_urls.empty() && plan.empty_starter_count == 0;
   for (const NodeDisk& disk : disks) {
-    if (std::ranges::count(plan.starter_names, disk.node_name) > 0 && has_voter_outside_round(*disk.state, disks))
+    if (!needs_quorum && std::ranges::count(plan.starter_names, disk.node_name) > 0 &&
+        has_voter_outside_round(*disk.state, disks))
       plan.start_alone();
   }
   std::string damages;
