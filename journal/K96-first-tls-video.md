@@ -44,3 +44,12 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   video stops for about 2.2 s, against 1.2 s in the release.
 - Starting the camera over TLS passes, as does resuming it after 12 s. A change of address stops video for about 1 s
   (once 2.8 s with saturated cores), against 1.4 to 1.7 s on ec7ab6e.
+
+## Video after a failover
+
+A model-run test found that a relay's crash stopped a TLS caller's downlink video for 2.3 s, against 1.1 to 1.7 s on
+ec7ab6e. Every failover from a silent TLS link limited both directions to audio, because a timeout of TCP can hide a
+fall of the capacity. The probes that lift that limit now had to wait for the video stream too.
+
+A connection that has ended is no such timeout, so its failover keeps the known capacities. The longest gap on real
+processes fell to 0.6 s. `TlsFailoverTest` fails without the change. A host that dies silently still takes the slow way.

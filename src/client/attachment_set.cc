@@ -292,8 +292,9 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
 void AttachmentSet::promote_standby(RelayConnection& standby) {
   RelayConnection& primary = *connections_.front();
   if (primary.get_link() != nullptr && !primary.is_remote()) {
-    // A timeout of TCP after a fall of the capacity looks like a crash, and hides the limits of both directions.
-    const bool has_stalled = primary.uses_tls() && primary.get_link()->is_suspect();
+    // A timeout of TCP after a fall of the capacity looks like a dead host, and hides the limits of both directions.
+    const bool has_stalled =
+        primary.uses_tls() && primary.get_link()->is_suspect() && !primary.get_policy().get_stream_policy().is_closed();
     const std::optional<DataRate> capacity =
         has_stalled ? primary.get_policy().get_audio_only_capacity() : primary.get_policy().get_capacity();
     if (capacity) standby.get_policy().adopt_capacity(context_.now, *capacity);

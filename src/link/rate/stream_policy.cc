@@ -90,7 +90,8 @@ void StreamPolicy::adjust_decision(const LinkSummary& summary, bool is_audio_onl
   rate.discards_stream_video = is_stalled_;
   rate.batch_delay = rate.control_interval = is_congested_ ? kCongestedBatchDelay : 0ms;
   rate.control_waits_for_audio = rate.control_waits_for_audio || rate.capacity;
-  rate.queue_delay = summary.last_receive_time <= close_time_ ? 0ms : kMaxTcpTimeout;
+  is_closed_ = summary.last_receive_time <= close_time_;
+  rate.queue_delay = is_closed_ ? 0ms : kMaxTcpTimeout;
   // TCP's stalls make the capacity look lower than it is, so audio yields only to a lasting backlog.
   if (round_trip_time < kDeliveryDeadline) rate.audio_lead_bytes = rate.max_audio_backlog_bytes = kUnlimitedBytes;
   sends_copies_ = round_trip_time > kMinCopiedRoundTripTime && !is_audio_only;

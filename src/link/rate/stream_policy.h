@@ -11,7 +11,10 @@ class StreamPolicy {
  public:
   void record_feedback(const LinkSummary& summary, const LinkFeedback& feedback);
   // The TCP connection has ended, so no retransmission explains the silence that follows.
-  void record_close(Instant now) { close_time_ = now; }
+  void record_close(Instant now) {
+    close_time_ = now;
+    is_closed_ = true;
+  }
   // Call first in each update. Returns whether video may still be waiting for the handshake of its stream, so that its
   // delay says nothing about the link.
   bool track_video_start(const LinkSummary& summary, bool has_video);
@@ -25,6 +28,8 @@ class StreamPolicy {
   DataRate limit_video_rate(DataRate rate) const;
 
   bool is_active() const { return is_active_; }
+  // Whether nothing has arrived since record_close.
+  bool is_closed() const { return is_closed_; }
   // Whether all that the link has beside original audio is needed for TCP's retransmissions.
   bool is_congested() const { return is_congested_; }
 
@@ -47,6 +52,7 @@ class StreamPolicy {
   bool is_video_starting_ = false;
   bool sends_copies_ = false;
   bool is_active_ = false;
+  bool is_closed_ = false;
   bool is_congested_ = false;
 };
 
