@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kExpiryTolerance = 25ms;
 // A packet within that tolerance may still wait this long for its one transmission.
 constexpr Duration kMinQueueTime = 5ms;
-// Until a relay has mesh time, it gives each transit packet this long for repair.
+// Without a proven mesh time, a relay gives each packet at least this long for repair.
 constexpr Duration kDefaultRepairTime = 100ms;
 // A neighbour whose last datagram is this recent is alive. It is less than suspicion takes after a crash.
 constexpr Duration kRecentReceiveTime = 50ms;
@@ -295,8 +295,9 @@ Duration Forwarder::get_time_left(const PacketHeader& header) const {
   // A send time in the future must not buy a packet more repair.
   const Duration age = std::max(mesh_time - expand_send_time(header.send_time_ms, mesh_time), Duration{});
   const Duration time_left = kDeliveryDeadline - age - header.delay_ahead;
-  // An unproven estimate may be wrong by any amount, and so may a stamp during a step, so no packet expires then.
-  return worker_.clock->is_proven && !worker_.clock->is_stepping ? time_left : std::max(time_left, Duration{});
+  // An unproven estimate may be wrong by any amount, and so may a stamp during a step, so no packet expires then
+  // or loses its repair.
+  return worker_.clock->is_proven && !worker_.clock->is_stepping ? time_left : std::max(time_left, kDefaultRepairTime);
 }
 
 bool Forwarder::drop_if_expired(const PacketHeader& header) {
