@@ -1,6 +1,6 @@
 # K110: a CPU shortage costs more calls than it must
 
-Open.
+Partly fixed.
 
 ## How it showed
 
@@ -28,6 +28,25 @@ Shedding earlier at the onset. Whole calls, simulated, as means of 12 seeds:
 Both also shed calls that larger batches and paired audio would have carried, and both leave a seed at 4.5%. A delay of 60 ms cost a
 quarter of the calls at 170% (4 seeds). None was kept, because real relays already shed too much at such loads.
 
-## Test
+## Fix
 
-tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml is expected to fail.
+Loads of 170, 220 and 300% all start with a growth of about 0.2. They differ 0.1 s after audio is paired: only at 300% has the queue
+passed 80 ms and still grows. Calls are now shed then, and enough of them to drain the queue in half a second.
+
+| Whole calls, simulated, 8 seeds | Load of 300% | Load of 220% |
+|---|---|---|
+| Before | 13% (0 to 66) | 92% |
+| That rule with the usual cut, from 50 ms | 39% (1 to 64) | 91% |
+| With twice the drain, from 50 ms | 55% (44 to 61) | 89% |
+| The same from 80 ms (chosen) | 55% (44 to 61) | 90% |
+
+All calls stay whole at 170%, and none at 400%, as before (4 seeds each).
+
+Real runs on a heavily loaded machine neither confirm nor refute the gain, and most were invalid. At 170%, six runs kept 59 to 88% of the
+calls whole, against 0 to 100% before; the valid ones had 62, 79 and 88%, against 74 and 100%. At 250 and 300%, five of six runs kept
+none, against four of six.
+
+## Tests
+
+`CpuShortage.SuddenOverloadLeavesTheCallsThatFitWhole` keeps no call whole without the fix.
+tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml, now at 400%, is expected to fail.
