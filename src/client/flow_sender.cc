@@ -68,13 +68,14 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   const std::optional<SendStamp> stamp = context_.clock.create_stamp(context_.now, offer_time);
   if (primary == nullptr || !stamp) return std::nullopt;
   if (stamp->scale == kUnprovenScale && stream != Stream::kReport) return std::nullopt;
-  const TimeScaleId scale = stream == Stream::kReport && is_clock_offer(payload) ? kUnprovenScale : stamp->scale;
-  const MeshTime send_time = stamp->time;
-  if (send_time < newest_send_time_ - kMaxSendTimeRegression) {
+  if (stamp->time < newest_send_time_ - kMaxSendTimeRegression) {
     epoch_ = context_.entropy.draw_integer();
-    newest_send_time_ = send_time;
+    newest_send_time_ = stamp->time;
   }
-  newest_send_time_ = std::max(newest_send_time_, send_time);
+  newest_send_time_ = std::max(newest_send_time_, stamp->time);
+  const bool is_offer = stream == Stream::kReport && is_clock_offer(payload);
+  const TimeScaleId scale = is_offer ? kUnprovenScale : stamp->scale;
+  const MeshTime send_time = is_offer ? context_.clock.get_offer_send_time(offer_time, *stamp) : stamp->time;
 
   // Reports update the peer's estimate of this round trip, so an outdated estimate must not make them expire.
   const Duration peer_access_delay = stream == Stream::kReport ? 0us : peer_.get_report().access_round_trip_time;

@@ -178,7 +178,9 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   ClockOffer offer{.scale = offered_clocks_.front().scale,
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
-                   .is_before_step = is_before_step(now)};
+                   .is_before_step = is_before_step(now),
+                   .has_stepped_back = mesh_clock_.get_step_distance() < 0us,
+                   .has_stepped_forward = mesh_clock_.get_step_distance() > 0us};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
   if (offer.latest_mesh_time) offer.peer_clock_cost = peer_clock_cost_;
   if (const OfferedClock& previous = offered_clocks_.back(); offer.peer_clock_cost && previous.scale != offer.scale)
@@ -186,8 +188,26 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   return offer;
 }
 
+MeshTime CallClock::get_offer_send_time(Instant now, const SendStamp& stamp) const {
+  const std::optional<TimeBounds> estimate = estimate_time(now);
+  const bool is_disputed = mesh_clock_.is_disputed() && stamp.scale == kMeshScale;
+  return is_disputed && estimate ? std::clamp(estimate->earliest, stamp.time, stamp.time + kMaxProvenWidth)
+                                 : stamp.time;
+}
+
+bool CallClock::has_peer_followed_step(Instant now, const ClockOffer& offer) const {
+  const Duration distance = mesh_clock_.get_step_distance();
+  if (distance < 0us ? offer.has_stepped_back : offer.has_stepped_forward) return true;
+  // A peer that joined after the step has seen none. Across a large step, the offer's age shows which time it has.
+  const std::optional<TimeBounds> bounds = mesh_clock_.get_bounds_after_step(now);
+  if (std::chrono::abs(distance) < kMaxProvenOfferDelay || !bounds || !offer.latest_mesh_time) return false;
+  const Duration age = bounds->latest + kMinWideInterval - *offer.latest_mesh_time;
+  return age >= 0us && age < kMaxProvenOfferDelay;
+}
+
 void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
   if (offer.scale == kMeshScale || offer.scale == kUnprovenScale) return;
+  if (has_peer_followed_step(now, offer)) mesh_clock_.accept_step();
   if (offer.requests_offer) peer_request_time_ = now;
   const bool is_new_clock = !peer_clock_ || peer_clock_->scale != offer.scale;
   // A peer that has just joined has missed the earlier offers.

@@ -71,6 +71,8 @@ class CallClock {
 
   // Returns an offer if one is due. It must be sealed on kUnprovenScale, which every peer can open.
   std::optional<ClockOffer> create_offer(Instant now, Random& random);
+  // The send time for an offer. Relays would take stamp for expired if it covers the time before a step.
+  MeshTime get_offer_send_time(Instant now, const SendStamp& stamp) const;
   void receive_offer(Instant now, const ClockOffer& offer);
 
  private:
@@ -96,6 +98,7 @@ class CallClock {
 
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
   bool is_before_step(Instant now) const;
+  bool has_peer_followed_step(Instant now, const ClockOffer& offer) const;
 
   CallerClock mesh_clock_;
   // Mesh time by the backend's bound, and by the application's clock. Each is ignored while it contradicts mesh_clock_.

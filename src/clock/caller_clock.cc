@@ -27,6 +27,8 @@ void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time,
   original_offset_ = is_disputed ? std::optional(original) : std::nullopt;
   if (old_samples->overlaps(*new_samples)) return;
   step_time_ = reply_time;
+  step_distance_ =
+      new_samples->min > old_samples->max ? new_samples->min - old_samples->max : new_samples->max - old_samples->min;
   const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;
   previous_offset_ = old_offset->widen_by(2 * get_max_drift(kTransitionDuration));
   transition_end_time_ = is_near ? reply_time + kTransitionDuration : kDistantPast;
@@ -41,6 +43,11 @@ std::optional<OffsetInterval> CallerClock::get_offset(Instant local_time) const 
 
 std::optional<TimeBounds> CallerClock::get_bounds(Instant local_time) const {
   const std::optional<OffsetInterval> offset = get_offset(local_time);
+  return offset ? std::optional(to_time_bounds(local_time, *offset)) : std::nullopt;
+}
+
+std::optional<TimeBounds> CallerClock::get_bounds_after_step(Instant local_time) const {
+  const std::optional<OffsetInterval> offset = filter_.get_interval(local_time);
   return offset ? std::optional(to_time_bounds(local_time, *offset)) : std::nullopt;
 }
 

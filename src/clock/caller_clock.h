@@ -14,16 +14,20 @@ class CallerClock {
   // is_holdover, the earlier samples do not expire.
   void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time, bool is_holdover = false);
 
-  // For a step that the relays have announced. The peer follows it too, so the time before it need not stay covered.
+  // For a step that the peer follows too, so the time before it need not stay covered.
   void accept_step() { original_offset_.reset(); }
   // Whether the samples have stepped, and the bounds still cover the time before that because the peer may have kept
   // it.
   bool is_disputed() const { return original_offset_.has_value(); }
   // When a sample last contradicted the earlier ones.
   Instant get_step_time() const { return step_time_; }
+  // The least distance of that step, with its sign. Zero without one.
+  Duration get_step_distance() const { return step_distance_; }
 
   // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
   std::optional<TimeBounds> get_bounds(Instant local_time) const;
+  // The same without the time before a step.
+  std::optional<TimeBounds> get_bounds_after_step(Instant local_time) const;
 
  private:
   std::optional<OffsetInterval> get_offset(Instant local_time) const;
@@ -33,6 +37,7 @@ class CallerClock {
   OffsetInterval previous_offset_;
   Instant transition_end_time_ = kDistantPast;
   Instant step_time_ = kDistantPast;
+  Duration step_distance_{};
   // From before the first such sample, until the samples return to it or its drift reaches them.
   std::optional<DriftingInterval> original_offset_;
 };

@@ -25,6 +25,9 @@ struct ClockOffer {
   bool requests_offer = false;
   // The sender's primary announces a step, and latest_mesh_time is still on the time before it.
   bool is_before_step = false;
+  // The direction of the last step of the sender's mesh time, if it has seen one.
+  bool has_stepped_back = false;
+  bool has_stepped_forward = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
   // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
@@ -34,8 +37,8 @@ struct ClockOffer {
   std::optional<Reading> previous_clock;
 
   auto tie_fields() {
-    return std::tie(marker, scale, time, requests_offer, is_before_step, latest_mesh_time, peer_clock_cost,
-                    previous_clock);
+    return std::tie(marker, scale, time, requests_offer, is_before_step, has_stepped_back, has_stepped_forward,
+                    latest_mesh_time, peer_clock_cost, previous_clock);
   }
 };
 
