@@ -28,7 +28,6 @@ constexpr Duration kMinStreamLossDelay = 30ms;
 // At 15% loss, a link becomes suspect twice within this time every few minutes, but hardly three times.
 constexpr Duration kSuspicionWindow = 1s;
 // Assumed for a link that does so and delivers nothing.
-constexpr double kMaxHiddenLossFraction = 0.05;
 constexpr double kRepeatedSuspicionLossFraction = 0.3;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
