@@ -74,6 +74,38 @@ class DamagedDiskTest : public SupervisionTest {
   }
 };
 
+TEST_F(DamagedDiskTest, SoleStartLeavesOutADatabaseWhoseIndexSkipsAnEntry) {
+  create_cluster();
+  admit_call("first");
+  std::this_thread::sleep_for(500ms);
+  // The database of a crashed member lags its log in the same way, by up to 100 ms.
+  const size_t leader = cluster_->wait_for_leader();
+  const fs::path directory = cluster_->get_data_directory(leader) / "etcd";
+  cluster_->signal_node(leader, SIGSTOP);
+  std::this_thread::sleep_for(50ms);
+  const std::string database = read_file(directory / "member/snap/db", 1 << 30);
+  cluster_->signal_node(leader, SIGCONT);
+  for (const char* name : {"second", "third", "fourth", "fifth"}) admit_call(name);
+  wait_until_each_node_has_all_calls();
+  const size_t follower = (leader + 1) % 3;
+  kill_nodes({(leader + 2) % 3, follower});
+  wait_for_problem(leader, "a restart needs every node");
+  cluster_->kill_node(leader);
+  write_file_atomically(directory / "member/snap/db", database);
+  const RaftDiskState disk = read_disk_state(directory).value();
+  ASSERT_EQ(disk.log_damage, "");
+  const auto encode_index = [](uint64_t index) {
+    const auto bytes = std::bit_cast<std::array<char, sizeof index>>(htobe64(index));
+    return "consistent_index" + std::string(bytes.begin(), bytes.end());
+  };
+  write_file_atomically(
+      directory / "member/snap/db",
+      absl::StrReplaceAll(database, {{encode_index(disk.database_index), encode_index(disk.database_index + 3)}}));
+  start_nodes({leader, follower});
+  run_recover_command(leader);
+  expect_all_calls_present();
+}
+
 // The replaced node keeps its vote, so the disk that a round selects starts alone.
 TEST_F(DamagedDiskTest, SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne) {
   create_cluster();

@@ -5,11 +5,16 @@
 
 #include <fstream>
 #include <optional>
+#include <protozero/exception.hpp>
 #include <string>
+
+#include "runtime/control/supervisor/protobuf_message.h"
 
 namespace wovenline {
 namespace {
 
+// Above etcd's limit on a request.
+constexpr uint32_t kMaxValueSize = 16 << 20;
 // The layouts are those of bbolt's page.go, db.go and bucket.go, in the machine's byte order.
 struct BoltPageHeader {
   uint64_t id;
@@ -93,14 +98,20 @@ class BoltFile {
     return bucket.root_page == 0 ? *offset + sizeof bucket : bucket.root_page * metadata.page_size;
   }
 
-  // Returns the offset of the highest key under a page.
-  std::optional<uint64_t> find_last_key(uint64_t page_offset, uint64_t page_size) {
+  std::string read_leaf_value(uint64_t element_offset) {
+    const auto element = read_value<BoltLeafElement>(element_offset);
+    return read_bytes(element_offset + element.key_offset + element.key_size,
+                      std::min(element.value_size, kMaxValueSize));
+  }
+
+  // Returns the offset of the element with the highest key under a page.
+  std::optional<uint64_t> find_last_element(uint64_t page_offset, uint64_t page_size) {
     static_assert(sizeof(BoltBranchElement) == sizeof(BoltLeafElement));
     for (int depth = 0; depth < kMaxTreeDepth; ++depth) {
       const auto header = read_value<BoltPageHeader>(page_offset);
       if (header.element_count == 0) break;
       const uint64_t offset = page_offset + sizeof header + (header.element_count - 1) * sizeof(BoltLeafElement);
-      if (header.flags == kLeafPageFlag) return offset + read_value<BoltLeafElement>(offset).key_offset;
+      if (header.flags == kLeafPageFlag) return offset;
       page_offset = read_value<BoltBranchElement>(offset).child_page * page_size;
     }
     return std::nullopt;
@@ -138,9 +149,18 @@ DatabasePosition read_database_position(const std::filesystem::path& database_fi
   const auto read_integer = [&](std::optional<uint64_t> offset) {
     return offset ? be64toh(file.read_value<uint64_t>(*offset)) : 0;
   };
-  // Each key of the bucket "key" starts with a revision.
-  return {read_integer(file.find_value(*meta_bucket, "consistent_index")),
-          read_integer(file.find_last_key(*key_bucket, metadata->page_size))};
+  DatabasePosition position{.index = read_integer(file.find_value(*meta_bucket, "consistent_index"))};
+  const std::optional<uint64_t> offset = file.find_last_element(*key_bucket, metadata->page_size);
+  if (!offset) return position;
+  // Each key of the bucket "key" starts with a revision, and its value is a KeyValue of mvccpb/kv.proto.
+  position.revision = read_integer(*offset + file.read_value<BoltLeafElement>(*offset).key_offset);
+  const std::string bytes = file.read_leaf_value(*offset);
+  try {
+    const ProtobufMessage entry(bytes);
+    return {position.index, position.revision, std::string(entry.get_bytes(1)), std::string(entry.get_bytes(5))};
+  } catch (const protozero::exception&) {
+    return position;
+  }
 }
 
 }  // namespace wovenline

@@ -8,6 +8,7 @@
 #include "net/file_descriptor.h"
 #include "runtime/control/supervisor/etcd_database.h"
 #include "runtime/control/supervisor/etcd_log_file.h"
+#include "runtime/control/supervisor/skipped_write_detector.h"
 #include "runtime/support/files.h"
 
 namespace wovenline {
@@ -68,6 +69,7 @@ struct LogContents {
       state.last_index = data.get_integer(3);
       // An entry replaces all earlier ones from its index on.
       changes.erase(changes.lower_bound(state.last_index), changes.end());
+      skipped_writes.add_entry(state.last_index, data.get_integer(1) == kNormalEntry ? data.get_bytes(4) : "");
       if (data.get_integer(1) == kConfigurationEntry) {
         const ProtobufMessage change = data.get_message(4);
         changes[state.last_index] = {change.get_integer(2), change.get_integer(3), std::string(change.get_bytes(4))};
@@ -83,6 +85,7 @@ struct LogContents {
   std::map<uint64_t, MembershipChange> changes;
   fs::path last_file;
   EtcdLogPosition end_position;
+  SkippedWriteDetector skipped_writes;
 };
 
 struct LogRemainder {
@@ -162,9 +165,9 @@ void apply_membership_changes(LogContents& log) {
 std::optional<LogContents> read_log(const fs::path& etcd_directory) try {
   const std::vector<fs::path> paths = list_log_files(etcd_directory);
   if (paths.empty()) return std::nullopt;
-  LogContents log{.last_file = paths.back()};
   // Before the log, so that the database of a running member does not appear to be ahead of it.
   const DatabasePosition database = read_database_position(etcd_directory / "member/snap/db");
+  LogContents log{.last_file = paths.back(), .skipped_writes = SkippedWriteDetector(database)};
   log.state.database_index = database.index;
   log.state.database_revision = database.revision;
   log.state.is_sole_start_pending = fs::exists(etcd_directory / kSoleStartFileName);
@@ -187,6 +190,10 @@ std::optional<LogContents> read_log(const fs::path& etcd_directory) try {
   if (log.state.database_index > log.state.last_index + kMaxMissingEntryCount) {
     throw ClusterError(fmt::format("{} is damaged: its database has index {}, but its log ends at {}",
                                    etcd_directory.string(), log.state.database_index, log.state.last_index));
+  }
+  if (const auto index = log.skipped_writes.find_skipped_entry(); index && log.state.log_damage.empty()) {
+    log.state.log_damage = fmt::format("the database of {} has index {}, but lacks entry {}", etcd_directory.string(),
+                                       database.index, *index);
   }
   return log;
 } catch (const ClusterError&) {

@@ -29,7 +29,7 @@ struct RaftDiskState {
   uint64_t database_revision = 0;
   // True between begin_sole_start and end_sole_start.
   bool is_sole_start_pending = false;
-  // Why the log is readable only up to last_index; empty if it is intact.
+  // Why the log is readable only up to last_index, or would be replayed only in part; empty if it is intact.
   std::string log_damage;
 
   // False if the disk has only the entries that `bootstrap` writes, and so no ledger.
