@@ -25,6 +25,12 @@ of ec7ab6e.
 A search still reads every file: an index was rejected, because operators may edit and move the files. A node that drops
 packets delays the command by 20 s instead of 5.
 
+## Test of the fix
+
+A model-run test found that one node's hung disk then delayed the command for the whole hour
+(`control_fixes2/hung_record_file_blocks_lookup.py`). A node now answers its pending searches with 503 once it has read
+nothing for 20 s (`CallRecordTest.SearchThatReadsNothingTimesOut`).
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -142,13 +142,23 @@ TEST(CallRecordTest, LookupOutlastsTheTimeoutOfOtherRequestsAndIgnoresAPausedNod
                                [](const HttpRequest&, const HttpResponder&) {});
   const std::jthread writer([fifo = add_endless_file(cluster)]() mutable {
     const FileDescriptor open_fifo = std::move(fifo);
-    std::this_thread::sleep_for(HttpServerConfig().handler_timeout + 3s);
+    for (Duration elapsed{}; elapsed < HttpServerConfig().handler_timeout + 3s; elapsed += 1s) {
+      std::this_thread::sleep_for(1s);
+      EXPECT_EQ(write(open_fifo.get(), "\n", 1), 1);
+    }
     const std::string line = R"({"call_id": "one", "internal_id": "1", "end_time": ""})";
     EXPECT_GT(write(open_fifo.get(), line.data(), line.size()), 0);
   });
   ControlClient client({{cluster.get_url(0), "http://" + paused_node.get_local_address().to_string()},
                         read_trimmed_file(cluster.get_directory() / "api.token")});
   EXPECT_EQ(fetch_call_view(client, "one").at("records").size(), 1);
+}
+
+TEST(CallRecordTest, SearchThatReadsNothingTimesOut) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  const FileDescriptor fifo = add_endless_file(cluster);
+  EXPECT_TRUE(cluster.send_request(0, "GET", "/v1/call-records?call_id=one", "", 60s).has_status(503));
 }
 
 TEST(CallRecordTest, StopCancelsASearch) {

@@ -21,7 +21,9 @@ constexpr Duration kLossLogInterval = 1min;
 constexpr size_t kFileCount = 8;
 constexpr std::string_view kLiveSessionFileName = "live-sessions";
 // A search reads every file, which takes about a second per gigabyte.
-constexpr int kMaxWaitingSearchCount = 4;
+constexpr size_t kMaxWaitingSearchCount = 4;
+constexpr Duration kSearchStallTimeout = 20s;
+constexpr Duration kStallCheckInterval = 1s;
 
 // A crash or a full disk can cut the last line short, and the next record must not continue it.
 void terminate_last_line(const fs::path& path) {
@@ -127,20 +129,35 @@ void CallRecordLog::search_records(const HttpRequest& request, const HttpRespond
   const std::string call_name = request.find_query_parameter("call_id").value_or("");
   if (call_name.empty())
     return respond(make_error_response(400, "invalid_request", "the parameter call_id is required"));
-  if (waiting_search_count_ >= kMaxWaitingSearchCount)
+  const std::scoped_lock lock(responder_mutex_);
+  if (search_responders_.size() > kMaxWaitingSearchCount)
     return respond(make_error_response(503, "overloaded", "too many searches of the call records are waiting"));
-  ++waiting_search_count_;
+  if (search_responders_.empty()) search_progress_time_ = read_monotonic_clock();
+  search_responders_.push_back(respond);
   search_thread_.post_task([this, call_name, respond] {
-    --waiting_search_count_;
+    const auto report_progress = [this] {
+      if (search_stop_source_.stop_requested()) throw std::runtime_error("the search was cancelled");
+      search_progress_time_ = read_monotonic_clock();
+    };
     try {
       respond(make_json_response(
-          {{"records", fs::exists(config_.directory)
-                           ? find_call_records(config_.directory, call_name, search_stop_source_.get_token())
-                           : nlohmann::json::array()}}));
+          {{"records", fs::exists(config_.directory) ? find_call_records(config_.directory, call_name, report_progress)
+                                                     : nlohmann::json::array()}}));
     } catch (const std::exception& error) {
       respond(make_error_response(500, "internal_error", error.what()));
     }
+    const std::scoped_lock end_lock(responder_mutex_);
+    search_responders_.pop_front();
   });
+}
+
+Duration CallRecordLog::fail_stalled_searches() {
+  const std::scoped_lock lock(responder_mutex_);
+  if (read_monotonic_clock() - search_progress_time_.load() > kSearchStallTimeout) {
+    for (const HttpResponder& respond : search_responders_)
+      respond(make_error_response(503, "timeout", "reads of " + config_.directory.string() + " do not return"));
+  }
+  return kStallCheckInterval;
 }
 
 }  // namespace wovenline

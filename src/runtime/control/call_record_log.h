@@ -2,6 +2,8 @@
 // here loses records, and never delays or fails an admission.
 #pragma once
 
+#include <deque>
+
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/live_session_file.h"
 #include "runtime/control/supervisor/periodic_thread.h"
@@ -30,6 +32,8 @@ class CallRecordLog {
   Duration write_ended_calls();
   // Throws if the disk is nearly full or the write fails.
   void write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays);
+  // Answers every pending search once the running one has stopped reading, as on a hung disk.
+  Duration fail_stalled_searches();
   void require_free_space() const;
   // Logs a failure, after which a later call replaces the whole file.
   void save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions);
@@ -44,9 +48,13 @@ class CallRecordLog {
   uint64_t logged_loss_count_ = 0;
   std::string last_error_;
   Instant loss_log_time_ = kDistantPast;
-  std::atomic<int> waiting_search_count_ = 0;
   std::stop_source search_stop_source_;
+  std::atomic<Instant> search_progress_time_;
+  std::mutex responder_mutex_;
+  // Of the running search, and then of the waiting ones.
+  std::deque<HttpResponder> search_responders_;
   WorkerPool search_thread_{1};
+  PeriodicThread stall_thread_{[this] { return fail_stalled_searches(); }};
   std::optional<PeriodicThread> write_thread_;
 };
 

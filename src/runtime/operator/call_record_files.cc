@@ -30,14 +30,15 @@ void merge_same_call(json& record, json other) {
     record["end_time"] = other.at("end_time");
 }
 
-void search_file(const fs::path& path, const std::string& call_name, const std::stop_token& stop_token, json& records) {
+void search_file(const fs::path& path, const std::string& call_name, const ProgressCallback& report_progress,
+                 json& records) {
   std::ifstream file(path);
   if (!file) throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), std::strerror(errno)));
   // Parsing every line would take a minute per gigabyte.
   const std::string quoted_name = json(call_name).dump(-1, ' ', false, json::error_handler_t::replace);
   std::string line(kMaxLineSize, '\0');
   while (file.getline(line.data(), kMaxLineSize)) {
-    if (stop_token.stop_requested()) throw std::runtime_error("the search of " + path.string() + " was cancelled");
+    report_progress();
     if (std::strstr(line.c_str(), quoted_name.c_str()) == nullptr) continue;
     const json record = json::parse(line.c_str(), nullptr, false);
     if (record.contains("internal_id") && record.value("call_id", json()) == call_name)
@@ -49,10 +50,11 @@ void search_file(const fs::path& path, const std::string& call_name, const std::
 
 }  // namespace
 
-json find_call_records(const fs::path& path, const std::string& call_name, const std::stop_token& stop_token) try {
+json find_call_records(const fs::path& path, const std::string& call_name,
+                       const ProgressCallback& report_progress) try {
   json records = json::array();
   if (!fs::is_directory(path)) {
-    search_file(path, call_name, stop_token, records);
+    search_file(path, call_name, report_progress, records);
     return records;
   }
   // A rotation during the search then renames files only to names that are read later.
@@ -60,7 +62,7 @@ json find_call_records(const fs::path& path, const std::string& call_name, const
   for (const fs::path& file : fs::directory_iterator(path)) {
     if (file.extension() == ".jsonl") files_by_stem[file.stem()] = file;
   }
-  for (const auto& [stem, file] : files_by_stem) search_file(file, call_name, stop_token, records);
+  for (const auto& [stem, file] : files_by_stem) search_file(file, call_name, report_progress, records);
   return records;
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("cannot read call records from {}: {}", path.string(), error.code().message()));
