@@ -4,11 +4,19 @@
 
 **Cause.** The first answer chose a link's family, and a link that was acknowledged was never dialled again.
 
-**Fix.** The call remembers the family that failed. Its links on the other one send it a hello every 2 s, and return after the trial that also leads from TLS to UDP, unless that adds over 20 ms.
-A call whose path is too slow also tests the other family, and takes it if that saves 40 ms. This covers an outage at the call's start.
+**Fix.** A primary whose family costs the call something sends the other a hello every 2 s, and moves after the trial that also leads from TLS to UDP. The standbys follow.
 
-**Test.** Both cases of `DualStackTest` failed before the fix. In the original case, audio resumes within a second of IPv4, and all layers return.
+| Cost | Condition of the move |
+|---|---|
+| The path is too slow | It saves 40 ms |
+| Video is limited, and a failure forced the call onto this family | It adds at most 20 ms. After further failures it waits 1 to 16 minutes |
+| Three suspicions in a second | No move was forced in the last minute |
 
-**Cost.** One hello per relay every 2 s while the first family stays unusable.
+**What failed.** The first fix always returned to the family that had failed. A model-run test (`call_fixes2/access/call_returns_to_bad_family.py`) found that calls then left faultless IPv6 for flapping
+or throttled IPv4, with 60 to 95% of their audio.
+
+**Tests.** `DualStackTest`. Its two cases of a slow family failed before the first fix, and `CallerDoesNotLeaveAFaultlessFamily...` before the second. In the original case, audio and all layers return.
+
+**Cost.** One hello every 2 s while that cost lasts.
 
 **Limit.** A call that starts on a narrow but timely family stays on it.

@@ -300,6 +300,11 @@ void AttachmentSet::promote_standby(RelayConnection& standby) {
     if (capacity) standby.get_policy().adopt_capacity(context_.now, *capacity);
     context_.heartbeat.downlink_kbit_s = has_stalled ? kStalledDownlinkKbitS : primary.get_state().downlink_kbit_s;
   }
+  const bool is_ipv4 = standby.get_link()->get_path().remote.ip.is_ipv4();
+  if (const Link* link = primary.get_link(); link != nullptr && link->is_suspect() &&
+                                             link->get_path().remote.ip.is_ipv4() != is_ipv4 &&
+                                             standby.get_health_change_time() > primary.get_health_change_time())
+    context_.family_history.record_change(context_.now, is_ipv4, true);
   primary.set_primary(false);
   primary.demotion_time = context_.now;
   standby.set_primary(true);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/client_types.h"
+#include "client/family_history.h"
 #include "clock/call_clock.h"
 #include "wire/access_messages.h"
 
@@ -33,8 +34,7 @@ struct CallContext {
   Instant excess_audio_time = kDistantPast;
   // The rise of the round trip to the primary with which the call was last whole.
   Duration harmless_delay{};
-  // Set once one IP family has failed while the other worked, or has proven faster.
-  std::optional<bool> prefers_ipv4;
+  FamilyHistory family_history;
 
   bool is_call_degraded() const { return heartbeat.reason != StatusReason::kNone; }
   uint32_t get_uptime_ms() const { return std::min<int64_t>((now - start_time) / 1ms, UINT32_MAX); }

@@ -1,6 +1,7 @@
 #include "client/relay_connection.h"
 
 #include "link/rate/access_policy.h"
+#include "wire/video_limit.h"
 
 namespace wovenline {
 namespace {
@@ -22,8 +23,10 @@ constexpr Duration kTlsHelloInterval = 200ms;
 // margin, they must fit into a second.
 constexpr int kFallbackRoundTripCount = 4;
 constexpr Duration kMaxFallbackTime = 750ms;
-// The round trip that another IP family must save. A return to the preferred one may cost half of this.
+// The round trip that another IP family must save. A return to the former one may cost half of this.
 constexpr Duration kMinFamilyGain = 40ms;
+// The round trip that it may add if the present one is throttled.
+constexpr Duration kMaxFamilyEscapeCost = 100ms;
 constexpr Duration kMinStreamLossDelay = 30ms;
 // At 15% loss, a link becomes suspect twice within this time every few minutes, but hardly three times.
 constexpr Duration kSuspicionWindow = 1s;
@@ -80,10 +83,9 @@ bool RelayConnection::receive_datagram(const DatagramHeader& header, const Netwo
 
 void RelayConnection::handle_acceptance(const Acceptance& acceptance, const NetworkPath& source) {
   const bool changes_family = link_ && !uses_tls() && is_other_family(source.remote);
-  const bool is_ipv4 = source.remote.ip.is_ipv4();
   if ((uses_tls() || changes_family) && is_healthy() && source.transport == Transport::kUdp) {
     const Duration gain = min_round_trip_time_ - acceptance.round_trip_time;
-    if (changes_family && gain < (context_.prefers_ipv4 == is_ipv4 ? -kMinFamilyGain / 2 : kMinFamilyGain)) return;
+    if (changes_family && gain < get_min_family_gain().value_or(Duration::max())) return;
     if (!udp_trial_.is_running()) {
       udp_trial_address_ = source.remote;
       next_hello_time_ = context_.now;
@@ -94,8 +96,9 @@ void RelayConnection::handle_acceptance(const Acceptance& acceptance, const Netw
       return;
   }
   udp_trial_.record_new_link();
-  if (changes_family && source.transport == Transport::kUdp)
-    context_.prefers_ipv4 = is_healthy() ? is_ipv4 : context_.prefers_ipv4.value_or(!is_ipv4);
+  if (changes_family && primary_)
+    context_.family_history.record_change(context_.now, source.remote.ip.is_ipv4(),
+                                          !is_healthy() || has_repeated_suspicion());
   // The relay was left for a fault of UDP, not of its own.
   if (!uses_tls() && source.transport == Transport::kTls) demotion_time = kDistantPast;
   start_link(acceptance, source);
@@ -378,14 +381,23 @@ bool RelayConnection::is_other_family(const SocketAddress& address) const {
   return address.ip.is_ipv4() != link_->get_path().remote.ip.is_ipv4();
 }
 
-// The first answer chooses the family of a link, and during an outage of the better one it comes from the worse.
-bool RelayConnection::needs_other_family() const {
-  const bool is_too_slow = primary_ && context_.heartbeat.reason == StatusReason::kPathTooSlow;
-  if ((!context_.prefers_ipv4 && !is_too_slow) || state_.service.relay_overloaded) return false;
-  return std::ranges::any_of(contact_.addresses, [&](const SocketAddress& address) {
-    return can_reach(address) && is_other_family(address) &&
-           (is_too_slow || context_.prefers_ipv4 == address.ip.is_ipv4());
-  });
+// The first answer chooses the family of a link, and during an outage of the better one it comes from the worse. A
+// family that has failed may fail again, so a primary leaves only one that costs the call something.
+std::optional<Duration> RelayConnection::get_min_family_gain() const {
+  const auto is_alternative = [this](const SocketAddress& address) {
+    return can_reach(address) && is_other_family(address);
+  };
+  if (uses_tls() || state_.service.relay_overloaded || std::ranges::none_of(contact_.addresses, is_alternative))
+    return std::nullopt;
+  const FamilyHistory& history = context_.family_history;
+  if (primary_ && has_repeated_suspicion() && history.allows_escape(context_.now)) return -kMaxFamilyEscapeCost;
+  const bool is_limited =
+      get_policy().get_video_payload_rate() || decode_rate_limit(state_.service.downlink_video_limit);
+  if (primary_ ? is_limited && history.allows_return(context_.now)
+               : history.has_moved_to(!link_->get_path().remote.ip.is_ipv4()))
+    return -kMinFamilyGain / 2;
+  if (primary_ && context_.heartbeat.reason == StatusReason::kPathTooSlow) return kMinFamilyGain;
+  return std::nullopt;
 }
 
 void RelayConnection::update_dial() {
@@ -393,8 +405,8 @@ void RelayConnection::update_dial() {
   const bool is_udp_retry_due =
       (dial_ || unchanged_time >= udp_trial_.get_retry_interval()) && !udp_throttle_.is_udp_suspended(context_.now);
   const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
-                          needs_early_tls() || is_udp_throttled() ||
-                          ((uses_tls() || needs_other_family()) && is_udp_retry_due);
+                          needs_early_tls() || is_udp_throttled() || (uses_tls() && is_udp_retry_due) ||
+                          ((is_udp_retry_due || has_repeated_suspicion()) && get_min_family_gain());
   if (!needs_dial || close_time != kNever) return dial_.reset();
   if (dial_) return;
   const Ticket& ticket = context_.ticket;
@@ -422,8 +434,7 @@ void RelayConnection::send_hellos(DatagramSink& sink, bool allow_tls) {
   for (const SocketAddress& address : contact_.addresses) {
     if (!can_reach(address)) continue;
     if (is_trial && address != udp_trial_address_) continue;
-    if (tries_udp || (is_healthy() && is_other_family(address) && needs_other_family()))
-      sink.send_datagram({address}, hello);
+    if (tries_udp || (is_other_family(address) && get_min_family_gain())) sink.send_datagram({address}, hello);
     unreported_hello_bytes_ += hello.size() + address.ip.get_header_size();
     if (tries_tls) sink.send_datagram({address, {}, Transport::kTls}, hello);
   }

@@ -124,7 +124,8 @@ class RelayConnection final : private MessageHandler {
   ptrdiff_t count_recent_suspicions() const;
   bool can_reach(const SocketAddress& address) const;
   bool is_other_family(const SocketAddress& address) const;
-  bool needs_other_family() const;
+  // The round trip that the other IP family must save to replace this link, or nullopt if there is no reason to try it.
+  std::optional<Duration> get_min_family_gain() const;
   bool is_udp_throttled() const;
   Duration get_unchanged_time() const { return context_.now - std::max(health_change_time_, link_start_time_); }
   bool needs_early_tls() const;

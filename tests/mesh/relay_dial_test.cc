@@ -308,35 +308,71 @@ TEST_F(RelayDialTest, NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach) {
   EXPECT_EQ(get_statistics().primary_relay, 2);
 }
 
-// The parameter is when the outage of IPv4 begins.
-class DualStackTest : public RelayDialTest, public testing::WithParamInterface<Duration> {};
+class DualStackTest : public RelayDialTest {
+ protected:
+  // passes_udp_ applies to IPv4 only.
+  void start_dual_stack_call(Duration ipv6_delay) {
+    const IpAddress ipv6{{0x20, 0x01, 0x0d, 0xb8}};
+    Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4});
+    ticket.region = "a";
+    // The port names the relay.
+    for (RelayContact& relay : ticket.relays) relay.addresses.push_back({ipv6, relay.id});
+    caller_ = &mesh_.add_caller(ticket);
+    mesh_.filter = [=, this, caller_ipv6 = SocketAddress{ipv6, 9}](MemoryMesh::Datagram& datagram) {
+      if (datagram.source == caller_->address && datagram.destination == mesh_.get_address(4)) return false;
+      if (datagram.destination.ip != ipv6)
+        return (datagram.source != caller_->address && datagram.destination != caller_->address) || passes_udp_({});
+      const bool is_downlink = datagram.destination == caller_ipv6;
+      datagram.source = is_downlink ? SocketAddress{ipv6, datagram.source.ip.bytes.back()} : caller_ipv6;
+      datagram.destination = is_downlink ? caller_->address : mesh_.get_address(datagram.destination.port);
+      datagram.arrival_time += ipv6_delay;
+      return true;
+    };
+  }
 
-TEST_P(DualStackTest, CallerLeavesASlowFamilyWhenTheOtherReturns) {
-  const IpAddress ipv6{{0x20, 0x01, 0x0d, 0xb8}};
-  Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4});
-  ticket.region = "a";
-  // The port names the relay.
-  for (RelayContact& relay : ticket.relays) relay.addresses.push_back({ipv6, relay.id});
-  caller_ = &mesh_.add_caller(ticket);
-  const SocketAddress caller_ipv6{ipv6, 9};
-  mesh_.filter = [&, outage_time = mesh_.get_time() + GetParam()](MemoryMesh::Datagram& datagram) {
-    if (datagram.source == caller_->address && datagram.destination == mesh_.get_address(4)) return false;
-    if (datagram.destination.ip != ipv6) {
-      return (datagram.source != caller_->address && datagram.destination != caller_->address) ||
-             mesh_.get_time() < outage_time || mesh_.get_time() > outage_time + 3s;
-    }
-    const bool is_downlink = datagram.destination == caller_ipv6;
-    datagram.source = is_downlink ? SocketAddress{ipv6, datagram.source.ip.bytes.back()} : caller_ipv6;
-    datagram.destination = is_downlink ? caller_->address : mesh_.get_address(datagram.destination.port);
-    datagram.arrival_time += 220ms;
-    return true;
-  };
-  mesh_.run_for(GetParam() + 6s);
-  EXPECT_EQ(measure_received_audio(2s), 1);
-  EXPECT_LT(get_statistics().access_round_trip_time, 50ms);
+  void interrupt_ipv4() {
+    block_udp();
+    mesh_.run_for(3s);
+    throttle_udp(1000, 1000);
+  }
+
+  void expect_return_to_ipv4() {
+    mesh_.run_for(3s);
+    EXPECT_EQ(measure_received_audio(2s), 1);
+    EXPECT_LT(get_statistics().access_round_trip_time, 50ms);
+  }
+};
+
+TEST_F(DualStackTest, CallerLeavesASlowFamilyWhenTheOtherReturns) {
+  start_dual_stack_call(220ms);
+  mesh_.run_for(4s);
+  for (int outage_index = 0; outage_index < 3; ++outage_index) {
+    interrupt_ipv4();
+    expect_return_to_ipv4();
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(RelayDial, DualStackTest, testing::Values(0s, 4s));
+TEST_F(DualStackTest, CallerLeavesASlowFamilyOnWhichItStarted) {
+  start_dual_stack_call(220ms);
+  interrupt_ipv4();
+  expect_return_to_ipv4();
+}
+
+TEST_F(DualStackTest, CallerDoesNotLeaveAFaultlessFamilyForOneThatHasFailed) {
+  start_dual_stack_call(5ms);
+  mesh_.run_for(4s);
+  interrupt_ipv4();
+  throttle_udp(20, 300);
+  EXPECT_EQ(measure_received_audio(20s), 1);
+}
+
+TEST_F(DualStackTest, CallerLeavesAThrottledFamily) {
+  start_dual_stack_call(25ms);
+  mesh_.run_for(4s);
+  throttle_udp(20, 10);
+  mesh_.run_for(2s);
+  EXPECT_EQ(measure_received_audio(20s), 1);
+}
 
 TEST_F(RelayDialTest, UdpToATooDistantRelayDoesNotPreventTlsToANearOne) {
   start_call();
