@@ -9,7 +9,7 @@ Placement looked for a missing family only among the live relays of the caller's
 
 ## Fix
 
-It also searches all other regions, and then the relays that are down.
+It also searches all other regions, and then the relays that have been down for up to a minute.
 
 ## Test
 
@@ -17,5 +17,10 @@ The two `PlacementTest.TicketHasTheOnlyRelayOfAnAddressFamily*` tests.
 
 ## Cost
 
-While no relay of a family is live, each admission scans all relays, and each ticket's last spare is a relay that is
-down.
+In that minute, each admission scans all relays, and each ticket's last spare is a relay that is down. If such a call is
+abandoned, it stays until that relay returns or is removed.
+
+## Test of the fix
+
+A model-run test found that the first fix, which had no time limit, let a dead dual-stack relay hold back the release
+of all later calls (`control_fixes2/dead_dual_stack_relay_blocks_releases.py`).

@@ -11,6 +11,8 @@ namespace {
 constexpr double kMinBusyCpuLoad = 0.5;
 // With few callers, load is mostly transit or a stall, so a relay that is not saturated takes this many in any case.
 constexpr double kMinCpuHeadroomCallers = 40;
+// A relay that is down for longer may be gone, and would hold back the release of every call whose tickets list it.
+constexpr Duration kMaxRestartTime = 1min;
 
 // By reservations alone, a slow relay would get all new calls of its region whenever it is not saturated.
 void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
@@ -84,11 +86,13 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     if (!region) continue;
     relay_locations_[id] = {*region, static_cast<uint16_t>(regions_[*region].relays.size())};
     RegionRelay& relay = regions_[*region].relays.emplace_back(RegionRelay{.id = id});
-    for (const SocketAddress& address : contact.addresses) {
-      const size_t family_index = address.ip.is_ipv4() ? 0 : 1;
-      relay.has_family[family_index] = has_family_[family_index] = true;
-    }
     const RelayState* state = registry.find_relay(id);
+    if (state != nullptr && (now - state->report_time <= kMaxRestartTime || registry.is_running(now, *state))) {
+      for (const SocketAddress& address : contact.addresses) {
+        const size_t family_index = address.ip.is_ipv4() ? 0 : 1;
+        relay.has_family[family_index] = has_family_[family_index] = true;
+      }
+    }
     relay.is_draining = state != nullptr && state->report.draining;
     if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;

@@ -25,7 +25,7 @@ struct RegionRelay {
   double load_scale = 1;
   // The reservations that would saturate a busy relay, by its last report.
   uint32_t cpu_caller_limit = UINT32_MAX;
-  // IPv4 and IPv6.
+  // IPv4 and IPv6. Both are false if it has been down for long.
   std::array<bool, 2> has_family{};
   // Its last report was of a drain.
   bool is_draining = false;

@@ -76,6 +76,8 @@ TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyWhileItRestarts) {
   mesh_.set_running(6, false);
   run_for(3s);
   for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(testing::Contains(6)));
+  run_for(1min);
+  for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(Each(testing::Ne(6))));
 }
 
 TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyFromBeyondTheNeighbours) {
