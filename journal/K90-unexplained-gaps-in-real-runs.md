@@ -29,7 +29,14 @@ against 99.5, 99.6, 99.3 and 98.9%. The worst ones that were looked at miss 8 to
 
 ## Fix
 
-Not tried.
+A herd with stalls of all relays (15% of the time, 60 ms each) gave a gap of 1.24 s with the reason `congestion` on one of two simulated
+seeds, as in the real runs of `herding_small`. Three stalls in a row looked like a growing queue, so a relay at 20% load shed calls.
+The queue was gone 0.1 s later, but their senders needed over a second to resume.
+
+A worker that has hardly run now sheds only video for the first five samples of its queue. That seed's gap is 280 ms, and
+`CpuBudgetTest.ShedsCallsForConsecutiveStallsOnlyOnceTheyLast` is the test. A lasting loss of most of the CPU sheds calls up to 0.2 s later.
+Whether the real runs had this cause is not proven. A herd under a lasting CPU limit still loses audio; `herd_on_busy_relays.toml` is
+expected to fail.
 
 ## Test
 

@@ -38,6 +38,12 @@ constexpr Duration kOnsetTime = 1s;
 constexpr Duration kPairingDelay = 100ms;
 constexpr Duration kMaxPairedQueueDelay = 80ms;
 constexpr double kOnsetDrainGain = 2;
+// A queue that grows this fast, with under this share of the usual CPU and for at most this many samples, is probably
+// that of consecutive stalls, and drains by itself. A lasting shortage of that size makes all calls late anyway, so
+// they lose little by the wait.
+constexpr double kMinStallGrowth = 0.4;
+constexpr double kMaxStallCpuShare = 0.3;
+constexpr size_t kMaxStallSampleCount = 5;
 // A queue is standing if it has lasted this many samples and will not be gone within kMaxDrainTime.
 constexpr size_t kStandingSampleCount = 8;
 constexpr Duration kMaxDrainTime = 2s;
@@ -159,6 +165,10 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   const double drain_share =
       to_seconds(std::min<Duration>(min_delay, kDeliveryDeadline)) / to_seconds(kTargetDrainTime);
   if (drop_share >= kMinDropShare) return Excess{drop_share + std::max(growth, 0.0) + drain_share, true};
+  const double cpu_use = to_seconds(samples_.front().cpu_time) / to_seconds(samples_.front().interval);
+  if (cpu_use < kMaxStallCpuShare * cpu_use_ && growth >= kMinStallGrowth &&
+      backlog_sample_count_ <= kMaxStallSampleCount)
+    return Excess{growth + drain_share, false};
   // Near its capacity a worker falls behind in each slow moment of the host, so the queue's length then decides alone.
   const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
   if (!is_settled && has_audio_shortage_ && now - shortage_start_time_ >= kPairingDelay && growth > 0 &&

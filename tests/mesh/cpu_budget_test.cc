@@ -92,6 +92,16 @@ TEST_F(CpuBudgetTest, ShedsNothingForTheQueueOfAStall) {
   EXPECT_EQ(cut_count, 0);
 }
 
+TEST_F(CpuBudgetTest, ShedsCallsForConsecutiveStallsOnlyOnceTheyLast) {
+  run_for(2s, 0.2);
+  for (int count = 1; count <= 6; ++count) {
+    now += 62ms;
+    for (int rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);
+    budget.record_load(now, {62ms, 1ms, 1, count * 40ms, kRankCount / 2});
+    EXPECT_EQ(budget.get_limit() < kAllAudioLimit, count == 6) << "stall " << count;
+  }
+}
+
 TEST_F(CpuBudgetTest, ShedsNothingForTheExtraTrafficThatArrivedDuringALongStall) {
   run_for(1s, 0.6);
   queue_delay = 900ms;
