@@ -28,8 +28,9 @@ constexpr Duration kTrialRefillTime = 10s;
 constexpr size_t kTrialsPerRoundWhileLive = 3;
 constexpr size_t kMaxSearchCount = 64;
 // A dead region looks like a partition to every other relay, and accepts all their current trials when it returns. So
-// a relay with more adjacent regions than this, which probably all do the same, skips reviews in proportion.
-constexpr size_t kMaxFullRateRegionCount = 2;
+// a relay with more adjacent regions than this, which probably all do the same, skips reviews. Its rate falls with
+// the square of their number, because in a dense mesh the ends of a call can bridge a cut themselves.
+constexpr double kMaxFullRateRegionCount = 2;
 constexpr size_t kPartitionTrialsPerReview = 2;
 constexpr Duration kPartitionRetryInterval = 10s;
 
@@ -180,9 +181,9 @@ void NeighbourManager::start_trials(Instant now, const Topology& topology, Relay
 void NeighbourManager::start_partition_trials(Instant now, const Topology& topology) {
   const Directory& directory = topology.get_directory();
   std::erase_if(tried_unreachable_relays_, [&](RelayId relay) { return !failure_times_.contains(relay); });
-  if (failure_times_.empty() ||
-      random_.draw_below(find_adjacent_regions(topology).count() + 1) > kMaxFullRateRegionCount)
-    return;
+  if (failure_times_.empty()) return;
+  const double region_ratio = find_adjacent_regions(topology).count() / kMaxFullRateRegionCount;
+  if (random_.draw_fraction() * region_ratio * region_ratio > 1) return;
   RegionSet unreachable_regions;
   RegionSet cut_regions;
   for (RelayId neighbour : planned_) {
