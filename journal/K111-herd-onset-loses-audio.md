@@ -48,6 +48,12 @@ A detour that holds 60 to 100% of its new audio is offloaded up to 0.4 s later.
 
 The replay still overflows detours that hold less than twice their audio, before any feedback can arrive.
 
+A simulation of 320 relays and 53,000 flows had a background call with a gap of 1.9 s, after a cut, a narrowed detour, a crash and a
+pause. `herd_with_further_faults.toml` has those events on 14 relays, with churn. It did not show that gap: the longest was 655 ms before the fix and 575 ms after it,
+on 4 seeds of two variants. But 5 to 23% of the herd's windows are bad, about as before, so it is an expected failure. In one trace the
+worst flows lose about 20 packets when their egress pauses, and some of their detours cross the narrowed link. A higher score for paths
+with a full bottleneck gained nothing. The callers' recovery that sustains a collapse still has no failing seed.
+
 ## Tests
 
 `PathSelectorTest` has one test for each move: `AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTime`,

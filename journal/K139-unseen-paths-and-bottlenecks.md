@@ -39,13 +39,15 @@ that bring the route within the limit; without that, 1 of the 8 seeds lost audio
 `RouterTest.PartitionedMeshReconnectsWithoutARequestAndReturnsToThePlan` covers keeping and releasing the trunks.
 
 The cost: every relay dials each relay of a dead region once, and then one every 10 s or more. At two trials a second per relay, 320
-simulated routers needed 4.3 s to converge after a region's restart, against 2.2 s before. The rate now falls with the number of
-regions that a relay reaches: 3.2 s, and a peak of 523 kbit/s against 480. If only one pair of two regions of n relays works, the first pass
-takes up to n/2 s in a chain, and about 14 times that among 40 regions. A call from or to either region still searches at once.
+simulated routers needed 4.3 s to converge after a region's restart, against 2.2 s before. A rate that falls with the number of
+regions that a relay reaches gave 3.2 s, and one that falls with its square (chosen) 2.0 s. If only one pair of two regions of n relays works, the first pass
+takes up to n/2 s in a chain, and about 400 times that among 40 regions. A call from or to either region still searches at once.
 
 ## What remains
 
-- Priorities do not hold between region pairs on one bottleneck. A scenario cannot express such a bottleneck, so this has no test.
+- Priorities do not hold between region pairs on one bottleneck. Each pair has its own controller, and nothing tells them that
+  their queues are one. That needs the detection of shared bottlenecks, which was not tried. In `SharedBottleneckTest`, an expected
+  failure, one call keeps all of video1 while another gets 6% of video0. Both keep their audio.
 - A caller that reaches no relay it knows, and queues that downloads keep on both access links, were not investigated.
 
 ## Report of its tester

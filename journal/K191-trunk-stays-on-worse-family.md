@@ -22,7 +22,7 @@ addresses is dialled after 200 ms.
 
 ## Tests
 
-Both `TrunkAddressTest`s.
+The first two `TrunkAddressTest`s fail without the fix.
 
 ## Cost
 
@@ -32,3 +32,4 @@ hello every 0.4 s.
 ## What remains
 
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
+`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -25,7 +26,7 @@ class TrunkAddressTest : public testing::Test {
       const bool is_ipv4 = datagram.destination.ip.is_ipv4();
       datagram.arrival_time += is_ipv4 ? 0ms : ipv6_delay_;
       ipv6_datagram_count_ += is_ipv4 ? 0 : 1;
-      return !is_ipv4 || !is_ipv4_cut_;
+      return is_ipv4 ? !is_ipv4_cut_ : !is_ipv6_narrow_ || mesh_.pass_bottleneck(datagram, 20us, idle_time_);
     };
     mesh_.run_for(3s);
   }
@@ -35,6 +36,8 @@ class TrunkAddressTest : public testing::Test {
   MemoryMesh::Caller& receiver_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1}));
   Duration ipv6_delay_ = 2ms;
   bool is_ipv4_cut_ = false;
+  bool is_ipv6_narrow_ = false;
+  Instant idle_time_;
   int ipv6_datagram_count_ = 0;
 };
 
@@ -58,6 +61,17 @@ TEST_F(TrunkAddressTest, TrunkSwitchesPromptlyAndStaysOnAnEquallyFastFamily) {
   ipv6_datagram_count_ = 0;
   mesh_.run_for(1s);
   EXPECT_GE(ipv6_datagram_count_, 100);
+}
+
+TEST_F(TrunkAddressTest, TrunkLeavesANarrowFamilyOfEqualDelay) {
+  sender_.payload_sizes[1] = 700;
+  is_ipv4_cut_ = is_ipv6_narrow_ = true;
+  mesh_.run_for(2s);
+  is_ipv4_cut_ = false;
+  mesh_.run_for(15s);
+  const auto shares = mesh_.measure_delivery(sender_, receiver_, 5s);
+  EXPECT_GE(shares[0], 0.98);
+  report_expected_failure(shares[1] < 0.9, "a trunk stays on a narrow IP family whose delay is no longer");
 }
 
 }  // namespace
