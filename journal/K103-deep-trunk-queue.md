@@ -35,6 +35,18 @@ queue that make it late drain in 580 ms. With 140 ms to react and 310 ms of adde
 Only dropping audio would shorten that, but the first feedback that shows the depth of the queue arrives after about 1
 s.
 
+## What is forced
+
+In a trace of `deep_trunk_queue` (gap 1,011 ms), video stops 220 ms after the fall, 60 ms more than a round trip. The
+trunk then sends 650 of 1,400 kbit/s. The path tolerates about 260 of the 500 ms of queue, and the rest drains in
+240 / (1 - 650 / 1,400) = 450 ms. With the 260 ms by which audio is then delayed, that makes 930 ms. Audio sent more
+than 740 ms after the fall cannot end the gap within 1 s, and the first sample of the forward queue arrives after 820
+ms. Dropping audio sooner would be a guess that interrupts the healthy direction of every one-way fall. On 40 other
+simulated trunks and 30 pairs of access links, 13 and 2 had a gap over 1 s, as on ec7ab6e.
+
+The long gaps with three relays a region are not forced. On seed 4 (3.2 s), the reporting trunks sent only 200 to 600 of
+940 kbit/s while the queue stood. The source of the other bytes was not identified.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -30,3 +30,10 @@ long by itself.
 ## Cost
 
 None measured: 30 seeds each of `trunk_fall`, `mobile_failover` and `packet_queue` have the same audio.
+
+## Shedding sooner (failed)
+
+In a trace of `audio_overload_hits_old_calls`, shedding begins 0.75 s after the first report of loss. It waits both for
+250 datagrams and for TCP to yield. On six seeds, the old calls have 28% of bad windows. With 60 datagrams they have
+24%, and 10% if the wait for TCP is removed too, which would shed calls whenever a transfer starts.
+Neither change was kept.

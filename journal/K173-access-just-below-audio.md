@@ -48,3 +48,15 @@ None measured. 80 seeds of each of the six scorecard families with access links 
 
 A standing queue with overflow as the only evidence gave 81%, but slowed the audio of calls that share a link: their
 worst flows lost 2 points. So did a ratio of 0.7 or more.
+
+## Test of the fix
+
+A model-run test on real processes found that the new limit outlived a fall of 2 s. Audio stayed at 55% for 7 s if the
+path was then longer, and under 98% for 20 s beside a download, since no pulse ran behind any delay.
+
+Such a limit now grows without pulses: by 20% a second while there is no queue, and by 60% in its first 2 s or while the
+ratio exceeds 1.5. `AccessDipTest` covers both cases. On 30 simulated dips, the worst flows had 94.8% of the next 10 s
+before the fix, 85% with pulses alone, and have 95.0% now. Clean links still lose up to 3% of those 10 s, which they did
+not before. On 80 lasting falls, audio is 84.6 against 85.5%.
+
+Growing by 30% behind any queue left those falls 75%, and lifting the limit after 3 s left them 79%.

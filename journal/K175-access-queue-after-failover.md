@@ -20,6 +20,10 @@ link's own queue grew, the false capacity could not explain it, and that renewed
 A queue in the 800 ms after a link adopts a capacity counts as its own. And the detector of K173 withdraws a verdict on
 other traffic, whatever led to it.
 
+The same false verdict arose in the moment before a fall of the capacity is measured (`access_fall` seed 880040, with a
+gap of 2.2 s). With 16 ms of jitter at 1.5 Mbit/s, that detector sees nothing. So a fall that explains the queue now
+withdraws a verdict of the last 2 s. `CrossTrafficDetectorTest` covers that.
+
 ## Tests
 
 `OwnAccessQueueTest.QueueDoesNotGrowAfterAFailover`. On 12 seeds, gaps over 1 s fell from 6 to none, and the mean of the

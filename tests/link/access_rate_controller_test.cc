@@ -111,6 +111,18 @@ TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAu
   EXPECT_GE(rate_.pacing_rate, kEssentialRate);
 }
 
+TEST(CrossTrafficDetectorTest, FallOfTheCapacityThatExplainsTheQueueWithdrawsTheCertainty) {
+  for (const auto& [capacity_mbit_s, stays_certain] : {std::pair(1.5, false), {2.5, true}}) {
+    CrossTrafficDetector detector;
+    Instant now{10s};
+    // 1.4 Mbit/s.
+    const AccessSpan span({.send_time = now}, {.send_time = now + 20ms, .arrival_time = 20ms, .delivered_bytes = 3500});
+    for (int index = 0; index < 25; ++index) detector.add_sample(now += 20ms, span, 50ms, DataRate::from_mbit_s(4));
+    detector.record_capacity_fall(now, DataRate::from_mbit_s(capacity_mbit_s));
+    EXPECT_EQ(detector.is_certain(now), stays_certain) << capacity_mbit_s;
+  }
+}
+
 // Advances sample by 20 ms each time.
 void add_samples(SharedLinkLimiter& limiter, AccessSample& sample, int sample_count, int delivered_size, int lost_size,
                  Duration queue_delay) {

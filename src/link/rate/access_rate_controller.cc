@@ -68,6 +68,10 @@ constexpr Duration kSpareCapacityMemory = 30s;
 constexpr Duration kMaxOwnQueueTime = 2500ms;
 // The other signals hardly lower the capacity below this multiple of the audio.
 constexpr double kMaxSaturatedAudioGain = 1.3;
+// Of a capacity that audio alone has filled, per second. The second applies while the fall may be brief or over.
+constexpr double kSaturatedGrowth = 0.2;
+constexpr double kFastSaturatedGrowth = 0.6;
+constexpr Duration kMaxBriefSaturationTime = 2s;
 
 // A frame that is lost behind this much queue has overflowed it.
 constexpr Duration kMinOverflowDelay = 13ms;
@@ -168,7 +172,7 @@ bool AccessRateController::had_spare_capacity(Instant now) const {
 
 // Slowing audio down drains a queue that is the link's own, and only loses audio behind that of other traffic.
 void AccessRateController::detect_saturation(Instant now, const AccessSpan& span) {
-  if (capacity_ > demand_.peak_essential_rate * kCopiedAudioGain) saturated_rate_.reset();
+  if (saturated_rate_) raise_saturated_capacity(now, span.send_duration);
   const std::optional<QueuedInterval> interval =
       saturation_.add_sample(span, get_standing_queue_delay(), get_random_loss_fraction());
   if (!interval || demand_.is_muted) return;
@@ -180,12 +184,27 @@ void AccessRateController::detect_saturation(Instant now, const AccessSpan& span
   const bool is_narrow = interval->throughput < demand_.peak_essential_rate * kMaxSaturatedAudioGain;
   if (interval->source != QueuedInterval::Source::kOwnTraffic || !(is_narrow || cross_traffic_.is_certain(now))) return;
   adopt_capacity(now, interval->throughput);
+  if (!saturated_rate_) saturation_start_time_ = now;
   if (is_narrow) saturated_rate_ = capacity_;
   saturation_time_ = now;
   drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
   loss_.set_random_loss_fraction(saturation_.get_unqueued_loss_fraction());
   cross_traffic_ = {};
   has_cross_traffic_ = is_policed_ = false;
+}
+
+// Such a limit drops audio, and pulses would take seconds to lift it. So the audio itself probes.
+void AccessRateController::raise_saturated_capacity(Instant now, Duration elapsed) {
+  const bool is_shared = saturation_.suggests_other_traffic();
+  if (capacity_ >= get_min_lossy_capacity()) {
+    if (is_shared || capacity_ > demand_.peak_essential_rate * kCopiedAudioGain) saturated_rate_.reset();
+    return;
+  }
+  const bool is_draining = now <= drain_end_time_;
+  const bool may_be_brief = now - saturation_start_time_ < kMaxBriefSaturationTime;
+  double growth = is_draining || delay_.has_queue() ? 0 : kSaturatedGrowth;
+  if (is_shared || (may_be_brief && !(is_draining && delay_.has_queue()))) growth = kFastSaturatedGrowth;
+  if (!measurement_) capacity_ += capacity_ * (growth * to_seconds(std::min(elapsed, kThroughputSpan)));
 }
 
 void AccessRateController::raise_capacity(Instant now) {
@@ -252,14 +271,16 @@ void AccessRateController::start_measurement(Instant now, const Measurement& mea
   const DataRate max_capacity = get_capacity().value_or(kMaxCapacity);
   measurement_ = measurement;
   measurement_->signal = sample_;
-  if (saturated_rate_) measurement_->min_capacity = std::min(measurement.min_capacity, *saturated_rate_);
+  if (saturated_rate_ && !loss_test_) measurement_->min_capacity = std::min(measurement.min_capacity, *saturated_rate_);
   measurement_->max_capacity = max_capacity;
   is_limited_ = true;
   signal_time_ = now;
   loss_.discard_run();
   continue_measurement(now);
   WOVENLINE_ASSERT(capacity_ <= max_capacity, "a congestion signal never raises the capacity");
-  prober_.postpone_pulses(now, capacity_ * kMaxSteadyCapacityRatio < max_capacity);
+  const bool has_fallen = capacity_ * kMaxSteadyCapacityRatio < max_capacity;
+  prober_.postpone_pulses(now, has_fallen);
+  if (has_fallen) cross_traffic_.record_capacity_fall(now, capacity_);
 }
 
 void AccessRateController::continue_measurement(Instant now) {
@@ -356,7 +377,7 @@ AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& de
 void AccessRateController::update_probing(Instant now) {
   if (prober_.is_active() || measurement_ || loss_test_ || now < drain_end_time_) return;
   if (get_excess_delay() > cross_traffic_.get_max_queue_delay(now)) return;
-  if (saturated_rate_ && get_standing_queue_delay() > kMinOverflowDelay) return;
+  if (saturated_rate_ && capacity_ < get_min_lossy_capacity()) return;
   // A pulse adds no delay to a queue that is already full, and would pass.
   if (const auto limit = shared_link_.get_limit(); limit && capacity_ >= std::max(*limit, get_min_lossy_capacity()))
     return;

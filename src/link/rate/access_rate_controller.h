@@ -107,6 +107,7 @@ class AccessRateController {
   void restart_detection();
   bool had_spare_capacity(Instant now) const;
   void detect_saturation(Instant now, const AccessSpan& span);
+  void raise_saturated_capacity(Instant now, Duration elapsed);
   void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
   void detect_excess_loss(Instant now, const AccessSample& previous);
@@ -132,13 +133,14 @@ class AccessRateController {
   AccessDemand demand_;
   DataRate capacity_;
   DataRate burst_rate_;
-  // The throughput of a link that audio alone has filled, until the capacity holds the audio twice.
+  // The throughput of a link that audio alone has filled, until it holds the audio twice or is seen to be shared.
   std::optional<DataRate> saturated_rate_;
   bool is_limited_ = false;
   bool is_policed_ = false;
   // As of the newest sample.
   bool has_cross_traffic_ = false;
   Instant signal_time_ = kDistantPast;
+  Instant saturation_start_time_ = kDistantPast;
   Instant saturation_time_ = kDistantPast;
   // Until then, a queue may remain from before adopt_capacity.
   Instant replay_end_time_ = kDistantPast;

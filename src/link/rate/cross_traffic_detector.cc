@@ -10,6 +10,8 @@ constexpr Duration kMinForeignDelay = 18ms;
 constexpr Duration kMinForeignTime = 250ms;
 // TCP empties a short queue after each loss, and takes seconds to fill it again.
 constexpr Duration kMemoryTime = 5s;
+// Until a fall of the capacity is measured, the model takes the link's own queue for that of other traffic.
+constexpr Duration kMaxFallDetectionTime = 2s;
 // With the first on both callers' links, or the second on one, audio is about to be late.
 constexpr Duration kMaxUncertainQueueDelay = 110ms;
 constexpr Duration kMaxCertainQueueDelay = 250ms;
@@ -27,6 +29,10 @@ void CrossTrafficDetector::add_sample(Instant now, const AccessSpan& span, Durat
   }
   if (unexplained_duration_ >= kMinForeignTime) {
     const Duration busy_time = (capacity * kCertainCapacityShare).get_time_for(unexplained_bytes_);
+    if (!is_certain(now)) {
+      certainty_time_ = now;
+      certainty_rate_ = DataRate::from_bytes(unexplained_bytes_, unexplained_duration_);
+    }
     is_certain_ = is_certain(now) || unexplained_duration_ - busy_time > queue_delay / 2 + kMinForeignDelay;
     detection_time_ = now;
     if (is_certain_) long_queue_time_ = kDistantPast;
@@ -41,6 +47,11 @@ void CrossTrafficDetector::record_own_queue(Instant now, Duration queue_delay) {
   if (queue_delay <= get_max_queue_delay(now)) return;
   long_queue_time_ = now;
   is_certain_ = false;
+}
+
+void CrossTrafficDetector::record_capacity_fall(Instant now, DataRate capacity) {
+  if (now - certainty_time_ < kMaxFallDetectionTime && certainty_rate_ > capacity * kCertainCapacityShare)
+    is_certain_ = false;
 }
 
 bool CrossTrafficDetector::has_cross_traffic(Instant now) const {

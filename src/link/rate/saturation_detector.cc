@@ -14,6 +14,7 @@ constexpr Duration kMinLongQueueDelay = 50ms;
 // The squared error of the fit to the sizes, over that of the fit to the send times. Noise brings it towards 1.
 constexpr double kMaxOwnErrorRatio = 0.4;
 constexpr double kMinOtherErrorRatio = 2;
+constexpr double kMinSuggestiveErrorRatio = 1.5;
 // In square seconds. It makes two exact fits a tie.
 constexpr double kMinSquaredError = 1e-5;
 
@@ -51,10 +52,14 @@ std::optional<QueuedInterval> SaturationDetector::add_sample(const AccessSpan& s
   if (interval.duration < kIntervalDuration || (!overflows && queue_delay < kMinLongQueueDelay)) return std::nullopt;
   const double passed_bytes = std::min(interval.delivered_bytes / (1 - unqueued_loss_fraction_), interval.sent_bytes);
   QueuedInterval result{.throughput = DataRate::from_bytes(passed_bytes, interval.duration)};
-  const double error_ratio = interval.size_fit.get_squared_error() / interval.send_time_fit.get_squared_error();
+  const double error_ratio = interval.get_error_ratio();
   if (error_ratio < kMaxOwnErrorRatio) result.source = QueuedInterval::Source::kOwnTraffic;
   if (error_ratio > kMinOtherErrorRatio) result.source = QueuedInterval::Source::kOtherTraffic;
   return result;
+}
+
+bool SaturationDetector::suggests_other_traffic() const {
+  return interval_.duration >= kIntervalDuration / 2 && interval_.get_error_ratio() > kMinSuggestiveErrorRatio;
 }
 
 }  // namespace wovenline

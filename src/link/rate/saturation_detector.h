@@ -22,6 +22,8 @@ class SaturationDetector {
   // that the sample completes, if any.
   std::optional<QueuedInterval> add_sample(const AccessSpan& span, Duration queue_delay, double random_loss_fraction);
 
+  // Weaker evidence than add_sample gives, but sooner, and for a queue of any length.
+  bool suggests_other_traffic() const;
   // The random loss before the queue began.
   double get_unqueued_loss_fraction() const { return unqueued_loss_fraction_; }
 
@@ -41,6 +43,8 @@ class SaturationDetector {
     double delivered_bytes = 0;
     Fit size_fit;
     Fit send_time_fit;
+
+    double get_error_ratio() const { return size_fit.get_squared_error() / send_time_fit.get_squared_error(); }
   };
 
   // While the queue stands. The second starts halfway through the first, and then replaces it.
