@@ -9,7 +9,7 @@ Placement looked for a missing family only among the live relays of the caller's
 
 ## Fix
 
-It also searches all other regions, and then the relays that have been down for up to a minute.
+It also searches all other regions, and then the relays that have been down for up to 15 s.
 
 ## Test
 
@@ -17,10 +17,12 @@ The two `PlacementTest.TicketHasTheOnlyRelayOfAnAddressFamily*` tests.
 
 ## Cost
 
-In that minute, each admission scans all relays, and each ticket's last spare is a relay that is down. If such a call is
+In that time, each admission scans all relays, and each ticket's last spare is a relay that is down. If such a call is
 abandoned, it stays until that relay returns or is removed.
 
 ## Test of the fix
 
 A model-run test found that the first fix, which had no time limit, let a dead dual-stack relay hold back the release
 of all later calls (`control_fixes2/dead_dual_stack_relay_blocks_releases.py`).
+That case admits its calls 20 s after the crash, and still failed with a limit of a minute. 15 s, which routing also
+allows for a restart, covers a restart of the process but not a reboot.

@@ -12,7 +12,7 @@ constexpr double kMinBusyCpuLoad = 0.5;
 // With few callers, load is mostly transit or a stall, so a relay that is not saturated takes this many in any case.
 constexpr double kMinCpuHeadroomCallers = 40;
 // A relay that is down for longer may be gone, and would hold back the release of every call whose tickets list it.
-constexpr Duration kMaxRestartTime = 1min;
+constexpr Duration kMaxRestartTime = 15s;
 
 // By reservations alone, a slow relay would get all new calls of its region whenever it is not saturated.
 void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {

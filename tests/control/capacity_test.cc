@@ -76,7 +76,7 @@ TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyWhileItRestarts) {
   mesh_.set_running(6, false);
   run_for(3s);
   for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(testing::Contains(6)));
-  run_for(1min);
+  run_for(15s);
   for (const CallRecord& record : offer_calls(50)) ASSERT_THAT(record.placement, Each(Each(testing::Ne(6))));
 }
 
