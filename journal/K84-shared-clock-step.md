@@ -30,6 +30,10 @@ relays agree, and proved unnecessary. During the notice before the step, both ca
 peer's clock then costs no more than mesh time. In `shared_clock_step_on_a_long_call.toml` the gap falls from 2,240 to 21 ms, and likewise for steps of -60 ms, ±300 ms and +1 s (simulated). Before a step of over 2 s
 the relays' intervals do not widen, so callers cannot tell the two sides apart; that gap stays at 360 ms.
 
+The first version used the current bounds until a sample contradicted them. A caller that had joined during the wide intervals narrowed to the new time without a contradiction, and packets of 450 ms
+were delivered for 17 s (a model-run test, `call_fixes2/clocks/restart_before_shared_step.py`). Both callers now use a copy of their bounds from before the notice, which
+`StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep` checks.
+
 **What remains.** A relay that steps over 10 s after its neighbours, or has no NTP, follows them without a notice. Its long calls keep a gap of 2.3 s: `staggered_clock_step_on_a_long_call.toml`.
 
 ## Report of its tester

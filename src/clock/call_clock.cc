@@ -62,6 +62,10 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (mesh_clock_.is_disputed()) wide_bounds_time_ = now;
   // With a precise interval, this relay would have bounded mesh time to about one round trip.
   const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now);
+  if (bounds && sample.is_from_primary && now - step_notice_time_ > kWideSampleLifetime) {
+    const MeshTime origin{now.time_since_epoch()};
+    offset_before_notice_ = {{bounds->earliest - origin, bounds->latest - origin}, now};
+  }
   if (is_wide && (!bounds || bounds->get_width() >= now - sample.request_time + kMinWideInterval)) {
     wide_bounds_time_ = now;
   }
@@ -75,11 +79,16 @@ void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc
 void CallClock::discard_holdover(Instant now) {
   if (now - wide_sample_time_ > kWideSampleLifetime) return;
   mesh_clock_ = asserted_clock_ = {};
+  offset_before_notice_.reset();
   wide_bounds_time_ = now;
 }
 
-bool CallClock::is_before_step(Instant now) const {
-  return now - pending_step_time_ <= kWideSampleLifetime && now - mesh_clock_.get_step_time() > kMinStepInterval;
+std::optional<TimeBounds> CallClock::get_bounds_before_step(Instant now) const {
+  if (!offset_before_notice_ || now - pending_step_time_ > kWideSampleLifetime ||
+      now - mesh_clock_.get_step_time() <= kMinStepInterval) {
+    return std::nullopt;
+  }
+  return to_time_bounds(now, offset_before_notice_->get_offset_at(now));
 }
 
 std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
@@ -178,10 +187,13 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   ClockOffer offer{.scale = offered_clocks_.front().scale,
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
-                   .is_before_step = is_before_step(now),
                    .has_stepped_back = mesh_clock_.get_step_distance() < 0us,
                    .has_stepped_forward = mesh_clock_.get_step_distance() > 0us};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
+  if (const std::optional<TimeBounds> bounds = get_bounds_before_step(now); bounds && offer.latest_mesh_time) {
+    offer.is_before_step = true;
+    offer.latest_mesh_time = std::max(*offer.latest_mesh_time, bounds->latest);
+  }
   if (offer.latest_mesh_time) offer.peer_clock_cost = peer_clock_cost_;
   if (const OfferedClock& previous = offered_clocks_.back(); offer.peer_clock_cost && previous.scale != offer.scale)
     offer.previous_clock = ClockOffer::Reading{previous.scale, MeshTime{now.time_since_epoch() + previous.offset}};
@@ -219,8 +231,8 @@ void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
   }
   // While both callers have the mesh time from before a step, it proves a part of the offer's delay.
   MeshTime earliest_time = offer.time;
-  if (offer.is_before_step && offer.latest_mesh_time && is_before_step(now)) {
-    if (const std::optional<TimeBounds> bounds = get_mesh_bounds(now)) {
+  if (offer.is_before_step && offer.latest_mesh_time) {
+    if (const std::optional<TimeBounds> bounds = get_bounds_before_step(now)) {
       const Duration min_delay = bounds->earliest - *offer.latest_mesh_time;
       if (min_delay > 0us && min_delay < kMaxProvenOfferDelay) earliest_time += min_delay;
     }

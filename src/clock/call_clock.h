@@ -97,7 +97,8 @@ class CallClock {
   };
 
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
-  bool is_before_step(Instant now) const;
+  // While the primary announces a step: bounds on the mesh time before it.
+  std::optional<TimeBounds> get_bounds_before_step(Instant now) const;
   bool has_peer_followed_step(Instant now, const ClockOffer& offer) const;
 
   CallerClock mesh_clock_;
@@ -110,6 +111,8 @@ class CallClock {
   Instant step_notice_time_ = kDistantPast;
   // When the primary last announced a step that it had not taken yet.
   Instant pending_step_time_ = kDistantPast;
+  // Mesh time minus local time before that notice. Later samples can narrow to the new time without a contradiction.
+  std::optional<DriftingInterval> offset_before_notice_;
   // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
   Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;

@@ -23,7 +23,7 @@ struct ClockOffer {
   MeshTime time;
   // The sender's bounds on mesh time are wide or missing, so the peer should offer its clock too.
   bool requests_offer = false;
-  // The sender's primary announces a step, and latest_mesh_time is still on the time before it.
+  // The sender's primary announces a step, and latest_mesh_time also bounds the time before it.
   bool is_before_step = false;
   // The direction of the last step of the sender's mesh time, if it has seen one.
   bool has_stepped_back = false;

@@ -14,6 +14,7 @@ struct RelayClock {
   bool is_proven = true;
   // The relay's bounds minus true time.
   OffsetInterval error{-5ms, 5ms};
+  bool is_stepping = false;
 };
 
 constexpr RelayClock kRunningRelay{};
@@ -61,7 +62,9 @@ class CallClockTest : public testing::Test {
                                {relay_time + relay.error.min, relay_time + relay.error.max},
                                get_local_time(caller, time_),
                                relay.is_proven,
-                               &relay == caller.relays.data()});
+                               &relay == caller.relays.data(),
+                               0us,
+                               relay.is_stepping});
     }
   }
 
@@ -230,6 +233,25 @@ TEST(ClockOfferTest, IsNeverMistakenForAPeerReport) {
   EXPECT_TRUE(decode_clock_offer(encode_message(ClockOffer{}, buffer)));
   EXPECT_FALSE(decode_message<PeerReport>(encode_message(ClockOffer{}, buffer)));
   EXPECT_FALSE(decode_clock_offer(encode_message(PeerReport{}, buffer)));
+}
+
+TEST_F(CallClockTest, StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep) {
+  for (const Duration step : {120ms, -120ms}) {
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
+    const OffsetInterval both_times = new_time.extend_to(kRunningRelay.error);
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {{true, both_times}}}};
+    run_for(5s);
+    callers_[0].relays = {{true, both_times}};
+    run_for(5s);
+    for (Caller& caller : callers_) caller.relays = {{true, both_times, true}};
+    run_for(10s);
+    for (const size_t index : {1, 0}) {
+      callers_[index].relays = {{true, new_time, true}};
+      run_for(1s);
+    }
+    run_for(4s);
+    expect_proof_cost(31ms);
+  }
 }
 
 }  // namespace
