@@ -13,8 +13,10 @@ Three audio calls on four hops, simulated on 8 seeds, send 2.1 bytes per payload
 of 10 ms. All audio is on time. By reading, so few flows fill no parity block in time, so audio gets copies. Those must be a burst apart,
 and find few datagrams to share.
 
-With ten video calls, video2 is 93.8 to 98.1% on time, with a mean of 97.2%. `probe_storm` and `world_brownouts` were not run again, and
-have no small test.
+With ten video calls, video2 is 93.8 to 98.1% on time, with a mean of 97.2%.
+
+Simulated `probe_storm` peaks at 866 to 1,139 kbit/s per relay (target 1,000). With no call during its brownout, the same seed falls from
+1,083 to 589. So the excess is those calls' traffic and repair, not link-state updates. `world_brownouts` was not run again.
 
 ## What failed
 
