@@ -16,7 +16,8 @@ A dial keeps the first address that answers, and only a suspect lane was dialled
 
 ## Fix
 
-The end that dialled sends single hellos to the neighbour's other address. A reply replaces the session if its round trip is clearly
+If a lane sheds or has a round trip over 400 ms, the end that dialled
+sends single hellos to the neighbour's other address. A reply replaces the session if its round trip is clearly
 below the lowest that the session has seen, so neither a queue nor an equal path causes a switch. A suspect lane to a relay with two
 addresses is dialled after 200 ms.
 
@@ -26,10 +27,16 @@ The first two `TrunkAddressTest`s fail without the fix.
 
 ## Cost
 
-Between dual-stack relays, each lane has one more handshake a minute. While the other address is silent, a lane with media sends a
-hello every 0.4 s.
+Between dual-stack relays, such a lane has one more handshake a minute. While the other address is silent, it sends a
+hello every 0.4 s under media.
+
+## Test of the fix
+
+At first every lane moved to a faster address. A model-run test showed that trunks then left a clean family for one that had returned
+narrow or flapping, with gaps of up to 1.6 s (`link_fixes2/dual_stack/trunks_return_to_failing_family.py`). Adequate lanes now stay.
 
 ## What remains
 
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
-`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail.
+`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that sheds can also move to a faster family that is
+narrower still.

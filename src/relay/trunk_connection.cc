@@ -18,7 +18,10 @@ constexpr Duration kIdleProbeInterval = 2s;
 constexpr Duration kRedialDelay = 500ms;
 // Another address of the neighbour may work, and its handshake must fit into the second of promise 3.
 constexpr Duration kMultihomedRedialDelay = 200ms;
-// A lane probes the neighbour's other addresses at these intervals: while they are silent, and after a slower reply.
+// A lane is inadequate if it has shed within kShedMemory, or if it alone takes over half of a packet's deadline.
+constexpr Duration kShedMemory = 30s;
+constexpr Duration kMaxAdequateRoundTrip = kDeliveryDeadline;
+// It then probes the neighbour's other addresses at these intervals: while they are silent, and after a slower reply.
 constexpr Duration kBusyAddressProbeInterval = 400ms;
 constexpr Duration kIdleAddressProbeInterval = 10s;
 constexpr Duration kAnsweredAddressProbeInterval = 1min;
@@ -175,8 +178,11 @@ Instant TrunkConnection::run_maintenance() {
   report_measurement();
   const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
   lowest_round_trip_time_ = std::min(lowest_round_trip_time_, round_trip_time_);
-  // A dial keeps the first address that answers, which during an outage of another may be a much worse one.
-  if (session_.initiator != session_.key.neighbour &&
+  // A dial keeps the first address that answers, which during an outage of another may be a much worse one. But a hello
+  // shows neither the capacity nor the stability of an address, so a lane that serves its calls stays.
+  if (link_.get_priority_limit() < kNoPriorityLimit) shed_time_ = worker_.now;
+  const bool is_inadequate = worker_.now - shed_time_ < kShedMemory || lowest_round_trip_time_ > kMaxAdequateRoundTrip;
+  if (is_inadequate && session_.initiator != session_.key.neighbour &&
       worker_.now - address_probe_time_ >= (is_busy ? kBusyAddressProbeInterval : kIdleAddressProbeInterval) &&
       worker_.now - address_reply_time_ >= kAnsweredAddressProbeInterval) {
     address_probe_time_ = worker_.now;

@@ -92,6 +92,7 @@ class TrunkConnection final : public Connection {
   // Of the whole session, so that a queue is no reason to change the address.
   Duration lowest_round_trip_time_;
   Instant address_probe_time_;
+  Instant shed_time_ = kDistantPast;
   Instant address_reply_time_ = kDistantPast;
   Instant growing_queue_time_ = kDistantPast;
   // When the lane last had a bottleneck.

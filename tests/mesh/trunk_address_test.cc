@@ -41,8 +41,8 @@ class TrunkAddressTest : public testing::Test {
   int ipv6_datagram_count_ = 0;
 };
 
-TEST_F(TrunkAddressTest, TrunkReturnsToTheFasterFamilyAfterItsOutage) {
-  ipv6_delay_ = 100ms;
+TEST_F(TrunkAddressTest, TrunkLeavesATooSlowFamilyAfterTheOutageOfTheOther) {
+  ipv6_delay_ = 210ms;
   is_ipv4_cut_ = true;
   mesh_.run_for(2s);
   ASSERT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
@@ -60,6 +60,17 @@ TEST_F(TrunkAddressTest, TrunkSwitchesPromptlyAndStaysOnAnEquallyFastFamily) {
   mesh_.run_for(2s);
   ipv6_datagram_count_ = 0;
   mesh_.run_for(1s);
+  EXPECT_GE(ipv6_datagram_count_, 100);
+}
+
+TEST_F(TrunkAddressTest, TrunkStaysOnASlowerFamilyThatServesItsCalls) {
+  ipv6_delay_ = 20ms;
+  is_ipv4_cut_ = true;
+  mesh_.run_for(2s);
+  is_ipv4_cut_ = false;
+  mesh_.run_for(2s);
+  ipv6_datagram_count_ = 0;
+  EXPECT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
   EXPECT_GE(ipv6_datagram_count_, 100);
 }
 
