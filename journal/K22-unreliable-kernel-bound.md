@@ -51,8 +51,8 @@ A model traced every late seed among 2,000 from 62000001 and 6,000 from 63000001
 | 63002247, 63003882, 63005371, and 51001457 | No relay had evidence, but callers saw mesh time step. They covered the old time for only 1.5 s, while their peers kept it. | A caller covers it until its drift reaches the new time, unless the step was announced beforehand. |
 
 **What failed.** A relay that only follows its neighbours announces nothing. After a leap second, both callers of a long call then covered both times for hours, and had no audio
-(a model-run test, `call_fixes2/clocks/shared_step_stops_long_calls.py`). Offers now carry the direction of a caller's last step, and the same direction ends the cover. For a peer that joined later or
-sets no such flag, the offer's age decides if the step exceeds 500 ms; after a smaller step that cover stays. `staggered_clock_step_does_not_end_audio.toml` and
+(a model-run test, `call_fixes2/clocks/shared_step_stops_long_calls.py`). Offers now carry the direction of a caller's last step, and the same direction ends the cover. So does any offer of ec7ab6e, which cannot say. For a peer that joined later,
+the offer's age decides if the step exceeds 500 ms; after a smaller step that cover stays. `staggered_clock_step_does_not_end_audio.toml` and
 `shared_clock_step_reaches_a_relay_without_ntp.toml` had gaps of 43 and 18 s.
 
 **Test.** Four new cases in `mesh_clock_startup_test.cc` and `running_calls_outlive_a_false_clock_bound.toml` fail without these.

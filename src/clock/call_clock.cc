@@ -188,7 +188,8 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
                    .has_stepped_back = mesh_clock_.get_step_distance() < 0us,
-                   .has_stepped_forward = mesh_clock_.get_step_distance() > 0us};
+                   .has_stepped_forward = mesh_clock_.get_step_distance() > 0us,
+                   .reports_steps = true};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
   if (const std::optional<TimeBounds> bounds = get_bounds_before_step(now); bounds && offer.latest_mesh_time) {
     offer.is_before_step = true;
@@ -209,7 +210,7 @@ MeshTime CallClock::get_offer_send_time(Instant now, const SendStamp& stamp) con
 
 bool CallClock::has_peer_followed_step(Instant now, const ClockOffer& offer) const {
   const Duration distance = mesh_clock_.get_step_distance();
-  if (distance < 0us ? offer.has_stepped_back : offer.has_stepped_forward) return true;
+  if (!offer.reports_steps || (distance < 0us ? offer.has_stepped_back : offer.has_stepped_forward)) return true;
   // A peer that joined after the step has seen none. Across a large step, the offer's age shows which time it has.
   const std::optional<TimeBounds> bounds = mesh_clock_.get_bounds_after_step(now);
   if (std::chrono::abs(distance) < kMaxProvenOfferDelay || !bounds || !offer.latest_mesh_time) return false;

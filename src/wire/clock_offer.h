@@ -28,6 +28,8 @@ struct ClockOffer {
   // The direction of the last step of the sender's mesh time, if it has seen one.
   bool has_stepped_back = false;
   bool has_stepped_forward = false;
+  // False for an earlier release, which sets neither direction.
+  bool reports_steps = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
   // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
@@ -38,7 +40,7 @@ struct ClockOffer {
 
   auto tie_fields() {
     return std::tie(marker, scale, time, requests_offer, is_before_step, has_stepped_back, has_stepped_forward,
-                    latest_mesh_time, peer_clock_cost, previous_clock);
+                    reports_steps, latest_mesh_time, peer_clock_cost, previous_clock);
   }
 };
 

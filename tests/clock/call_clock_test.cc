@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
 #include "wire/peer_report.h"
 
 namespace wovenline {
@@ -252,6 +253,26 @@ TEST_F(CallClockTest, StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep
     run_for(4s);
     expect_proof_cost(31ms);
   }
+}
+
+TEST(CallClockStepTest, UnannouncedStepStaysCoveredOnlyForAPeerThatWouldReportIt) {
+  for (const bool reports_steps : {false, true}) {
+    CallClock clock;
+    clock.add_sample({Instant{1s}, {MeshTime{1s}, MeshTime{1s}}, Instant{1010ms}});
+    clock.add_sample({Instant{2s}, {MeshTime{1700ms}, MeshTime{1700ms}}, Instant{2010ms}});
+    clock.receive_offer(Instant{3s}, {.scale = to_offered_scale(7), .reports_steps = reports_steps});
+    EXPECT_EQ(clock.get_uncertainty(Instant{5s}) > 300ms, reports_steps);
+  }
+}
+
+TEST_F(CallClockTest, SmallUnannouncedStepIsExpectedToStayCoveredIfThePeerJoinsAfterIt) {
+  path_delay_ = 250ms;
+  run_for(5s);
+  callers_[0].relays = {{true, kRunningRelay.error.shift_by(-300ms)}};
+  callers_[1] = {30h, -100, callers_[0].relays};
+  run_for(30s);
+  report_expected_failure(get_proof_cost(1).value() + path_delay_ > kDeliveryDeadline,
+                          "a long call has no audio if its peer joins after a small unannounced step");
 }
 
 }  // namespace
