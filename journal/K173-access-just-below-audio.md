@@ -60,3 +60,7 @@ before the fix, 85% with pulses alone, and have 95.0% now. Clean links still los
 not before. On 80 lasting falls, audio is 84.6 against 85.5%.
 
 Growing by 30% behind any queue left those falls 75%, and lifting the limit after 3 s left them 79%.
+
+Beside a download, 5 of 16 seeds still kept the limit, because each rise of TCP's queue lowered it again. So it also ends
+when a fifth more arrives than during the fall, and ignores up to 35 ms of queue from 2.5 s after the last verdict. The
+first cleared those 16 seeds. The second took falls of 6 s from 88 to 99.9% afterwards, and costs lasting falls 2 points.

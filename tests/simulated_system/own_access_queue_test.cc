@@ -32,27 +32,32 @@ INSTANTIATE_TEST_SUITE_P(Links, NarrowAccessLinkTest,
                          testing::Values(std::tuple(0.08, 250, 80), std::tuple(0.08, 100, 85),
                                          std::tuple(0.06, 200, 50)));
 
-// The conditions after 2 s at 60 kbit/s.
-using AccessDipTest = testing::TestWithParam<std::string>;
+// The capacity of a fall at 3 s in Mbit/s, its end in seconds, and the conditions after it.
+using AccessDipTest = testing::TestWithParam<std::tuple<double, int, std::string>>;
 
 TEST_P(AccessDipTest, AudioReturnsWithTheCapacity) {
-  const std::string text = fmt::format(R"(duration_s = 14
+  const auto& [capacity_mbit_s, end_s, conditions] = GetParam();
+  const int recovery_s = end_s + end_s / 2;
+  const std::string text = fmt::format(R"(duration_s = 22
 regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
 links = [{{ between = ["a", "b"], delay_ms = 10 }}]
 calls = [{{ name = "main", count = 4, from = "a", to = "b", access = {{ delay_ms = 20, jitter_ms = 3 }} }}]
-windows = [{{ name = "after", from_s = 7, until_s = 12 }}]
+windows = [{{ name = "after", from_s = {3}, until_s = {4} }}]
 events = [
-  {{ at_s = 3, until_s = 5, action = "set_access", group = "main", capacity_mbit_s = 0.06, queue_ms = 100 }},
-  {{ at_s = 5, action = "set_access", group = "main", {} }},
+  {{ at_s = 3, until_s = {1}, action = "set_access", group = "main", capacity_mbit_s = {0}, queue_ms = 100 }},
+  {{ at_s = {1}, action = "set_access", group = "main", {2} }},
 ]
 )",
-                                       GetParam());
+                                       capacity_mbit_s, end_s, conditions, recovery_s, recovery_s + 5);
   const nlohmann::json after = Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["windows"]["after"];
   EXPECT_GE(after.at("audio").at("min_flow_on_time_percent").get<double>(), 98);
 }
 
+constexpr const char* kDownload = "capacity_mbit_s = 2, queue_ms = 40, competing_flows = 1";
+
 INSTANTIATE_TEST_SUITE_P(Links, AccessDipTest,
-                         testing::Values("delay_ms = 60", "capacity_mbit_s = 2, queue_ms = 40, competing_flows = 1"));
+                         testing::Values(std::tuple(0.06, 5, "delay_ms = 60"), std::tuple(0.06, 5, kDownload),
+                                         std::tuple(0.07, 9, kDownload)));
 
 // The replay of the failover leaves a queue that the new primary has not sent itself.
 TEST(OwnAccessQueueTest, QueueDoesNotGrowAfterAFailover) {

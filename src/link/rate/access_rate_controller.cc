@@ -72,6 +72,8 @@ constexpr double kMaxSaturatedAudioGain = 1.3;
 constexpr double kSaturatedGrowth = 0.2;
 constexpr double kFastSaturatedGrowth = 0.6;
 constexpr Duration kMaxBriefSaturationTime = 2s;
+// A throughput of this multiple of that capacity shows that the fall has ended.
+constexpr double kMinDisprovingThroughputGain = 1.2;
 
 // A frame that is lost behind this much queue has overflowed it.
 constexpr Duration kMinOverflowDelay = 13ms;
@@ -187,6 +189,7 @@ void AccessRateController::detect_saturation(Instant now, const AccessSpan& span
   if (!saturated_rate_) saturation_start_time_ = now;
   if (is_narrow) saturated_rate_ = capacity_;
   saturation_time_ = now;
+  saturation_sample_ = sample_;
   drain_end_time_ = now + 2 * (delay_.get_queue_delay() + kDrainTime);
   loss_.set_random_loss_fraction(saturation_.get_unqueued_loss_fraction());
   cross_traffic_ = {};
@@ -195,6 +198,13 @@ void AccessRateController::detect_saturation(Instant now, const AccessSpan& span
 
 // Such a limit drops audio, and pulses would take seconds to lift it. So the audio itself probes.
 void AccessRateController::raise_saturated_capacity(Instant now, Duration elapsed) {
+  if (const AccessSpan span(saturation_sample_, sample_); span.arrival_duration >= 2 * kThroughputSpan) {
+    saturation_sample_ = sample_;
+    if (span.get_throughput(0) > *saturated_rate_ * kMinDisprovingThroughputGain) {
+      capacity_ = std::max(capacity_, get_min_lossy_capacity());
+      return saturated_rate_.reset();
+    }
+  }
   const bool is_shared = saturation_.suggests_other_traffic();
   if (capacity_ >= get_min_lossy_capacity()) {
     if (is_shared || capacity_ > demand_.peak_essential_rate * kCopiedAudioGain) saturated_rate_.reset();
@@ -202,9 +212,14 @@ void AccessRateController::raise_saturated_capacity(Instant now, Duration elapse
   }
   const bool is_draining = now <= drain_end_time_;
   const bool may_be_brief = now - saturation_start_time_ < kMaxBriefSaturationTime;
-  double growth = is_draining || delay_.has_queue() ? 0 : kSaturatedGrowth;
+  double growth = is_draining || (delay_.has_queue() && !tolerates_queue(now)) ? 0 : kSaturatedGrowth;
   if (is_shared || (may_be_brief && !(is_draining && delay_.has_queue()))) growth = kFastSaturatedGrowth;
   if (!measurement_) capacity_ += capacity_ * (growth * to_seconds(std::min(elapsed, kThroughputSpan)));
+}
+
+// TCP's queue would keep a saturated link slow after its capacity has returned. A short one yields no verdict.
+bool AccessRateController::tolerates_queue(Instant now) const {
+  return saturated_rate_ && now - saturation_time_ > kMaxOwnQueueTime && get_excess_delay() < kMaxBurstQueueDelay;
 }
 
 void AccessRateController::raise_capacity(Instant now) {
@@ -247,6 +262,7 @@ void AccessRateController::detect_excess_loss(Instant now, const AccessSample& p
 }
 
 bool AccessRateController::is_own_queue(Instant now, const AccessSpan& span) const {
+  if (tolerates_queue(now)) return false;
   // While a link has shed everything but audio, a further fall is less likely than other traffic.
   const DataRate audio_rate = demand_.essential_rate * kAudioHeadroom;
   if (span.get_send_rate() < audio_rate * kCopiedAudioGain &&

@@ -108,6 +108,7 @@ class AccessRateController {
   bool had_spare_capacity(Instant now) const;
   void detect_saturation(Instant now, const AccessSpan& span);
   void raise_saturated_capacity(Instant now, Duration elapsed);
+  bool tolerates_queue(Instant now) const;
   void raise_capacity(Instant now);
   void detect_congestion(Instant now, const AccessSample& previous);
   void detect_excess_loss(Instant now, const AccessSample& previous);
@@ -140,6 +141,8 @@ class AccessRateController {
   // As of the newest sample.
   bool has_cross_traffic_ = false;
   Instant signal_time_ = kDistantPast;
+  // The start of the span whose throughput may disprove saturated_rate_.
+  AccessSample saturation_sample_;
   Instant saturation_start_time_ = kDistantPast;
   Instant saturation_time_ = kDistantPast;
   // Until then, a queue may remain from before adopt_capacity.
