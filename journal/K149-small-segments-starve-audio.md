@@ -18,7 +18,10 @@ full segments that stalls for three round trips and 300 ms is redialled with sma
 
 That case has 100% again. At 256 kbit/s, an MTU of 576 from the start gives 100%, and one in mid-call costs about 1.1 s of audio, which it did not before the fix.
 A rerun of the original case had one of 8 flows at 96.1%, and the others at 98.5% or more: 2% loss at 120 ms remains marginal for TCP at this rate.
-An outage of a second counts as such a stall too, after which the call behaves as before the fix (`late_fixes/short_outage_shrinks_tls_segments.py`). That is not fixed.
+
+An outage of a second counted as such a stall too (`late_fixes/short_outage_shrinks_tls_segments.py`). A stall is now no evidence of a small MTU within 1 s of an unanswered
+SYN, and that case has 98.1 to 100% (one run). `AudioOfAHighRateKeepsFullSegmentsAfterAnOutage` fails without that. A first attempt kept small segments only if the
+next dial succeeded. It failed, because that dial came after the outage.
 
 ## Report of its tester
 

@@ -24,6 +24,8 @@ constexpr Duration kUnansweredDialInterval = 400ms;
 constexpr Duration kFurtherDialInterval = 3s;
 // After this long, the link has adapted to the congestion for which a stream was reset.
 constexpr Duration kResetHoldTime = 550ms;
+// By then every stream has resumed or has been replaced.
+constexpr Duration kOutageRecoveryTime = 1s;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
 constexpr int kMaxAudioSegmentSize = 536;
 // Loss bounds TCP's rate in segments, so audio gets full ones if a packet would not fit a small one.
@@ -263,8 +265,11 @@ void TlsTransport::check_main_streams(Instant now) {
   for (auto& [remote, peer] : peers_) {
     TlsStream* stream = peer.get_stream().tls.get();
     if (stream == nullptr) continue;
-    if (config_.audio_kbit_s > kSmallSegmentAudioKbitS &&
-        stream->is_stalled_with_segments_above(now, kMaxAudioSegmentSize)) {
+    const bool is_stalled = config_.audio_kbit_s > kSmallSegmentAudioKbitS &&
+                            stream->is_stalled_with_segments_above(now, kMaxAudioSegmentSize);
+    // A small MTU would let the SYN of the replacement pass.
+    if (is_stalled && peer.replacement && is_unanswered(*peer.replacement)) outage_time_ = now;
+    if (is_stalled && now - outage_time_ > kOutageRecoveryTime) {
       allows_large_audio_segments_ = false;
       close_stream(peer);
       continue;

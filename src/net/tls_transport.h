@@ -135,6 +135,7 @@ class TlsTransport {
   Instant next_sweep_time_ = kDistantPast;
   Instant next_outage_check_time_ = kDistantPast;
   // Cleared for good when a path seems to drop them.
+  Instant outage_time_ = kDistantPast;
   bool allows_large_audio_segments_ = true;
   RecoveryBudget handshake_budget_;
   uint64_t refused_handshake_count_ = 0;

@@ -496,6 +496,35 @@ TEST_F(TlsTransportTest, SegmentHoldsTwoAudioPacketsOfAHighRate) {
   EXPECT_GT(segment_size, 2 * kAudioPacketSize);
 }
 
+TEST_F(TlsTransportQueueTest, AudioOfAHighRateKeepsFullSegmentsAfterAnOutage) {
+  Endpoint caller({.audio_kbit_s = 256});
+  int segment_size = 0;
+  const auto exchange_until = [&](const std::function<bool()>& condition) {
+    return wait_until([&] {
+      // The kernel times acknowledgements on the real clock.
+      std::this_thread::sleep_for(20ms);
+      now += 20ms;
+      caller.transport.queue_datagram(now, path, to_bytes("audio"));
+      socklen_t size = sizeof segment_size;
+      for (const uint64_t token : caller.poller.wait_for_events(0ms))
+        getsockopt(static_cast<int>(token), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &size);
+      caller.process_events(now);
+      server.process_events(now);
+      return condition();
+    });
+  };
+  ASSERT_TRUE(exchange_until([&] { return !server.datagrams.empty(); }));
+  const NetworkPath old_source = server.last_source;
+  run_command("ip rule add priority 2 lookup local && ip rule delete priority 0");
+  run_command(("ip rule add priority 1 blackhole sport " + std::to_string(path.remote.port)).c_str());
+  const Instant end_time = now + 2s;
+  ASSERT_TRUE(exchange_until([&] { return now == end_time; }));
+  run_command(("ip rule add priority 0 blackhole dport " + std::to_string(old_source.remote.port)).c_str());
+  run_command("ip rule delete priority 1");
+  ASSERT_TRUE(exchange_until([&] { return server.last_source != old_source; }));
+  EXPECT_GT(segment_size, 1280);
+}
+
 TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {
   connect_client();
   fill_stream(path);
