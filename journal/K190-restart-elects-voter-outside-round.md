@@ -30,3 +30,6 @@ A model-run test found two regressions, both while a replaced node still had its
   `DamagedDiskTest.SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne` times out without that.
 - In mid-upgrade, the round refused to start a newest disk of 0.2.0 alone, and all members stayed stopped. Such a disk now starts in a
   quorum, with the risk that it has in that release.
+
+Still open: if the coordinator crashes during such a failed start alone, the nodes wait for `recover`, which loses nothing. Ignoring a sole
+member's commits without that memory could lose an entry that only it has. `RestartPlanTest.IntactDisksRestartIfTheCoordinatorCrashed*` is expected to fail.

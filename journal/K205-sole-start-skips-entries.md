@@ -21,7 +21,7 @@ counts as damaged. The proof is a still later transaction that requires a value 
 
 A round hashes up to 4,000 entries of each disk.
 
-## Rejected
+## Test of the fix
 
-Evaluating each entry's own conditions would also cover the log's last append, which has no later transaction. But under a space
-alarm etcd refuses entries whose conditions hold, and every intact disk would then count as damaged.
+A model-run test lost a call whose append was the log's last, which no later transaction proves. An entry now also counts if the
+database's last write meets its conditions, and no alarm lies between them. `SkippedWriteDetectorTest.FindsASkippedLastAppend` fails without that.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/expected_failure.h"
+
 namespace wovenline {
 namespace {
 
@@ -54,6 +56,16 @@ TEST(RestartPlanTest, NewestDiskStartsAloneIfAVoterIsOutsideTheRound) {
     EXPECT_THAT(plan.starter_names, ElementsAre("a"));
     EXPECT_TRUE(plan.starts_alone);
   }
+}
+
+// A known issue. Only the coordinator's memory tells that the start alone committed the entries after 60.
+TEST(RestartPlanTest, IntactDisksRestartIfTheCoordinatorCrashedDuringTheSoleStartOfADamagedOne) {
+  NodeDisk damaged = make_disk("a", 1, 4, 90, {1});
+  damaged.damage = "its copy of the ledger is damaged";
+  if (damaged.state) damaged.state->commit_index = 90;
+  const RestartPlan plan = plan_restart({damaged, make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 60)});
+  ASSERT_THAT(plan.starter_names, ElementsAre("b", "c"));
+  report_expected_failure(!plan.problem.empty(), "a crash while a damaged disk starts alone needs recover");
 }
 
 TEST(RestartPlanTest, EmptyStarterOfAnEarlierRoundDoesNotCountAsData) {

@@ -15,8 +15,8 @@ class SkippedWriteDetector {
 
   // Replaces all entries from index on. request is an InternalRaftRequest, or empty. Throws protozero::exception.
   void add_entry(uint64_t index, std::string_view request);
-  // An entry up to the database's index that follows its last write, but took effect: a later transaction requires a
-  // value that only this entry has put.
+  // An entry up to the database's index that follows its last write, but took effect: that write meets its conditions,
+  // or a later transaction requires a value that only this entry has put.
   std::optional<uint64_t> find_skipped_entry() const;
 
  private:
@@ -25,6 +25,10 @@ class SkippedWriteDetector {
     bool has_last_write = false;
     std::vector<uint64_t> put_hashes;
     std::vector<uint64_t> required_hashes;
+    bool is_alarm = false;
+
+    // Whether it requires a value that previous has put, and otherwise only what previous required.
+    bool succeeds_after(const Entry& previous) const;
   };
 
   DatabasePosition database_;
