@@ -39,4 +39,8 @@ A model-run test put the old values back into the tests that had been loosened:
 | `PlacementTest.BusyRegionEvensOutCpuLoad*`, 300 calls | Fails, because a busy relay now gets only what its spare CPU holds. A newer test asserts that. |
 | Four scenarios of the independent check | Simulated without a violation. No test on real processes has their greedy senders, marginal loss, or one-way cuts without a detour. |
 
-The flaky `KernelQueueTest` and the run of `severe_cpu_shortage` that did not finish have not been examined.
+`KernelQueueTest/Tls` failed 3 of 36 runs on overloaded cores, each with all audio and half of video0. In two traced failures, the measurement of
+the new capacity went on through a stall of TCP's video stream, fell from 465 to 325 and 88 kbit/s, and shed video0 for a while. Ending the measurement
+when the first layer is shed did not help: 5 of 72 runs failed, with twice as many at once. It was not kept.
+
+The run of `severe_cpu_shortage` that did not finish has not been examined.

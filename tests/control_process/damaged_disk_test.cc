@@ -118,7 +118,8 @@ TEST_F(DamagedDiskTest, SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne) 
   // Lets etcd write its database.
   std::this_thread::sleep_for(500ms);
   kill_nodes({2, 1, 0});
-  const size_t newest = std::ranges::max({0, 1, 2}, {}, [&](size_t node) {
+  constexpr std::array<size_t, 3> kNodes{0, 1, 2};
+  const size_t newest = *std::ranges::max_element(kNodes, {}, [&](size_t node) {
     const RaftDiskState disk = read_disk_state(cluster_->get_data_directory(node) / "etcd").value();
     return std::pair(disk.last_term, disk.last_index);
   });
