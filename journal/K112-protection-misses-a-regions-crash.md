@@ -30,6 +30,9 @@ The last variant confirms the cause, but leaves up to 10% bad windows on a seed.
 [K113](K113-repair-traffic-above-its-targets.md), and removes the rule that keeps the two kinds of redundancy from multiplying. It was
 not kept.
 
+By arithmetic, a faster reaction cannot remove it. The packets of the 105 ms before the crash are still under way, and suspicion reaches the ingress 105 + 80 ms after it. So about 0.3 of those
+0.4 s are sent before any sender can know. Only standing redundancy on the protection route would cover them.
+
 ## Test
 
 tests/known_issues/scenarios/region_loss_on_long_lossy_path.toml is expected to fail, and does on 7 of 12 seeds.

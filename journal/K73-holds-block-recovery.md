@@ -26,7 +26,7 @@ of shed audio still took 1.4 and 1.8 s in 2 of 8 runs, against over 1 s in all 8
 
 **A cut just after shed audio.** Both callers had found a common relay, but one sent it no reports, because the overload of 2 s before still counted. A failing call now also ignores
 the holds once its routes have stopped answering and it has been silent for 400 ms after the last shedding. `cut_just_after_shed_audio.toml` failed on 12 of 12 seeds before, and
-on 4 after. The mean of its longest gaps fell from 2.4 to 0.9 s. It remains expected to fail: probes across the cut can make a route report shedding again, which restarts the 400 ms.
+on 4 after. The mean of its longest gaps fell from 2.4 to 0.9 s. Ignoring the limit of a route that has stopped answering took later code from 52 to 36 of 144 seeds. It remains expected to fail.
 `changing_audio_bottleneck` went from 47.6 to 46.8% of audio and `cap_lifted_after_overload` from 75.5 to 76.1% (six seeds, with the changes of K89).
 
 **Cost.** None beyond the noise in `access_fall`, `trunk_fall`, `cpu_faults`, `cpu_overload` and 16 overload scenarios, except perhaps `cap_lifted_after_overload`

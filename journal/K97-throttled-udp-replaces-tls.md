@@ -48,7 +48,7 @@ was whole does not end it, and a degraded call ends it with backoff. Three suspi
 
 | Case | Worst flow before | After | Moves to UDP in 43 s |
 |---|---|---|---|
-| `last_fixes/jitter_returns_call_to_throttled_udp.py` | 70.7% | 98.1% | 1, and 3 for one call |
+| `last_fixes/jitter_returns_call_to_throttled_udp.py` | 70.7% | 100% | 1 |
 | The same with `--no-jitter` | 60.6% | 100% | 1 |
 | `late_fixes/light_loss_returns_call_to_throttled_udp.py` | 81% | 100% | 1 |
 

@@ -17,10 +17,10 @@ Seed 31014101 still failed, where callers return from their own region to a remo
 13 of 16 seeds, and on 0 of 32 after four more changes. Such a return waits while a trunk sheds. A failed trial moves back without the usual 5 s hold. A peer whose own
 primary is the old relay sends its audio there. And a standby in the caller's own region is no background one, whose deliveries a congested relay drops.
 
-**Cost.** The audio is sent twice for 2 s after each such move. Callers on narrow links, and moves off a slow link, have no trial.
+**Cost.** The audio is sent twice for 4 s after each such move. Links that do not hold that, and moves off a slow link, have no trial.
 
-**Not fixed.** On access links of 0.35 Mbit/s, a return still costs over 2% of a window on 3 of 60 seeds; on links of 0.25, 0.45 and 1 Mbit/s, on 0 of 24 each. In the traced run, video
-grew into the trunk only 1.6 s after the move, when a queue on the access link had ended the copies. `return_on_a_narrow_access_link.toml` is expected to fail.
+**Narrow access links.** On links of 0.35 Mbit/s, video grew into the trunk only 1.6 s after the move, when a queue on the access link had ended the copies. The trial now lasts 4 s, and is
+omitted only if the link cannot hold the audio twice. `return_on_a_narrow_access_link_keeps_audio.toml` failed on 18 of 400 seeds before, and on 1 after. Either change alone left 6 of 200.
 
 ## Report of its tester
 

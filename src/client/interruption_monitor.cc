@@ -23,7 +23,9 @@ constexpr Duration kHarmlessDelayWindow = 500ms;
 void InterruptionMonitor::run_maintenance() {
   const Instant now = context_.now;
   if (const RelayConnection* primary = attachments_.get_primary()) {
-    if (primary->get_state().service.route_overloaded) shed_time_ = now;
+    // A route that has stopped answering keeps its last limit.
+    const ServiceState& service = primary->get_state().service;
+    if (service.route_overloaded && !service.route_suspect) shed_time_ = now;
     track_harmless_delay(primary->get_quality());
     if (primary->get_quality().has_queue())
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;

@@ -180,7 +180,8 @@ RelayConnection* PacketRouter::find_trial_standby() const {
   const RelayId fallback_relay = selector_.get_fallback_relay();
   if (fallback_relay == kNoRelay && selector_.get_peer_fallback_relay() == kNoRelay) return nullptr;
   // The link to a remote primary may be narrow beyond the last mile.
-  if (!attachments_.get_first().is_remote() && (attachments_.is_narrow() || interruption_.has_access_congestion()))
+  if (!attachments_.get_first().is_remote() && attachments_.is_narrow() &&
+      attachments_.get_first().get_policy().is_minimal())
     return nullptr;
   for (RelayConnection* standby : attachments_.list_standbys()) {
     if (standby->get_known_faults() <= kPlacementFaults &&

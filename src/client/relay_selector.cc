@@ -57,8 +57,9 @@ constexpr Duration kMinReturnDelay = 2s;
 constexpr Duration kMaxReturnDelay = 10s;
 // A caller that left a relay which answered but did not carry its call does not return for this long.
 constexpr Duration kReturnHoldTime = 60s;
-// A trunk that cannot hold the video of a moved call has shed it, and drained its queue, after this long.
-constexpr Duration kTrialTime = 2s;
+// The video of a moved call has regained its rate after half of this. A trunk that cannot hold it sheds it, and drains
+// its queue, in the other half.
+constexpr Duration kTrialTime = 4s;
 
 // A search starts after an interruption of this length. With a fault that the primary reports, a failover to a standby
 // has ended by then. Without one, copies have had a round trip. Loss and congestion may end by themselves.
