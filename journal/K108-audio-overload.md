@@ -37,3 +37,10 @@ In a trace of `audio_overload_hits_old_calls`, shedding begins 0.75 s after the 
 250 datagrams and for TCP to yield. On six seeds, the old calls have 28% of bad windows. With 60 datagrams they have
 24%, and 10% if the wait for TCP is removed too, which would shed calls whenever a transfer starts.
 Neither change was kept.
+
+## Collapse behind a policer (open)
+
+A model-run comparison of seeds found that 100 calls behind a policer for 55 get under 40% of their audio on 2 of 32
+seeds, against over 60% on others (simulated). In a trace, a backoff's test lost 99% and counted as a lossy path, after
+which the unpaced trunks sent over 30 Mbit/s into 5. Keeping the policer's capacity at that verdict gained under a point.
+`policed_audio_overload_collapses` is the expected failure.

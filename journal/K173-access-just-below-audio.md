@@ -64,3 +64,4 @@ Growing by 30% behind any queue left those falls 75%, and lifting the limit afte
 Beside a download, 5 of 16 seeds still kept the limit, because each rise of TCP's queue lowered it again. So it also ends
 when a fifth more arrives than during the fall, and ignores up to 35 ms of queue from 2.5 s after the last verdict. The
 first cleared those 16 seeds. The second took falls of 6 s from 88 to 99.9% afterwards, and costs lasting falls 2 points.
+On 80 new lasting falls, the final code has 81.3% of audio, against 65.7% before the fix and 66.8% on ec7ab6e.

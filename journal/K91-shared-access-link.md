@@ -68,6 +68,12 @@ On 24 shared links with policers and short queues, audio was 99.65 against 99.60
 Withdrawing the limit altogether gave 82% of video, but those links overflowed again and again, and had 97.8% of audio.
 `video_returns_slowly_after_heavy_loss` is the expected failure.
 
+## What remains
+
+With the second fix of K161, `media/relay_host_link_cap.py` passed six of six runs, with worst flows of at least 98.8%.
+Behind a queue of 8 packets, the first 5 s still left single flows 87 and 92% in two real runs;
+`video_calls_share_a_short_packet_queue` is the expected failure.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
