@@ -1,4 +1,4 @@
-// Audio calls whose access links begin to lose datagrams, on a path with no time for a retransmission.
+// Audio calls whose access links begin to lose datagrams. The default path has no time for a retransmission.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -10,17 +10,18 @@ namespace {
 
 constexpr int kSeedCount = 8;
 
-double measure_mean_on_time_percent(std::string_view conditions) {
+double measure_mean_on_time_percent(std::string_view conditions, std::string_view access = "delay_ms = 40",
+                                    int trunk_delay_ms = 60) {
   double sum = 0;
   for (int seed = 1; seed <= kSeedCount; ++seed) {
     const std::string text = fmt::format(R"(seed = {}
 duration_s = 10
 regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
-links = [{{ between = ["a", "b"], delay_ms = 60 }}]
-calls = [{{ from = "a", to = "b", name = "main", count = 6, video_kbit_s = [], access = {{ delay_ms = 40 }} }}]
+links = [{{ between = ["a", "b"], delay_ms = {} }}]
+calls = [{{ from = "a", to = "b", name = "main", count = 6, video_kbit_s = [], access = {{ {} }} }}]
 events = [{{ at_s = 2, action = "set_access", group = "main", {} }}]
 )",
-                                         seed, conditions);
+                                         seed, trunk_delay_ms, access, conditions);
     sum += Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["audio"]["on_time_percent"].get<double>();
   }
   return sum / kSeedCount;
@@ -28,6 +29,11 @@ events = [{{ at_s = 2, action = "set_access", group = "main", {} }}]
 
 TEST(LossyAccessLink, OnsetOfRandomLossDoesNotLimitTheCopiesOfAudio) {
   EXPECT_GE(measure_mean_on_time_percent("loss_percent = 15, jitter_ms = 15"), 99.7);
+}
+
+TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
+  EXPECT_GE(measure_mean_on_time_percent("until_s = 5, loss_percent = 45", "delay_ms = 20, loss_percent = 12", 10),
+            100);
 }
 
 TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {

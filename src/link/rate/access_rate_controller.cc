@@ -49,6 +49,8 @@ constexpr Duration kLateDelayMargin = 70ms;
 
 // Three copies of each packet miss 0.05% of audio at this loss.
 constexpr double kRepairableLossFraction = 0.15;
+// The onset of a policer teaches less than this before its signal.
+constexpr double kMinKnownRandomLoss = 0.06;
 // About 300 to 900 ms.
 constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
@@ -250,14 +252,15 @@ void AccessRateController::detect_congestion(Instant now, const AccessSample& pr
 }
 
 // Without video, a first limit takes away only the copies that random loss needs. So it needs more loss than they
-// repair, and may then take all of them.
+// repair, and may then take all of them, unless the link was lossy before.
 void AccessRateController::detect_excess_loss(Instant now, const AccessSample& previous) {
   const bool limits_only_copies = demand_.carried_video_rate == DataRate() && !get_confirmed_capacity();
   const auto run_start = loss_.add_sample(previous, sample_, limits_only_copies ? kRepairableLossFraction : 0);
   if (!run_start || demand_.is_muted) return;
   loss_test_ = {.former_capacity = get_capacity()};
   is_policed_ = delay_.get_queue_delay() <= kMaxBurstQueueDelay + get_jitter();
-  const DataRate min_capacity = limits_only_copies ? demand_.essential_rate * kAudioHeadroom : get_min_lossy_capacity();
+  const bool may_remove_copies = limits_only_copies && get_random_loss_fraction() < kMinKnownRandomLoss;
+  const DataRate min_capacity = may_remove_copies ? demand_.essential_rate * kAudioHeadroom : get_min_lossy_capacity();
   start_measurement(now, {.start = *run_start, .min_capacity = min_capacity});
 }
 
