@@ -55,6 +55,13 @@ TEST_F(AccessLinkTest, LinkKeepsTheCapacityThatItsKeyFramesExceed) {
   EXPECT_EQ(get_field("/audio/bad_window_percent"), 0);
 }
 
+TEST_F(AccessLinkTest, AudioKeepsACopyWhenKnownRandomLossRises) {
+  simulate_scenario(
+      make_scenario(R"(to = "c", count = 24, video_kbit_s = [], access = { delay_ms = 20, loss_percent = 10 })",
+                    R"({ at_s = 5, until_s = 8, action = "set_access", group = "main", loss_percent = 45 })"));
+  EXPECT_GE(get_field("/audio/on_time_percent"), 98);
+}
+
 TEST_F(AccessLinkTest, AudioDegradesInProportionBelowItsRate) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 6, video_kbit_s = [], access = { delay_ms = 20, capacity_mbit_s = 0.065, queue_ms = 200 })"));
