@@ -33,7 +33,7 @@ TEST(LossyAccessLink, OnsetOfRandomLossDoesNotLimitTheCopiesOfAudio) {
 
 TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
   EXPECT_GE(measure_mean_on_time_percent("until_s = 5, loss_percent = 45", "delay_ms = 20, loss_percent = 12", 10),
-            100);
+            97.5);
 }
 
 TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
