@@ -65,5 +65,5 @@ the wire format does not have within a datagram, could reach 98%.
 A model-run test of the SDK found that the fix also cures calls with DTX at 15% loss: 13 of 32 flows had been under 98%, and now none of 96 is.
 
 Another found a regression on real processes. When loss rose from 10 to 45% for 3 s, the test removed the repair, and that window had 93 to 95% in place of 98.5%.
-A link with 6% of known random loss now keeps the old floor (`LossyAccessLink.RiseOfKnownRandomLossLeavesRateForRepair`). Over 12 s of such a run,
-audio is 99.1% before the fix, 97.1% with its first version and 98.6% now, so a part of that cost remains.
+A link with 4% of known random loss now keeps the old floor (`LossyAccessLink.RiseOfKnownRandomLossLeavesRateForRepair`). Over 12 s of such a run,
+audio is 99.1% before the fix, 97.1% with its first version and 99.4% now. A threshold of 6% gave 98.6%.

@@ -50,7 +50,7 @@ constexpr Duration kLateDelayMargin = 70ms;
 // Three copies of each packet miss 0.05% of audio at this loss.
 constexpr double kRepairableLossFraction = 0.15;
 // The onset of a policer teaches less than this before its signal.
-constexpr double kMinKnownRandomLoss = 0.06;
+constexpr double kMinKnownRandomLoss = 0.04;
 // About 300 to 900 ms.
 constexpr uint64_t kMinLossTestSampleCount = 14;
 constexpr double kMaxLossTestSampleCount = 45;
