@@ -16,7 +16,7 @@ A dial keeps the first address that answers, and only a suspect lane was dialled
 
 ## Fix
 
-If a lane sheds or has a round trip over 400 ms, the end that dialled
+If a lane sheds or has a round trip over 190 ms, the end that dialled
 sends single hellos to the neighbour's other address. A reply replaces the session if its round trip is clearly
 below the lowest that the session has seen, so neither a queue nor an equal path causes a switch. A suspect lane to a relay with two
 addresses is dialled after 200 ms.
@@ -35,8 +35,11 @@ hello every 0.4 s under media.
 At first every lane moved to a faster address. A model-run test showed that trunks then left a clean family for one that had returned
 narrow or flapping, with gaps of up to 1.6 s (`link_fixes2/dual_stack/trunks_return_to_failing_family.py`). Adequate lanes now stay.
 
+Adequate first meant a round trip of up to 400 ms. That test then showed trunks that stayed on a family of 380 ms after an outage of 0.7 s, with flows
+at 78% (`trunks_stay_on_family_of_190_ms.py`).
+
 ## What remains
 
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
-`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that sheds can also move to a faster family that is
+`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that sheds or is long can also move to a faster family that is
 narrower still.

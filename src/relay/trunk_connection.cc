@@ -18,9 +18,9 @@ constexpr Duration kIdleProbeInterval = 2s;
 constexpr Duration kRedialDelay = 500ms;
 // Another address of the neighbour may work, and its handshake must fit into the second of promise 3.
 constexpr Duration kMultihomedRedialDelay = 200ms;
-// A lane is inadequate if it has shed within kShedMemory, or if it alone takes over half of a packet's deadline.
+// A lane is inadequate if it has shed within kShedMemory, or if its delay leaves usual calls no retransmission.
 constexpr Duration kShedMemory = 30s;
-constexpr Duration kMaxAdequateRoundTrip = kDeliveryDeadline;
+constexpr Duration kMaxAdequateRoundTrip = 190ms;
 // It then probes the neighbour's other addresses at these intervals: while they are silent, and after a slower reply.
 constexpr Duration kBusyAddressProbeInterval = 400ms;
 constexpr Duration kIdleAddressProbeInterval = 10s;

@@ -42,7 +42,7 @@ class TrunkAddressTest : public testing::Test {
 };
 
 TEST_F(TrunkAddressTest, TrunkLeavesATooSlowFamilyAfterTheOutageOfTheOther) {
-  ipv6_delay_ = 210ms;
+  ipv6_delay_ = 100ms;
   is_ipv4_cut_ = true;
   mesh_.run_for(2s);
   ASSERT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
