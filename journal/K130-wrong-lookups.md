@@ -19,7 +19,15 @@ load reports now say. Listing every former trunk would be wrong, because relays 
 If a relay that may have a caller has no current report, the lookup says that the caller's state is unknown, and omits
 that relay's old trunk figures. `links` and `routes` name such a relay.
 
+Only relays remembered their links, so one that was cut while all its relays restarted counted as never linked: last in
+`links`, without its trunks, and absent from the dashboard. Each control node now keeps a `TrunkHistory` in a file, and
+extends the reports with it. Reports list every neighbour that is being dialled. That list alone would not do, because
+relays also dial across regions that have no link.
+
 ## Test
+
+`MeshViewTest.CutLinkAndItsTrunksStayAsDownAfterItsRelaysRestart` was an expected failure.
+`UpTest.a_cut_link_is_told_from_regions_that_were_never_linked` now restarts every relay and control node during the cut.
 
 `MeshViewTest` in tests/control, `CallRecordTest.LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded` and
 `DashboardTest`. The original cases are `operator/call_lists_wrong_hops_after_failover.py`, `links_omits_cut_trunks.py`
@@ -27,10 +35,13 @@ and `call_shows_live_call_as_ended.py`.
 
 ## Cost and limits
 
-`links` and `routes` exit with 1 while a running relay does not report. Not fixed: a link that is cut while all its relays
-restart counts as never linked, so it is listed as down but last, and without its trunks.
-`MeshViewTest.CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart` shows it. Nothing stores which regions were
-linked, and a mesh need not link all.
+`links` and `routes` exit with 1 while a running relay does not report.
+
+The history costs each control node a snapshot of the mesh every 2 s, and a synced write when it changes. A link that is
+gone for good now stays listed as down; the runbook says how to forget it. A link that a node has never seen working
+still counts there as never linked. That takes a node that is new or has lost its disk, after all relays of the link have
+restarted within the same cut. The ledger would cover that too, but needs a new batch format and a quorum, which the
+views do without. Admission does not use the history. A trunk known only from it has a delay of 0.
 
 ## Report of its tester
 

@@ -22,9 +22,25 @@ All four dashboard tests added since ec7ab6e were seen to fail with its scripts,
 
 Such a relay's `state` in `/v1/mesh` was `ready`.
 
-Open: the loss figure of an idle link follows a change slowly. Such a link has few datagrams, so `LossEstimator` averages
-over 20 s. A shorter memory would give routing a noisier figure, and was not tried.
-`ReportKnownIssue.LossOfAnIdleTrunkOutlastsTheFault` in tests/mesh is expected to fail.
+## The loss of an idle link
+
+The views showed routing's estimate, which on an idle link decays with a time constant of 20 s. After a busy period, the
+many old datagrams outweigh the few new ones for even longer.
+
+A trunk without audio now also reports the exact share of its datagrams that were lost in the last 10 s. The views and
+the metric show that, and the views name the window. Routing and admission keep their estimate, and no datagram is added.
+
+On real processes, `links` showed these percentages from a to b after 40 s of 15% loss had ended (one run each):
+
+| Seconds after the end | 5 | 10 | 20 | 40 | 60 |
+|---|---|---|---|---|---|
+| c2b4848 | 11.1 | 8.6 | 5.4 | 1.9 | 0.7 |
+| With the fix | 10.3 | 0 | 0 | 0 | 0 |
+
+The figure is noisier, since the window holds only tens of datagrams. A load report grows by up to 3 bytes per trunk.
+`IdleTrunkLossTest` in tests/mesh was an expected failure; `MeshViewTest` and `DashboardTest` check the label.
+
+`LinkStatistics::lost_datagrams` was never counted, so two link tests that expect 0 could not fail. It is counted now, and they pass.
 
 ## Report of its tester
 

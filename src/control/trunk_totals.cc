@@ -19,6 +19,8 @@ void TrunkTotals::add_trunk(const LinkMeasurement& trunk) {
   // The constant gives idle trunks equal weights.
   const double weight = trunk.send_rate.to_kbit_s() + 1;
   weighted_loss_ += trunk.loss_fraction * weight;
+  weighted_displayed_loss_ += trunk.get_displayed_loss_fraction() * weight;
+  has_displayed_loss_ |= trunk.displayed_loss_fraction.has_value();
   loss_weight_ += weight;
   if (trunk.capacity) {
     limited_send_rate_ += trunk.send_rate;
@@ -30,6 +32,7 @@ LinkMeasurement TrunkTotals::get_measurement() const {
   LinkMeasurement link = sum_;
   link.delay = delay_.value_or(Duration::zero());
   if (link.usable) link.loss_fraction = weighted_loss_ / loss_weight_;
+  if (has_displayed_loss_) link.displayed_loss_fraction = weighted_displayed_loss_ / loss_weight_;
   if (limited_send_rate_ > sum_.send_rate * kBottleneckTrafficShare) {
     link.capacity = limited_capacity_ + (sum_.send_rate - limited_send_rate_);
   }

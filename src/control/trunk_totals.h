@@ -17,6 +17,8 @@ class TrunkTotals {
   LinkMeasurement sum_;
   std::optional<Duration> delay_;
   double weighted_loss_ = 0;
+  double weighted_displayed_loss_ = 0;
+  bool has_displayed_loss_ = false;
   double loss_weight_ = 0;
   // Of the trunks that have found a bottleneck.
   DataRate limited_send_rate_;

@@ -451,6 +451,8 @@ void LinkSender::visit_messages(Instant now, bool hands_over, const MessageVisit
 
 LinkStatistics LinkSender::get_statistics() const {
   LinkStatistics statistics{counters_};
+  statistics.delivered_datagrams = detector_.get_loss().get_delivered_count();
+  statistics.lost_datagrams = detector_.get_loss().get_lost_count();
   statistics.send_rate = rates_.get_send_rate();
   statistics.audio_rate = rates_.get_audio_rate();
   statistics.round_trip_time = detector_.get_round_trip().get_smoothed();

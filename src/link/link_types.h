@@ -70,6 +70,7 @@ enum class ReceiveResult : uint8_t { kAccepted, kDuplicate, kUnauthentic, kMalfo
 
 // Describes the sending direction. Rates are in IP bytes.
 struct LinkStatistics : LinkCounters {
+  uint64_t delivered_datagrams = 0;
   Duration round_trip_time{};
   // Without queueing; it follows a lasting change of the path within about a second.
   Duration min_round_trip_time{};

@@ -122,6 +122,7 @@ LinkMeasurement Coordinator::merge_lanes(RelayId id, const Neighbour& neighbour)
     has_capacity = has_capacity || lane.capacity.has_value();
   }
   if (has_capacity) total.capacity = capacity;
+  if (total.audio_rate > DataRate()) total.displayed_loss_fraction.reset();
   total.delay = clock_.estimate_forward_delay(id, total.round_trip_time);
   return total;
 }

@@ -107,9 +107,9 @@ LoadReport StatusBoard::take_load_report() {
   }
   for (const auto& [relay, delay] : neighbour_delays_) {
     const auto link = std::ranges::find(report.links, relay, &LinkMeasurement::neighbour);
-    if (link == report.links.end() || !link->usable)
-      report.former_neighbours.push_back({relay, delay, std::ranges::binary_search(status.dialled_neighbours, relay)});
+    if (link == report.links.end() || !link->usable) report.former_neighbours.push_back({relay, delay});
   }
+  report.dialled_neighbours = std::move(status.dialled_neighbours);
   for (const WorkerStatus& worker : workers_) {
     report.moved_caller_count += worker.moved_caller_count;
     report.silent_caller_count += worker.silent_caller_count;

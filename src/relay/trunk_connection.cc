@@ -210,6 +210,10 @@ void TrunkConnection::report_measurement() {
   const bool had_long_queue = worker_.now - growing_queue_time_ < kQueueFeedbackTime;
   round_trip_time_ =
       had_long_queue ? std::min(round_trip_time_, statistics.min_round_trip_time) : statistics.min_round_trip_time;
+  const double mean_loss_fraction =
+      loss_window_.update_loss_fraction(worker_.now, statistics.delivered_datagrams, statistics.lost_datagrams);
+  const auto displayed_loss_fraction =
+      statistics.audio_rate == DataRate() ? std::optional(mean_loss_fraction) : std::nullopt;
   const LinkMeasurement measurement{.neighbour = session_.key.neighbour,
                                     .usable = !link_.is_suspect(),
                                     .round_trip_time = round_trip_time_,
@@ -217,7 +221,8 @@ void TrunkConnection::report_measurement() {
                                     .send_rate = statistics.send_rate,
                                     .audio_rate = statistics.audio_rate,
                                     .capacity = statistics.capacity,
-                                    .priority_limit = link_.get_priority_limit()};
+                                    .priority_limit = link_.get_priority_limit(),
+                                    .displayed_loss_fraction = displayed_loss_fraction};
   worker_.post_to_coordinator(
       [key = session_.key, measurement](Coordinator& coordinator) { coordinator.update_lane(key, measurement); });
 }

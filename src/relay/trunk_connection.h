@@ -2,6 +2,7 @@
 
 #include "link/rate/trunk_policy.h"
 #include "relay/connection.h"
+#include "relay/loss_window.h"
 #include "relay/sent_bytes.h"
 #include "wire/relay_contact.h"
 
@@ -86,6 +87,7 @@ class TrunkConnection final : public Connection {
   const LaneSession session_;
   const Instant open_time_;
   SentByteMeter byte_meter_;
+  LossWindow loss_window_{open_time_};
   Instant suspect_since_ = kNever;
   Instant last_media_time_ = kDistantPast;
   Duration round_trip_time_ = Duration::max();

@@ -21,6 +21,9 @@ inline constexpr Duration kSilentCallerTime = 2s;
 // Each report lists the calls of one slice: those with call_id % kCallSliceCount == slice_index.
 inline constexpr uint64_t kCallSliceCount = 16;
 
+// A trunk without audio has only a few datagrams a second, so its loss is known only as a mean over this time.
+inline constexpr Duration kIdleLossWindow = 10s;
+
 // The outgoing direction of a trunk, summed over its lanes. Rates are in IP bytes.
 struct LinkMeasurement {
   RelayId neighbour = kNoRelay;
@@ -29,21 +32,24 @@ struct LinkMeasurement {
   // One way, without queueing.
   Duration delay{};
   Duration round_trip_time{};
-  // Before repair, from 0 to 1.
+  // Before repair, from 0 to 1. The estimate for routing and admission, which can lag by minutes on an idle trunk.
   double loss_fraction = 0;
   DataRate send_rate;
   DataRate audio_rate;
   // This trunk's share of its bottleneck; nullopt while no bottleneck is known.
   std::optional<DataRate> capacity;
   Priority priority_limit = kNoPriorityLimit;
+  // Replaces loss_fraction for operators. A trunk without audio contributes its mean over kIdleLossWindow.
+  std::optional<double> displayed_loss_fraction;
+
+  double get_displayed_loss_fraction() const { return displayed_loss_fraction.value_or(loss_fraction); }
+  bool uses_idle_loss_window() const { return displayed_loss_fraction && audio_rate == DataRate(); }
 };
 
 struct FormerNeighbour {
   RelayId relay = kNoRelay;
   // The last LinkMeasurement::delay.
   Duration delay{};
-  // The relay still needs the trunk, and has not closed it as unneeded.
-  bool is_dialled = false;
 };
 
 struct ActiveCall {
@@ -135,6 +141,8 @@ struct LoadReport {
   std::optional<Instant> send_time;
   // The primary callers that have been silent for kSilentCallerTime. They are cut off, or have moved unheard.
   uint32_t silent_caller_count = 0;
+  // The relays to which this one needs a trunk and has none.
+  std::vector<RelayId> dialled_neighbours;
 };
 
 struct RateUpdate {

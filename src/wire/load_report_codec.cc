@@ -160,7 +160,11 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
   codec::write_fields(writer, report.inventory.key_fingerprint, report.send_time.has_value());
   if (report.send_time) writer.write<uint64_t>(report.send_time->time_since_epoch().count());
   writer.write<uint32_t>(report.silent_caller_count);
-  for (const FormerNeighbour& neighbour : report.former_neighbours) writer.write<uint8_t>(neighbour.is_dialled);
+  write_list(writer, report.dialled_neighbours, codec::write_value<RelayId>);
+  for (const LinkMeasurement& link : report.links) {
+    writer.write<uint8_t>(link.displayed_loss_fraction.has_value());
+    if (link.displayed_loss_fraction) write_fraction(writer, *link.displayed_loss_fraction);
+  }
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -177,7 +181,10 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
   if (reader.read<uint8_t>() != 0)
     report.send_time = std::clamp(Instant{Duration{reader.read<uint64_t>()}}, kDistantPast, kNever);
   report.silent_caller_count = reader.read<uint32_t>();
-  for (FormerNeighbour& neighbour : report.former_neighbours) neighbour.is_dialled = reader.read<uint8_t>() != 0;
+  report.dialled_neighbours = read_list(reader, [](ByteReader& source) { return source.read<RelayId>(); });
+  for (LinkMeasurement& link : report.links) {
+    if (reader.read<uint8_t>() != 0) link.displayed_loss_fraction = read_fraction(reader);
+  }
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

@@ -221,6 +221,20 @@ class UpTest(ProcessTestCase):
         expected_states = [("bc", False, True)] * 2 + [("ab", True, True)] * 2 + [("ac", False, False)] * 2
         wait_until(lambda: list_link_states() == expected_states, "the cut link to come first")
 
+        def count_saved_histories():
+            return sum(all(link in json.loads(path.read_text())["region_links"] for link in (["b", "c"], ["c", "b"]))
+                       for path in (self.directory / "state").glob("nodes/*/disk/trunk-history.json"))
+        wait_until(lambda: count_saved_histories() == 3, "every control node to save the link")
+        for name in self.cluster["nodes"]:
+            self.inject_event(action="kill", target=name, until_s=1)
+        wait_until(lambda: all(node["pid"] not in (self.cluster["nodes"][name]["pid"], None)
+                               for name, node in self.read_cluster()["nodes"].items()), "new processes")
+        wait_until(lambda: self.run_wovenline("links", "--state-dir", "state", expected_status=None).returncode == 0,
+                   "a complete view")
+        wait_until(lambda: list_link_states() == expected_states, "the cut link to come first after the restarts")
+        wait_until(lambda: {(trunk["from"], trunk["to"]) for trunk in self.get_view("links", "--relays")["links"]
+                            if not trunk["usable"]} == {("b-0", "c-0"), ("c-0", "b-0")}, "its trunks to be down")
+
     def test_every_metric_of_the_alert_rules_is_exported(self):
         self.start_cluster()
         metrics = "".join(send_request(node["metrics_url"]) for node in self.cluster["nodes"].values())

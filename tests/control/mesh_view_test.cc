@@ -1,10 +1,10 @@
 // The operator's views show nothing that is old or of another call, and keep what is down.
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
+#include "runtime/control/trunk_history.h"
 #include "runtime/http/http_server.h"
 #include "runtime/operator/mesh_problems.h"
 #include "runtime/operator/mesh_views.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -19,7 +19,12 @@ class MeshViewTest : public AdmissionFixture {
     start_leader();
   }
 
-  json describe_view() { return describe_mesh(take_mesh_snapshot(*service_, now_), {true, true}, true); }
+  json describe_view() {
+    MeshSnapshot snapshot = take_mesh_snapshot(*service_, now_);
+    history_.record_snapshot(snapshot);
+    history_.extend_snapshot(snapshot);
+    return describe_mesh(snapshot, {true, true}, true);
+  }
 
   // Both callers are attached, and the first sends from relay 2 to relay 4.
   json describe_diagnostics(const json& first_caller_fields) {
@@ -32,6 +37,8 @@ class MeshViewTest : public AdmissionFixture {
     first.update(first_caller_fields);
     return describe_call_diagnostics(take_mesh_snapshot(*service_, now_), record, {}, {first, second}, now_);
   }
+
+  TrunkHistory history_;
 };
 
 TEST_F(MeshViewTest, DiagnosticsHaveOnlyTheRoutesAndLayersOfTheCall) {
@@ -79,21 +86,61 @@ TEST_F(MeshViewTest, FormerTrunkBetweenConnectedRelaysIsDownOnlyWhileItIsDialled
   }
   run_for(3s);
   EXPECT_EQ(count_trunks(), 10);
-  mesh_.get_report(1).former_neighbours[0].is_dialled = true;
+  mesh_.get_report(1).dialled_neighbours = {3};
   run_for(1s);
   EXPECT_EQ(count_trunks(), 12);
 }
 
-TEST_F(MeshViewTest, CutLinkIsExpectedToLookNeverLinkedAfterItsRelaysRestart) {
+TEST_F(MeshViewTest, CutLinkAndItsTrunksStayAsDownAfterItsRelaysRestart) {
   ASSERT_EQ(describe_view()["region_links"].at(0)["was_usable"], true);
   for (const RelayId relay : {1, 2, 3, 4}) {
     mesh_.get_report(relay).links.resize(1);
     ++mesh_.get_report(relay).incarnation;
   }
+  history_ = TrunkHistory::from_json(json::parse(history_.to_json().dump()));
+  mesh_.get_report(1).dialled_neighbours = {3};
   run_for(3s);
   const json link = describe_view()["region_links"].at(0);
   ASSERT_EQ(link["usable"], false);
-  report_expected_failure(link["was_usable"] == false, "a cut link looks never linked after all its relays restart");
+  EXPECT_EQ(link["was_usable"], true);
+  const json trunks = describe_view()["links"];
+  EXPECT_EQ(std::ranges::count_if(trunks, [](const json& trunk) { return trunk["usable"] == false; }), 2);
+}
+
+TEST_F(MeshViewTest, DialledTrunkThatNeverWorkedIsNoCut) {
+  for (const RelayId relay : {1, 2, 3, 4}) mesh_.get_report(relay).links.resize(1);
+  mesh_.get_report(1).dialled_neighbours = {3};
+  run_for(3s);
+  const json view = describe_view();
+  EXPECT_EQ(view["region_links"].at(0)["was_usable"], false);
+  EXPECT_EQ(view["links"].size(), 4);
+}
+
+TEST_F(MeshViewTest, HistoryForgetsRemovedRelaysAndRegions) {
+  MeshSnapshot snapshot = take_mesh_snapshot(*service_, now_);
+  EXPECT_TRUE(history_.record_snapshot(snapshot));
+  EXPECT_FALSE(history_.remove_absent_members(snapshot));
+  snapshot.relays.erase(3);
+  EXPECT_TRUE(history_.remove_absent_members(snapshot));
+  EXPECT_FALSE(history_.record_snapshot(snapshot));
+  EXPECT_EQ(history_.to_json()["trunks"].size(), 6);
+  EXPECT_THAT(history_.to_json()["region_links"].dump(), HasSubstr(R"(["a","b"])"));
+  snapshot.relays.erase(4);
+  EXPECT_TRUE(history_.remove_absent_members(snapshot));
+  EXPECT_EQ(history_.to_json()["region_links"].dump(), R"([["a","a"]])");
+}
+
+TEST_F(MeshViewTest, LossOfALinkWithoutAudioIsShownWithItsWindow) {
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) {
+    link.loss_fraction = 0.15;
+    link.displayed_loss_fraction = 0.04;
+  });
+  run_for(1s);
+  for (const char* key : {"region_links", "links"}) {
+    std::ostringstream output;
+    print_link_table(output, describe_view()[key]);
+    EXPECT_THAT(output.str(), testing::AllOf(HasSubstr(" 4.0 (10 s mean)"), testing::Not(HasSubstr(" 15.0")))) << key;
+  }
 }
 
 TEST_F(MeshViewTest, CallerMayBeAttachedToARelayWithoutACurrentReport) {

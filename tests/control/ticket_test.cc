@@ -113,7 +113,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .cpu_load = 0.5,
                     .links = {{2, true, 30ms, 61ms, 0.25, DataRate::from_kbit_s(900), DataRate::from_kbit_s(80),
                                DataRate::from_mbit_s(12), 300},
-                              {.neighbour = 3}},
+                              {.neighbour = 3, .displayed_loss_fraction = 0.1}},
                     .routes = {{{1, 2, 3}, 5}},
                     .expected_packets = {1, 2, 3, 4},
                     .degraded_caller_count = 2,
@@ -124,9 +124,10 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .slice_count = 3,
                     .ticket_time = MeshTime{1'800'000'000s},
                     .moved_caller_count = 4,
-                    .former_neighbours = {{9, 20ms, true}},
+                    .former_neighbours = {{9, 20ms}},
                     .send_time = Instant{5s},
-                    .silent_caller_count = 6};
+                    .silent_caller_count = 6,
+                    .dialled_neighbours = {9, 300}};
   const ByteVector sealed = seal_load_report(report, keys_);
   const LoadReport opened = open_load_report(sealed, keys_).value();
   EXPECT_EQ(seal_load_report(opened, keys_), sealed);
@@ -138,7 +139,9 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
   EXPECT_EQ(opened.ticket_time, report.ticket_time);
   EXPECT_EQ(opened.send_time, report.send_time);
   EXPECT_EQ(opened.silent_caller_count, 6);
-  EXPECT_TRUE(opened.former_neighbours.at(0).is_dialled);
+  EXPECT_EQ(opened.dialled_neighbours, report.dialled_neighbours);
+  EXPECT_EQ(opened.links[0].displayed_loss_fraction, std::nullopt);
+  EXPECT_NEAR(opened.links[1].get_displayed_loss_fraction(), 0.1, 1e-4);
   EXPECT_EQ(opened.moved_caller_count, 4);
   EXPECT_EQ(opened.former_neighbours.at(0).delay, 20ms);
   EXPECT_EQ(opened.links[1].capacity, std::nullopt);

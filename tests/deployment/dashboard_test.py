@@ -32,7 +32,7 @@ def make_mesh(poll_count):
         return {"from": REGIONS[source], "to": REGIONS[destination], "was_usable": was_usable,
                 "usable": was_usable and (source, destination) != (20, 21), "delay_ms": 50,
                 "send_kbit_s": 9000 - loss_percent, "loss_percent": loss_percent, "capacity_kbit_s": None,
-                "shed_layer": None, "audio_kbit_s": 10}
+                "shed_layer": None, "audio_kbit_s": 10, "loss_window_s": 10 if source == 28 else None}
     links = [make_link(*pair) for pair in itertools.permutations(range(len(REGIONS)), 2)]
     return {"call_count": 16000, "relays": [make_relay(index) for index in range(320)], "region_links": links,
             "region_routes": [{"regions": [link["from"], link["to"]], "flow_count": 20} for link in links],
@@ -90,6 +90,7 @@ class DashboardTest(ProcessTestCase):
                          ["1 of 1", "319 of 320", "16,000", "3", "99.00%"] + ["–"] * 3)
         self.assertEqual(browser.list_texts("#links tr:not(.good) td:first-child"),
                          ["region 20 → region 21", "region 30 → region 31", "region 28 → region 29"])
+        self.assertEqual(browser.list_texts("#links tr.bad td:nth-child(3)"), ["38.0%", "13.0% (10 s mean)"])
         self.assertEqual(len(browser.list_texts("rect")), 39 * 38)
         self.assertLessEqual(len(browser.list_texts("path")), 200)
         self.assertLessEqual(len(browser.list_texts("tr, li")), 50)

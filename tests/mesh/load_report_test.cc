@@ -76,7 +76,7 @@ TEST(LoadReportTest, KeepsTheDelayOfANeighbourThatIsGone) {
   board.publish_status(0, {.status = {.links = {{.neighbour = 7, .usable = true, .delay = 20ms}}}});
   EXPECT_TRUE(board.take_load_report().former_neighbours.empty());
   board.publish_status(0, {});
-  EXPECT_THAT(board.take_load_report().former_neighbours, testing::ElementsAre(testing::FieldsAre(7, 20ms, false)));
+  EXPECT_THAT(board.take_load_report().former_neighbours, testing::ElementsAre(testing::FieldsAre(7, 20ms)));
 }
 
 TEST(LoadReportTest, CountsCallersThatAreBothCutOffAsSilent) {
@@ -99,8 +99,9 @@ TEST(LoadReportTest, TrunkThatStaysCutIsReportedAsDialled) {
   };
   mesh.get_relay(1).build_load_report();
   mesh.run_for(90s);
-  EXPECT_THAT(mesh.get_relay(1).build_load_report().former_neighbours,
-              testing::ElementsAre(testing::FieldsAre(2, testing::_, true)));
+  const LoadReport report = mesh.get_relay(1).build_load_report();
+  EXPECT_THAT(report.former_neighbours, testing::ElementsAre(testing::FieldsAre(2, testing::_)));
+  EXPECT_THAT(report.dialled_neighbours, testing::ElementsAre(2));
 }
 
 }  // namespace

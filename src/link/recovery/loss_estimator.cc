@@ -37,6 +37,8 @@ constexpr Duration kMaxRunDuration = 60ms;
 double LossEstimator::Average::get_fraction() const { return lost / std::max(total, kMinSampleCount); }
 
 void LossEstimator::record_outcomes(Instant now, uint32_t delivered_count, uint32_t lost_count) {
+  delivered_count_ += delivered_count;
+  lost_count_ += lost_count;
   const double count = delivered_count + lost_count;
   const double seconds = std::min(to_seconds(now - last_update_time_), kMaxMemorySeconds);
   last_update_time_ = now;

@@ -24,6 +24,9 @@ class LossEstimator {
   double get_instant_loss_fraction() const { return instant_.get_fraction(); }
   // The time over which losses are correlated: near the mean outage, and near zero for independent loss.
   Duration get_burst_duration() const { return burst_duration_; }
+  // The sums of all record_outcomes calls.
+  uint64_t get_delivered_count() const { return delivered_count_; }
+  uint64_t get_lost_count() const { return lost_count_; }
 
  private:
   // Exponentially decayed counts.
@@ -39,6 +42,8 @@ class LossEstimator {
   Average fast_;
   Average slow_;
   Instant last_update_time_ = kDistantPast;
+  uint64_t delivered_count_ = 0;
+  uint64_t lost_count_ = 0;
 
   Instant previous_send_time_;
   Instant run_start_time_;

@@ -64,7 +64,8 @@ json describe_measurement(std::string_view from, std::string_view to, const Link
           {"to", to},
           {"usable", link.usable},
           {"delay_ms", to_milliseconds(link.delay)},
-          {"loss_percent", 100 * link.loss_fraction},
+          {"loss_percent", 100 * link.get_displayed_loss_fraction()},
+          {"loss_window_s", make_optional_value(link.uses_idle_loss_window(), kIdleLossWindow / 1s)},
           {"send_kbit_s", link.send_rate.to_kbit_s()},
           {"audio_kbit_s", link.audio_rate.to_kbit_s()},
           {"capacity_kbit_s", link.capacity ? json(link.capacity->to_kbit_s()) : json()},
@@ -174,18 +175,17 @@ std::vector<LinkMeasurement> list_lost_trunks(const MeshSnapshot& snapshot, cons
   const auto is_isolated = [](const MeshSnapshot::Relay& end) {
     return end.state == "down" || (is_current(end) && std::ranges::none_of(end.report.links, &LinkMeasurement::usable));
   };
+  const auto is_dialling = [](const MeshSnapshot::Relay& end, RelayId neighbour) {
+    return is_current(end) && std::ranges::count(end.report.dialled_neighbours, neighbour) > 0;
+  };
   std::vector<LinkMeasurement> trunks;
-  for (const auto& [id, delay, is_dialled] : relay.report.former_neighbours) {
+  for (const auto& [id, delay] : relay.report.former_neighbours) {
     const auto neighbour = snapshot.relays.find(id);
     if (neighbour == snapshot.relays.end() ||
         std::ranges::count(relay.report.links, id, &LinkMeasurement::neighbour) > 0)
       continue;
     const MeshSnapshot::Relay& other = neighbour->second;
-    const bool is_dialled_by_other =
-        is_current(other) && std::ranges::any_of(other.report.former_neighbours, [&](const auto& entry) {
-          return entry.relay == relay.contact.id && entry.is_dialled;
-        });
-    if (is_dialled || is_dialled_by_other || is_isolated(relay) || is_isolated(other))
+    if (is_dialling(relay, id) || is_dialling(other, relay.contact.id) || is_isolated(relay) || is_isolated(other))
       trunks.push_back({.neighbour = id, .delay = delay});
   }
   return trunks;

@@ -124,11 +124,18 @@ json NodeStatusPages::describe_node() const {
   return node;
 }
 
+std::pair<MeshSnapshot, ViewValidity> NodeStatusPages::read_snapshot() const {
+  return replicator_.read_service([this](const AdmissionService& service, Instant now) {
+    return std::pair(take_mesh_snapshot(service, now), summarize_service(service, now).validity);
+  });
+}
+
 json NodeStatusPages::describe_mesh_view(bool include_details) const {
   const auto config = config_.get_config();
-  const auto [summary, snapshot] = replicator_.read_service([this](const AdmissionService& service, Instant now) {
+  auto [summary, snapshot] = replicator_.read_service([this](const AdmissionService& service, Instant now) {
     return std::pair(summarize_service(service, now), take_mesh_snapshot(service, now));
   });
+  trunk_history_.extend_snapshot(snapshot);
   json mesh = describe_mesh(snapshot, summary.validity, include_details);
   mesh["node"] = config->name;
   mesh["leader"] = make_optional_text(replicator_.get_leader_name());

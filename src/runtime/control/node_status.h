@@ -4,6 +4,7 @@
 
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/peer_exchange.h"
+#include "runtime/control/trunk_history_file.h"
 #include "runtime/http/http_message.h"
 #include "runtime/operator/node_inventory.h"
 
@@ -34,6 +35,7 @@ class NodeStatusPages {
   struct Summary;
   Summary summarize_service(const AdmissionService& service, Instant now) const;
   Summary read_summary() const;
+  std::pair<MeshSnapshot, ViewValidity> read_snapshot() const;
   NodeInventory get_inventory() const;
   // Why this node cannot have a request decided by the leader.
   std::optional<CallError> find_service_error(const MemberStatus& member) const;
@@ -49,6 +51,9 @@ class NodeStatusPages {
   std::atomic<uint64_t> response_microseconds_ = 0;
   std::atomic<uint64_t> accepted_report_count_ = 0;
   std::atomic<uint64_t> rejected_report_count_ = 0;
+  // Last, because its thread uses the other members.
+  TrunkHistoryFile trunk_history_{config_.get_config()->data_directory / "trunk-history.json",
+                                  [this] { return read_snapshot(); }};
 };
 
 }  // namespace wovenline

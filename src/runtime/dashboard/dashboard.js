@@ -44,8 +44,11 @@ function shortenLabel(name) {
   return name.length > maxLength ? `${name.slice(0, maxLength - 1)}…` : name;
 }
 
+const formatLossWindow = (link) => link.loss_window_s ? ` (${link.loss_window_s} s mean)` : "";
+
 function describeLink(link) {
-  const figures = link.state === "down" ? "down" : `${formatPercent(link.loss_percent)} loss, ${formatRate(link.send_kbit_s)}`;
+  const figures = link.state === "down" ? "down" :
+    `${formatPercent(link.loss_percent)} loss${formatLossWindow(link)}, ${formatRate(link.send_kbit_s)}`;
   return createElement("title", {}, `${link.from} → ${link.to}: ${figures}`);
 }
 
@@ -151,7 +154,7 @@ function drawTables() {
       model.links.filter((link) => matchesFilter(link.from, link.to)).sort(compareLinks),
       (link) => [link.state, formatPath([link.from, link.to]),
         link.state === "down" ? "down" : formatMilliseconds(link.delay_ms),
-        formatPercent(link.state === "down" ? null : link.loss_percent), formatRate(link.send_kbit_s),
+        formatPercent(link.state === "down" ? null : link.loss_percent) + formatLossWindow(link), formatRate(link.send_kbit_s),
         link.capacity_kbit_s === null ? "–" : formatRate(link.capacity_kbit_s), link.shed_layer ?? "–"]);
   drawTable("paths", ["Path", "Flows"], model.paths.filter((path) => matchesFilter(...path.regions)),
       (path) => ["", formatPath(path.regions), formatCount(path.flow_count)]);

@@ -83,6 +83,11 @@ void print_sentences(std::ostream& output, const json& sentences, const char* te
 }
 
 void print_link_table(std::ostream& output, const json& links) {
+  json rows = links;
+  for (json& row : rows) {
+    if (const json window_s = row.value("loss_window_s", json()); !window_s.is_null())
+      row["loss_percent"] = fmt::format("{} ({} s mean)", format_cell(row.at("loss_percent")), format_cell(window_s));
+  }
   print_table(output,
               {{"FROM", "from"},
                {"TO", "to"},
@@ -92,7 +97,7 @@ void print_link_table(std::ostream& output, const json& links) {
                {"KBIT/S", "send_kbit_s"},
                {"CAPACITY KBIT/S", "capacity_kbit_s"},
                {"SHEDS FROM", "shed_layer"}},
-              links);
+              rows);
 }
 
 json fetch_status_view(ControlClient& client) {

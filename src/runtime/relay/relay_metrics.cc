@@ -10,7 +10,8 @@ void add_link_metrics(MetricsPage& page, const LinkMeasurement& link) {
   const MetricLabels labels{{"neighbour", std::to_string(link.neighbour)}};
   page.add_gauge("link_usable", "1 while the trunk is established and acknowledged.", link.usable, labels);
   page.add_gauge("link_round_trip_seconds", "The trunk's round-trip time.", to_seconds(link.round_trip_time), labels);
-  page.add_gauge("link_loss_ratio", "Outgoing loss before repair.", link.loss_fraction, labels);
+  page.add_gauge("link_loss_ratio", "Outgoing loss before repair; a mean over 10 s on a trunk without audio.",
+                 link.get_displayed_loss_fraction(), labels);
   page.add_gauge("link_send_bytes_per_second", "Outgoing IP bytes.", link.send_rate.to_bytes_per_second(), labels);
   page.add_gauge("link_shedding", "1 while the trunk sheds media.", link.priority_limit < kNoPriorityLimit, labels);
   if (link.capacity) {

@@ -1,0 +1,70 @@
+#include "runtime/control/trunk_history.h"
+
+namespace wovenline {
+namespace {
+
+constexpr int kFormatVersion = 1;
+// Per table; further entries are ignored. 320 relays have 15,000 trunks, and at most 102,080.
+constexpr size_t kMaxEntryCount = 1 << 18;
+
+}  // namespace
+
+TrunkHistory TrunkHistory::from_json(const nlohmann::json& document) {
+  if (document.at("version") != kFormatVersion)
+    throw std::runtime_error("unsupported version " + document.at("version").dump());
+  TrunkHistory history;
+  document.at("trunks").get_to(history.trunks_);
+  document.at("region_links").get_to(history.region_links_);
+  return history;
+}
+
+nlohmann::json TrunkHistory::to_json() const {
+  return {{"version", kFormatVersion}, {"trunks", trunks_}, {"region_links", region_links_}};
+}
+
+bool TrunkHistory::record_snapshot(const MeshSnapshot& snapshot) {
+  const size_t previous_count = trunks_.size() + region_links_.size();
+  const auto add_trunk = [&](const RelayContact& source, RelayId neighbour_id) {
+    const auto neighbour = snapshot.relays.find(neighbour_id);
+    // The region of a relay that has not reported may be a placeholder.
+    if (neighbour == snapshot.relays.end() || !neighbour->second.report_age) return;
+    if (trunks_.size() < kMaxEntryCount) trunks_.insert({source.id, neighbour_id});
+    if (region_links_.size() < kMaxEntryCount) region_links_.insert({source.region, neighbour->second.contact.region});
+  };
+  for (const auto& [id, relay] : snapshot.relays) {
+    for (const LinkMeasurement& link : relay.report.links) {
+      if (link.usable) add_trunk(relay.contact, link.neighbour);
+    }
+    for (const FormerNeighbour& neighbour : relay.report.former_neighbours) add_trunk(relay.contact, neighbour.relay);
+  }
+  return trunks_.size() + region_links_.size() > previous_count;
+}
+
+bool TrunkHistory::remove_absent_members(const MeshSnapshot& snapshot) {
+  std::set<std::string_view> regions;
+  for (const auto& [id, relay] : snapshot.relays) regions.insert(relay.contact.region);
+  const auto erase_absent = [](auto& pairs, const auto& members) {
+    return std::erase_if(
+        pairs, [&](const auto& ends) { return !members.contains(ends.first) || !members.contains(ends.second); });
+  };
+  return erase_absent(trunks_, snapshot.relays) + erase_absent(region_links_, regions) > 0;
+}
+
+void TrunkHistory::extend_snapshot(MeshSnapshot& snapshot) const {
+  for (auto& [id, relay] : snapshot.relays) {
+    LoadReport& report = relay.report;
+    for (auto trunk = trunks_.lower_bound({id, 0}); trunk != trunks_.end() && trunk->first == id; ++trunk) {
+      if (std::ranges::count(report.links, trunk->second, &LinkMeasurement::neighbour) == 0 &&
+          std::ranges::count(report.former_neighbours, trunk->second, &FormerNeighbour::relay) == 0)
+        report.former_neighbours.push_back({.relay = trunk->second});
+    }
+    const std::string& region = relay.contact.region;
+    for (auto link = region_links_.lower_bound({region, ""}); link != region_links_.end() && link->first == region;
+         ++link) {
+      if (std::ranges::find(report.linked_regions, link->second) == report.linked_regions.end())
+        report.linked_regions.push_back(link->second);
+    }
+  }
+}
+
+}  // namespace wovenline
