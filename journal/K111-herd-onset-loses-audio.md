@@ -59,3 +59,8 @@ with a full bottleneck gained nothing. The callers' recovery that sustains a col
 `PathSelectorTest` has one test for each move: `AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTime`,
 `OffloadAvoidsAPathWithALongQueueOfUnknownCapacity` and `ReplayedAudioMovesNoFlowsOffADetourButLastingOverloadDoes`.
 tests/known_issues/scenarios/herd_onset_overflows_detours.toml is still expected to fail.
+
+## Test of the fix
+
+A model-run test found a regression in simulation. The first version also kept audio off a detour with 35% loss, so calls stayed shed on a narrow one, with gaps of
+many seconds. Only a queue now bars a target. `LossyDetour.TakesTheAudioThatANarrowOneWouldShed` fails without that. On 4 seeds, the herd's bad windows rose from 2.4 to 3.1%.

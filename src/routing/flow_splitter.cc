@@ -127,8 +127,7 @@ bool can_take_offload(Instant now, const CandidatePath& path, const CandidatePat
     return false;
   }
   // A collapsed link reports no bottleneck once its flows have left.
-  if (!target.bottleneck && (target.is_unrepairable() || target.get_queue_delay(now) >= kMinOffloadQueueDelay))
-    return false;
+  if (!target.bottleneck && target.get_queue_delay(now) >= kMinOffloadQueueDelay) return false;
   // Only audio is worth testing whether another trunk of the same region pair shares the bottleneck.
   return is_for_audio || (!target.is_unrepairable() && now >= target.next_trial_time &&
                           target.metrics.region_pairs != path.metrics.region_pairs);
