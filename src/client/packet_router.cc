@@ -9,6 +9,8 @@ constexpr Duration kProbeInterval = 100ms;
 // Copies that the peer has not confirmed end after this, so that they cannot sustain a congestion that no relay
 // reports.
 constexpr Duration kMaxSpeculationTime = 1500ms;
+// The same if a trunk sheds. After a cut of its link, they would overload that link as soon as it returns.
+constexpr Duration kMaxCongestedSpeculationTime = 600ms;
 // While an interruption lasts, one report in this many is copied.
 constexpr uint16_t kLastingReportDivisor = 3;
 constexpr Duration kLastingEchoInterval = 4s;
@@ -136,6 +138,7 @@ void PacketRouter::run_maintenance() {
 
 // A burst of new calls overloads a link before any relay reports it.
 bool PacketRouter::allows_speculative_copies() const {
+  if (attachments_.is_trunk_congested() && interruption_.get_duration() > kMaxCongestedSpeculationTime) return false;
   return peer_.is_call_settled() && !interruption_.is_congested() && interruption_.get_duration() < kMaxSpeculationTime;
 }
 
