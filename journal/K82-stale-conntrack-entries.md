@@ -9,11 +9,12 @@ draining relay counted as one.
 
 **Tests.** `RelayDialTest.DrainLosesNoAudio...` and `CrashTakesUnderASecond...` failed before the fix. The original case has a gap of 29 ms.
 
-**Without TLS.** A call had one UDP port, and its hellos kept the stale entry alive. It now changes its port when no relay but a draining one has been heard for 300 ms and a failed relay is being redialled, and
+**Without TLS.** A call had one UDP port, and its hellos kept the stale entry alive. It now changes its port when no relay has been heard for about 3 s (2 s without TLS), or only a draining one for 300 ms, and a failed relay is being redialled, and
 again every 3 s. `connect` with `AF_UNSPEC` releases a port that Linux chose itself (`__udp_disconnect`), so the application's file descriptor stays.
-`MiddleboxTest.CallWithoutTlsPassesAStaleNatEntryFromANewPort` failed before. Datagrams that are under way to the old port are lost.
+`MiddleboxTest.CallWithoutTlsPassesAStaleNatEntryFromANewPort` failed before. Datagrams that are under way to the old port are lost. With 300 ms for all cases, a model-run test
+(`call_fixes2/access/link_stall_changes_udp_port.py`) lost 50 packets in place of 30 in a stall of 0.9 s. `RelayDialTest.ShortStallOfTheAccessLinkKeepsTheUdpPort` covers that.
 
-**Limit.** A call that works over TLS or another relay keeps its port, and stays there.
+**Limit.** A call that works over TLS or another relay keeps its port, and stays there. Without TLS, a crash costs about 2 s if all other relays are behind stale entries.
 
 ## Report of its tester
 

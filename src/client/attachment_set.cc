@@ -141,7 +141,11 @@ void AttachmentSet::avoid_stale_nat_entries() {
     port_change_time_ = kNever;
     return;
   }
-  if (port_change_time_ == kNever) port_change_time_ = context_.now + kPortChangeDelay;
+  if (port_change_time_ == kNever) {
+    // A stalled access link still holds timely audio for the old port. TLS passes a stale entry by itself.
+    const Duration stall_time = context_.config.has_tls ? kPortChangeInterval : kConnectionTimeout;
+    port_change_time_ = context_.now + (has_healthy_relay() ? kPortChangeDelay : stall_time);
+  }
   if (context_.now < port_change_time_ || std::ranges::none_of(connections_, is_unreached)) return;
   port_change_time_ = context_.now + (has_healthy_relay() ? kDrainingPortChangeInterval : kPortChangeInterval);
   context_.config.change_udp_port();

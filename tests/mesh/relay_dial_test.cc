@@ -300,6 +300,18 @@ TEST_F(RelayDialTest, StallOfRelaysWhoseKernelsAnswerCausesTwoTlsDials) {
   EXPECT_EQ(dialled_relays.size(), 2U);
 }
 
+TEST_F(RelayDialTest, ShortStallOfTheAccessLinkKeepsTheUdpPort) {
+  int change_count = 0;
+  passes_udp_ = [this](const SocketAddress& relay) { return relay != mesh_.get_address(2); };
+  caller_ = &mesh_.add_caller(mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}), {.change_udp_port = [&] { ++change_count; }});
+  mesh_.run_for(10s);
+  block_udp();
+  mesh_.run_for(1500ms);
+  EXPECT_EQ(change_count, 0);
+  mesh_.run_for(1s);
+  EXPECT_EQ(change_count, 1);
+}
+
 TEST_F(RelayDialTest, NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach) {
   address_without_tls_ = mesh_.get_address(1);
   block_udp();
