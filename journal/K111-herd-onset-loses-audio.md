@@ -25,7 +25,7 @@ A trace showed that the first evacuation was right, and that three later moves d
 1. One late acknowledgement ended the collapsed link's outage, so all flows returned as after a false alarm, and were then duplicated
    into the detours. Flows that are mostly audio now return only after a timely probe.
 2. The collapsed link reported no bottleneck once it was empty, and so was an offload's target of unlimited capacity. Such a path is now
-   excluded while it has a long queue or unrepairable loss.
+   excluded while it has a long queue.
 3. The detours' first notices counted the replayed audio, so flows left two detours for the one that had not reported yet. For 0.6 s
    after a failure, an offload now needs more load than the replay explains.
 
