@@ -23,6 +23,9 @@ An outage of a second counted as such a stall too (`late_fixes/short_outage_shri
 SYN, and that case has 98.1 to 100% (one run). `AudioOfAHighRateKeepsFullSegmentsAfterAnOutage` fails without that. A first attempt kept small segments only if the
 next dial succeeded. It failed, because that dial came after the outage.
 
+A model-run test of that found that a SYN in flight counted too, which delayed the fallback at a small MTU by up to 5.8 s (`last_fixes2/small_mtu_after_outage.py`). The answer must now
+be overdue. Only that script shows it, since loopback has no delay. An outage that ends with a smaller MTU still costs about 1 s more than before, so the script fails.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -24,6 +24,8 @@ constexpr Duration kUnansweredDialInterval = 400ms;
 constexpr Duration kFurtherDialInterval = 3s;
 // After this long, the link has adapted to the congestion for which a stream was reset.
 constexpr Duration kResetHoldTime = 550ms;
+// For jitter.
+constexpr Duration kSynAnswerMargin = 50ms;
 // By then every stream has resumed or has been replaced.
 constexpr Duration kOutageRecoveryTime = 1s;
 // TCP joins the segments of audio that it retransmits, and a full queue drops large ones again and again.
@@ -267,8 +269,9 @@ void TlsTransport::check_main_streams(Instant now) {
     if (stream == nullptr) continue;
     const bool is_stalled = config_.audio_kbit_s > kSmallSegmentAudioKbitS &&
                             stream->is_stalled_with_segments_above(now, kMaxAudioSegmentSize);
-    // A small MTU would let the SYN of the replacement pass.
-    if (is_stalled && peer.replacement && is_unanswered(*peer.replacement)) outage_time_ = now;
+    // A small MTU would let the SYN of the replacement pass. redial_time allows for its round trip.
+    const bool is_answer_overdue = now > peer.redial_time - kUnansweredDialInterval + kSynAnswerMargin;
+    if (is_stalled && peer.replacement && is_unanswered(*peer.replacement) && is_answer_overdue) outage_time_ = now;
     if (is_stalled && now - outage_time_ > kOutageRecoveryTime) {
       allows_large_audio_segments_ = false;
       close_stream(peer);
