@@ -36,7 +36,8 @@ At first every lane moved to a faster address. A model-run test showed that trun
 narrow or flapping, with gaps of up to 1.6 s (`link_fixes2/dual_stack/trunks_return_to_failing_family.py`). Adequate lanes now stay.
 
 Adequate first meant a round trip of up to 400 ms. That test then showed trunks that stayed on a family of 380 ms after an outage of 0.7 s, with flows
-at 78% (`trunks_stay_on_family_of_190_ms.py`).
+at 78% (`trunks_stay_on_family_of_190_ms.py`). At 190 ms, another test showed long trunks leaving a clean family for a narrow one that was a fifth faster,
+so a lane that does not shed now needs a third (`LongTrunkDoesNotRiskTheOtherFamilyForASmallGain`).
 
 ## What remains
 

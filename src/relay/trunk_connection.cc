@@ -102,8 +102,9 @@ Duration TrunkConnection::get_redial_delay() const {
 
 bool TrunkConnection::record_address_probe(Duration round_trip_time) {
   address_reply_time_ = worker_.now;
-  return link_.is_suspect() ||
-         round_trip_time + std::max(kMinAddressGain, lowest_round_trip_time_ / 10) < lowest_round_trip_time_;
+  // The other address may be narrow or unstable, which only a large gain is worth to a lane that carries everything.
+  const Duration min_gain = lowest_round_trip_time_ / (worker_.now - shed_time_ < kShedMemory ? 10 : 3);
+  return link_.is_suspect() || round_trip_time + std::max(kMinAddressGain, min_gain) < lowest_round_trip_time_;
 }
 
 void TrunkConnection::handle_open() {

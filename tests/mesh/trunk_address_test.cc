@@ -24,7 +24,7 @@ class TrunkAddressTest : public testing::Test {
       if (involves(sender_.address)) return involves(mesh_.get_address(1));
       if (involves(receiver_.address)) return involves(mesh_.get_address(2));
       const bool is_ipv4 = datagram.destination.ip.is_ipv4();
-      datagram.arrival_time += is_ipv4 ? 0ms : ipv6_delay_;
+      datagram.arrival_time += is_ipv4 ? ipv4_delay_ : ipv6_delay_;
       ipv6_datagram_count_ += is_ipv4 ? 0 : 1;
       return is_ipv4 ? !is_ipv4_cut_ : !is_ipv6_narrow_ || mesh_.pass_bottleneck(datagram, 20us, idle_time_);
     };
@@ -34,6 +34,7 @@ class TrunkAddressTest : public testing::Test {
   MemoryMesh mesh_{{make_dual_stack_config("[2001:db8::1]:7000"), make_dual_stack_config("[2001:db8::2]:7000")}};
   MemoryMesh::Caller& sender_ = mesh_.add_caller(mesh_.issue_ticket(5, 0, {1}, {2}));
   MemoryMesh::Caller& receiver_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1}));
+  Duration ipv4_delay_{};
   Duration ipv6_delay_ = 2ms;
   bool is_ipv4_cut_ = false;
   bool is_ipv6_narrow_ = false;
@@ -71,6 +72,18 @@ TEST_F(TrunkAddressTest, TrunkStaysOnASlowerFamilyThatServesItsCalls) {
   mesh_.run_for(2s);
   ipv6_datagram_count_ = 0;
   EXPECT_GE(mesh_.measure_delivery(sender_, receiver_, 1s)[0], 0.98);
+  EXPECT_GE(ipv6_datagram_count_, 100);
+}
+
+TEST_F(TrunkAddressTest, LongTrunkDoesNotRiskTheOtherFamilyForASmallGain) {
+  ipv4_delay_ = 80ms;
+  ipv6_delay_ = 100ms;
+  is_ipv4_cut_ = true;
+  mesh_.run_for(2s);
+  is_ipv4_cut_ = false;
+  mesh_.run_for(2s);
+  ipv6_datagram_count_ = 0;
+  mesh_.run_for(1s);
   EXPECT_GE(ipv6_datagram_count_, 100);
 }
 
