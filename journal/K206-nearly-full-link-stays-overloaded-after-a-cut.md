@@ -4,12 +4,14 @@ Partly fixed.
 
 **Found by** a model-run test of the link fixes (`link_fixes2/narrow_trunk_after_cut.py`). Ten calls on 1.125 Mbit/s had all their audio, and 79 to 87% for good after a cut of 0.8 s.
 
-**Cause.** Since K73, total silence lifts the holds of congestion. The callers' copies then meet the returning link, and overload it. Why the overload lasts was not found. It does so
-with searches, bypasses and report copies suppressed too, and ec7ab6e has it on some seeds.
+**Cause.** Since K73, total silence lifts the holds of congestion. The callers' copies then meet the returning link, and overload it. The trunks then measure under 300 kbit/s, which permits a bypass,
+and a caller that takes it sends across the same link, unshed, for a minute. That explains most lasting overloads. Some last with searches, bypasses and report copies suppressed too, and ec7ab6e has it on some seeds.
 
-**Fix.** While a trunk sheds, copies that the peer has not confirmed end after 600 ms, not 1.5 s.
+**Fix.** While a trunk sheds, copies that the peer has not confirmed end after 600 ms, not 1.5 s. From 1 to 4 s after a total silence, a narrow trunk permits no bypass.
+That lowers the seeds that stay under 98% from 28 to 7 of 48 (`ShortCut.ItsBacklogRarelyLeavesANearlyFullLinkOverloaded`), and one real run had 100% from 3 s after the cut.
+A trunk that really is narrow after a cut is left up to 3 s later. An early return from the bypass gained nothing.
 
-Simulated, from 6 s after the cut, as means of 12 or 18 seeds:
+Simulated before the rule on bypasses, from 6 s after the cut, as means of 12 or 18 seeds:
 
 | Variant | Audio | `ended_trunk_queue_does_not_delay_the_recovery_from_a_cut.toml` |
 |---|---|---|

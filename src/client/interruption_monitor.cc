@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kExcessHoldTime = 1s;
 // Recovery continues for this long after the last failure.
 constexpr Duration kRecoveryHoldTime = 1s;
+// This long after a cut, its backlog has drained and the trunks have measured their capacity again.
+constexpr Duration kBacklogTime = 4s;
 // A congested route loses the probes that report its limit, and then appears free.
 constexpr Duration kCongestionHoldTime = 2s;
 // On a congested path, a shorter interruption is a full queue.
@@ -95,6 +97,10 @@ void InterruptionMonitor::track_total_silence() {
 }
 
 bool InterruptionMonitor::is_path_broken() const { return context_.now - total_silence_time_ < kRecoveryHoldTime; }
+
+bool InterruptionMonitor::has_path_just_returned() const {
+  return !is_path_broken() && context_.now - total_silence_time_ < kBacklogTime;
+}
 
 // A new silence after lasting loss is a new failure.
 bool InterruptionMonitor::is_lasting() const {

@@ -28,6 +28,8 @@ class InterruptionMonitor {
   // Whether the peer has recently been silent for longer than congestion explains. That ends every hold of recovery but
   // an overload which the primary still reports.
   bool is_path_broken() const;
+  // Whether that has ended within the last seconds.
+  bool has_path_just_returned() const;
   // Whether the primary is short of CPU or its route sheds some calls' audio. Any recovery would add to that overload.
   bool is_overloaded() const;
   Instant get_shed_time() const { return shed_time_; }

@@ -419,7 +419,9 @@ void RelaySelector::track_route_loss(const RelayConnection& primary) {
   const bool is_lasting = now - route_loss_start_time_ >= kRerouteTime;
   const bool has_direct_link =
       !notice.service.trunk_congested && peer_.is_call_settled() && peer_.list_confirmed_relays().contains(peer_relay);
-  const bool is_allowed = notice.allows_bypass || (is_lasting && (primary.is_remote() || has_direct_link));
+  // The backlog of a cut overflows the returning link, whose trunks then seem narrow for a while.
+  const bool is_trunk_narrow = notice.allows_bypass && !interruption_.has_path_just_returned();
+  const bool is_allowed = is_trunk_narrow || (is_lasting && (primary.is_remote() || has_direct_link));
   if (!has_loss || !is_allowed || now < next_bypass_time_ || peer_relay == primary.get_contact().id ||
       peer_.get_report().closed || notice.service.relay_overloaded || interruption_.has_access_congestion()) {
     bypass_time_ = kNever;

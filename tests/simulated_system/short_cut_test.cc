@@ -21,5 +21,17 @@ events = [{ at_s = 2.5, until_s = 2.8, action = "cut_link", between = ["a", "b"]
   EXPECT_LE(audio["offered"].get<int64_t>() - audio["delivered"].get<int64_t>(), kFlowCount * 5 / 2);
 }
 
+TEST(ShortCut, ItsBacklogRarelyLeavesANearlyFullLinkOverloaded) {
+  constexpr int kSeedCount = 48;
+  int overloaded_count = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario = load_scenario(
+        WOVENLINE_SOURCE_DIR "/tests/known_issues/scenarios/nearly_full_link_stays_overloaded_after_a_cut.toml", seed);
+    const auto audio = Simulation(scenario, 1).finish_run()["windows"]["after"]["audio"];
+    overloaded_count += audio["on_time_percent"].get<double>() < 98 ? 1 : 0;
+  }
+  EXPECT_LE(overloaded_count, kSeedCount / 3);
+}
+
 }  // namespace
 }  // namespace wovenline
