@@ -27,7 +27,7 @@ calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 8, video_kb
 }
 
 TEST(LinkRegression, HeavyLossBetweenStallingRelaysRefusesNoCall) {
-  for (const int seed : {10, 18}) {
+  for (const int seed : {3, 10, 18}) {
     const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + R"(
 duration_s = 40
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]

@@ -27,6 +27,20 @@ windows = [{{ name = "settled", from_s = 6, until_s = 36 }}]
 
 INSTANTIATE_TEST_SUITE_P(Queues, SharedAccessLinkTest, testing::Values(20, 50));
 
+TEST(SharedLinkLimitTest, VideoReturnsWithinSecondsOfABurstOfHeavyLoss) {
+  const Scenario scenario = parse_scenario(R"(seed = 1
+duration_s = 14
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ name = "main", count = 4, from = "a", to = "b", video_kbit_s = [300, 500], access = { delay_ms = 15 } }]
+events = [{ at_s = 2, until_s = 4, action = "set_access", group = "main", loss_percent = 70 }]
+windows = [{ name = "after", from_s = 6, until_s = 9 }]
+)",
+                                           "test.toml");
+  const nlohmann::json video = Simulation(scenario, 1).finish_run()["windows"]["after"]["video0"];
+  EXPECT_GE(video.at("complete_frame_percent").get<double>(), 90);
+}
+
 // A pulse adds no delay to a queue that is full, so it must not count as spare capacity.
 TEST(SharedLongQueueTest, ManyCallsKeepTheirAudio) {
   for (const int seed : {5, 6}) {
