@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMinWideInterval = 40ms;
 // Holdover and offers continue for this long after a wide sample or a request, which outlasts several lost heartbeats.
 constexpr Duration kWideSampleLifetime = 3s;
+// Of both directions together. A shorter queue costs the proof little.
+constexpr Duration kMinHoldoverQueueDelay = 80ms;
 // A lost offer delays the start of audio by this long.
 constexpr Duration kOfferInterval = 200ms;
 // A peer that has restarted opens no packet on its former clock, so mesh time replaces it after five missing offers.
@@ -47,9 +49,15 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
+  // A queue could also hide a step from the samples, so after a notice they expire as usual.
+  if (const std::optional<TimeBounds> known = mesh_clock_.get_bounds(now);
+      known && sample.is_from_primary && now - sample.request_time >= known->get_width() + kMinHoldoverQueueDelay &&
+      now - step_notice_time_ > kMinStepInterval)
+    queued_sample_time_ = now;
   if (sample.is_proven) {
-    // Samples from before a relay's reboot remain the best ones for minutes.
-    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, now - wide_sample_time_ <= kWideSampleLifetime);
+    // Samples from before a relay's reboot, or a standing queue, remain the best ones for minutes.
+    const bool is_holdover = now - std::max(wide_sample_time_, queued_sample_time_) <= kWideSampleLifetime;
+    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, is_holdover);
   }
   if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
     asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay);

@@ -108,6 +108,7 @@ class CallClock {
   Duration max_local_delay_{};
   OffsetFilter primary_clock_;
   Instant wide_sample_time_ = kDistantPast;
+  Instant queued_sample_time_ = kDistantPast;
   Instant step_notice_time_ = kDistantPast;
   // When the primary last announced a step that it had not taken yet.
   Instant pending_step_time_ = kDistantPast;
