@@ -33,3 +33,9 @@ seeds each, changed audio on time by -0.05 to +0.8 points.
 
 A caller that bypasses a narrow trunk through its peer's relay is still late on some seeds. `SeedDependentScenario` in
 tests/known_issues has that expected failure.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- In 200 simulated falls and cuts, mean audio was within 0.1 points of the code before.

@@ -42,3 +42,10 @@ the backlog overflows it, and the capacity is then estimated at half its value, 
 |---|---|
 | The repeat 3, 30 or 45 ms before the expiry | 64, 58, 97 |
 | Repeats that end with the peer's first datagram, which precedes its first report by 40 ms | 48 |
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 136 simulated cuts, bursts and pauses had no violation. One lead is open: on a link of twice the audio with a 100 ms
+  queue, the two seconds after a short cut had 69 and 94%, against 77 and 99.9%.

@@ -50,3 +50,10 @@ none, against four of six.
 
 `CpuShortage.SuddenOverloadLeavesTheCallsThatFitWhole` keeps no call whole without the fix.
 tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml, now at 400%, is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Simulated ten shortages and stalls. Stalls cost nothing more. One lead is open: a shortage of 0.3 s shed calls on 11
+  of 12 seeds, against 5 of 12 before and 6 of 8 on 0.2.0.

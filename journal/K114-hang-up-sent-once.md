@@ -73,3 +73,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Hang-ups arrive at 30% loss, with the primary cut off, over TLS and at a peer that was offline for 16 s. With relays
   or SDKs of ec7ab6e, plain hang-ups and rejoins work, but a cut-off primary can give peer_silent, as does an offline
   peer with old relays. A peer that learns of the close late counts the time since as lost audio.
+- Two scripts pass, and 32 joins after the peer's reopening gave no false `call_ended`.

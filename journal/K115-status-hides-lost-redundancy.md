@@ -40,3 +40,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   admission; it now reports that cut.
 - Read the fix and reran the cut between followers, which is now reported. Status had no false problem after each step
   of a rolling restart of the control nodes.
+- Cuts of the peer port in one or both directions were reported in 7 to 8 s.

@@ -47,3 +47,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Blocked a relay's reports for 26 s at a call's end, and reused the call's ID. The nodes that kept running completed
   the record without a duplicate in lookups; a restarted node did not. A stale report that TCP delivers late dates the
   session after the call's end; the release misdates it too.
+- Sessions and counts were exact through 7 crashes, 13 damaged files and a full disk.

@@ -24,3 +24,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - After a pause of 3 s of the sending gateway, the peer counted the lost packets but no gap (`clients2/gateway_pause_is_no_gap.py`). A report left before the backlog was
   numbered, so the time passed for a pause. The receiver now counts a gap if more packets are missing than fit the time since that pause
   (`ReceptionMonitorTest.BacklogThatIsDroppedAfterAReportIsAGap`).
+- The latest change was read only; nothing was found.

@@ -50,3 +50,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - In Chromium and the commands, on a real cluster, hops after a failover, a dead region's links and a lookup without a
   leader were right. If a running relay's reports are blocked, the lookup counts its caller as not attached and links
   omits its rows without a note, as in the previous release.
+- Silent callers show in `status`, and a cut trunk in `/v1/mesh`. The part on unreporting relays was read only.

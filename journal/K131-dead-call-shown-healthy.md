@@ -29,3 +29,4 @@ after 10 s of silence, and then counts its caller no more.
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - In Chromium, on a real cluster, silent callers and a lossy downlink were findings. A lossy uplink was not.
+- Silent callers show in `status`, and a cut trunk in `/v1/mesh`. The part on unreporting relays was read only.

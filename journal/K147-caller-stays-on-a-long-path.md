@@ -20,3 +20,4 @@ The search waited 100 ms for a failover that takes a whole round trip to such a 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Read the fix, and compared simulated region crashes with ec7ab6e. Nothing found.
+- Cuts and crashes of the primary gave the gaps of the earlier SDKs. The latest change's own case was read only.

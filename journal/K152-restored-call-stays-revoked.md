@@ -37,3 +37,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - A restored call attached again. After a rolling restart of the control nodes, a deleted call carried audio for 0.84 s,
   as documented.
 - The original case passes unchanged.
+- The original script passes. Without a leader, a deleted call carried audio for up to 4.6 s; in a later test it got
+  none.

@@ -37,3 +37,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Read only.
 - Read only.
+- One hung disk blocked the lookup for good, which is repaired.

@@ -60,3 +60,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   access links of 70 and 60 ms, a key frame still leaves only 91% of audio in the next 5 s, against 89% in the release.
 - Key frames of 100 KB arrive whole on two uncapped UDP links of 70 ms. With a cap of 2 Mbit/s there, they still
   interrupt audio for 340 ms. Over TLS on that path they are still truncated, though less than on ec7ab6e.
+- Simulated 100 links beside TCP and four shared links. Beside downloads, it showed K207.

@@ -69,3 +69,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   audio rate with a queue of 500 ms had gaps of 9 to 20 s, against 4 s in the release; the cause was not traced.
 - Four or five calls behind shared links with queues of 250 and 500 ms kept all audio. So did ec7ab6e, so these cases
   show only that there is no regression in them.
+- Simulated 100 links beside TCP and four shared links. Beside downloads, it showed K207.

@@ -23,3 +23,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - If TCP reaches only the outside standby, the fallback still takes 1.7 to 2.9 s, against 3.2 to 3.4 s on ec7ab6e.
 - With TCP reaching only the outside standby, the gaps are still 1.7 to 2.8 s.
+- Under throttles, jitter, cuts and handovers, calls left throttled UDP once and stayed off it. A handover off such a
+  network cost 0.85 s, against 0.6 s before.

@@ -20,3 +20,9 @@ They count from the first slow arrival.
 ## Cost
 
 When a path becomes slow in mid-call, the reason comes later by the rise of its delay. The status does not.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A pause of 31 s counted 6 bad windows, and stalls gave neither `path_too_slow` nor a false `connected`.

@@ -20,3 +20,9 @@ If the same epoch was heard before the silence, that report gives `degraded`.
 ## Cost
 
 None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A pause of 31 s counted 6 bad windows, and stalls gave neither `path_too_slow` nor a false `connected`.

@@ -11,3 +11,9 @@
 **Test.** Three more cases in `GatewayTest.BadArgumentsExitWithStatusTwoAndNameTheCause`. The original case gives 2 for all three options.
 
 **Cost.** None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Three addresses that cannot be bound gave exit status 2.

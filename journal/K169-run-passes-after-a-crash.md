@@ -28,3 +28,9 @@ None.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A killed relay or control node failed the run with status 1.

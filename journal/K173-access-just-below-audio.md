@@ -65,3 +65,10 @@ Beside a download, 5 of 16 seeds still kept the limit, because each rise of TCP'
 when a fifth more arrives than during the fall, and ignores up to 35 ms of queue from 2.5 s after the last verdict. The
 first cleared those 16 seeds. The second took falls of 6 s from 88 to 99.9% afterwards, and costs lasting falls 2 points.
 On 80 new lasting falls, the final code has 81.3% of audio, against 65.7% before the fix and 66.8% on ec7ab6e.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The first version kept audio limited for 7 to 25 s after a short fall, which is repaired. After a fall of 6 s, the
+  first second still has 86%, against 100% before.

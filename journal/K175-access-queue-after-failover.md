@@ -32,3 +32,10 @@ worst flows rose from 87.7 to 99.3%. Either part alone gives that result.
 ## Cost
 
 None measured.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The first version kept audio limited for 7 to 25 s after a short fall, which is repaired. After a fall of 6 s, the
+  first second still has 86%, against 100% before.

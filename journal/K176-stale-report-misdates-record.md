@@ -30,3 +30,9 @@ a report too. Taking the earliest time among the copies fails if the record is w
 ## Cost and limits
 
 9 bytes at the end of a report. The first report that a node gets from a relay process counts as timely.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes on real processes.

@@ -28,3 +28,9 @@ Such records are written in the order of their deletions.
 ## What failed
 
 Nothing.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 60 shuffled deletions were recorded in their order.

@@ -27,3 +27,9 @@ After a loss of the quorum, nodes whose lists differ can wait until the operator
 ## Rejected
 
 A check in the coordinator alone would not do, because a replaced host is never upgraded.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes, and full restarts worked in all 8 mixes with 0.2.0.

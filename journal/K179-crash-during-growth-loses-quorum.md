@@ -23,3 +23,9 @@ Changes get `no_majority` during that join, as on 0.2.0. A crash during a join t
 ## Rejected
 
 Without the limit, one node whose joins hang would stop admission for good.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script and K16's case pass.

@@ -19,3 +19,9 @@ The leader first adds a placeholder for another absent node, so the quorum never
 
 One more change of the members per such join. Four nodes have no other address for the placeholder, so there each failed join
 still pauses changes for 3 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script and K16's case pass.

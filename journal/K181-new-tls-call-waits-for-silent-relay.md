@@ -9,3 +9,9 @@
 **Test.** `RelayDialTest.NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach` failed before the fix.
 
 **Cost.** One lost SYN starts the call on a standby, from which it returns within 10 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

@@ -9,3 +9,9 @@
 **Test.** `RelayDialTest.UdpToATooDistantRelayDoesNotPreventTlsToANearOne`: 0% of audio before, and 100% from 0.8 s on.
 
 **Cost.** Such callers also dial their crashed home relays over TLS.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

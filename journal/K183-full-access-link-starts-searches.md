@@ -10,3 +10,9 @@ The callers then moved to whichever relay had last delivered a report. In the si
 **Test.** `full_access_link_with_a_short_queue_starts_no_search.toml` failed on 16 of 16 seeds before, and on none after. Its audio rose from 67 to 88%.
 
 **Cost.** On such a link, only complete silence starts a recovery. `thin_lossy_access.toml` went from 84.5 to 84.2% of audio (six seeds).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

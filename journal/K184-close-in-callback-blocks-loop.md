@@ -12,3 +12,9 @@ The loop's other calls lost that audio.
 **Test.** `MiddleboxTest.ProcessIoDoesNotWaitForTheConfirmationOfACloseInItsCallback` fails without the fix. In the original case the longest call takes 1 ms.
 
 **Cost.** None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes, and 480 processes that closed or exited in 16 ways had no hang or crash.

@@ -11,3 +11,9 @@
 **Test.** `ProcessExitAfterCloseTest.StaticObjectMayCloseAConnectedCall` fails without the fix. No test covers the shared timeout.
 
 **Cost.** After that timeout, further static objects send only the three immediate copies of their hang-up.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes, and 480 processes that closed or exited in 16 ways had no hang or crash.

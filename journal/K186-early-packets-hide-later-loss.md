@@ -11,3 +11,9 @@
 **Test.** `FlowReceiverTest.PacketsBeforeTheFirstSequenceNumberDoNotHideLaterLoss` fails without the fix. `LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber` expected one packet fewer than it sent, and was corrected.
 
 **Cost.** None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

@@ -18,3 +18,9 @@ A system error in a round's start marks the disk too. The rules for damaged disk
 ## Cost
 
 None measured.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes on real processes.

@@ -11,3 +11,9 @@
 **Test.** Both `callers_disagree_by_*.toml` had `silent_starvation`. The fix of [K189](K189-callers-hold-contradictory-times.md) also ends their outage, so they do not test this fix alone.
 
 **Cost.** None.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A partition in a clock dispute recovered, and a false clock after a reboot gave no late packet, against 5 before.

@@ -14,3 +14,9 @@ appear 1 to 16 s old do not count, because a queue explains them; if clocks do, 
 **Test.** `callers_disagree_by_one_second.toml` and `callers_disagree_by_37_seconds.toml` had gaps of 48 and 31 s around a partition of 10 s, and now 11.4 and 11.7 s (simulated).
 
 **Cost.** Audio resumes 0.6 to 0.8 s later than with equal clocks.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A partition in a clock dispute recovered, and a false clock after a reboot gave no late packet, against 5 before.

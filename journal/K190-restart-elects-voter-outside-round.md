@@ -33,3 +33,9 @@ A model-run test found two regressions, both while a replaced node still had its
 
 Still open: if the coordinator crashes during such a failed start alone, the nodes wait for `recover`, which loses nothing. Ignoring a sole
 member's commits without that memory could lose an entry that only it has. `RestartPlanTest.IntactDisksRestartIfTheCoordinatorCrashed*` is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Both original scripts passed 9 of 9 runs. 57 restarts with damaged files and 36 second crashes lost nothing.

@@ -26,3 +26,9 @@ A model-run test found that the first fix, which had no time limit, let a dead d
 of all later calls (`control_fixes2/dead_dual_stack_relay_blocks_releases.py`).
 That case admits its calls 20 s after the crash, and still failed with a limit of a minute. 15 s, which routing also
 allows for a restart, covers a restart of the process but not a reboot.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A dead dual-stack relay blocked every release, which is repaired. No IPv6-only caller was run.

@@ -18,3 +18,9 @@ Such regions are charged to their paths under 600 ms. Nothing arrives in time on
 ## Cost
 
 Regions without any path cost ten path searches per demand instead of five.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

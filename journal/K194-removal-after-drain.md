@@ -21,3 +21,9 @@ rejected: its neighbours' next reports would enter it again, as a relay that has
 
 The reply takes about 2 s. Requests that a follower forwards in the same group, within a millisecond, wait with it.
 After a crash, 409 still lasts for about 2 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- A follower gave 204 right after a drain, and 409 for a running or restarting relay.

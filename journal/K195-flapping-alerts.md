@@ -18,3 +18,9 @@ tests/deployment/alerts_test.yml, for load and storage.
 ## Cost
 
 These alerts fire and resolve up to 2 minutes later.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

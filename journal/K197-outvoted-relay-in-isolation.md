@@ -13,3 +13,9 @@
 **Test.** `MeshClockTest.OutvotedRelayKeepsTheMajoritysTimeInIsolation` fails without the fix.
 
 **Cost.** None with truthful kernels. These claims are not in the state file, so a restart during the isolation forgets them.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes on real processes.

@@ -9,3 +9,9 @@
 **Test.** `CallStatisticsTest.PauseIsNoGapIfItsNextPacketIsOvertaken` had a gap of 306 ms.
 
 **Cost.** The figure can fall again during the repair. If that packet is lost for good, its send time is unknown, and the time since the last report stays a gap.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

@@ -11,3 +11,9 @@
 **Test.** `SendResultTest.DroppedFrameLeavesTheBurstAllowanceForTheNextKeyFrame` fails without the fix.
 
 **Cost.** One more token bucket update per frame.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

@@ -20,3 +20,10 @@ or throttled IPv4, with 60 to 95% of their audio.
 **Cost.** One hello every 2 s while that cost lasts.
 
 **Limit.** A call that starts on a narrow but timely family stays on it.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- After the repair of a regression, 5 of 5 calls on a flapping family and 31 of 32 on a throttled one had all their
+  audio.

@@ -10,3 +10,9 @@
 the longest wait fell from 1,142 to 715 ms.
 
 **Cost.** Up to 2.5 SYNs a second to each unreachable relay.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- After outages of 0.5 to 12 s, audio resumed within 0.6 s.

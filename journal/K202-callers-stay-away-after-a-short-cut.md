@@ -9,3 +9,9 @@
 **Test.** `FailoverRegression.CallersReturnSoonAfterAShortCutOfTheirRelaysTrunks`.
 
 **Cost.** A caller tries a relay whose fault passes reports once more than before.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The latest change was read only; nothing was found.

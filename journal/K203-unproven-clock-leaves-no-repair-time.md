@@ -25,3 +25,9 @@ original scenario broke a promise on 16 of 16 seeds, and now on none.
 ## Cost
 
 Until its clock is proven, a relay may queue or repair a packet for 100 ms although it is already late.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 500 simulated seeds with clock faults had no late packet and no new breach.

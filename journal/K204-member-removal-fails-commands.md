@@ -19,3 +19,9 @@ and still refuses a running node at once.
 ## Cost
 
 None measured.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The cases of K1, K14 and K16 and a run of random operations pass. A return during `recover` was not staged.

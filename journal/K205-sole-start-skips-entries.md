@@ -25,3 +25,9 @@ A round hashes up to 4,000 entries of each disk.
 
 A model-run test lost a call whose append was the log's last, which no later transaction proves. An entry now also counts if the
 database's last write meets its conditions, and no alarm lies between them. `SkippedWriteDetectorTest.FindsASkippedLastAppend` fails without that.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- No false alarm on 216 intact disks after crashes and elections under load, 123 of them written by 0.2.0.

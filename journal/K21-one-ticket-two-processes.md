@@ -51,3 +51,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Opened tickets twice at random in 56 calls with outages, over UDP and TLS. The newer instance always kept the call.
   The original case passes.
+- The latest change was read only; nothing was found.

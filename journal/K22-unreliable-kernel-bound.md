@@ -37,6 +37,7 @@ One detectable case remains: a container that cannot see `/run/systemd`, between
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Read only, because a test would change the machine's clock. Nothing found.
+- A partition in a clock dispute recovered, and a false clock after a reboot gave no late packet, against 5 before.
 
 ## Late packets in the fault search
 

@@ -32,6 +32,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Read only; found nothing.
 - Upgraded a cluster with 15,000 calls in one shard; its log was truncated, and a full restart lost nothing. Truncation
   stalled while leaders were killed every 10 to 25 s.
+- The original case passes. The credit across elections was read only.
 
 ## Truncation under frequent elections
 

@@ -44,3 +44,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   SDKs tolerate.
 - Stopped a relay that had never reported, restarted all control nodes, and removed it while a follower was paused.
   Status named it until then. Every abandoned call was released 19 s after the next leader change, and no live one.
+- With the rule that every relay must report, timed and random faults released no live call. Once, a closed call stayed
+  admitted while a distant relay was dead. Two tests were reversed on purpose, so more abandoned calls stay.

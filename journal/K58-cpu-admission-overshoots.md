@@ -52,3 +52,4 @@ tests/known_issues/scenarios/call_burst_overloads_relay_cpu.toml is expected to 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Not examined; there was no fix.
+- The latest change was read only; nothing was found.

@@ -48,3 +48,9 @@ policers or queues of 3 ms, audio was 97.56 against 97.58%.
 
 Repeating a doubtful test three times left 4 of 36 runs with refusals. In `AudioLimit`, admitting the reserved load
 while no audio is shed changed nothing. Ignoring the capacity meanwhile overfilled real bottlenecks.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- In 200 simulated falls and cuts, mean audio was within 0.1 points of the code before.

@@ -63,3 +63,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - A rolling restart and a rolling upgrade released every abandoned call within 21 s at an idle timeout of 10 s, and no
   live one. Live calls are still released if they start while a partitioned relay's only sibling is paused for 3 s, and
   later reach only that relay, as in the release.
+- With the rule that every relay must report, timed and random faults released no live call. Once, a closed call stayed
+  admitted while a distant relay was dead. Two tests were reversed on purpose, so more abandoned calls stay.

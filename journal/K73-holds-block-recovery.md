@@ -37,3 +37,4 @@ on 4 after. The mean of its longest gaps fell from 2.4 to 0.9 s. Ignoring the li
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Read only. Nothing found.
+- Cuts and crashes of the primary gave the gaps of the earlier SDKs. The latest change's own case was read only.

@@ -69,3 +69,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Partly fixed. One-way, staggered and repeated cuts stayed under 1 s in simulation with links of 20 ms. With links of
   60 ms the path on demand took 1.01 to 1.43 s in four real runs, and the wide cut took 1.14 s in simulation with links
   of 70 ms.
+- A real wide cut with links of 60 ms had a gap of 793 ms.

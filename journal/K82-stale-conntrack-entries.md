@@ -21,3 +21,4 @@ again every 3 s. `connect` with `AF_UNSPEC` releases a port that Linux chose its
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Read the fix and repeated the original case, which passes.
+- A stalled link changed the port needlessly, which is repaired. A blocked port is left after 1.9 s.

@@ -41,3 +41,10 @@ expected to fail.
 ## Test
 
 tests/known_issues/scenarios/region_loss_on_narrow_access.toml is expected to fail, and does on 18 of 20 seeds.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Simulated ten shortages and stalls. Stalls cost nothing more. One lead is open: a shortage of 0.3 s shed calls on 11
+  of 12 seeds, against 5 of 12 before and 6 of 8 on 0.2.0.

@@ -44,6 +44,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   video stops for about 2.2 s, against 1.2 s in the release.
 - Starting the camera over TLS passes, as does resuming it after 12 s. A change of address stops video for about 1 s
   (once 2.8 s with saturated cores), against 1.4 to 1.7 s on ec7ab6e.
+- After a relay's crash over TLS, video returned within 0.6 s on real processes.
 
 ## Video after a failover
 

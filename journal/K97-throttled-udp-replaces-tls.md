@@ -35,6 +35,8 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   loss, the worst flow to 81%, and some have 96% without loss. After heavy loss, one call of 24 had 97.4%.
 - Calls still return to throttled UDP without any random loss, up to 7 times in 42 s, and the worst flow had 61%. The
   suspension is per relay, and by reading, jitter counts as TCP loss. The release is worse on average.
+- Under throttles, jitter, cuts and handovers, calls left throttled UDP once and stayed off it. A handover off such a
+  network cost 0.85 s, against 0.6 s before.
 
 ## The repeated returns
 

@@ -28,3 +28,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Callers returned to their relays after drains and crashes, over UDP and TLS. The drains and their returns lost no
   audio. A narrow trunk was not tried.
+- Returns on real links of 450 kbit/s kept all audio.
