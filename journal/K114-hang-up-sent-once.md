@@ -62,7 +62,8 @@ these two changes.
 | A peer that was restarting ignored the close of an epoch that it had not heard (`clients2/hang_up_during_restart_is_ignored.py`). | A caller that has heard nothing accepts any close. | `ReachesAPeerThatWasRestarting` |
 
 A hang-up that needs a new session is still lost: after 10 s offline, or if UDP is blocked just before it (`clients2/hang_up_needs_new_session.py`). A dial by a closed call could
-displace a newer instance at a relay of ec7ab6e, so it was not tried. A process that has exited can tell nobody. `IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds` shows the first case.
+displace a newer instance at a relay of ec7ab6e, so it was not tried. A process that has exited can tell nobody. `IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds` shows the first case,
+and `HangUpWithoutUdpTest.IsExpectedToBeLostBeforeTheFallbackToTls` the second.
 
 ## Report of its tester
 

@@ -9,6 +9,7 @@
 **Fix.** An offer does not count as an arrival from the peer.
 
 **Test.** Both `callers_disagree_by_*.toml` had `silent_starvation`. The fix of [K189](K189-callers-hold-contradictory-times.md) also ends their outage, so they do not test this fix alone.
+`ClockDisputeStatusTest.ClockOffersAloneDoNotKeepACallConnected` does: two false application clocks keep the dispute alive, and it fails without the fix.
 
 **Cost.** None.
 

@@ -136,6 +136,31 @@ TEST_F(HangUpTest, DoesNotEndTheCallAfterTheCallerHasRejoined) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
+// The peer's reason after a close that follows the block of the closing caller's UDP by close_delay.
+StatusReason close_after_udp_block(Duration close_delay) {
+  MemoryMesh mesh{{{}, {}}};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}), {.has_tls = true});
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.run_for(3s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.transport != Transport::kUdp ||
+           (datagram.source != caller.address && datagram.destination != caller.address);
+  };
+  mesh.run_for(close_delay);
+  mesh.begin_close(caller);
+  mesh.run_for(15s);
+  return peer.client->get_status_reason();
+}
+
+TEST(HangUpWithoutUdpTest, ReachesThePeerAfterTheFallbackToTls) {
+  EXPECT_EQ(close_after_udp_block(3s), StatusReason::kCallEnded);
+}
+
+TEST(HangUpWithoutUdpTest, IsExpectedToBeLostBeforeTheFallbackToTls) {
+  report_expected_failure(close_after_udp_block(50ms) != StatusReason::kCallEnded,
+                          "a hang-up is lost if UDP is blocked just before the close");
+}
+
 class HangUpAtStandbyTest : public testing::Test {
  protected:
   HangUpAtStandbyTest() { mesh.run_for(3s); }
