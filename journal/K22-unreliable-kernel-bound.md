@@ -53,7 +53,7 @@ A model traced every late seed among 2,000 from 62000001 and 6,000 from 63000001
 
 **What failed.** A relay that only follows its neighbours announces nothing. After a leap second, both callers of a long call then covered both times for hours, and had no audio
 (a model-run test, `call_fixes2/clocks/shared_step_stops_long_calls.py`). Offers now carry the direction of a caller's last step, and the same direction ends the cover. So does any offer of ec7ab6e, which cannot say. For a peer that joined later,
-the offer's age decides if the step exceeds 500 ms; after a smaller step that cover stays. `staggered_clock_step_does_not_end_audio.toml` and
+the offer's age decides if the step exceeds 500 ms; after a smaller step it does so only for a peer that may have missed the step (see K84). `staggered_clock_step_does_not_end_audio.toml` and
 `shared_clock_step_reaches_a_relay_without_ntp.toml` had gaps of 43 and 18 s.
 
 **Test.** Four new cases in `mesh_clock_startup_test.cc` and `running_calls_outlive_a_false_clock_bound.toml` fail without these.

@@ -36,6 +36,26 @@ were delivered for 17 s (a model-run test, `call_fixes2/clocks/restart_before_sh
 
 **What remains.** A relay that steps over 10 s after its neighbours, or has no NTP, follows them without a notice. Its long calls keep a gap of 2.3 s: `staggered_clock_step_on_a_long_call.toml`.
 
+## A peer that reopens just before a small step
+
+A model-run test found that a long call stayed at 0% one way after a step of ±300 ms without notice (`STEP_MS=300 call_fixes2/clocks/shared_step_stops_long_calls.py --unsynchronized --restart`).
+
+**Cause.** The peer's wide samples narrowed without a contradiction, so it reported no step, and the caller kept covering the old time (see K22).
+
+**Fix.** A spare bit of the offer says that its sender has had precise time only briefly. The caller then ends the cover, unless the offer's age contradicts the new time.
+
+**Test.** Both `SmallUnannouncedStepIsAcceptedIf...` fail without it. In the original case, that call resumes 17.3 s after the restart, as with the SDK of ec7ab6e (real processes). The wide intervals take 15 s of that.
+500 seeds from 71000001 give the same results before and after with each clock option of `search-faults`, and so do 2,000 from 72000001 with `--unreported-clock-faults`.
+
+**Cost.** If the caller's step is to a false time and the new peer has the true one, a step below the one-way delay is not refuted, and packets can be late as on ec7ab6e.
+
+**What failed.** Another call of that run, whose relay gave a notice, lost 11 s more than on ec7ab6e. The new peer's wide bounds prove the delay of one direction only, so the sum of both costs lets the other
+direction bridge too. Denying that proof until the first precise sample removed the gap, but cost 12 s before a step of -300 ms. Adding the bounds' width to the reported cost removed that as well, but 5 packets
+were then late at the step back, probably because the sender stamps on the old mesh time after the peer has narrowed to the new one. Neither change was kept. `LongCallIsExpectedToLoseAudioDuringTheNotice...` shows the gap.
+
+**What remains.** A peer that joins with precise samples of the new time, over 3 s before the caller's relay follows without a notice, looks like one that has kept the old time.
+The cover stays until the caller reopens, which `SmallUnannouncedStepIsExpectedToStayCoveredIf...` shows. A time limit on the cover would bring back the late packets of K22 for every call.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

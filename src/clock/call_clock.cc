@@ -26,6 +26,8 @@ constexpr Duration kMaxOfferDelay = 1500ms;
 constexpr Duration kMaxProvenOfferDelay = 500ms;
 // From the notice of a step to the step, and as long again for other relays.
 constexpr Duration kMaxStepDelay = 20s;
+// A relay follows its neighbours' step, and its callers sample the new time, within this long.
+constexpr Duration kMaxStepPropagationDelay = 3s;
 // Relays follow a shared step only after two minutes, so a notice this soon after a step is for that same step.
 constexpr Duration kMinStepInterval = 2min;
 
@@ -54,6 +56,12 @@ void CallClock::add_sample(const ClockSample& sample) {
       known && sample.is_from_primary && now - sample.request_time >= known->get_width() + kMinHoldoverQueueDelay &&
       now - step_notice_time_ > kMinStepInterval)
     queued_sample_time_ = now;
+  if (!is_wide) has_precise_sample_ = true;
+  // The period starts only when the peer is heard, so that a peer that was offline receives the flag too.
+  if (!has_heard_peer_with_precise_time_) {
+    missed_step_end_time_ =
+        std::max(missed_step_end_time_, now + (has_precise_sample_ ? kMaxStepPropagationDelay : kMaxStepDelay));
+  }
   if (sample.is_proven) {
     // Samples from before a relay's reboot, or a standing queue, remain the best ones for minutes.
     const bool is_holdover = now - std::max(wide_sample_time_, queued_sample_time_) <= kWideSampleLifetime;
@@ -197,7 +205,8 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
                    .has_stepped_back = mesh_clock_.get_step_distance() < 0us,
                    .has_stepped_forward = mesh_clock_.get_step_distance() > 0us,
-                   .reports_steps = true};
+                   .reports_steps = true,
+                   .may_have_missed_step = now < missed_step_end_time_};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
   if (const std::optional<TimeBounds> bounds = get_bounds_before_step(now); bounds && offer.latest_mesh_time) {
     offer.is_before_step = true;
@@ -220,8 +229,10 @@ bool CallClock::has_peer_followed_step(Instant now, const ClockOffer& offer) con
   const Duration distance = mesh_clock_.get_step_distance();
   if (!offer.reports_steps || (distance < 0us ? offer.has_stepped_back : offer.has_stepped_forward)) return true;
   // A peer that joined after the step has seen none. Across a large step, the offer's age shows which time it has.
+  // Across a small one, it can only refute that the peer has the new time.
+  if (std::chrono::abs(distance) < kMaxProvenOfferDelay && !offer.may_have_missed_step) return false;
   const std::optional<TimeBounds> bounds = mesh_clock_.get_bounds_after_step(now);
-  if (std::chrono::abs(distance) < kMaxProvenOfferDelay || !bounds || !offer.latest_mesh_time) return false;
+  if (!bounds || !offer.latest_mesh_time) return false;
   const Duration age = bounds->latest + kMinWideInterval - *offer.latest_mesh_time;
   return age >= 0us && age < kMaxProvenOfferDelay;
 }

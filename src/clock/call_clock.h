@@ -64,6 +64,7 @@ class CallClock {
   ScaleList list_scales() const;
   void record_peer_scale(TimeScaleId scale) {
     if (scale != kUnprovenScale) peer_scale_ = scale;
+    has_heard_peer_with_precise_time_ = has_precise_sample_;
   }
 
   // The peer's packets contradict this caller's mesh time. If that is only held over, the callers' clocks replace it.
@@ -117,6 +118,10 @@ class CallClock {
   // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
   Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;
+  bool has_precise_sample_ = false;
+  bool has_heard_peer_with_precise_time_ = false;
+  // Offers set ClockOffer::may_have_missed_step until this time.
+  Instant missed_step_end_time_ = kDistantPast;
 
   // The current one, then the one that the peer may still use.
   InlineVector<OfferedClock, 2> offered_clocks_;

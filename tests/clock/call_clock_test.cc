@@ -255,6 +255,20 @@ TEST_F(CallClockTest, StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep
   }
 }
 
+TEST_F(CallClockTest, LongCallIsExpectedToLoseAudioDuringTheNoticeIfACallerJoinedDuringWideIntervals) {
+  path_delay_ = 210ms;
+  const OffsetInterval new_time = kRunningRelay.error.shift_by(300ms);
+  const OffsetInterval both_times = new_time.extend_to(kRunningRelay.error);
+  callers_[1].relays = {{true, both_times}};
+  run_for(5s);
+  for (Caller& caller : callers_) caller.relays = {{true, both_times, true}};
+  run_for(10s);
+  for (Caller& caller : callers_) caller.relays = {{true, new_time, true}};
+  run_for(4s);
+  report_expected_failure(get_proof_cost(0).value() + path_delay_ > kDeliveryDeadline,
+                          "a long call loses 10 s of audio after a step if its peer joined during the wide intervals");
+}
+
 TEST(CallClockStepTest, UnannouncedStepStaysCoveredOnlyForAPeerThatWouldReportIt) {
   for (const bool reports_steps : {false, true}) {
     CallClock clock;
@@ -265,14 +279,64 @@ TEST(CallClockStepTest, UnannouncedStepStaysCoveredOnlyForAPeerThatWouldReportIt
   }
 }
 
-TEST_F(CallClockTest, SmallUnannouncedStepIsExpectedToStayCoveredIfThePeerJoinsAfterIt) {
+TEST_F(CallClockTest, SmallUnannouncedStepIsAcceptedIfThePeerJoinsAfterIt) {
+  path_delay_ = 250ms;
+  for (const Duration outage : {0s, 30s}) {
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    run_for(5s);
+    callers_[0].relays = {{true, kRunningRelay.error.shift_by(-300ms)}};
+    callers_[1] = {30h, -100, callers_[0].relays};
+    is_connected_ = false;
+    run_for(outage);
+    is_connected_ = true;
+    run_for(3s);
+    expect_proof_cost(31ms);
+  }
+}
+
+TEST_F(CallClockTest, SmallUnannouncedStepIsAcceptedIfThePeerJoinsDuringWideIntervals) {
+  path_delay_ = 250ms;
+  for (const Duration step : {300ms, -300ms}) {
+    const RelayClock stepped_relay{true, kRunningRelay.error.shift_by(step)};
+    const RelayClock wide_relay{true, stepped_relay.error.extend_to(kRunningRelay.error)};
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {wide_relay}}};
+    run_for(25s);
+    callers_[1].relays = {stepped_relay};
+    run_for(15s);
+    callers_[0].relays = {stepped_relay};
+    run_for(3s);
+    expect_proof_cost(31ms);
+  }
+}
+
+TEST_F(CallClockTest, SmallUnannouncedStepStaysCoveredIfANewPeersOffersContradictIt) {
+  path_delay_ = 250ms;
+  for (const Duration step : {350ms, -350ms}) {
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    run_for(5s);
+    callers_[0].relays = {{true, kRunningRelay.error.shift_by(step)}};
+    callers_[1] = {30h, -100, {kRunningRelay}};
+    run_for(10s);
+    expect_proof_cost(400ms);
+  }
+}
+
+TEST_F(CallClockTest, SmallUnannouncedStepStaysCoveredIfThePeerWouldHaveSeenIt) {
   path_delay_ = 250ms;
   run_for(5s);
-  callers_[0].relays = {{true, kRunningRelay.error.shift_by(-300ms)}};
-  callers_[1] = {30h, -100, callers_[0].relays};
+  callers_[0].relays = {{true, kRunningRelay.error.shift_by(100ms)}};
+  run_for(30s);
+  expect_proof_cost(150ms);
+}
+
+TEST_F(CallClockTest, SmallUnannouncedStepIsExpectedToStayCoveredIfThePeerJoinedOnTheNewTimeLongBeforeIt) {
+  path_delay_ = 250ms;
+  callers_[1].relays = {{true, kRunningRelay.error.shift_by(-300ms)}};
+  run_for(10s);
+  callers_[0].relays = callers_[1].relays;
   run_for(30s);
   report_expected_failure(get_proof_cost(1).value() + path_delay_ > kDeliveryDeadline,
-                          "a long call has no audio if its peer joins after a small unannounced step");
+                          "a long call has no audio if its peer joins between the steps of the two callers' relays");
 }
 
 }  // namespace
