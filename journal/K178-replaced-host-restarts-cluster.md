@@ -33,3 +33,7 @@ A check in the coordinator alone would not do, because a replaced host is never 
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - The original script passes, and full restarts worked in all 8 mixes with 0.2.0.
+- K115's original case showed a regression: a node that restarted with a replacement in its list was refused by one that still had the former
+  list, until that one restarted too. A node whose member still runs now obeys a list whose further nodes are all empty
+  (`RestoreTest.FirstNodeThatRestartsWithAReplacementInItsListRestartsTheCluster`). It cannot tell a replaced host whose disk was erased from a
+  replacement, so such a host must stay stopped.

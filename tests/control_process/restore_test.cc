@@ -277,6 +277,20 @@ TEST_F(RestoreTest, ReplacedHostDoesNotRestartTheClusterWithoutItsReplacement) {
   expect_working_cluster();
 }
 
+TEST_F(RestoreTest, FirstNodeThatRestartsWithAReplacementInItsListRestartsTheCluster) {
+  create_cluster();
+  admit_call("first");
+  cluster_->kill_node(2);
+  cluster_->rename_node(2);
+  cluster_->start_node(2);
+  cluster_->kill_node(0);
+  cluster_->start_node(0);
+  admit_call("second");
+  cluster_->kill_node(1);
+  cluster_->start_node(1);
+  expect_working_cluster();
+}
+
 TEST_F(RestoreTest, DataThatAppearsAfterTheStartIsUsed) {
   create_stopped_cluster();
   for (size_t node : {0, 1, 2}) fs::rename(cluster_->get_data_directory(node) / "etcd", get_saved_directory(node));

@@ -149,7 +149,8 @@ void MemberSupervisor::set_ledger_audit(uint64_t start_count, const LedgerAudit&
 json MemberSupervisor::execute_command(std::string_view command, const json& arguments) {
   if (command == "status") return get_status();
   if (command == "stop") {
-    require_complete_round(arguments.value("peer_urls", PeerUrls()));
+    require_complete_round(arguments.value("peer_urls", PeerUrls()),
+                           arguments.value("empty_nodes", std::set<std::string>()));
     return stop_for_round(arguments.value("is_operator", false));
   }
   if (command == "inspect") {
@@ -459,14 +460,22 @@ void MemberSupervisor::set_problem(const std::string& problem) {
 }
 
 // A replaced host keeps its former [[nodes]], and would restart the cluster without the disk of its replacement.
-void MemberSupervisor::require_complete_round(const PeerUrls& sender_urls) {
+void MemberSupervisor::require_complete_round(const PeerUrls& sender_urls,
+                                              const std::set<std::string>& empty_node_names) {
   const auto config = config_.get_config();
   // An earlier release sends no list, and is obeyed while the node that coordinates rounds runs such a release.
   if (sender_urls.empty()) {
     const NodeStatus coordinator = peers_.fetch_status(config->nodes.front());
     if (coordinator.member && coordinator.member->listed_peer_urls.empty()) return;
   }
-  if (const auto name = find_omitted_node(list_peer_urls(*config), sender_urls))
+  // A list whose further nodes are all empty names replacements, and is newer than that of a node that still runs.
+  const PeerUrls own_urls = list_peer_urls(*config);
+  PeerUrls urls_with_data = sender_urls;
+  for (const std::string& name : empty_node_names) urls_with_data.erase(name);
+  if (get_status().state == MemberState::kServing && find_omitted_node(sender_urls, own_urls) &&
+      !find_omitted_node(urls_with_data, own_urls))
+    return;
+  if (const auto name = find_omitted_node(own_urls, sender_urls))
     throw ClusterError(fmt::format("refusing a restart by a sender whose [[nodes]] omits node '{}' at {}", *name,
                                    config->find_node(*name)->etcd_peer_url));
 }

@@ -65,7 +65,7 @@ class MemberSupervisor {
   void discard_damaged_member(const MemberStatus& own_status);
   void set_problem(const std::string& problem);
 
-  void require_complete_round(const PeerUrls& sender_urls);
+  void require_complete_round(const PeerUrls& sender_urls, const std::set<std::string>& empty_node_names);
   nlohmann::json stop_for_round(bool is_operator);
   void start_for_round(uint64_t token, StartOrder order);
   // These need transition_mutex_.

@@ -62,7 +62,7 @@ void RestartCoordinator::restart_cluster(const std::vector<NodeStatus>& statuses
   record_failed_round(previous_plan, statuses);
   backoff_ = extend_repair_backoff(backoff_);
   next_round_time_ = read_monotonic_clock() + backoff_;
-  run_round(previous_plan);
+  run_round(previous_plan, statuses);
 }
 
 bool RestartCoordinator::has_sole_start_failed(const std::vector<NodeStatus>& statuses) const {
@@ -85,8 +85,12 @@ void RestartCoordinator::record_failed_round(const RestartPlan& plan, const std:
   }
 }
 
-void RestartCoordinator::run_round(const RestartPlan& previous_plan) {
-  RestartRound round(peers_, config_.get_config()->nodes, RoundOrigin::kAutomatic);
+void RestartCoordinator::run_round(const RestartPlan& previous_plan, const std::vector<NodeStatus>& statuses) {
+  std::set<std::string> empty_node_names;
+  for (const NodeStatus& status : statuses) {
+    if (status.member && !status.member->has_data) empty_node_names.insert(status.node.name);
+  }
+  RestartRound round(peers_, config_.get_config()->nodes, RoundOrigin::kAutomatic, empty_node_names);
   std::vector<NodeDisk> disks = round.get_disks();
   for (NodeDisk& disk : disks) disk.failed_start_count = failed_start_counts_[disk.node_name];
   discount_sole_start(previous_plan, disks);

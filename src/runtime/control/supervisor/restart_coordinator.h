@@ -20,7 +20,7 @@ class RestartCoordinator {
 
  private:
   void record_failed_round(const RestartPlan& plan, const std::vector<NodeStatus>& statuses);
-  void run_round(const RestartPlan& previous_plan);
+  void run_round(const RestartPlan& previous_plan, const std::vector<NodeStatus>& statuses);
 
   const LiveConfig& config_;
   PeerClient& peers_;

@@ -48,9 +48,12 @@ std::vector<NodeDisk> inspect_disks(PeerClient& client, const std::vector<Contro
   return disks;
 }
 
-RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin)
+RestartRound::RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin,
+                           const std::set<std::string>& empty_node_names)
     : client_(client), nodes_(std::move(nodes)) {
-  const json arguments{{"is_operator", origin == RoundOrigin::kOperator}, {"peer_urls", client_.get_peer_urls()}};
+  const json arguments{{"is_operator", origin == RoundOrigin::kOperator},
+                       {"peer_urls", client_.get_peer_urls()},
+                       {"empty_nodes", empty_node_names}};
   for (const json& reply : send_to_each_node(client_, nodes_, "stop", arguments)) {
     tokens_.push_back(reply.at("token"));
     disks_.push_back(parse_node_disk(nodes_[disks_.size()], reply));

@@ -21,7 +21,8 @@ enum class RoundOrigin : uint8_t { kAutomatic, kOperator };
 class RestartRound {
  public:
   // Stops the members of nodes and reads their disks. client outlives the round.
-  RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin);
+  RestartRound(PeerClient& client, std::vector<ControlNodeAddress> nodes, RoundOrigin origin,
+               const std::set<std::string>& empty_node_names = {});
 
   const std::vector<NodeDisk>& get_disks() const { return disks_; }
   void start_member(const std::string& node_name, const StartOrder& order);
