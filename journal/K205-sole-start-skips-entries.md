@@ -31,3 +31,5 @@ database's last write meets its conditions, and no alarm lies between them. `Ski
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - No false alarm on 216 intact disks after crashes and elections under load, 123 of them written by 0.2.0.
+- No false alarm on 60 intact disks after 40 space alarms. An alarm from before the last write hid a skipped append,
+  which is repaired (`AlarmBeforeTheLastWriteHidesNothing`).

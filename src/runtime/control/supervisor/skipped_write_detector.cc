@@ -68,8 +68,10 @@ std::optional<uint64_t> SkippedWriteDetector::find_skipped_entry() const {
   }
   // Under a space alarm, etcd refuses a transaction although its conditions hold.
   bool has_alarm = false;
+  bool follows_last_write = false;
   for (const auto& [index, entry] : entries_) {
-    has_alarm = has_alarm || entry.is_alarm;
+    follows_last_write = follows_last_write || entry.has_last_write;
+    has_alarm = has_alarm || (follows_last_write && entry.is_alarm);
     if (index <= last_write_index || index > database_.index) continue;
     if (!has_alarm && entry.succeeds_after(entries_.at(last_write_index))) return index;
     for (const uint64_t hash : entry.put_hashes) {
