@@ -1,6 +1,6 @@
 # K110: a CPU shortage costs more calls than it must
 
-Partly fixed.
+Open.
 
 ## How it showed
 
@@ -28,10 +28,10 @@ Shedding earlier at the onset. Whole calls, simulated, as means of 12 seeds:
 Both also shed calls that larger batches and paired audio would have carried, and both leave a seed at 4.5%. A delay of 60 ms cost a
 quarter of the calls at 170% (4 seeds). None was kept, because real relays already shed too much at such loads.
 
-## Fix
+## A fix that was withdrawn
 
 Loads of 170, 220 and 300% all start with a growth of about 0.2. They differ 0.1 s after audio is paired: only at 300% has the queue
-passed 80 ms and still grows. Calls are now shed then, and enough of them to drain the queue in half a second.
+passed 80 ms and still grows. Commit 110c3aa shed calls then, and enough of them to drain the queue in half a second.
 
 | Whole calls, simulated, 8 seeds | Load of 300% | Load of 220% |
 |---|---|---|
@@ -46,14 +46,16 @@ Real runs on a heavily loaded machine neither confirm nor refute the gain, and m
 calls whole, against 0 to 100% before; the valid ones had 62, 79 and 88%, against 74 and 100%. At 250 and 300%, five of six runs kept
 none, against four of six.
 
-## Tests
+On another machine, three valid runs of `cpu_overload` with it kept 0, 0 and 0.1% of the calls whole, against 31, 22 and 43% on 0.2.0.
+That build had other fixes too, and local runs with and without the rule did not differ beyond their noise. No real run showed a gain.
 
-`CpuShortage.SuddenOverloadLeavesTheCallsThatFitWhole` keeps no call whole without the fix.
-tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml, now at 400%, is expected to fail.
+## Test
+
+tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml is expected to fail.
 
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
 
-- Simulated ten shortages and stalls. Stalls cost nothing more. One lead is open: a shortage of 0.3 s shed calls on 11
+- Simulated ten shortages and stalls. Stalls cost nothing more. With that rule, a shortage of 0.3 s shed calls on 11
   of 12 seeds, against 5 of 12 before and 6 of 8 on 0.2.0.

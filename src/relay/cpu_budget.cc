@@ -33,11 +33,6 @@ constexpr Duration kMaxGrowingQueueDelay = 150ms;
 constexpr Duration kGrowthHorizon = 100ms;
 // A shortage is settled after this time. The delay for a growing queue then doubles.
 constexpr Duration kOnsetTime = 1s;
-// Paired audio shows in the queue this long after a shortage starts. Nothing else can drain a queue that then still
-// grows beyond kMaxPairedQueueDelay. It grows until the shed senders stop, so that cut drains kOnsetDrainGain times it.
-constexpr Duration kPairingDelay = 100ms;
-constexpr Duration kMaxPairedQueueDelay = 80ms;
-constexpr double kOnsetDrainGain = 2;
 // A queue that grows this fast, with under this share of the usual CPU and for at most this many samples, is probably
 // that of consecutive stalls, and drains by itself. A lasting shortage of that size makes all calls late anyway, so
 // they lose little by the wait.
@@ -171,10 +166,6 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
     return Excess{growth + drain_share, false};
   // Near its capacity a worker falls behind in each slow moment of the host, so the queue's length then decides alone.
   const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
-  if (!is_settled && has_audio_shortage_ && now - shortage_start_time_ >= kPairingDelay && growth > 0 &&
-      min_delay >= kLongQueueDelay && delay >= kMaxPairedQueueDelay) {
-    return Excess{growth + kOnsetDrainGain * drain_share, true};
-  }
   if (growth > 0 && delay + growth * kGrowthHorizon >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
     return Excess{growth + drain_share, true};
   }

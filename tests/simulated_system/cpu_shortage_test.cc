@@ -43,19 +43,6 @@ expect = { "audio.min_flow_on_time_percent" = { min = 100 } })",
   expect_success(simulation.finish_run());
 }
 
-TEST(CpuShortage, SuddenOverloadLeavesTheCallsThatFitWhole) {
-  Simulation simulation(parse_scenario(R"(seed = 1
-duration_s = 10
-regions = [{ name = "a" }, { name = "b" }]
-links = [{ between = ["a", "b"], delay_ms = 30 }]
-calls = [{ name = "main", count = 200, from = "a", to = "b" }]
-events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 300 }]
-expect = { "audio.whole_call_percent" = { min = 35 } })",
-                                       "test.toml"),
-                        1);
-  expect_success(simulation.finish_run());
-}
-
 TEST(CpuShortage, ShedCallersMoveToSiblingsWithSpareCpu) {
   Simulation simulation(parse_scenario(R"(duration_s = 9
 warmup_s = 2
