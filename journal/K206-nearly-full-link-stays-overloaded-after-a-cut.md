@@ -9,7 +9,7 @@ and a caller that takes it sends across the same link, unshed, for a minute. Tha
 
 **Fix.** While a trunk sheds, copies that the peer has not confirmed end after 600 ms, not 1.5 s. From 1 to 4 s after a total silence, a narrow trunk permits no bypass.
 That lowers the seeds that stay under 98% from 28 to 7 of 48 (`ShortCut.ItsBacklogRarelyLeavesANearlyFullLinkOverloaded`), and one real run had 100% from 3 s after the cut.
-A trunk that really is narrow after a cut is left up to 3 s later. An early return from the bypass gained nothing.
+An early return from the bypass gained nothing.
 
 Simulated before the rule on bypasses, from 6 s after the cut, as means of 12 or 18 seeds:
 
@@ -22,3 +22,12 @@ Simulated before the rule on bypasses, from 6 s after the cut, as means of 12 or
 | That, and no unconfirmed copies at all | 94% | Gaps over 1 s on 4 of 6 seeds |
 
 **Tests.** `unconfirmed_copies_end_early_behind_a_shedding_trunk.toml` exceeded its bound before the fix. `nearly_full_link_stays_overloaded_after_a_cut.toml` is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The rule on bypasses gave gaps of 3 s behind a trunk that really was narrow. A silent call now leaves at once for a
+  standby that carries it over a clean link (`ShortCut.DoesNotDelayTheBypassOfATrunkThatIsReallyNarrow`). Lasting
+  overloads then rose from 4 to 6 of 24 seeds, against 11 without the rule and 1 on 0.2.0.
+- The overload remained in 1 of 3 real runs.

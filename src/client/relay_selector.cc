@@ -208,6 +208,10 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
       if (!primary.is_remote()) return standby.is_faster_than(primary);
       return is_other_region && get_link_cost(standby) + kMinLinkCostGain < get_link_cost(primary);
     case kFaultLossyRoute:
+      // Just after a cut, the standby must show that it does not share the trunk's bottleneck.
+      if (interruption_.has_path_just_returned() &&
+          (standby.get_quality().is_congested() || (!is_confirmed && !standby.is_delivering())))
+        return false;
       // The peer's relay needs no route, and has time to be dialled before another one is taken.
       return fits_deadline && (!standby.get_quality().is_congested() || is_last_resort(standby)) &&
              (is_peer_relay || (is_other_region && (standby.is_delivering() || is_last_resort(standby)) &&
@@ -419,8 +423,10 @@ void RelaySelector::track_route_loss(const RelayConnection& primary) {
   const bool is_lasting = now - route_loss_start_time_ >= kRerouteTime;
   const bool has_direct_link =
       !notice.service.trunk_congested && peer_.is_call_settled() && peer_.list_confirmed_relays().contains(peer_relay);
-  // The backlog of a cut overflows the returning link, whose trunks then seem narrow for a while.
-  const bool is_trunk_narrow = notice.allows_bypass && !interruption_.has_path_just_returned();
+  // The backlog of a cut overflows the returning link, whose trunks then seem narrow for a while. A silent call cannot
+  // wait for that.
+  const bool is_trunk_narrow =
+      notice.allows_bypass && (!interruption_.has_path_just_returned() || peer_.is_either_caller_silent());
   const bool is_allowed = is_trunk_narrow || (is_lasting && (primary.is_remote() || has_direct_link));
   if (!has_loss || !is_allowed || now < next_bypass_time_ || peer_relay == primary.get_contact().id ||
       peer_.get_report().closed || notice.service.relay_overloaded || interruption_.has_access_congestion()) {

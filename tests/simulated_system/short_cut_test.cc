@@ -21,6 +21,20 @@ events = [{ at_s = 2.5, until_s = 2.8, action = "cut_link", between = ["a", "b"]
   EXPECT_LE(audio["offered"].get<int64_t>() - audio["delivered"].get<int64_t>(), kFlowCount * 5 / 2);
 }
 
+TEST(ShortCut, DoesNotDelayTheBypassOfATrunkThatIsReallyNarrow) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 11
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 80 }]
+calls = [{ name = "main", count = 2, from = "a", to = "b" }]
+events = [
+  { at_s = 3, until_s = 3.5, action = "set_access", group = "main", loss_percent = 100 },
+  { at_s = 3.5, action = "set_link", between = ["a-0", "b-0"], capacity_mbit_s = 0.06, queue_ms = 500 },
+]
+)",
+                                           "test.toml");
+  EXPECT_LT(Simulation(scenario, 1).finish_run()["audio"]["max_gap_ms"].get<double>(), 1000);
+}
+
 TEST(ShortCut, ItsBacklogRarelyLeavesANearlyFullLinkOverloaded) {
   constexpr int kSeedCount = 48;
   int overloaded_count = 0;
