@@ -34,3 +34,10 @@ Drift uses up the gain after a few minutes (`long_downloads_outlast_the_clock_sa
 ## What failed
 
 Pulses beside other traffic restored 90%, but lost up to 37% of the audio in K161's own test.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Found late packets of up to 432 ms after an announced step of 100 ms, because the held samples outlasted the step. The
+  notice now discards them (`CallClockQueueTest`).

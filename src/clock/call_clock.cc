@@ -1,5 +1,7 @@
 #include "clock/call_clock.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
@@ -51,7 +53,10 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
-  // A queue could also hide a step from the samples, so after a notice they expire as usual.
+  // A queue could also hide a step from the samples, so a notice ends their holdover, and they then expire as usual.
+  if (sample.is_stepping && is_wide &&
+      now - std::exchange(queued_sample_time_, kDistantPast) <= 2 * OffsetFilter::kWindow)
+    discard_holdover(now);
   if (const std::optional<TimeBounds> known = mesh_clock_.get_bounds(now);
       known && sample.is_from_primary && now - sample.request_time >= known->get_width() + kMinHoldoverQueueDelay &&
       now - step_notice_time_ > kMinStepInterval)

@@ -339,5 +339,23 @@ TEST_F(CallClockTest, SmallUnannouncedStepIsExpectedToStayCoveredIfThePeerJoined
                           "a long call has no audio if its peer joins between the steps of the two callers' relays");
 }
 
+TEST(CallClockQueueTest, SamplesFromBeforeAQueueDoNotOutlastAnAnnouncedStep) {
+  constexpr Duration kStep = 100ms;
+  CallClock clock;
+  for (Duration time = 1s; time <= 72s; time += 500ms) {
+    const Duration delay = time < 5s ? 10ms : 120ms;
+    const bool is_stepping = time >= 60s && time < 70s;
+    const MeshTime relay_time{kEpoch + time - delay + (time >= 70s ? kStep : 0ms)};
+    clock.add_sample({Instant{time - 2 * delay},
+                      {relay_time, relay_time + (is_stepping ? kStep : 0ms)},
+                      Instant{time},
+                      true,
+                      true,
+                      0us,
+                      is_stepping});
+  }
+  EXPECT_GE(clock.get_bounds(kMeshScale, Instant{72s}).value().latest, MeshTime{kEpoch + 72s + kStep});
+}
+
 }  // namespace
 }  // namespace wovenline
