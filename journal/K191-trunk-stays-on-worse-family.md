@@ -44,3 +44,10 @@ so a lane that does not shed now needs a third (`LongTrunkDoesNotRiskTheOtherFam
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
 `TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that sheds or is long can also move to a faster family that is
 narrower still.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Still open, and worse than before the fix: a trunk leaves a clean family of 130 ms for a narrow one of 80 ms, and
+  stays there with 55% of its audio.

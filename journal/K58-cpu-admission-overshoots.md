@@ -53,3 +53,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Not examined; there was no fix.
 - The latest change was read only; nothing was found.
+- Bursts of 80 to 200 calls had no refusal.

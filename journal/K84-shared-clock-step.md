@@ -62,3 +62,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Stepped all relays by -3 s, -1 s, 0.3 s and 1 h, with paused, muted, reopening, lossy and TLS callers. No packet was
   late or duplicated, and calls that were neither paused nor reopened lost none.
+- Still open, and worse than 0.2.0: if regions step by 100 ms 15 s apart, and one caller's samples are wider than the
+  step, one direction stays silent for minutes. Releasing the old time sooner would admit late packets.

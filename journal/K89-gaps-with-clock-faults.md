@@ -14,3 +14,10 @@ After the repairs of [K22](K22-unreliable-kernel-bound.md), 11 seeds failed with
 | 1521, 1954 | | They pass since later changes. | |
 
 **Test.** `gap_with_clock_faults.toml` is expected to fail.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Still open and untraced: in a region whose clocks falsely claim to be synchronized, a relay's crash left one flow
+  without audio for 15 to 20 s.

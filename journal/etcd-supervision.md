@@ -51,3 +51,8 @@ CI runs only its distribution's etcd, because a newer one needs a bootstrap of a
 
 - A cold start needs every node, so losing one node for good while there is no quorum needs `recover`.
 - A disk that is damaged in the middle of its log stops the automatic round until the operator moves it away.
+
+## Recorded histories for 0.2.1
+
+On three and five nodes, a model-written checker recorded 14,636 admissions under random faults and 37 power cuts that dropped unsynced
+writes (ext4 shutdown). None was lost, and no reply was wrong. The runs were on d2dfdf5, before the last repairs of K178 and K205.
