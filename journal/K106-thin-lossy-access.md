@@ -67,3 +67,10 @@ A model-run test of the SDK found that the fix also cures calls with DTX at 15% 
 Another found a regression on real processes. When loss rose from 10 to 45% for 3 s, the test removed the repair, and that window had 93 to 95% in place of 98.5%.
 A link with 4% of known random loss now keeps the old floor (`LossyAccessLink.RiseOfKnownRandomLossLeavesRateForRepair`). Over 12 s of such a run,
 audio is 99.1% before the fix, 97.1% with its first version and 99.4% now. A threshold of 6% gave 98.6%.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- On real processes, a rise from 10 to 45% loss gave 98.8%, against 99.2% before the fix, and one from 5% gave 95.1%,
+  against 96.1%.

@@ -64,3 +64,9 @@ tests/known_issues/scenarios/herd_onset_overflows_detours.toml is still expected
 
 A model-run test found a regression in simulation. The first version also kept audio off a detour with 35% loss, so calls stayed shed on a narrow one, with gaps of
 many seconds. Only a queue now bars a target. `LossyDetour.TakesTheAudioThatANarrowOneWouldShed` fails without that. On 4 seeds, the herd's bad windows rose from 2.4 to 3.1%.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The case with a lossy detour passes on real processes, with 98.9%.

@@ -48,3 +48,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - In Chromium, on a real cluster, unreporting relays were unknown, a killed node was named and omitted sessions had
   their note, without a script error.
+- The views followed idle loss within 12 s, kept a cut through a full restart, and survived a truncated history file.

@@ -24,3 +24,4 @@ Regions without any path cost ten path searches per demand instead of five.
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - The latest change was read only; nothing was found.
+- Two real links of 160 ms admitted exactly the 24 calls that fit.

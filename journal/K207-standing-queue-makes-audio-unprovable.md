@@ -41,3 +41,6 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - Found late packets of up to 432 ms after an announced step of 100 ms, because the held samples outlasted the step. The
   notice now discards them (`CallClockQueueTest`).
+
+That case then had no late packet at +100 or -100 ms (one real run each). Such a call now loses almost all audio for the 20 to 30 s of
+wide intervals, where 0.2.0 lost a part.

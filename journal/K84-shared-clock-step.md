@@ -64,3 +64,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   late or duplicated, and calls that were neither paused nor reopened lost none.
 - Still open, and worse than 0.2.0: if regions step by 100 ms 15 s apart, and one caller's samples are wider than the
   step, one direction stays silent for minutes. Releasing the old time sooner would admit late packets.
+- All 20 calls that reopened around steps of 300 ms recovered, with no late packet.
