@@ -49,6 +49,15 @@ none, against four of six.
 On another machine, three valid runs of `cpu_overload` with it kept 0, 0 and 0.1% of the calls whole, against 31, 22 and 43% on 0.2.0.
 That build had other fixes too, and local runs with and without the rule did not differ beyond their noise. No real run showed a gain.
 
+Withdrawing it did not cure that. Whole calls in further valid runs on such machines, with each pair alternating:
+
+| Build | Whole calls, % | Compared with | Whole calls, % |
+|---|---|---|---|
+| Without the rule | 0, 0, 0 | 0.2.0 | 0, 24, 54 |
+| Also without K90's rule for consecutive stalls | 20, 0, 17 | c2b4848 | 45, 0, 0 |
+
+So every build can keep none, and the present one did in all its runs. The cause of that difference is not isolated.
+
 ## Test
 
 tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml is expected to fail.

@@ -52,6 +52,8 @@ TEST_F(HealthReportTest, StatusNamesNodesThatItsConfigurationOmitsAndAMemberWith
 TEST_F(HealthReportTest, FollowerThatCannotReachTheLeadersApiIsNotReady) {
   create_cluster({.election_timeout = 2s});
   const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  // Just after the election, the other node can still hold a status of the follower that has the same problem.
+  wait_for_status_text((follower + 1) % 3, "No problems.");
   const std::filesystem::path path = get_node_file(follower, ".toml");
   write_file_atomically(
       path, absl::StrReplaceAll(read_file(path), {{fmt::format(":{}", kLabControlApiPort),
