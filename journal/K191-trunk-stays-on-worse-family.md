@@ -42,12 +42,35 @@ so a lane that does not shed now needs a third (`LongTrunkDoesNotRiskTheOtherFam
 ## What remains
 
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
-`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that sheds or is long can also move to a faster family that is
-narrower still.
+`TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that needs a shorter delay finds out only by moving that the faster
+family is narrow or unstable. It stays there if its audio is late or shed in the slower one too.
 
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
 
-- Still open, and worse than before the fix: a trunk leaves a clean family of 130 ms for a narrow one of 80 ms, and
+- Worse than before the fix, and repaired below: a trunk leaves a clean family of 130 ms for a narrow one of 80 ms, and
   stays there with 55% of its audio.
+
+## Moves without need, and without a way back
+
+**Cause.** Each threshold on the round trip guessed whether calls suffer, and a move was final, because a session kept no history.
+
+**Fix.** `TrunkAddressPolicy` judges a long lane by the time that its audio packets have left, which their headers give. Its history passes
+from session to session. Either end reverts a move after which it loses audio, and failures of the faster family back off the next try.
+
+On real processes, with 130 ms over IPv6 and 80 ms over IPv4 (`last_fixes2/dual_stack/long_trunks_return_to_failing_family.py --slower`),
+audio after the outage, one run each:
+
+| IPv4 returns | Access links of 20 ms: the trunk stays | Of 55 ms: it tries IPv4 (over 23 s) |
+|---|---|---|
+| With 650 kbit/s | 100% (before: 55%) | 98.5%, longest gap 478 ms |
+| Flapping | 100% | 91.3%: three returns in five chances |
+
+**Tests.** `LongTrunkWithTimelyAudioStaysDespiteALargeGain`, `TrunkRevertsAMoveThatLosesAudioAndRetriesLater` and
+`TrunkReturnsToAFlappingFamilyWithBackoff` fail without the fix. `TrunkAddressPolicyTest` covers a bottleneck that both families share.
+`TrunkLeavesATooSlowFamilyAfterTheOutageOfTheOther` now has long access links, since its family was not too slow for its call.
+
+**Cost.** Timely calls keep the longer delay. If both families shed audio, a trunk spends 15 s in the slower one every 16 minutes.
+
+**What failed.** Reverting regardless of lateness returned calls with access links of 65 ms to a family on which three quarters of their audio was late.

@@ -18,15 +18,13 @@ constexpr Duration kIdleProbeInterval = 2s;
 constexpr Duration kRedialDelay = 500ms;
 // Another address of the neighbour may work, and its handshake must fit into the second of promise 3.
 constexpr Duration kMultihomedRedialDelay = 200ms;
-// A lane is inadequate if it has shed within kShedMemory, or if its delay leaves usual calls no retransmission.
-constexpr Duration kShedMemory = 30s;
-constexpr Duration kMaxAdequateRoundTrip = 190ms;
-// It then probes the neighbour's other addresses at these intervals: while they are silent, and after a slower reply.
-constexpr Duration kBusyAddressProbeInterval = 400ms;
-constexpr Duration kIdleAddressProbeInterval = 10s;
-constexpr Duration kAnsweredAddressProbeInterval = 1min;
-// Another address must have a round trip that is shorter by this much, and by a tenth.
-constexpr Duration kMinAddressGain = 5ms;
+// Audio is urgent, or probably late, if it may wait less than this for its departure.
+constexpr Duration kUrgentAudioSlack = 50ms;
+constexpr Duration kLateAudioSlack = 10ms;
+// A shorter delay would improve the audio of a lane on which more than this fraction is urgent or needs repair.
+constexpr double kMaxEndangeredAudioFraction = 0.02;
+// Twice the loss that repair is designed for.
+constexpr double kMaxRepairableLoss = 0.3;
 constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
@@ -59,13 +57,18 @@ TrunkConnection::TrunkConnection(WorkerContext& worker, const Parts& parts, cons
       policy_(static_cast<TrunkPolicy&>(link_.get_policy())),
       session_(session),
       open_time_(worker.now),
-      lowest_round_trip_time_(round_trip_time),
-      address_probe_time_(worker.now) {}
+      address_policy_(worker.now, round_trip_time, session.initiator != session.key.neighbour) {}
 
 void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOptions& options) {
   if (options.priority) {
     last_media_time_ = worker_.now;
     request_maintenance(worker_.now + 2 * kBusyReportInterval);
+  }
+  if (packet.header.stream == Stream::kAudio) {
+    const Duration slack = options.latest_departure - worker_.now;
+    ++audio_counts_.total;
+    audio_counts_.urgent += slack < kUrgentAudioSlack ? 1 : 0;
+    audio_counts_.late += slack < kLateAudioSlack ? 1 : 0;
   }
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
 }
@@ -101,10 +104,30 @@ Duration TrunkConnection::get_redial_delay() const {
 }
 
 bool TrunkConnection::record_address_probe(Duration round_trip_time) {
-  address_reply_time_ = worker_.now;
-  // The other address may be narrow or unstable, which only a large gain is worth to a lane that carries everything.
-  const Duration min_gain = lowest_round_trip_time_ / (worker_.now - shed_time_ < kShedMemory ? 10 : 3);
-  return link_.is_suspect() || round_trip_time + std::max(kMinAddressGain, min_gain) < lowest_round_trip_time_;
+  return address_policy_.record_reply(worker_.now, round_trip_time) || link_.is_suspect();
+}
+
+void TrunkConnection::inherit_address_history(const TrunkConnection& previous) {
+  if (link_.get_path().remote.ip.is_ipv4() == previous.link_.get_path().remote.ip.is_ipv4())
+    return address_policy_.inherit_history(previous.address_policy_);
+  address_policy_.record_family_change(worker_.now, previous.address_policy_, previous.link_.is_suspect());
+}
+
+void TrunkConnection::update_address_policy(bool is_busy) {
+  const AudioPacketCounts counts = std::exchange(audio_counts_, {});
+  const RelayContact* contact = find_multihomed_contact();
+  if (contact == nullptr) return;
+  const LinkStatistics statistics = link_.get_statistics();
+  const double loss = std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction);
+  address_policy_.add_sample(
+      worker_.now,
+      {.round_trip_time = round_trip_time_,
+       .is_busy = is_busy,
+       .has_timely_audio = counts.urgent < kMaxEndangeredAudioFraction * counts.total &&
+                           loss<kMaxEndangeredAudioFraction, .has_late_audio = 2 * counts.late> counts.total,
+       .sheds_media = link_.get_priority_limit() < kNoPriorityLimit,
+       .loses_audio = sheds_audio_ || (is_busy && loss > kMaxRepairableLoss)});
+  if (address_policy_.try_start_probe(worker_.now)) parts_.trunks.probe_other_addresses(*this, *contact);
 }
 
 void TrunkConnection::handle_open() {
@@ -178,17 +201,7 @@ Instant TrunkConnection::run_maintenance() {
   link_.set_receives_media(std::exchange(has_received_media_, false));
   report_measurement();
   const bool is_busy = worker_.now - last_media_time_ < kIdleReportInterval;
-  lowest_round_trip_time_ = std::min(lowest_round_trip_time_, round_trip_time_);
-  // A dial keeps the first address that answers, which during an outage of another may be a much worse one. But a hello
-  // shows neither the capacity nor the stability of an address, so a lane that serves its calls stays.
-  if (link_.get_priority_limit() < kNoPriorityLimit) shed_time_ = worker_.now;
-  const bool is_inadequate = worker_.now - shed_time_ < kShedMemory || lowest_round_trip_time_ > kMaxAdequateRoundTrip;
-  if (is_inadequate && session_.initiator != session_.key.neighbour &&
-      worker_.now - address_probe_time_ >= (is_busy ? kBusyAddressProbeInterval : kIdleAddressProbeInterval) &&
-      worker_.now - address_reply_time_ >= kAnsweredAddressProbeInterval) {
-    address_probe_time_ = worker_.now;
-    if (const RelayContact* contact = find_multihomed_contact()) parts_.trunks.probe_other_addresses(*this, *contact);
-  }
+  update_address_policy(is_busy);
   return worker_.align_timeout(worker_.now + (is_busy ? kBusyReportInterval : kIdleReportInterval));
 }
 

@@ -4,6 +4,7 @@
 #include "relay/connection.h"
 #include "relay/loss_window.h"
 #include "relay/sent_bytes.h"
+#include "relay/trunk_address_policy.h"
 #include "wire/relay_contact.h"
 
 namespace wovenline {
@@ -57,6 +58,8 @@ class TrunkConnection final : public Connection {
 
   // Another address of the neighbour has answered after round_trip_time. Returns true if the lane should move there.
   bool record_address_probe(Duration round_trip_time);
+  // This session replaces previous.
+  void inherit_address_history(const TrunkConnection& previous);
 
   const LaneSession& get_session() const { return session_; }
   Instant get_open_time() const { return open_time_; }
@@ -66,6 +69,12 @@ class TrunkConnection final : public Connection {
   bool has_audio_surge(Instant now) const { return policy_.has_audio_surge(now); }
 
  private:
+  struct AudioPacketCounts {
+    uint32_t total = 0;
+    uint32_t urgent = 0;
+    uint32_t late = 0;
+  };
+
   void handle_open() override;
   void handle_close() override;
   void prefetch_for_messages(std::span<const Bytes> messages) override;
@@ -78,6 +87,7 @@ class TrunkConnection final : public Connection {
   // Null unless the neighbour has several addresses.
   const RelayContact* find_multihomed_contact() const;
   Duration get_redial_delay() const;
+  void update_address_policy(bool is_busy);
   void count_sent_bytes();
   double estimate_loss(const LinkStatistics& statistics) const;
   void report_measurement();
@@ -91,11 +101,9 @@ class TrunkConnection final : public Connection {
   Instant suspect_since_ = kNever;
   Instant last_media_time_ = kDistantPast;
   Duration round_trip_time_ = Duration::max();
-  // Of the whole session, so that a queue is no reason to change the address.
-  Duration lowest_round_trip_time_;
-  Instant address_probe_time_;
-  Instant shed_time_ = kDistantPast;
-  Instant address_reply_time_ = kDistantPast;
+  TrunkAddressPolicy address_policy_;
+  // Since the last maintenance.
+  AudioPacketCounts audio_counts_;
   Instant growing_queue_time_ = kDistantPast;
   // When the lane last had a bottleneck.
   Instant bottleneck_time_ = kDistantPast;

@@ -10,8 +10,6 @@ namespace {
 // The interval between hellos grows by half each time. The cap bounds how long a healed link stays unused.
 constexpr Duration kFirstHelloInterval = 100ms;
 constexpr Duration kMaxHelloInterval = 1s;
-// Two sessions that open within this time come from simultaneous dials, and both ends keep that of the lower relay ID.
-constexpr Duration kSimultaneousDialTime = 1s;
 
 }  // namespace
 
@@ -124,6 +122,7 @@ bool TrunkTable::add_lane(TrunkConnection& connection) {
   }
   lanes_[session.key.to_integer()] = &connection;
   if (previous == nullptr) return true;
+  connection.inherit_address_history(*previous);
   previous->close_connection(kControlMessageLifetime);
   update_usability(session.key.neighbour);
   return true;
