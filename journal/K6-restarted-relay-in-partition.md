@@ -20,6 +20,21 @@ The one exemption is a vacant call: this leader admitted it or saw it closed, no
 report of a relay in its tickets was skipped since. Its callers can know only those relays. Each of them must report it
 absent, even one that has drained. So that a drained relay does not hold later calls too, new tickets omit it.
 
+## Stopped relays
+
+That rule broke the promise that unused calls are released: unlike in ec7ab6e, a drained relay held the calls whose tickets
+listed it, and any dead relay held all calls whose callers had vanished. Two tests had been reversed for it.
+
+No rule on reports alone can repair that. A relay that has stopped, and one that has started again behind a partition, send
+the same reports, including any final one. Their hosts differ, so the leader now probes each lost relay's ports once a
+second. Closed ports count as a report without calls, with the same wait after a gap. They lift only holds that ec7ab6e did
+not have: a crashed relay still holds the calls that are likely to use it. So a false answer is never worse than that
+release.
+
+A firewall must not pass for a stopped relay. UDP must be refused from the relay's own address, which excludes routers, and
+TCP by a reset, which excludes a plain `reject` rule (Linux queues an ICMP error for a SYN in `tcp_v4_err`). A relay that
+has run without reports may have another address, so its probes do not count.
+
 ## What failed
 
 - Holding only the calls of a region without a reporting relay misses a partition of one host.
@@ -36,7 +51,13 @@ absent, even one that has drained. So that a drained relay does not hold later c
 
 ## Test
 
-`ReleaseModelTest` moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
+`AbandonedCallTest.DrainedRelayDoesNotHoldIt` and `ReleaseEvidenceTest.DistantRelayThatDiedEarlierHoldsNoCall` have their
+original assertions again, with hosts that answer. `PortProbeTest` and `LostRelayTest` use real sockets. On real
+processes with an idle timeout of 10 s (`admission3/stopped_or_isolated_relay.py`), a drained relay's calls were released
+after 25 s, and never before the fix. A call on a relay that restarted behind a `drop` or `reject` rule stayed; ec7ab6e
+releases it behind `drop`.
+
+`ReleaseModelTest` (2,000 seeds passed with the probes) moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
 elections. It also checks that every call is released in time once the faults end. Single cases are
 `ReleaseEvidenceTest.DrainedRegionMayHaveRestartedBehindAPartition` in tests/control,
 `CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall`, `CallersMayMoveTo*` and
@@ -45,11 +66,14 @@ elections. It also checks that every call is released in time once the faults en
 
 ## Cost and limits
 
-While any relay is lost and not removed, every call stays whose callers vanished without closing it and whose backend
-does not delete it. So does an unused or closed call if a relay in its tickets has also restarted or skipped a report.
+Still open, without a possible fix: a relay whose host is off or drops the probes could be carrying calls. Until it is
+removed, every call stays whose callers vanished without closing it and whose backend does not delete it. So does an unused
+or closed call if a relay in its tickets has also restarted, stopped or skipped a report. After a drain, it also holds the
+abandoned calls whose tickets list it; in a mesh with fewer than three other live relays, that includes later calls.
+`ReleaseEvidenceTest.DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls` shows it.
 
-A relay that drains for good holds the abandoned calls that were admitted with it in their tickets, until it is removed.
-In a mesh with fewer than three other live relays, that includes later calls.
+A relay looks stopped if its own host's firewall blocks its reports and trunks, and answers the leader with TCP resets and
+ICMP errors. Calls that only it carries can then be released, as in ec7ab6e.
 
 By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 

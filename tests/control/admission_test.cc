@@ -156,6 +156,7 @@ class AbandonedCallTest : public AdmissionFixture {
     mesh_.add_region("far", 1);
     mesh_.add_region("farther", 1);
     mesh_.link_regions("far", "farther", 10ms);
+    responsive_hosts_ = {1, 2, 3, 4, 5, 6};
     start_leader();
     record_ = execute_request(make_put("one")).record;
   }
@@ -225,14 +226,12 @@ TEST_F(AbandonedCallTest, DeadRelayHoldsItUntilTheOperatorRemovesThatRelay) {
   EXPECT_FALSE(has_call("one"));
 }
 
-TEST_F(AbandonedCallTest, DrainedRelayHoldsItButNoLaterCall) {
+TEST_F(AbandonedCallTest, DrainedRelayDoesNotHoldIt) {
   mesh_.get_report(2).draining = true;
   run_for(1s);
   mesh_.set_running(2, false);
-  ASSERT_EQ(execute_request(make_put("later")).outcome, CallOutcome::kCreated);
   run_for(kReleaseTime);
-  EXPECT_TRUE(has_call("one"));
-  EXPECT_FALSE(has_call("later"));
+  EXPECT_FALSE(has_call("one"));
 }
 
 TEST_F(AbandonedCallTest, RemovalOfADrainingRelayWaitsUntilItsStopCanBeSeen) {

@@ -7,6 +7,7 @@
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_log.h"
 #include "runtime/control/leader_api.h"
+#include "runtime/control/lost_relay_prober.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_files.h"
@@ -233,6 +234,7 @@ class ControlNode {
   WorkerPool supervisor_workers_;
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
+  LostRelayProber lost_relay_prober_{replicator_};
   CallRecordLog call_records_;
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;
