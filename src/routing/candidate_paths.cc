@@ -211,9 +211,8 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
                                    });
   for (CandidatePath& path : paths_) {
     if (path.is_free()) continue;
-    // Only a probe shows that a transit relay forwards. The detours of displaced flows may have no room for copies.
-    const bool is_untested =
-        path.choice.route.size() > 2 && path.probes.get_answered_send_time() == kDistantPast && !has_displaced_flows;
+    // The detours of displaced flows may have no room for copies.
+    const bool is_untested = path.is_untested() && !has_displaced_flows;
     // The relay in front of a hop that sheds audio makes its own copies.
     const bool needs_copy = !path.is_shedding_audio() && (!path.is_healthy() || is_untested ||
                                                           path.metrics.miss_probability > kCopyMissProbability ||

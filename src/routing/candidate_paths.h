@@ -65,6 +65,8 @@ struct CandidatePath {
 
   bool is_free() const { return choice.route.empty(); }
   bool is_healthy() const { return !is_free() && health == PathHealth::kHealthy; }
+  // Only a probe shows that a transit relay forwards.
+  bool is_untested() const { return choice.route.size() > 2 && probes.get_answered_send_time() == kDistantPast; }
   bool is_shedding_audio() const { return priority_limit < kFirstCopyRank; }
   bool is_unrepairable() const { return metrics.max_loss_fraction >= kUnrepairableLossFraction; }
   // What counts for moving flows onto the path.

@@ -14,6 +14,8 @@ namespace {
 constexpr float kSuspectCost = 200;
 // After a partition most idle links that look usable are dead, and each one that is tried costs about 150 ms of audio.
 constexpr float kUnconfirmedCost = 150;
+// A relay that does not forward costs as much audio on an untested path, but is much rarer.
+constexpr float kUntestedCost = 80;
 
 // A region below this rate spreads a forced move over a proportional part of kSpreadTolerance.
 constexpr DataRate kFullSpreadRate = DataRate::from_mbit_s(2);
@@ -146,9 +148,12 @@ std::optional<PathWeights> FlowSplitter::choose_targets(float tolerance, const T
   PathWeights capacities{};
   PathWeights scores;
   scores.fill(kInfiniteCost);
+  // A region at kFullSpreadRate needs the capacity of untested paths too.
+  const float untested_cost = kUntestedCost * (1 - get_spread_tolerance() / kSpreadTolerance);
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].is_free()) capacities[index] = static_cast<float>(get_capacity(paths_[index]));
-    if (capacities[index] > 0) scores[index] = get_score(paths_[index]);
+    if (capacities[index] > 0)
+      scores[index] = get_score(paths_[index]) + (paths_[index].is_untested() ? untested_cost : 0);
   }
   const auto lowest = std::min_element(scores.begin(), scores.end());
   if (*lowest == kInfiniteCost) return std::nullopt;
