@@ -282,6 +282,8 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
     caller_relays_ = heartbeat.introduction->relays;
   }
   if (attachment_deadline_ != kNever && !replace_attached_session()) return;
+  if (!has_detached_)
+    parts_.relay_messages.withdraw_stale_close(grant_.call_id, grant_.participant, instance_start_.instance_id);
   if (heartbeat.primary) {
     mark_active();
     if (!is_primary())
@@ -337,7 +339,10 @@ void CallerSession::handle_request(const RelayListRequest& request) {
 
 void CallerSession::handle_request(const CallerLocation& location) {
   if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
-  parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, location);
+  LocationRequest request{location};
+  if (location.closed_epoch && location.relays.empty() && instance_start_.instance_id != 0)
+    request.closed_instance_id = instance_start_.instance_id;
+  parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, request);
 }
 
 void CallerSession::handle_request(const Detach& detach) {

@@ -39,7 +39,7 @@ void RelayMessageHandler::poll() {
 }
 
 void RelayMessageHandler::publish_location(CallId call_id, ParticipantIndex participant,
-                                           const CallerLocation& location) {
+                                           const LocationRequest& request) {
   const Route start{worker_.shared.config.self.id};
   std::vector<RelayId> relays = worker_.topology->list_rendezvous_relays(call_id, kRendezvousRelayCount);
   // Just after a region has failed, the hashed relays may all be dead, and both callers often move to the same relay.
@@ -47,8 +47,15 @@ void RelayMessageHandler::publish_location(CallId call_id, ParticipantIndex part
   for (RelayId relay : relays) {
     const std::optional<Detour> path =
         relay == start.front() ? Detour{start} : worker_.paths.find_detour(worker_.now, start, relay, kNoRelay);
-    if (path) send_message(path->route, call_id, participant, LocationRequest{location});
+    if (path) send_message(path->route, call_id, participant, request);
   }
+}
+
+void RelayMessageHandler::withdraw_stale_close(CallId call_id, ParticipantIndex participant, uint32_t instance_id) {
+  const LocationRequest* close = final_locations_.find_entry({call_id, participant});
+  if (close == nullptr || close->closed_instance_id.value_or(instance_id) == instance_id) return;
+  // This is newer than the close alone, and a caller ignores a location without relays.
+  publish_location(call_id, participant, {{.time = close->location.time + 1us}});
 }
 
 void RelayMessageHandler::receive_packet(const Packet& packet) {
@@ -94,7 +101,7 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
   // Each of the caller's relays publishes its close, and a repeated insertion would use up capacity.
   if (stored == nullptr || stored->time < location.time || (stored->time == location.time && !stored->closed_epoch)) {
     (location.closed_epoch ? locations_ : final_locations_).erase_entry(key);
-    (location.closed_epoch ? final_locations_ : locations_).insert_entry(worker_.now, key, location);
+    (location.closed_epoch ? final_locations_ : locations_).insert_entry(worker_.now, key, request);
   }
   if (const CallerLocation* peer = find_location({header.call_id, header.sender ^ 1})) {
     send_reply(header, LocationReply{*peer});
@@ -112,8 +119,9 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Bottl
 }
 
 const CallerLocation* RelayMessageHandler::find_location(const ParticipantKey& key) {
-  const CallerLocation* location = locations_.find_entry(key);
-  return location != nullptr ? location : final_locations_.find_entry(key);
+  const LocationRequest* request = locations_.find_entry(key);
+  if (request == nullptr) request = final_locations_.find_entry(key);
+  return request == nullptr ? nullptr : &request->location;
 }
 
 void RelayMessageHandler::send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane) {

@@ -20,7 +20,9 @@ class RelayMessageHandler {
   // Sends the path probes that are due.
   void poll();
   // Stores location at the call's rendezvous relays, which answer with the other participant's.
-  void publish_location(CallId call_id, ParticipantIndex participant, const CallerLocation& location);
+  void publish_location(CallId call_id, ParticipantIndex participant, const LocationRequest& request);
+  // The instance instance_id is in the call. Withdraws the close of any other one, if this relay has stored it.
+  void withdraw_stale_close(CallId call_id, ParticipantIndex participant, uint32_t instance_id);
 
   // When a probe that relay had sent last arrived, or kDistantPast.
   Instant get_last_probe_time(RelayId relay) const {
@@ -50,9 +52,9 @@ class RelayMessageHandler {
   WorkerContext& worker_;
   CallerTable& callers_;
   Forwarder& forwarder_;
-  ExpiringTable<ParticipantKey, CallerLocation> locations_;
+  ExpiringTable<ParticipantKey, LocationRequest> locations_;
   // Of callers that have closed the call. No key is in both tables.
-  ExpiringTable<ParticipantKey, CallerLocation> final_locations_;
+  ExpiringTable<ParticipantKey, LocationRequest> final_locations_;
   // By ingress, its worker and next hop.
   ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;
   std::vector<Instant> probe_times_;

@@ -38,8 +38,10 @@ struct ProbeReply {
 // Stores the location of the packet's sender at a rendezvous relay.
 struct LocationRequest {
   CallerLocation location;
+  // The CallerInstance that has closed the call. The encoding allows it only after location.closed_epoch.
+  std::optional<uint32_t> closed_instance_id;
 
-  auto tie_fields() { return std::tie(location); }
+  auto tie_fields() { return std::tie(location, closed_instance_id); }
 };
 
 // The location of the other participant, which is this packet's sender.

@@ -102,6 +102,17 @@ TEST_F(HangUpTest, ReachesAPeerThatWasRestarting) {
   EXPECT_EQ(statistics.expected_packets[0], statistics.delivered_packets[0]);
 }
 
+TEST_F(HangUpTest, IsWithdrawnWhenTheCallerOpensTheCallAgain) {
+  mesh.begin_close(caller);
+  const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(3s);
+  ASSERT_NE(peer.client->get_status(), CallStatus::kUnreachable);
+  peer.client.reset();
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.block_address(reopened.address, 2s);
+  EXPECT_NE(restarted.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 TEST_F(HangUpTest, IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds) {
   mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
   mesh.begin_close(caller);

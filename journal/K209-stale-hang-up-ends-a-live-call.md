@@ -1,0 +1,24 @@
+# K209: a stale hang-up ended a live call
+
+Found by a model-run test of the clients. One caller closed and reopened its call. If the peer then reopened too, within 3 minutes and while the first was briefly
+offline, it got `call_ended` in 8 of 8 calls. It was a regression of K114's fix.
+
+## Cause
+
+Relays keep a close until a later location replaces it. A new instance that hears its peer at once publishes none.
+
+## Fix
+
+A stored close names its instance. A relay that holds one, and gets a heartbeat of another instance, replaces it at the rendezvous relays.
+
+## Test
+
+`HangUpTest.IsWithdrawnWhenTheCallerOpensTheCallAgain` fails without the fix.
+
+## Cost
+
+One lookup per heartbeat, and 5 bytes per published close.
+
+## Rejected
+
+A location from every new instance would cost each call's set-up up to 12 messages, and would miss a close that follows the reopening.
