@@ -35,12 +35,23 @@ Drift uses up the gain after a few minutes (`long_downloads_outlast_the_clock_sa
 
 Pulses beside other traffic restored 90%, but lost up to 37% of the audio in K161's own test.
 
+## Across an announced step
+
+Held samples outlasted a step that the queue hid, so the notice first discarded them. That also removed the bounds by which the callers relate their clocks, and such a call lost up to 30 s.
+
+They are now discarded at the primary's first precise sample after the notice, for every caller that has seen no contradiction. By then they have become a bound on the peer's clock, which no step affects.
+The offers continue while that bound saves 40 ms. `shared_clock_step_behind_standing_queues.toml` has 99.7% of its audio in place of 73% (simulated, 8 seeds), and
+`BoundsFromBeforeAQueueStayInUseAcrossAnAnnouncedStep` checks that stamps stay lower bounds. On real processes (`CALL_GROUPS=queue clock_fixes2/hidden_step.py`), the three windows around the step
+had 95 to 99% in place of 0 to 63%, with no late packet; the script's delay spikes cost the rest.
+
+A step of over 2 s has no wide intervals to mark the time before it, so it still ends the benefit of the held samples. Such a call is then as on 0.2.0.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - Found late packets of up to 432 ms after an announced step of 100 ms, because the held samples outlasted the step. The
-  notice now discards them (`CallClockQueueTest`).
+  notice then discarded them (`CallClockQueueTest`).
 
-That case then had no late packet at +100 or -100 ms (one real run each). Such a call now loses almost all audio for the 20 to 30 s of
+That case then had no late packet at +100 or -100 ms (one real run each). Such a call then lost almost all audio for the 20 to 30 s of
 wide intervals, where 0.2.0 lost a part.

@@ -34,8 +34,6 @@ The first version used the current bounds until a sample contradicted them. A ca
 were delivered for 17 s (a model-run test, `call_fixes2/clocks/restart_before_shared_step.py`). Both callers now use a copy of their bounds from before the notice, which
 `StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep` checks.
 
-**What remains.** A relay that steps over 10 s after its neighbours, or has no NTP, follows them without a notice. Its long calls keep a gap of 2.3 s: `staggered_clock_step_on_a_long_call.toml`.
-
 ## A peer that reopens just before a small step
 
 A model-run test found that a long call stayed at 0% one way after a step of ±300 ms without notice (`STEP_MS=300 call_fixes2/clocks/shared_step_stops_long_calls.py --unsynchronized --restart`).
@@ -51,10 +49,34 @@ A model-run test found that a long call stayed at 0% one way after a step of ±3
 
 **What failed.** Another call of that run, whose relay gave a notice, lost 11 s more than on ec7ab6e. The new peer's wide bounds prove the delay of one direction only, so the sum of both costs lets the other
 direction bridge too. Denying that proof until the first precise sample removed the gap, but cost 12 s before a step of -300 ms. Adding the bounds' width to the reported cost removed that as well, but 5 packets
-were then late at the step back, probably because the sender stamps on the old mesh time after the peer has narrowed to the new one. Neither change was kept. `LongCallIsExpectedToLoseAudioDuringTheNotice...` shows the gap.
+were then late at the step back, probably because the sender stamps on the old mesh time after the peer has narrowed to the new one. Neither change was kept. The next section has the fix.
 
 **What remains.** A peer that joins with precise samples of the new time, over 3 s before the caller's relay follows without a notice, looks like one that has kept the old time.
 The cover stays until the caller reopens, which `SmallUnannouncedStepIsExpectedToStayCoveredIf...` shows. A time limit on the cover would bring back the late packets of K22 for every call.
+
+## Regions that step at different times
+
+A model-run test found that one direction of a call stayed silent for minutes if regions stepped by 100 ms 15 s apart (`clock_fixes2/hidden_step.py`). ec7ab6e lost 7 s.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each relay counted from its own wall clock's step. The later region gave no notice, because its neighbours no longer reported a step by then. | Two spare bits of the probe say that a step is due, and that it is announced. A relay with the same step adopts that schedule, and one without NTP repeats the notice. | `staggered_clock_step_on_a_long_call.toml`: 2,280 ms before, 21 ms now |
+| The peer's samples were 145 ms wide, so the step contradicted none. It reported no step, and the caller kept covering the old time. | A caller also reports a step for a minute after both bounds of a sample have moved by 10 ms in one direction. Queues and jitter move them apart. | `UnannouncedStepOfBothRelaysIsCoveredBriefly...`, and `ChangingRoundTripOfThePeerIsNotTakenForAStep` against the converse |
+| After a reopening, a caller kept using the peer's clock at a high cost until the notice ended. | A spare bit of the offer says that the sender's relay has taken the step. Once both have, the cheaper scale wins. | `LongCallReturnsToMeshTimeAfterTheStep...` |
+
+On real processes the original case now has 100% in every window. With relays of ec7ab6e it loses 17 s, as does that release's SDK. Reopened calls resume when those of ec7ab6e do (`reopen_around_step.py`).
+Simulated with delay spikes, a step of -100 ms that one region took 100 s later had 455 late packets (429 on ec7ab6e), and now has none.
+
+`CoversBothScalesBrieflyAfterContradictingSample` is again the test of ec7ab6e, and describes `CallerClock`'s default. A call still asks for the long cover of K22, so the first new test checks the same limit
+of 2 s for a call in which both relays step. If only one steps, that limit would admit late packets.
+
+**Cost.** A change of access routes that shortens one direction and lengthens the other looks like a step. If the peer's relay reboots with a false clock in that direction within the minute, the peer does not cover it.
+
+**What failed.** Discarding the old samples at the step (see K207) gave calls with two 70 ms access links a gap of 480 ms, because their round trip forbade the peer's clock. That clock is now always used if it
+cost nothing before the step. Ending the cover whenever the peer's round trip exceeds the step was rejected unbuilt: a peer that has kept the old time would then pass too.
+
+**What remains.** A region that steps only after the others have followed, or never, is as on ec7ab6e. If it is outvoted, its long calls have no audio until its wall clocks step
+(`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time, and packets can be late by the step. A caller that opens during the 30 s of wide intervals has only those.
 
 ## Report of its tester
 
@@ -62,6 +84,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Stepped all relays by -3 s, -1 s, 0.3 s and 1 h, with paused, muted, reopening, lossy and TLS callers. No packet was
   late or duplicated, and calls that were neither paused nor reopened lost none.
-- Still open, and worse than 0.2.0: if regions step by 100 ms 15 s apart, and one caller's samples are wider than the
+- Found to be worse than 0.2.0: if regions step by 100 ms 15 s apart, and one caller's samples are wider than the
   step, one direction stays silent for minutes. Releasing the old time sooner would admit late packets.
 - All 20 calls that reopened around steps of 300 ms recovered, with no late packet.

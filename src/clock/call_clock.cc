@@ -1,7 +1,5 @@
 #include "clock/call_clock.h"
 
-#include <utility>
-
 namespace wovenline {
 namespace {
 
@@ -48,15 +46,20 @@ void CallClock::add_sample(const ClockSample& sample) {
     primary_clock_.add_exchange(to_exchange(sample.request_time, sample.relay_time, now));
   }
   if (sample.is_stepping) {
-    if (now - step_notice_time_ > kWideSampleLifetime) step_access_cost_ = get_uncertainty(now);
+    if (now - step_notice_time_ > kWideSampleLifetime) {
+      step_access_cost_ = get_uncertainty(now);
+      if (peer_clock_) peer_clock_->matches_time_before_step = false;
+    }
     step_notice_time_ = wide_bounds_time_ = now;
   }
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
-  // A queue could also hide a step from the samples, so a notice ends their holdover, and they then expire as usual.
-  if (sample.is_stepping && is_wide &&
-      now - std::exchange(queued_sample_time_, kDistantPast) <= 2 * OffsetFilter::kWindow)
-    discard_holdover(now);
+  const bool completes_step = sample.is_from_primary && !is_wide && completed_step_time_ < pending_step_time_ &&
+                              now - pending_step_time_ <= kMinStepInterval;
+  if (completes_step) completed_step_time_ = now;
+  // A long round trip can hide the step, so the samples of the old time must not wait for a contradiction.
+  const bool has_outdated_samples = completes_step && now - mesh_clock_.get_step_time() > kMaxStepDelay;
+  const SampleRetention retention = has_outdated_samples ? SampleRetention::kDiscard : SampleRetention::kExpire;
   if (const std::optional<TimeBounds> known = mesh_clock_.get_bounds(now);
       known && sample.is_from_primary && now - sample.request_time >= known->get_width() + kMinHoldoverQueueDelay &&
       now - step_notice_time_ > kMinStepInterval)
@@ -69,11 +72,13 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
   if (sample.is_proven) {
     // Samples from before a relay's reboot, or a standing queue, remain the best ones for minutes.
-    const bool is_holdover = now - std::max(wide_sample_time_, queued_sample_time_) <= kWideSampleLifetime;
-    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now, is_holdover);
+    const bool is_holdover =
+        !has_outdated_samples && now - std::max(wide_sample_time_, queued_sample_time_) <= kWideSampleLifetime;
+    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now,
+                           is_holdover ? SampleRetention::kHold : retention);
   }
   if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
-    asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay);
+    asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay, retention);
   }
   // A notice that starts with the step is from a relay that has gained its proof, which the peer may not notice.
   if (now - pending_step_time_ <= kMaxStepDelay) mesh_clock_.accept_step();
@@ -94,18 +99,17 @@ void CallClock::add_sample(const ClockSample& sample) {
 
 void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
   application_clock_.add_sample(start_time, utc, end_time);
-  application_clock_.accept_step();
 }
 
 void CallClock::discard_holdover(Instant now) {
   if (now - wide_sample_time_ > kWideSampleLifetime) return;
-  mesh_clock_ = asserted_clock_ = {};
+  mesh_clock_ = asserted_clock_ = CallerClock(StepCoverage::kUntilAccepted);
   offset_before_notice_.reset();
   wide_bounds_time_ = now;
 }
 
 std::optional<TimeBounds> CallClock::get_bounds_before_step(Instant now) const {
-  if (!offset_before_notice_ || now - pending_step_time_ > kWideSampleLifetime ||
+  if (!offset_before_notice_ || is_after_step(now) || now - pending_step_time_ > kWideSampleLifetime ||
       now - mesh_clock_.get_step_time() <= kMinStepInterval) {
     return std::nullopt;
   }
@@ -173,14 +177,22 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
     const Duration gain = peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time;
     const Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
     if (gain > -kMaxOfferDelay) peer_clock_cost_ = std::max(-gain, 0us);
-    const bool can_bridge =
-        is_stepping && peer_clock_cost_ && peer_clock_->return_cost &&
-        *peer_clock_cost_ + *peer_clock_->return_cost + 2 * step_access_cost_ + min_gain <= kMaxBridgedRoundTrip;
-    uses_peer_clock_ = gain > min_gain || can_bridge;
+    if (peer_clock_->is_before_step && get_bounds_before_step(now) && gain >= -kClockErrorAllowance)
+      peer_clock_->matches_time_before_step = true;
+    // Behind a queue, the bound from before the step stays better than any new sample, so the offers continue.
+    if (peer_clock_->matches_time_before_step && gain >= kMinWideInterval) wide_bounds_time_ = now;
+    uses_peer_clock_ = gain > min_gain || (is_stepping && can_bridge_step(now, min_gain));
   } else {
     uses_peer_clock_ = true;
   }
   return uses_peer_clock_ ? peer_stamp : mesh_stamp;
+}
+
+bool CallClock::can_bridge_step(Instant now, Duration margin) const {
+  if (!peer_clock_ || (is_after_step(now) && peer_clock_->is_after_step)) return false;
+  return peer_clock_->matches_time_before_step ||
+         (peer_clock_cost_ && peer_clock_->return_cost &&
+          *peer_clock_cost_ + *peer_clock_->return_cost + 2 * step_access_cost_ + margin <= kMaxBridgedRoundTrip);
 }
 
 CallClock::ScaleList CallClock::list_scales() const {
@@ -208,10 +220,11 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   ClockOffer offer{.scale = offered_clocks_.front().scale,
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
-                   .has_stepped_back = mesh_clock_.get_step_distance() < 0us,
-                   .has_stepped_forward = mesh_clock_.get_step_distance() > 0us,
+                   .has_stepped_back = mesh_clock_.get_apparent_step_distance(now) < 0us,
+                   .has_stepped_forward = mesh_clock_.get_apparent_step_distance(now) > 0us,
                    .reports_steps = true,
-                   .may_have_missed_step = now < missed_step_end_time_};
+                   .may_have_missed_step = now < missed_step_end_time_,
+                   .is_after_step = is_after_step(now)};
   if (const std::optional<TimeBounds> bounds = get_bounds(kMeshScale, now)) offer.latest_mesh_time = bounds->latest;
   if (const std::optional<TimeBounds> bounds = get_bounds_before_step(now); bounds && offer.latest_mesh_time) {
     offer.is_before_step = true;
@@ -228,6 +241,10 @@ MeshTime CallClock::get_offer_send_time(Instant now, const SendStamp& stamp) con
   const bool is_disputed = mesh_clock_.is_disputed() && stamp.scale == kMeshScale;
   return is_disputed && estimate ? std::clamp(estimate->earliest, stamp.time, stamp.time + kMaxProvenWidth)
                                  : stamp.time;
+}
+
+bool CallClock::is_after_step(Instant now) const {
+  return completed_step_time_ > pending_step_time_ && now - completed_step_time_ <= kMaxStepDelay;
 }
 
 bool CallClock::has_peer_followed_step(Instant now, const ClockOffer& offer) const {
@@ -264,11 +281,15 @@ void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
   }
   // The offer with the least unproven delay gives the best bound.
   if (!peer_clock_ || peer_clock_->scale != offer.scale || earliest_time > peer_clock_->get_earliest_time(now)) {
-    peer_clock_ = {offer.scale, earliest_time.time_since_epoch() - now.time_since_epoch(), now};
+    if (!peer_clock_ || peer_clock_->scale != offer.scale) peer_clock_ = PeerClock{offer.scale};
+    peer_clock_->min_offset = earliest_time.time_since_epoch() - now.time_since_epoch();
+    peer_clock_->min_offset_time = now;
   }
   peer_clock_->mesh_lead = offer.latest_mesh_time ? std::optional(*offer.latest_mesh_time - offer.time) : std::nullopt;
   peer_clock_->receive_time = now;
   peer_clock_->return_cost = offer.peer_clock_cost;
+  peer_clock_->is_before_step = offer.is_before_step;
+  peer_clock_->is_after_step = offer.is_after_step;
 }
 
 MeshTime CallClock::PeerClock::get_earliest_time(Instant local_time) const {

@@ -91,8 +91,12 @@ class CallClock {
     // The peer's latest possible mesh time minus its clock. Absent if it has no proof.
     std::optional<Duration> mesh_lead;
     Instant receive_time;
-    // The peer's ClockOffer::peer_clock_cost.
+    // The peer's ClockOffer::peer_clock_cost, and its flags.
     std::optional<Duration> return_cost;
+    bool is_before_step = false;
+    bool is_after_step = false;
+    // During the notice of a step, min_offset cost no more of the deadline than the mesh time before it.
+    bool matches_time_before_step = false;
 
     MeshTime get_earliest_time(Instant local_time) const;
   };
@@ -100,11 +104,15 @@ class CallClock {
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
   // While the primary announces a step: bounds on the mesh time before it.
   std::optional<TimeBounds> get_bounds_before_step(Instant now) const;
+  // See ClockOffer::is_after_step.
+  bool is_after_step(Instant now) const;
+  // Whether the peer's clock is still needed during a notice, and leaves margin of the deadline.
+  bool can_bridge_step(Instant now, Duration margin) const;
   bool has_peer_followed_step(Instant now, const ClockOffer& offer) const;
 
-  CallerClock mesh_clock_;
+  CallerClock mesh_clock_{StepCoverage::kUntilAccepted};
   // Mesh time by the backend's bound, and by the application's clock. Each is ignored while it contradicts mesh_clock_.
-  CallerClock asserted_clock_;
+  CallerClock asserted_clock_{StepCoverage::kUntilAccepted};
   CallerClock application_clock_;
   Duration max_local_delay_{};
   OffsetFilter primary_clock_;
@@ -113,7 +121,9 @@ class CallClock {
   Instant step_notice_time_ = kDistantPast;
   // When the primary last announced a step that it had not taken yet.
   Instant pending_step_time_ = kDistantPast;
-  // Mesh time minus local time before that notice. Later samples can narrow to the new time without a contradiction.
+  // The primary's first precise sample after that.
+  Instant completed_step_time_ = kDistantPast;
+  // Mesh time minus local time before the notice. Later samples can narrow to the new time without a contradiction.
   std::optional<DriftingInterval> offset_before_notice_;
   // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
   Duration step_access_cost_{};

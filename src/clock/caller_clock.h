@@ -7,12 +7,21 @@
 
 namespace wovenline {
 
+// For how long the bounds also cover the time before a step.
+enum class StepCoverage { kBrief, kUntilAccepted };
+
+// What a new sample does to the earlier ones that it does not contradict.
+enum class SampleRetention { kExpire, kHold, kDiscard };
+
 // Bounds mesh time on a caller from two-way timestamps, with no assumption that delays are symmetric.
 class CallerClock {
  public:
-  // A relay read relay_time after request_time and before reply_time. Samples may come from several relays. With
-  // is_holdover, the earlier samples do not expire.
-  void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time, bool is_holdover = false);
+  CallerClock() = default;
+  explicit CallerClock(StepCoverage coverage) : coverage_(coverage) {}
+
+  // A relay read relay_time after request_time and before reply_time. Samples may come from several relays.
+  void add_sample(Instant request_time, const TimeBounds& relay_time, Instant reply_time,
+                  SampleRetention retention = SampleRetention::kExpire);
 
   // For a step that the peer follows too, so the time before it need not stay covered.
   void accept_step() { original_offset_.reset(); }
@@ -23,6 +32,11 @@ class CallerClock {
   Instant get_step_time() const { return step_time_; }
   // The least distance of that step, with its sign. Zero without one.
   Duration get_step_distance() const { return step_distance_; }
+  // The same, unless both bounds of a sample have recently moved in one direction. A step that is smaller than the
+  // round trip contradicts no sample, and shows only in that way.
+  Duration get_apparent_step_distance(Instant now) const {
+    return now < shift_expiry_time_ ? shift_distance_ : step_distance_;
+  }
 
   // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
   std::optional<TimeBounds> get_bounds(Instant local_time) const;
@@ -31,14 +45,18 @@ class CallerClock {
 
  private:
   std::optional<OffsetInterval> get_offset(Instant local_time) const;
+  void detect_shift(const OffsetInterval& known, const TimestampExchange& exchange);
 
+  StepCoverage coverage_ = StepCoverage::kBrief;
   OffsetFilter filter_;
   // After a sample that contradicts the earlier ones, the bounds cover both until transition_end_time_.
   OffsetInterval previous_offset_;
   Instant transition_end_time_ = kDistantPast;
   Instant step_time_ = kDistantPast;
   Duration step_distance_{};
-  // From before the first such sample, until the samples return to it or its drift reaches them.
+  Duration shift_distance_{};
+  Instant shift_expiry_time_ = kDistantPast;
+  // From before the first contradicting sample, until the samples return to it or its drift reaches them.
   std::optional<DriftingInterval> original_offset_;
 };
 

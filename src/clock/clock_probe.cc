@@ -11,7 +11,9 @@ enum Flag : uint8_t {
   kRequestsReply = 4,
   kIsDerived = 8,
   kIsReady = 16,
-  kIsOutvoted = 32
+  kIsOutvoted = 32,
+  kIsStepDue = 64,
+  kIsStepAnnounced = 128
 };
 
 }  // namespace
@@ -25,7 +27,8 @@ void write_clock_probe(ByteWriter& writer, const ClockProbe& probe) {
 
   writer.write<uint8_t>((has_echo ? kHasEcho : 0) | (has_interval ? kHasInterval : 0) |
                         (probe.requests_reply ? kRequestsReply : 0) | (claim.is_derived ? kIsDerived : 0) |
-                        (claim.is_ready ? kIsReady : 0) | (claim.is_outvoted ? kIsOutvoted : 0));
+                        (claim.is_ready ? kIsReady : 0) | (claim.is_outvoted ? kIsOutvoted : 0) |
+                        (claim.is_step_due ? kIsStepDue : 0) | (claim.is_step_announced ? kIsStepAnnounced : 0));
   write_duration(writer, probe.send_time.time_since_epoch());
   write_duration(writer, echo.send_time.time_since_epoch());
   writer.write<uint32_t>(echo.hold_time.count());
@@ -51,7 +54,9 @@ std::optional<ClockProbe> read_clock_probe(Bytes bytes) {
   probe.claim = {.estimate = read_duration(reader),
                  .is_derived = (flags & kIsDerived) != 0,
                  .is_ready = (flags & kIsReady) != 0,
-                 .is_outvoted = (flags & kIsOutvoted) != 0};
+                 .is_outvoted = (flags & kIsOutvoted) != 0,
+                 .is_step_due = (flags & kIsStepDue) != 0,
+                 .is_step_announced = (flags & kIsStepAnnounced) != 0};
   const Duration min_offset = read_duration(reader);
   const Duration width{reader.read<uint32_t>()};
   probe.claim.step_distance = reader.read<int32_t>() * 1ms;

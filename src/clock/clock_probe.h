@@ -24,6 +24,10 @@ struct ClockClaim {
   bool is_outvoted = false;
   // The step of the relay's wall clock that it has not accepted, to a millisecond. It saturates at kMaxClaimedStep.
   Duration step_distance{};
+  // Most neighbours share that step, and it is so old that the relay begins to follow it within 10 s.
+  bool is_step_due = false;
+  // The relay gives its callers notice of that step.
+  bool is_step_announced = false;
 
   bool is_from_own_kernel() const { return interval && !is_derived && is_ready; }
 };

@@ -26,6 +26,10 @@ class HostClock {
   // If the kernel's report contradicts expected, it counts as a step from that interval.
   void check_report(Instant now, const OffsetInterval& expected);
   void accept_step() { step_.reset(); }
+  // Makes the step count from time, if that is earlier.
+  void backdate_step(Instant time) {
+    if (step_) step_->time = std::min(step_->time, time);
+  }
 
   // Both are nullopt without a report, or when drift has widened the interval past kMaxProvenWidth.
   std::optional<OffsetInterval> get_interval(Instant now) const;

@@ -25,12 +25,19 @@ constexpr Duration kMaxSchedulingLead = 10ms;
 // Callers are told of a step for this long before and after it, which covers several heartbeats and other relays'
 // steps.
 constexpr Duration kStepNoticeDuration = 10s;
+// The age of a shared step at its earliest notice.
+constexpr Duration kDueStepAge = kMinSharedStepAge - kStepNoticeDuration;
 // A smaller change of an unproven estimate makes no packet of a short path appear expired.
 constexpr Duration kMinNoticedStep = 100ms;
 // A narrower interval fits the part of the deadline that routing leaves to the callers.
 constexpr Duration kMaxPreciseWidth = 80ms;
 // In a saved state, an entry with this ID holds the error of the baseline before it.
 constexpr RelayId kBaselineErrorId = kNoRelay;
+
+bool has_same_step(const ClockClaim& claim, Duration distance) {
+  distance = std::clamp(distance, -kMaxClaimedStep, kMaxClaimedStep);
+  return 2 * std::chrono::abs(claim.step_distance - distance) < std::chrono::abs(distance);
+}
 
 }  // namespace
 
@@ -58,7 +65,11 @@ void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optiona
 }
 
 void MeshClock::write_probe(Instant now, RelayId neighbour, ByteWriter& writer) {
-  ClockClaim claim{.estimate = estimate_, .is_ready = is_ready_, .is_outvoted = is_outvoted_};
+  ClockClaim claim{.estimate = estimate_,
+                   .is_ready = is_ready_,
+                   .is_outvoted = is_outvoted_,
+                   .is_step_due = is_step_due_,
+                   .is_step_announced = is_step_announced_};
   if (boot_check_.has_passed() || !is_ready_) claim.interval = get_host_interval(now);
   if (const auto& step = host_.get_step()) claim.step_distance = step->distance;
   if (!claim.interval && interval_) {
@@ -158,6 +169,7 @@ void MeshClock::update_interval(Instant now) {
     if (const std::optional<ClockClaim> claim = neighbour.get_claim(now)) claims_.push_back(*claim);
   }
   const std::optional<OffsetInterval> baseline_interval = boot_check_.has_passed() ? std::nullopt : run_boot_check(now);
+  synchronize_step(now);
   review_step(now);
 
   const std::optional<IntervalVote> vote = select_interval(now);
@@ -256,29 +268,46 @@ std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {
   return std::nullopt;
 }
 
+// Wall clocks step at different times, but a call needs both of its relays to follow together. All therefore adopt the
+// schedule of the first. Callers give up the old time after a notice, so no neighbour's kernel may still have that
+// time.
+void MeshClock::synchronize_step(Instant now) {
+  const auto has_no_step = [](const ClockClaim& claim) {
+    return claim.is_from_own_kernel() && claim.step_distance == 0us;
+  };
+  if (std::ranges::any_of(claims_, has_no_step)) return;
+  const std::optional<HostClock::Step>& step = host_.get_step();
+  for (const ClockClaim& claim : claims_) {
+    if (claim.is_step_due && step && has_same_step(claim, step->distance)) host_.backdate_step(now - kDueStepAge);
+    if (claim.is_step_announced) step_notice_end_time_ = now + kStepNoticeDuration;
+  }
+}
+
 void MeshClock::review_step(Instant now) {
+  is_step_due_ = is_step_announced_ = false;
   const std::optional<HostClock::Step> step = host_.get_step();
   const std::optional<OffsetInterval> report = host_.get_interval_after_step(now);
   if (!step || now - step->time < kMinSharedStepAge) step_acceptance_time_ = kNever;
   if (!step || !report) return;
 
   const OffsetInterval previous = step->previous.get_offset_at(now);
-  const Duration distance = std::clamp(step->distance, -kMaxClaimedStep, kMaxClaimedStep);
   size_t shared_step_count = 1;
   int vote_balance = 0;
   for (const ClockClaim& claim : claims_) {
-    if (2 * std::chrono::abs(claim.step_distance - distance) < std::chrono::abs(distance)) ++shared_step_count;
+    if (has_same_step(claim, step->distance)) ++shared_step_count;
     if (!claim.interval || !claim.is_from_own_kernel()) continue;
     if (claim.interval->overlaps(*report)) ++vote_balance;
     if (claim.interval->overlaps(previous)) --vote_balance;
   }
   if (2 * shared_step_count > claims_.size() + 1 && now - remote_step_time_ < kRemoteStepTimeout) {
     // Across a larger step, a packet appears late or from the future, and is dropped either way.
-    const Duration transition_duration = std::chrono::abs(distance) < kMaxProvenWidth ? kStepTransitionDuration : 0us;
+    const Duration transition_duration =
+        std::chrono::abs(step->distance) < kMaxProvenWidth ? kStepTransitionDuration : 0us;
     if (now - step->time >= kMinSharedStepAge)
       step_acceptance_time_ = std::min(step_acceptance_time_, now + transition_duration);
-    if (now - step->time >= kMinSharedStepAge + transition_duration - kStepNoticeDuration)
-      step_notice_end_time_ = now + kStepNoticeDuration;
+    is_step_due_ = now - step->time >= kDueStepAge;
+    is_step_announced_ = now - step->time >= kDueStepAge + transition_duration;
+    if (is_step_announced_) step_notice_end_time_ = now + kStepNoticeDuration;
   }
   if (vote_balance > 0 || now >= step_acceptance_time_) host_.accept_step();
 }

@@ -82,6 +82,7 @@ class MeshClock {
   // Returns what the neighbours' baselines prove while the check has not passed.
   std::optional<OffsetInterval> run_boot_check(Instant now);
   void set_estimate(Duration estimate);
+  void synchronize_step(Instant now);
   void review_step(Instant now);
   void update_opposing_claims(Instant now, const std::optional<OffsetInterval>& host_interval);
   std::optional<ClockClaim> find_claim(Instant now, RelayId neighbour) const;
@@ -96,6 +97,9 @@ class MeshClock {
   Instant step_acceptance_time_ = kNever;
   // See MeshClockReading::is_stepping.
   Instant step_notice_end_time_ = kDistantPast;
+  // See the fields of ClockClaim.
+  bool is_step_due_ = false;
+  bool is_step_announced_ = false;
   Instant observation_time_;
   Duration wall_offset_;
   BootCheck boot_check_;

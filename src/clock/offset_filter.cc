@@ -9,11 +9,8 @@ OffsetInterval OffsetFilter::Window::get_interval(Instant local_time) const {
 
 void OffsetFilter::add_exchange(const TimestampExchange& exchange, bool is_holdover) {
   const Instant now = exchange.reply_time;
-  const Window sample{.start_time = now,
-                      .min_time = now,
-                      .max_time = exchange.request_time,
-                      .offset = {exchange.remote_lower_bound - now.time_since_epoch(),
-                                 exchange.remote_upper_bound - exchange.request_time.time_since_epoch()}};
+  const Window sample{
+      .start_time = now, .min_time = now, .max_time = exchange.request_time, .offset = exchange.get_offset()};
   const OffsetInterval sample_interval = sample.get_interval(now);
   if (now < exchange.request_time || sample_interval.get_width() < 0us) return;
 

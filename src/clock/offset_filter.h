@@ -15,6 +15,10 @@ struct TimestampExchange {
   // The remote clock read at least this at reply_time.
   Duration remote_lower_bound{};
   Instant reply_time;
+
+  OffsetInterval get_offset() const {
+    return {remote_lower_bound - reply_time.time_since_epoch(), remote_upper_bound - request_time.time_since_epoch()};
+  }
 };
 
 inline TimestampExchange to_exchange(Instant request_time, const TimeBounds& remote_time, Instant reply_time) {

@@ -32,6 +32,8 @@ struct ClockOffer {
   bool reports_steps = false;
   // The sender has had precise mesh time in this call only briefly, or never, so it may have missed a step.
   bool may_have_missed_step = false;
+  // The sender's primary has just taken the step that it announced.
+  bool is_after_step = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
   // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
@@ -42,7 +44,8 @@ struct ClockOffer {
 
   auto tie_fields() {
     return std::tie(marker, scale, time, requests_offer, is_before_step, has_stepped_back, has_stepped_forward,
-                    reports_steps, may_have_missed_step, latest_mesh_time, peer_clock_cost, previous_clock);
+                    reports_steps, may_have_missed_step, is_after_step, latest_mesh_time, peer_clock_cost,
+                    previous_clock);
   }
 };
 

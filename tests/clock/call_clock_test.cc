@@ -31,6 +31,7 @@ class CallClockTest : public testing::Test {
     // The first is the primary.
     std::vector<RelayClock> relays;
     CallClock clock;
+    Duration access_delay = kAccessDelay;
   };
 
   static Instant get_local_time(const Caller& caller, Duration time) {
@@ -57,9 +58,9 @@ class CallClockTest : public testing::Test {
   }
 
   void sample_relays(Caller& caller) const {
-    const MeshTime relay_time{kEpoch + time_ - kAccessDelay};
+    const MeshTime relay_time{kEpoch + time_ - caller.access_delay};
     for (const RelayClock& relay : caller.relays) {
-      caller.clock.add_sample({get_local_time(caller, time_ - 2 * kAccessDelay),
+      caller.clock.add_sample({get_local_time(caller, time_ - 2 * caller.access_delay),
                                {relay_time + relay.error.min, relay_time + relay.error.max},
                                get_local_time(caller, time_),
                                relay.is_proven,
@@ -255,7 +256,7 @@ TEST_F(CallClockTest, StampsRemainLowerBoundsIfACallerJoinsJustBeforeASharedStep
   }
 }
 
-TEST_F(CallClockTest, LongCallIsExpectedToLoseAudioDuringTheNoticeIfACallerJoinedDuringWideIntervals) {
+TEST_F(CallClockTest, LongCallReturnsToMeshTimeAfterTheStepIfACallerJoinedDuringWideIntervals) {
   path_delay_ = 210ms;
   const OffsetInterval new_time = kRunningRelay.error.shift_by(300ms);
   const OffsetInterval both_times = new_time.extend_to(kRunningRelay.error);
@@ -265,8 +266,55 @@ TEST_F(CallClockTest, LongCallIsExpectedToLoseAudioDuringTheNoticeIfACallerJoine
   run_for(10s);
   for (Caller& caller : callers_) caller.relays = {{true, new_time, true}};
   run_for(4s);
-  report_expected_failure(get_proof_cost(0).value() + path_delay_ > kDeliveryDeadline,
-                          "a long call loses 10 s of audio after a step if its peer joined during the wide intervals");
+  expect_proof_cost(31ms);
+}
+
+TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersRoundTripExceedsIt) {
+  path_delay_ = 245ms;
+  for (const Duration step : {100ms, -100ms, 50ms, -50ms, 500ms}) {
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}, {}, 70ms}};
+    run_for(10s);
+    for (Caller& caller : callers_) caller.relays = {{true, kRunningRelay.error.shift_by(step)}};
+    run_for(2s);
+    EXPECT_LE(get_proof_cost(0).value(), 91ms);
+    EXPECT_LE(get_proof_cost(1).value(), 91ms);
+  }
+}
+
+TEST_F(CallClockTest, ChangingRoundTripOfThePeerIsNotTakenForAStep) {
+  path_delay_ = 245ms;
+  for (const Duration step : {130ms, -130ms}) {
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}, {}, 70ms}};
+    run_for(10s);
+    callers_[0].relays = {{true, kRunningRelay.error.shift_by(step)}};
+    for (const Duration delay : {70ms, 100ms, 20ms, 70ms}) {
+      callers_[1].access_delay = delay;
+      run_for(25s);
+      expect_proof_cost(255ms);
+    }
+  }
+}
+
+TEST_F(CallClockTest, BoundsFromBeforeAQueueStayInUseAcrossAnAnnouncedStep) {
+  for (const Duration step : {100ms, -100ms, 1000ms}) {
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
+    const OffsetInterval both_times = new_time.extend_to(kRunningRelay.error);
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    run_for(5s);
+    callers_[0].access_delay = 120ms;
+    path_delay_ = 230ms;
+    for (const RelayClock& relay : {RelayClock{true, both_times},
+                                    {true, both_times, true},
+                                    {true, new_time, true},
+                                    {true, new_time},
+                                    {true, new_time}}) {
+      for (Caller& caller : callers_) caller.relays = {relay};
+      for (int second = 0; second < 10; ++second) {
+        run_for(1s);
+        expect_proof_cost(70ms);
+      }
+    }
+  }
 }
 
 TEST(CallClockStepTest, UnannouncedStepStaysCoveredOnlyForAPeerThatWouldReportIt) {

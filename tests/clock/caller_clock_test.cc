@@ -63,18 +63,17 @@ TEST(CallerClockTest, IgnoresStandingQueue) {
   EXPECT_LT(caller.get_checked_width(15s), 25ms);
 }
 
-TEST(CallerClockTest, CoversBothScalesBrieflyAfterAnAnnouncedStep) {
+TEST(CallerClockTest, CoversBothScalesBrieflyAfterContradictingSample) {
   DriftingCaller caller;
   caller.take_sample(0s, 10ms, 10ms);
   caller.offset -= 500ms;
   caller.take_sample(1s, 10ms, 10ms);
-  caller.clock.accept_step();
   EXPECT_GT(caller.get_checked_width(2s), 500ms);
   EXPECT_LT(caller.get_checked_width(3s), 22ms);
 }
 
 TEST(CallerClockTest, CoversTheTimeBeforeAnUnannouncedStepUntilTheSamplesReturnToIt) {
-  DriftingCaller caller{100};
+  DriftingCaller caller{.drift_ppm = 100, .clock = CallerClock(StepCoverage::kUntilAccepted)};
   caller.take_sample(0s, 10ms, 10ms);
   for (Duration time = 1s; time < 10min; time += 1s) {
     const MeshTime false_time{time + (time < 5min ? -200ms : 300ms)};
