@@ -15,9 +15,21 @@ After the repairs of [K22](K22-unreliable-kernel-bound.md), 11 seeds failed with
 
 **Test.** `gap_with_clock_faults.toml` is expected to fail.
 
+## A restart among false clocks
+
+A model-run test found one direction silent after a relay's crash (`record2/random_faults.py`, seed 74). The silence had no end, and ec7ab6e has it too.
+
+**Cause.** One region's kernels claimed a time an hour back, so the vote was a tie and no relay had a proof. A relay restarted with its saved state, and proved the false time until its neighbours answered. One caller
+sampled that, and held it over. Its peer read the hour between their mesh times as the cost of the offered clock, and went back to mesh time. The caller discards a holdover that no packet fits, but send times wrap at
+65.5 s, so an hour looked like a queue of 4.5 s.
+
+**Fix.** If an offer is recent by the relays' estimate and over 1.5 s old by mesh time, the callers disagree, and the offered clock is used. That clock is always a valid proof.
+
+**Test.** `restart_among_false_clocks.toml`. With errors of -1 h, +1 h and -1 min, all of 6 seeds of a longer form failed before, and none does now (simulated).
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
 
-- Still open and untraced: in a region whose clocks falsely claim to be synchronized, a relay's crash left one flow
+- In a region whose clocks falsely claim to be synchronized, a relay's crash left one flow
   without audio for 15 to 20 s.

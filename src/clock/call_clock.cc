@@ -181,7 +181,9 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
       peer_clock_->matches_time_before_step = true;
     // Behind a queue, the bound from before the step stays better than any new sample, so the offers continue.
     if (peer_clock_->matches_time_before_step && gain >= kMinWideInterval) wide_bounds_time_ = now;
-    uses_peer_clock_ = gain > min_gain || (is_stepping && can_bridge_step(now, min_gain));
+    // The offers are recent by the relays' estimate and very old by mesh time, so the callers disagree on mesh time.
+    const bool is_contradicted = gain <= -kMaxOfferDelay && estimate->earliest - peer_stamp.time < kDeliveryDeadline;
+    uses_peer_clock_ = gain > min_gain || is_contradicted || (is_stepping && can_bridge_step(now, min_gain));
   } else {
     uses_peer_clock_ = true;
   }
