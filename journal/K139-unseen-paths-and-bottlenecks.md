@@ -43,8 +43,25 @@ simulated routers needed 4.3 s to converge after a region's restart, against 2.2
 regions that a relay reaches gave 3.2 s, and one that falls with its square (chosen) 2.0 s. If only one pair of two regions of n relays works, the first pass
 takes up to n/2 s in a chain, and about 400 times that among 40 regions. A call from or to either region still searches at once.
 
+## Dense meshes
+
+The slow rate exists because a dead region looks like a partition to everyone else. But one side of any partition is no majority, and a
+dead region dials nobody. So the relays of that side now try all that they have lost, at up to 32 a second each.
+
+With 12 regions of 4 split in half and one open transit pair, the longest gap on 8 simulated seeds fell from over 21 s (the end of the run) to 3.5 s.
+The storm tests of 320 routers gave the same figures as before. `DensePartitionTest` fails without the fix for two of its three splits.
+
+The cost is hellos from the minority: about seven for each lost relay, and then 14 a second until the partition ends. Calls within the sides, and the
+recovery after a partition of 4 s, did not change (96 relays, 8 seeds).
+
 ## What remains
 
+- The search takes over a second (`dense_partition_with_one_transit_pair.toml`, an expected failure). Idle trunks alone need over a second
+  to notice the cut.
+- A trunk on demand over long links (`trunk_on_demand_over_long_links.toml`). With a link delay of d, a trace fits 10 d + 160 ms: suspicion of the trunk with
+  media, suspicion of the idle ones, the handshake, the advert, and the audio's two hops. On 12 seeds the longest gap is 1.07 s at 70 ms
+  and 1.28 s at 110 ms. Dialling at the first suspicion would save 2 d + 80 ms. It was not built: each region crash would then dial nearly all
+  relay pairs, which is the probe storm that the plan avoids, and links over 115 ms would still fail.
 - Priorities do not hold between region pairs on one bottleneck. Each pair has its own controller, and nothing tells them that
   their queues are one. That needs the detection of shared bottlenecks, which was not tried. In `SharedBottleneckTest`, an expected
   failure, one call keeps all of video1 while another gets 6% of video0. Both keep their audio.

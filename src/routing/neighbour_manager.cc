@@ -29,10 +29,14 @@ constexpr size_t kTrialsPerRoundWhileLive = 3;
 constexpr size_t kMaxSearchCount = 64;
 // A dead region looks like a partition to every other relay, and accepts all their current trials when it returns. So
 // a relay with more adjacent regions than this, which probably all do the same, skips reviews. Its rate falls with
-// the square of their number, because in a dense mesh the ends of a call can bridge a cut themselves.
+// the square of their number, because start_minority_trials bridges a real partition.
 constexpr double kMaxFullRateRegionCount = 2;
 constexpr size_t kPartitionTrialsPerReview = 2;
 constexpr Duration kPartitionRetryInterval = 10s;
+// The relays of a region that has lost the majority share this many trials per review, up to a limit for each that
+// keeps its hellos under about 400 kbit/s.
+constexpr size_t kRegionMinorityTrialsPerReview = 256;
+constexpr size_t kMaxMinorityTrialsPerReview = 32;
 
 const Advert& get_own_advert(const Topology& topology) { return topology.get_advert(0); }
 
@@ -215,6 +219,36 @@ void NeighbourManager::start_partition_trials(Instant now, const Topology& topol
   if (now >= next_partition_retry_time_) start_random_trial(absent_relays);
 }
 
+// A relay is tried from the review after that of its loss, so a short outage starts no trial. After the first pass, the
+// rate is kPartitionTrialsPerReview.
+void NeighbourManager::start_minority_trials(Instant now, const Topology& topology) {
+  const Directory& directory = topology.get_directory();
+  std::erase_if(lost_relays_, [&](const auto& entry) { return !failure_times_.contains(entry.first); });
+  if (2 * failure_times_.size() >= directory.nodes.size()) {
+    std::vector<std::tuple<Instant, uint64_t, RelayId>> ranking;
+    for (const auto& [relay, trial_time] : lost_relays_) {
+      if (can_start_trial(topology, relay)) ranking.emplace_back(trial_time, random_(), relay);
+    }
+    std::ranges::sort(ranking);
+    const size_t first_pass_count =
+        std::clamp<size_t>(kRegionMinorityTrialsPerReview / directory.count_own_region_relays(),
+                           kPartitionTrialsPerReview, kMaxMinorityTrialsPerReview);
+    size_t started_count = 0;
+    for (const auto& [trial_time, order, relay] : ranking) {
+      const size_t max_count = trial_time == kDistantPast ? first_pass_count : kPartitionTrialsPerReview;
+      if (started_count++ >= max_count || trials_.size() >= kMaxTrialCount) break;
+      trials_.emplace(relay, now + kTrialDuration);
+      lost_relays_[relay] = now;
+    }
+  }
+  for (const RelayId relay : std::exchange(live_relays_, {})) {
+    if (failure_times_.contains(relay)) lost_relays_.emplace(relay, kDistantPast);
+  }
+  for (const DirectoryEntry& entry : directory.nodes) {
+    if (topology.is_live(entry.id)) live_relays_.push_back(entry.id);
+  }
+}
+
 void NeighbourManager::expire_trials(Instant now, const Topology& topology) {
   const Directory& directory = topology.get_directory();
   RegionSet planned_regions;
@@ -266,6 +300,7 @@ void NeighbourManager::poll(Instant now, const Topology& topology, RouterOutput&
     update_plan(now, topology);
     expire_trials(now, topology);
     start_partition_trials(now, topology);
+    start_minority_trials(now, topology);
     next_review_time_ = now + kReviewInterval;
   }
   for (auto& [destination, search] : searches_) {

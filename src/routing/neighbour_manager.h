@@ -40,6 +40,8 @@ class NeighbourManager {
   void start_trials(Instant now, const Topology& topology, RelayId destination, PathSearchState& search);
   // Reconnects a partitioned mesh before a call needs it: no call's packet reaches the relays next to the cut.
   void start_partition_trials(Instant now, const Topology& topology);
+  // Of any two parts of a partitioned mesh, one is no majority. Its relays try every relay that they have lost.
+  void start_minority_trials(Instant now, const Topology& topology);
   bool can_start_trial(const Topology& topology, RelayId relay) const;
   void expire_trials(Instant now, const Topology& topology);
   void update_requests(const Topology& topology, RouterOutput& output);
@@ -56,6 +58,9 @@ class NeighbourManager {
   TokenBucket trial_budget_;
   // The unreachable relays that start_partition_trials has tried since they failed.
   std::set<RelayId> tried_unreachable_relays_;
+  // The unreachable relays that were live earlier, each with the time of its last trial by start_minority_trials.
+  std::map<RelayId, Instant> lost_relays_;
+  std::vector<RelayId> live_relays_;
   Instant next_partition_retry_time_ = kDistantPast;
   std::map<RelayId, PathSearchState> searches_;
   std::map<RelayId, RelayContact> requested_;

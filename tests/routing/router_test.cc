@@ -137,6 +137,33 @@ TEST(RouterTest, PartitionedMeshReconnectsWithoutARequestAndReturnsToThePlan) {
   EXPECT_EQ(mesh.list_trunks(), planned_trunks);
 }
 
+// The parameter is the last relay of the first side, among 12 regions of 4.
+using DensePartitionTest = testing::TestWithParam<RelayId>;
+
+TEST_P(DensePartitionTest, MeshReconnectsOverItsOnlyOpenPairWithinSeconds) {
+  const RelayId last_relay = GetParam();
+  bool is_cut = false;
+  RouterMesh mesh(make_contacts(std::vector<size_t>(12, 4)),
+                  [&](const RelayContact& first, const RelayContact& second) {
+                    const bool crosses_cut = first.id <= last_relay && second.id > last_relay;
+                    return Conditions{.open = !is_cut || !crosses_cut || (first.id == 2 && second.id == 43)};
+                  });
+  mesh.start_all_relays();
+  mesh.run_for(3s);
+  const auto planned_trunks = mesh.list_trunks();
+  is_cut = true;
+  mesh.run_for(6s);
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(find_route(mesh, last_relay, 48)) << "second " << second;
+    mesh.run_for(1s);
+  }
+  is_cut = false;
+  mesh.run_for(30s);
+  EXPECT_EQ(mesh.list_trunks(), planned_trunks);
+}
+
+INSTANTIATE_TEST_SUITE_P(RouterTest, DensePartitionTest, testing::Values(4, 24, 36));
+
 TEST(RouterTest, DeadRelayExpiresAndCanStillReturn) {
   const auto contacts = make_contacts({1, 1, 1});
   RouterMesh mesh(contacts, get_world_conditions);
