@@ -20,7 +20,7 @@ full restart.
 ## Cost
 
 A flood of every peer port still causes one full restart. If a node is also down, the members keep their existing
-connections and wait for it.
+connections. Should they lose those too, they have no quorum until it returns.
 
 ## Rejected
 
@@ -33,11 +33,14 @@ probe restarted the cluster again and again (`storage_fixes/firewall_makes_peer_
 that times out now counts only after one has succeeded. Until then the probe alternates between loopback and the IP
 address of `etcd_peer_url`; a host name there is not resolved. `PeerLinkTest` has both cases.
 
-## Why stuck members wait for a node that is down
+## While a node is down
 
-Only a restart of etcd reopens the port, and a restarted member can join only through an open one. With none open,
-restarts would end the quorum, and a restart of the cluster needs every node. The members still serve over their
-existing connections, so they keep running and report the problem.
+A member can join only through an open port, and a restart of the cluster needs every node, so no node could join while
+another was down. That was first held to have no fix. But a disk is distrusted only because it may have been exchanged while
+its node was stopped. A node that has run the member until now can restart it in place, which is an ordinary Raft restart.
+Members do so if they have a leader and a verified copy, no port is open, a node is down, and another waits to join. That
+costs one election and a reload of the ledger. `NodeJoinsAfterAllPeerPortsRanOutOfFilesWhileAnotherIsDown` was an expected
+failure. Newer source of etcd (`client/pkg/transport/listener_tls.go`) continues after a temporary error by itself.
 
 ## Report of its tester
 

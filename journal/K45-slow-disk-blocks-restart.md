@@ -23,6 +23,10 @@ A node that alone has the newest log and never starts still blocks the restart, 
 
 No automatic plan can leave that disk out. Its last entries may have been acknowledged together with a disk that has since
 been replaced by an old copy, and nothing on the disks tells that case from entries that were never committed.
+`NodeFaultTest.FullRestartIsExpectedToWaitIfTheOnlyNewestLogHangs` stages exactly that, as an expected failure. Counting the
+disk as damaged after some rounds would rely on its commit index, which can lag behind what was acknowledged. Only copying
+its files to another node would be safe. etcd sends a log only from a running leader, so that needs a transfer of our own,
+which was not built.
 
 ## Report of its tester
 

@@ -1,5 +1,6 @@
 // One node hangs, is duplicated or is partly unreachable, and the others must go on.
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -90,6 +91,25 @@ TEST_F(NodeFaultTest, FullRestartLeavesOutAStarterThatHangs) {
   expect_all_calls_present();
 }
 
+// A known issue. The restart cannot leave that node out, because no other disk has the acknowledged call.
+TEST_F(NodeFaultTest, FullRestartIsExpectedToWaitIfTheOnlyNewestLogHangs) {
+  create_cluster();
+  cluster_->kill_node(2);
+  cluster_->save_disk(1);
+  admit_call("first");
+  kill_nodes({1, 0});
+  cluster_->restore_saved_disk(1);
+  replace_etcd_start(0, "exec sleep 600");
+  start_nodes({0, 1, 2});
+  const auto is_serving = [&] { return !cluster_->fetch_status(2)["call_count"].is_null(); };
+  cluster_->wait_until("the cluster serves, or two rounds have failed", [&] {
+    const std::string log = read_file(get_node_file(0, ".log"));
+    return is_serving() || std::vector<std::string>(absl::StrSplit(log, "newest_node")).size() > 3;
+  });
+  report_expected_failure(!is_serving(), "a full restart waits for the only node with the newest log, which hangs");
+  if (is_serving()) expect_all_calls_present();
+}
+
 // Like a read-only disk, a directory at the socket's path fails the start before etcd runs.
 TEST_F(NodeFaultTest, FullRestartLeavesOutTheLongestLogIfItsDirectoryCannotBePrepared) {
   create_cluster();
@@ -148,17 +168,15 @@ TEST_F(NodeFaultTest, MembersWhosePeerPortsRanOutOfFilesAreRestarted) {
   expect_working_cluster();
 }
 
-// A known issue: only a full restart reopens the ports, and that needs every node.
 TEST_F(NodeFaultTest, NodeJoinsAfterAllPeerPortsRanOutOfFilesWhileAnotherIsDown) {
   create_cluster({.node_count = 5, .use_tls = true});
   kill_nodes({3, 4});
   admit_call("first");
   stop_peer_ports();
   cluster_->start_node(3);
-  // Twice the time that the members need to notice their ports.
-  std::this_thread::sleep_for(10s);
-  report_expected_failure(cluster_->fetch_status(3)["call_count"] != 1,
-                          "no node can join while all peer ports are stuck and another node is down");
+  wait_until_each_node_has_all_calls();
+  admit_call("second");
+  expect_all_calls_present();
   cluster_->start_node(4);
   expect_working_cluster();
 }

@@ -73,10 +73,15 @@ bool may_replace_member(const ControlConfig& config, const std::vector<NodeStatu
   return serving_count >= config.get_majority_count();
 }
 
-// If no member with a leader accepts connections, none can be joined, and only a restart of all of them helps.
-bool needs_full_restart(const std::vector<NodeStatus>& statuses) {
-  return std::ranges::all_of(statuses, [](const NodeStatus& status) {
-    return status.member && (!status.member->has_raft_leader || status.member->is_peer_port_unresponsive);
+bool has_joinable_member(const std::vector<NodeStatus>& statuses) {
+  return std::ranges::any_of(statuses, [](const NodeStatus& status) {
+    return status.has_raft_leader() && !status.member->is_peer_port_unresponsive;
+  });
+}
+
+bool has_waiting_node(const std::vector<NodeStatus>& statuses) {
+  return std::ranges::any_of(statuses, [](const NodeStatus& status) {
+    return status.member && status.member->state == MemberState::kWaiting;
   });
 }
 
@@ -177,7 +182,8 @@ Duration MemberSupervisor::monitor_member() {
   bool has_quorum = false;
   try {
     etcd_status = etcd_.fetch_status();
-    if (before.state != MemberState::kServing && etcd_status->leader_id != 0 && !etcd_status->is_learner) {
+    const bool has_served = before.state == MemberState::kServing && before.has_complete_copy;
+    if (!has_served && etcd_status->leader_id != 0 && !etcd_status->is_learner) {
       etcd_.confirm_quorum();
       if (before.is_starting_alone) {
         restart_sole_member(before.start_count);
@@ -224,10 +230,13 @@ void MemberSupervisor::restart_sole_member(uint64_t start_count) {
   if (!process_ || get_status().start_count != start_count) return;
   const auto config = config_.get_config();
   complete_sole_start(*config, etcd_);
+  restart_from_disk(MemberState::kStarting, estimate_start_timeout(*config, StartMode::kAlone));
+}
+
+void MemberSupervisor::restart_from_disk(MemberState state, Duration timeout) {
   process_.reset();
   try {
-    start_member({.mode = StartMode::kFromDisk}, MemberState::kStarting,
-                 estimate_start_timeout(*config, StartMode::kAlone));
+    start_member({.mode = StartMode::kFromDisk}, state, timeout);
   } catch (const std::exception&) {
     stop_member();
     throw;
@@ -261,7 +270,8 @@ void MemberSupervisor::record_etcd_status(uint64_t start_count, const std::optio
   if (has_quorum ||
       (status_.state == MemberState::kJoining && current.is_learner && current.applied_index >= target_index_))
     status_.has_complete_copy = true;
-  status_.has_raft_leader = status_.state == MemberState::kServing && current.leader_id != 0;
+  status_.has_raft_leader =
+      status_.state == MemberState::kServing && status_.has_complete_copy && current.leader_id != 0;
   status_.is_raft_leader = status_.has_raft_leader && current.leader_id == current.member_id;
   if (!status_.has_raft_leader) return;
   status_.raft_term = current.raft_term;
@@ -440,18 +450,33 @@ void MemberSupervisor::force_election(const MemberStatus& status) {
   next_forced_election_time_ = read_monotonic_clock() + kMinTransferInterval;
 }
 
-// Stops the member, so that it joins again.
+// Stops the member, so that it joins again. If no member can be joined, all stop for a restart of the cluster. That
+// needs every node, so while one is down they restart in place, and only once another waits to join.
 void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
-  if (!may_replace_member(*config_.get_config(), statuses) &&
-      !(own_status.is_peer_port_unresponsive && needs_full_restart(statuses)))
+  const bool are_all_ports_stuck = own_status.is_peer_port_unresponsive && !has_joinable_member(statuses);
+  if (!are_all_ports_stuck && !may_replace_member(*config_.get_config(), statuses)) return;
+  const bool restarts_in_place =
+      are_all_ports_stuck && std::ranges::any_of(statuses, [](const NodeStatus& status) { return !status.member; });
+  if (restarts_in_place && !(own_status.has_raft_leader && own_status.is_copy_trusted &&
+                             !own_status.has_storage_fault() && has_waiting_node(statuses)))
     return;
   const std::scoped_lock lock(transition_mutex_);
   if (const MemberStatus status = get_status();
       status.start_count != own_status.start_count || !status.needs_replacement())
     return;
+  if (restarts_in_place) return restart_member_in_place();
   log_warning("replacing the member", {{"reason", own_status.problem}});
   stop_member();
+}
+
+// The disk cannot be old, because this process has run the member on it until now. So the member stays a voter, and
+// kServing keeps it from being replaced while it has no leader.
+void MemberSupervisor::restart_member_in_place() {
+  if (describe_disk().at("damage") != "") return;
+  log_warning("restarting etcd, because no member accepts connections");
+  peer_port_monitor_ = {};
+  restart_from_disk(MemberState::kServing, estimate_start_timeout(*config_.get_config(), StartMode::kFromDisk));
 }
 
 void MemberSupervisor::set_problem(const std::string& problem) {

@@ -71,6 +71,8 @@ class MemberSupervisor {
   // These need transition_mutex_.
   nlohmann::json describe_disk() const;
   void start_member(const StartOrder& order, MemberState state, Duration timeout);
+  void restart_from_disk(MemberState state, Duration timeout);
+  void restart_member_in_place();
   void stop_member();
 
   const LiveConfig& config_;
