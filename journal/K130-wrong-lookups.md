@@ -24,10 +24,15 @@ Only relays remembered their links, so one that was cut while all its relays res
 extends the reports with it. Reports list every neighbour that is being dialled. That list alone would not do, because
 relays also dial across regions that have no link.
 
+A new or erased node still had no history. Each node now adds every other node's after its start, which also covers an old
+disk. The ledger would need a new batch format and a quorum, which the views do without. Deleting the file no longer forgets
+a link, so an empty file does, one node at a time.
+
 ## Test
 
 `MeshViewTest.CutLinkAndItsTrunksStayAsDownAfterItsRelaysRestart` was an expected failure.
 `UpTest.a_cut_link_is_told_from_regions_that_were_never_linked` now restarts every relay and control node during the cut.
+`TrunkHistoryTest` erases a node, and failed before the exchange.
 
 `MeshViewTest` in tests/control, `CallRecordTest.LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded` and
 `DashboardTest`. The original cases are `operator/call_lists_wrong_hops_after_failover.py`, `links_omits_cut_trunks.py`
@@ -38,10 +43,8 @@ and `call_shows_live_call_as_ended.py`.
 `links` and `routes` exit with 1 while a running relay does not report.
 
 The history costs each control node a snapshot of the mesh every 2 s, and a synced write when it changes. A link that is
-gone for good now stays listed as down; the runbook says how to forget it. A link that a node has never seen working
-still counts there as never linked. That takes a node that is new or has lost its disk, after all relays of the link have
-restarted within the same cut. The ledger would cover that too, but needs a new batch format and a quorum, which the
-views do without. Admission does not use the history. A trunk known only from it has a delay of 0.
+gone for good now stays listed as down; the runbook says how to forget it. A link that no control node's disk records
+counts as never linked. Admission does not use the history. A trunk known only from it has a delay of 0.
 
 ## Report of its tester
 

@@ -215,6 +215,8 @@ class ControlNode {
       return respond(make_json_response(
           peer_exchange_.answer_exchange(nlohmann::json::parse(request.body), status_pages_.describe_node())));
     }
+    if (path == kTrunkHistoryPath)
+      return respond(make_json_response(status_pages_.get_trunk_history().describe_history()));
     if (!path.starts_with(kSupervisorPathPrefix)) return respond(make_unknown_path_response());
     std::string command(path.substr(kSupervisorPathPrefix.size()));
     if (command == "status") return respond(make_json_response(supervisor_.get_status()));

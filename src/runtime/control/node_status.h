@@ -24,6 +24,7 @@ class NodeStatusPages {
   nlohmann::json describe_node() const;
   nlohmann::json describe_mesh_view(bool include_details) const;
   HttpResponse make_metrics_response() const;
+  const TrunkHistoryFile& get_trunk_history() const { return trunk_history_; }
 
   void count_api_response(int status, Duration latency);
   void count_load_report(bool is_accepted) { ++(is_accepted ? accepted_report_count_ : rejected_report_count_); }
@@ -52,8 +53,7 @@ class NodeStatusPages {
   std::atomic<uint64_t> accepted_report_count_ = 0;
   std::atomic<uint64_t> rejected_report_count_ = 0;
   // Last, because its thread uses the other members.
-  TrunkHistoryFile trunk_history_{config_.get_config()->data_directory / "trunk-history.json",
-                                  [this] { return read_snapshot(); }};
+  TrunkHistoryFile trunk_history_{config_, [this] { return read_snapshot(); }};
 };
 
 }  // namespace wovenline

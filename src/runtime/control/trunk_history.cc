@@ -40,6 +40,15 @@ bool TrunkHistory::record_snapshot(const MeshSnapshot& snapshot) {
   return trunks_.size() + region_links_.size() > previous_count;
 }
 
+bool TrunkHistory::merge_history(const TrunkHistory& other) {
+  const auto add_entries = [](auto& pairs, const auto& other_pairs) {
+    size_t added_count = 0;
+    for (const auto& ends : other_pairs) added_count += pairs.size() < kMaxEntryCount && pairs.insert(ends).second;
+    return added_count;
+  };
+  return add_entries(trunks_, other.trunks_) + add_entries(region_links_, other.region_links_) > 0;
+}
+
 bool TrunkHistory::remove_absent_members(const MeshSnapshot& snapshot) {
   std::set<std::string_view> regions;
   for (const auto& [id, relay] : snapshot.relays) regions.insert(relay.contact.region);

@@ -16,6 +16,8 @@ class TrunkHistory {
 
   // Adds what the relays report. Returns true if anything was new.
   bool record_snapshot(const MeshSnapshot& snapshot);
+  // Likewise for what another node has recorded.
+  bool merge_history(const TrunkHistory& other);
   // Forgets the relays and regions that snapshot lacks, which must be of a current ledger. Returns true if there were
   // any.
   bool remove_absent_members(const MeshSnapshot& snapshot);
