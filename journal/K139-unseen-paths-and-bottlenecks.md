@@ -63,8 +63,12 @@ recovery after a partition of 4 s, did not change (96 relays, 8 seeds).
   and 1.28 s at 110 ms. Dialling at the first suspicion would save 2 d + 80 ms. It was not built: each region crash would then dial nearly all
   relay pairs, which is the probe storm that the plan avoids, and links over 115 ms would still fail.
 - Priorities do not hold between region pairs on one bottleneck. Each pair has its own controller, and nothing tells them that
-  their queues are one. That needs the detection of shared bottlenecks, which was not tried. In `SharedBottleneckTest`, an expected
+  their queues are one. In `SharedBottleneckTest`, an expected
   failure, one call keeps all of video1 while another gets 6% of video0. Both keep their audio.
+  An attempt failed. Detection looks possible: the pairs' queue delays correlated at 0.96 to 0.98, against at most 0.42 on separate bottlenecks.
+  But even with perfect detection, capping a pair at the layer that the other sheds oscillated. The starved video0 rose from 5 to 56% over
+  35 s, with whole seconds at 0%, and the other call's video0 fell to 81% in one window. A capped pair keeps its old capacity
+  estimate, and takes the link back when the cap ends. A fix needs one estimate for both pairs, whose controllers run on different relays.
 - A caller that reaches no relay it knows, and queues that downloads keep on both access links, were not investigated.
 
 ## Report of its tester
