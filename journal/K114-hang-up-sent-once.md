@@ -61,9 +61,17 @@ these two changes.
 | The time until a late hang-up counted as lost audio. | The last location dates the close. Later packets, gaps, bad windows and freezes are withdrawn. | The same, and `LateArrivalKeepsTheLossBeforeTheClose` |
 | A peer that was restarting ignored the close of an epoch that it had not heard (`clients2/hang_up_during_restart_is_ignored.py`). | A caller that has heard nothing accepts any close. | `ReachesAPeerThatWasRestarting` |
 
-A hang-up that needs a new session is still lost: after 10 s offline, or if UDP is blocked just before it (`clients2/hang_up_needs_new_session.py`). A dial by a closed call could
-displace a newer instance at a relay of ec7ab6e, so it was not tried. A process that has exited can tell nobody. `IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds` shows the first case,
-and `HangUpWithoutUdpTest.IsExpectedToBeLostBeforeTheFallbackToTls` the second.
+## Hang-ups that need a new session
+
+A closed call dialled nobody, because a new session displaces that of a newer instance at a relay of ec7ab6e. The hang-up was therefore lost if UDP had just been blocked (`clients2/hang_up_needs_new_session.py`),
+or if an outage had already ended the caller's connections.
+
+Today's relays order instances by the first heartbeat, and say so in a spare bit of their notices. If every notice of the call had it, a closed call redials its primary, over TLS too. It sends the close only after
+that heartbeat is answered, so a replaced instance is refused first. `HangUpWithoutUdpTest` and `HangUpTest.SurvivesAnOutageThatBeganLongBeforeTheClose` fail without the fix.
+
+**Cost.** `exit` now also waits its 2 s for a call that was offline when it was closed. A primary whose confirmations are all lost can get a second, empty session.
+
+**What remains.** The close is given up after 10 s (`IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds`), and a process that has exited can tell nobody.
 
 ## Report of its tester
 

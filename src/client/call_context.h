@@ -35,6 +35,10 @@ struct CallContext {
   // The rise of the round trip to the primary with which the call was last whole.
   Duration harmless_delay{};
   FamilyHistory family_history;
+  // Whether every RelayNotice so far had orders_instances. Empty before the first.
+  std::optional<bool> do_relays_order_instances;
+  // The call is closed, and its primary may still be dialled to deliver the close.
+  bool dials_for_close = false;
 
   bool is_call_degraded() const { return heartbeat.reason != StatusReason::kNone; }
   uint32_t get_uptime_ms() const { return std::min<int64_t>((now - start_time) / 1ms, UINT32_MAX); }

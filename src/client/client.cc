@@ -102,9 +102,10 @@ class Client::Implementation final : private RelayListener {
     update_heartbeat();
     close_time_ = context.now;
     standbys_at_close_ = attachments.list_standbys();
-    // A new session would displace that of an application which has opened the call again.
     attachments.stop_dialling();
-    if (sender.can_send()) close_deadline_ = context.now + kCloseTimeout;
+    // A new session must not displace that of an application which has opened the call again.
+    context.dials_for_close = context.do_relays_order_instances.value_or(false) && !attachments.empty();
+    if (sender.can_send() || context.dials_for_close) close_deadline_ = context.now + kCloseTimeout;
     // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
     for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
       send_close_messages(close_time_, sink);
@@ -118,7 +119,14 @@ class Client::Implementation final : private RelayListener {
     if (context.now >= close_deadline_) return kNever;
     if (context.now >= next_close_time_) {
       if (!confirming_relay_) confirming_relay_ = find_confirming_standby();
-      send_close_messages(context.now, sink);
+      // A new session first needs the heartbeat's introduction, by which the relay refuses a replaced instance.
+      RelayConnection* primary = attachments.get_primary();
+      if (primary != nullptr && primary->get_state().sequence == 0 && !confirming_relay_) {
+        primary->send_heartbeat();
+        next_close_time_ = context.now + kReportInterval;
+      } else {
+        send_close_messages(context.now, sink);
+      }
     }
     return std::min({attachments.poll(sink), next_close_time_, close_deadline_});
   }

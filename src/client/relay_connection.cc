@@ -168,6 +168,7 @@ void RelayConnection::handle_state(const RelayNotice& state) {
     quality_.record_heartbeat(request_time, context_.now);
   }
   if (state.sequence > state_.sequence) state_ = state;
+  context_.do_relays_order_instances = context_.do_relays_order_instances.value_or(true) && state.orders_instances;
   if (state.service.relay_overloaded) overload_time_ = context_.now;
   introduction_.record_answer(context_, state.heartbeat_sequence);
   if (echo_.record_answer(state.heartbeat_sequence)) send_heartbeat();
@@ -407,7 +408,9 @@ void RelayConnection::update_dial() {
   const bool needs_dial = !link_ || (link_->is_suspect() && !background_ && unchanged_time >= kRedialDelay) ||
                           needs_early_tls() || is_udp_throttled() || (uses_tls() && is_udp_retry_due) ||
                           ((is_udp_retry_due || has_repeated_suspicion()) && get_min_family_gain());
-  if (!needs_dial || close_time != kNever) return dial_.reset();
+  const bool may_dial =
+      close_time == kNever || (context_.dials_for_close && primary_ && (!link_ || link_->is_suspect()));
+  if (!needs_dial || !may_dial) return dial_.reset();
   if (dial_) return;
   const Ticket& ticket = context_.ticket;
   dial_.emplace(HandshakeInitiator::Parameters{DatagramType::kCallerHello, get_steering_byte(ticket.call_id),

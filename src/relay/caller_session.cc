@@ -470,7 +470,8 @@ void CallerSession::send_state(uint32_t heartbeat_sequence) {
       .allows_bypass = allows_bypass_,
       .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory,
       .invites_caller = is_invited(),
-      .routes_to_standby = !route_.empty() && !peer_relays_.empty() && route_.back() != peer_relays_.front()};
+      .routes_to_standby = !route_.empty() && !peer_relays_.empty() && route_.back() != peer_relays_.front(),
+      .orders_instances = true};
   const Directory& directory = worker_.topology->get_directory();
   state.is_peer_region_unreachable =
       state.routes_to_standby && directory.find_region(route_.back()) != directory.find_region(peer_relays_.front());

@@ -137,11 +137,13 @@ struct RelayNotice {
   bool routes_to_standby = false;
   // That standby is outside the region of the peer's primary.
   bool is_peer_region_unreachable = false;
+  // False for an earlier release, at which any new session displaces that of a newer instance.
+  bool orders_instances = false;
 
   auto tie_fields() {
     return std::tie(sequence, heartbeat_sequence, earliest_time, latest_time, is_time_proven, service, route_delay,
                     route_length, downlink_kbit_s, downlink_loss_percent, allows_bypass, has_policed_audio,
-                    invites_caller, is_time_stepping, routes_to_standby, is_peer_region_unreachable);
+                    invites_caller, is_time_stepping, routes_to_standby, is_peer_region_unreachable, orders_instances);
   }
 };
 

@@ -40,6 +40,15 @@ TEST_F(HangUpTest, SurvivesAnOutageOfTheCaller) {
   expect_call_ended();
 }
 
+TEST_F(HangUpTest, SurvivesAnOutageThatBeganLongBeforeTheClose) {
+  mesh.block_address(caller.address, 20s);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
+  mesh.begin_close(caller);
+  mesh.block_address(caller.address, 3s);
+  mesh.run_for(2s);
+  expect_call_ended();
+}
+
 TEST_F(HangUpTest, SurvivesAnOutageOfThePeer) {
   mesh.begin_close(caller);
   mesh.block_address(peer.address, 3s);
@@ -147,30 +156,51 @@ TEST_F(HangUpTest, DoesNotEndTheCallAfterTheCallerHasRejoined) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
-// The peer's reason after a close that follows the block of the closing caller's UDP by close_delay.
-StatusReason close_after_udp_block(Duration close_delay) {
-  MemoryMesh mesh{{{}, {}}};
-  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}), {.has_tls = true});
-  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
-  mesh.run_for(3s);
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    return datagram.transport != Transport::kUdp ||
-           (datagram.source != caller.address && datagram.destination != caller.address);
-  };
-  mesh.run_for(close_delay);
-  mesh.begin_close(caller);
+// The parameter is the time from the block of the caller's UDP to its close, in milliseconds.
+class HangUpWithoutUdpTest : public testing::TestWithParam<int> {
+ protected:
+  HangUpWithoutUdpTest() {
+    mesh.run_for(3s);
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return datagram.transport != Transport::kUdp ||
+             (datagram.source != caller.address && datagram.destination != caller.address);
+    };
+    mesh.run_for(GetParam() * 1ms);
+    mesh.begin_close(caller);
+  }
+
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}}};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}), {.has_tls = true});
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+};
+
+TEST_P(HangUpWithoutUdpTest, ReachesThePeerAndIsRecordedOnce) {
+  mesh.run_for(1500ms);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  EXPECT_EQ(caller.client, nullptr);
   mesh.run_for(15s);
-  return peer.client->get_status_reason();
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  const std::vector<CallQuality> records = mesh.get_relay(1).build_load_report().ended_calls;
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].session.end, SessionEnd::kClosed);
 }
 
-TEST(HangUpWithoutUdpTest, ReachesThePeerAfterTheFallbackToTls) {
-  EXPECT_EQ(close_after_udp_block(3s), StatusReason::kCallEnded);
+TEST_P(HangUpWithoutUdpTest, DoesNotDisturbAnInstanceThatHasOpenedTheCallAgain) {
+  const MemoryMesh::Caller& rejoined = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  mesh.run_for(300ms);
+  const uint64_t peer_delivered_count = peer.client->get_statistics().delivered_packets[0];
+  const uint64_t rejoined_delivered_count = rejoined.client->get_statistics().delivered_packets[0];
+  for (int step_index = 0; step_index < 300; ++step_index) {
+    mesh.run_for(10ms);
+    ASSERT_NE(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  }
+  EXPECT_GE(peer.client->get_statistics().delivered_packets[0] - peer_delivered_count, 149);
+  EXPECT_GE(rejoined.client->get_statistics().delivered_packets[0] - rejoined_delivered_count, 149);
+  EXPECT_EQ(rejoined.client->get_statistics().failover_count, 0);
+  EXPECT_EQ(caller.client, nullptr);
 }
 
-TEST(HangUpWithoutUdpTest, IsExpectedToBeLostBeforeTheFallbackToTls) {
-  report_expected_failure(close_after_udp_block(50ms) != StatusReason::kCallEnded,
-                          "a hang-up is lost if UDP is blocked just before the close");
-}
+INSTANTIATE_TEST_SUITE_P(CloseDelays, HangUpWithoutUdpTest, testing::Values(0, 50, 200, 350, 400, 450, 3000));
 
 class HangUpAtStandbyTest : public testing::Test {
  protected:
