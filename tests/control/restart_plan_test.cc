@@ -103,6 +103,21 @@ TEST(RestartPlanTest, NewestLogCountsIfItHoldsItsMembersPromotionWithoutTheCommi
   EXPECT_THAT(plan_restart({{"a"}, voter, {"c"}}).problem, HasSubstr("only 1 of 3"));
 }
 
+// The first leader commits the change, and then needs a quorum of the new voters.
+TEST(RestartPlanTest, StartersAreAlsoAQuorumAfterAnUncommittedChangeOfTheVoters) {
+  NodeDisk newest = make_disk("b", 2, 3, 61);
+  const NodeDisk other = make_disk("c", 3, 3, 60);
+  newest.state->last_voters = {1, 2};
+  EXPECT_THAT(plan_restart({make_disk("a", 1, 3, 50), newest, other}).starter_names, ElementsAre("b", "a"));
+  for (const std::set<MemberId>& last_voters : {std::set<MemberId>{1, 2}, {1, 2, 3, 4}}) {
+    newest.state->last_voters = last_voters;
+    const RestartPlan plan = plan_restart({{"a"}, newest, other});
+    EXPECT_THAT(plan.starter_names, ElementsAre("b"));
+    EXPECT_TRUE(plan.starts_alone);
+    EXPECT_EQ(plan.problem, "");
+  }
+}
+
 TEST(RestartPlanTest, StartersOfFailedRoundsAreAvoidedUnlessOneHasTheNewestLog) {
   std::vector disks{make_disk("a", 1, 3, 60), make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 40)};
   disks[0].failed_start_count = 1;

@@ -63,7 +63,12 @@ void add_other_starters(const std::vector<NodeDisk>& disks, RestartPlan& plan) {
   const size_t quorum_size = get_quorum_size(plan.newest_disk);
   std::set<MemberId> other_voters = plan.newest_disk.voters;
   other_voters.erase(plan.newest_disk.member_id);
+  // The first leader commits a change of the voters. An earlier release does not report last_voters.
+  const std::set<MemberId>& last_voters = plan.newest_disk.last_voters;
+  const bool has_pending_change =
+      last_voters.contains(plan.newest_disk.member_id) && last_voters != plan.newest_disk.voters;
   std::set<MemberId> unused_ids = other_voters;
+  if (has_pending_change) std::erase_if(unused_ids, [&](MemberId id) { return !last_voters.contains(id); });
   for (const NodeDisk& disk : disks) {
     // A disk with an older, smaller voter set could win an election without the newest disk's vote. Empty, it cannot.
     const size_t possible_votes =
@@ -74,6 +79,8 @@ void add_other_starters(const std::vector<NodeDisk>& disks, RestartPlan& plan) {
       plan.starter_names.push_back(disk.node_name);
   }
   plan.empty_starter_count = quorum_size - plan.starter_names.size();
+  if (has_pending_change && (plan.empty_starter_count > 0 || plan.starter_names.size() <= last_voters.size() / 2))
+    plan.start_alone();
 }
 
 RestartPlan plan_from_intact_disks(std::vector<NodeDisk> disks) {
