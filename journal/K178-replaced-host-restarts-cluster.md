@@ -36,4 +36,4 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 - K115's original case showed a regression: a node that restarted with a replacement in its list was refused by one that still had the former
   list, until that one restarted too. A node whose member still runs now obeys a list whose further nodes are all empty
   (`RestoreTest.FirstNodeThatRestartsWithAReplacementInItsListRestartsTheCluster`). It cannot tell a replaced host whose disk was erased from a
-  replacement, so such a host must stay stopped.
+  replacement, so such a host must stay stopped. By reading, it loses nothing once the lists are equal: only members that still run obey it, and their disks are not old.

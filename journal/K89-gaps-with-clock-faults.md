@@ -33,3 +33,13 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - In a region whose clocks falsely claim to be synchronized, a relay's crash left one flow
   without audio for 15 to 20 s.
+
+## A search of 10,000 new seeds
+
+From seed 120000001 on 3febfcc, eight broke a promise: one gap of 1.06 s, and seven intervals of 85 to 97%. One was K208. These changes were tried on other seeds, and not kept:
+
+| Case | Change | Result, simulated |
+|---|---|---|
+| Callers with video stay on a remote relay behind a policer, at 30% loss (`remote_primary_behind_a_policer.toml`, expected to fail) | Count a link's loss whenever the call is degraded | Bad windows fell from 17 to 9%. With that loss on the caller's own link, they rose from 4.3 to 5.9%. |
+| The same | Count it if a standby's heartbeats are lossless | 17 to 16% |
+| `black_hole_slow_neighbour.toml`, gaps of up to 2.4 s | Prefer a lossy standby to a primary beyond the deadline | From 8 to 7 of 200 seeds. In one other traced seed, the caller knows only relays behind the slow link. |
