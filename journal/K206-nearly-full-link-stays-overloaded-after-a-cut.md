@@ -23,6 +23,40 @@ Simulated before the rule on bypasses, from 6 s after the cut, as means of 12 or
 
 **Tests.** `unconfirmed_copies_end_early_behind_a_shedding_trunk.toml` exceeded its bound before the fix. `nearly_full_link_stays_overloaded_after_a_cut.toml` is expected to fail.
 
+## Second fix
+
+The bytes on the link were traced by their source, beside the controller's state. That showed five causes. Figures are simulated unless marked.
+
+| Cause | Fix |
+|---|---|
+| The holds stayed lifted for 1 s after the link had returned, while callers filled it with about 1 Mbit/s. | They apply again once the failed route of the same primary answers and delivers. |
+| Beside that traffic, a backoff took 70 to 80% of overflow for random loss, and dropped the capacity. Copies then sent 8 Mbit/s for good, which raised no signal. | Loss over 60% is tested again at 2.5 times the rate of its signal. |
+| Or it measured 450 kbit/s. Audio was then shed to that rate, and callers bypassed the trunk, although 850 had arrived meanwhile. | A held capacity rises when 30% more arrives. |
+| A lane that was redialled through the full queue took it for its base delay, and its overflow for random loss. | It inherits the base delay, if the address is the same and the round trip confirms the rise. |
+| Parity and its small datagrams doubled the audio, and so sustained the loss and the queue. The queue then passed for a longer path. | Audio with over 70% of a bottleneck gets no parity. From 60% on, the path's own added delay ends redundancy like a queue. |
+
+Seeds of 24 that stay under 98%: 6 before, 2 with the second fix alone, and 1 with the first too. Behind 100 ms of queue, the fourth took them from 4 to 2,
+and the third to 1. The fifth took 1 Mbit/s behind that queue from 12 of 12 seeds to none.
+
+| Ten calls, seeds under 98% | ec7ab6e | First fix | Second fix |
+|---|---|---|---|
+| 1.125 Mbit/s, 20 ms | 5 of 96 | 10 of 48 | 0 of 48 |
+| 1 Mbit/s, 100 ms | 10 of 12 | 9 of 12 | 0 of 12 |
+| 0.95 Mbit/s, 20 ms | 8 of 12 | 11 of 12 | 5 of 48 |
+
+The original case passed in 3 of 3 runs on real processes. The tests are those of `ShortCut`, `CapacityEstimatorTest` and `DeliverySamplerTest`.
+
+**What failed.** Keeping the bottleneck whenever a test had exceeded the known capacity added nothing to the second test.
+
+**What remains.** At 0.95 Mbit/s, of which the calls take 0.84, some calls are shed for 1 to 3 s after the cut. On 3 of 48 seeds audio then stays under 80%.
+The expected failure now has that capacity.
+
+## Cost
+
+A path with over 60% of random loss can get one more backoff. After a cut that ends on a longer path, a backoff must rule out a queue.
+Of 32 lossy, nearly full links, those with 110 ms of delay changed: most gained, by up to 10 points. Fifty calls behind a policer of 6.25 Mbit/s with 10% loss
+fell from 96.5 to 94.7% (8 seeds). The cost of the first fix was not measured, apart from the gaps that its tester found.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.

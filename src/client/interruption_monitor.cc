@@ -20,6 +20,8 @@ constexpr Duration kFaultSilenceTime = kDeliveryDeadline;
 // A queue delay is harmless once the call has been whole with it for one to two of these.
 constexpr Duration kHarmlessDelayWindow = 500ms;
 
+bool has_failed_route(const ServiceState& service) { return service.route_suspect || !service.has_route; }
+
 }  // namespace
 
 void InterruptionMonitor::run_maintenance() {
@@ -28,6 +30,7 @@ void InterruptionMonitor::run_maintenance() {
     // A route that has stopped answering keeps its last limit.
     const ServiceState& service = primary->get_state().service;
     if (service.route_overloaded && !service.route_suspect) shed_time_ = now;
+    if (has_failed_route(service)) route_failure_time_ = now;
     track_harmless_delay(primary->get_quality());
     if (primary->get_quality().has_queue())
       access_congestion_time_ = attachments_.is_queue_beyond_last_mile() ? kDistantPast : now;
@@ -86,7 +89,7 @@ void InterruptionMonitor::track_total_silence() {
     // The peer's own recovery may reach a standby, which says nothing about the primary's route.
     const Duration primary_silence =
         now - std::max(primary->last_delivery_time, attachments_.get_primary_change_time());
-    if ((service.route_suspect || !service.has_route) &&
+    if (has_failed_route(service) &&
         (was_failing ? std::min(silence, now - shed_time_) : std::max(silence, primary_silence)) >= kFaultSilenceTime)
       total_silence_time_ = now;
   }
@@ -96,7 +99,18 @@ void InterruptionMonitor::track_total_silence() {
     total_silence_time_ = now;
 }
 
-bool InterruptionMonitor::is_path_broken() const { return context_.now - total_silence_time_ < kRecoveryHoldTime; }
+// Whether a failure of the primary's route explains the last total silence, and that primary carries the call again.
+bool InterruptionMonitor::has_route_returned() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  return primary != nullptr && attachments_.get_primary_change_time() < route_failure_time_ &&
+         total_silence_time_ - route_failure_time_ < kCongestedSilenceTime && primary->is_delivering() &&
+         !has_failed_route(primary->get_state().service);
+}
+
+// The recovery of all callers would overload a link that has just returned.
+bool InterruptionMonitor::is_path_broken() const {
+  return context_.now - total_silence_time_ < kRecoveryHoldTime && !has_route_returned();
+}
 
 bool InterruptionMonitor::has_path_just_returned() const {
   return !is_path_broken() && context_.now - total_silence_time_ < kBacklogTime;

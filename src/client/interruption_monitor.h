@@ -26,7 +26,7 @@ class InterruptionMonitor {
   // Whether other relays should be tried. This outlasts an interruption, until the primaries carry the call again.
   bool needs_recovery() const { return needs_recovery_; }
   // Whether the peer has recently been silent for longer than congestion explains. That ends every hold of recovery but
-  // an overload which the primary still reports.
+  // an overload which the primary still reports, until the route whose failure caused it has returned.
   bool is_path_broken() const;
   // Whether that has ended within the last seconds.
   bool has_path_just_returned() const;
@@ -45,6 +45,7 @@ class InterruptionMonitor {
  private:
   void track_harmless_delay(const LinkQuality& quality);
   void track_total_silence();
+  bool has_route_returned() const;
 
   CallContext& context_;
   const AttachmentSet& attachments_;
@@ -59,6 +60,8 @@ class InterruptionMonitor {
   Instant access_congestion_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
   Instant total_silence_time_ = kDistantPast;
+  // When the primary last had no route that answers.
+  Instant route_failure_time_ = kDistantPast;
   // Since when the peer has heard nothing of this caller, or kNever.
   Instant unheard_start_time_ = kNever;
   // Of the link to the primary.

@@ -48,5 +48,50 @@ TEST(CapacityEstimatorTest, PolicerIsFoundBesideRandomLoss) {
     EXPECT_GE(count_found_capacities(loss_fraction, kUnpacedRate * 0.65), kSeedCount * 95 / 100) << loss_fraction;
 }
 
+void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate delivered_rate) {
+  const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
+  const auto count_bytes = [](DataRate rate) { return static_cast<uint32_t>(rate.get_bytes_in(kTrunkReportInterval)); };
+  const DeliverySample sample{.send_duration_us = duration_us,
+                              .arrival_duration_us = duration_us,
+                              .datagram_count = count_bytes(send_rate) / 400,
+                              .delivered_bytes = count_bytes(delivered_rate),
+                              .lost_bytes = count_bytes(send_rate - delivered_rate)};
+  pool.add_report(now, 1, {.samples = {sample}});
+}
+
+// The path loses 80% until the estimator has taken that for random. The lanes then send copies.
+DataRate find_capacity_after_severe_loss(DataRate policed_rate, double later_loss_fraction) {
+  CapacityEstimator estimator;
+  LanePool pool;
+  for (Instant now{10s}; now < Instant{14s} && estimator.get_capacity() == DataRate(); now += kTrunkReportInterval) {
+    const bool has_verdict = estimator.get_lossy_path_time() != kDistantPast;
+    const DataRate send_rate = kAudioRate * (has_verdict && !estimator.is_backing_off() ? 7 : 1.5);
+    report_delivery(now, pool, send_rate,
+                    std::min(send_rate * (has_verdict ? 1 - later_loss_fraction : 0.2), policed_rate));
+    estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 80ms});
+  }
+  EXPECT_NE(estimator.get_lossy_path_time(), kDistantPast);
+  return estimator.get_capacity();
+}
+
+TEST(CapacityEstimatorTest, OverflowThatWasTakenForSevereLossIsTestedAgain) {
+  EXPECT_NEAR(find_capacity_after_severe_loss(kAudioRate * 1.2, 0) / kAudioRate, 1.35, 0.2);
+}
+
+TEST(CapacityEstimatorTest, SevereRandomLossPassesItsSecondTest) {
+  EXPECT_EQ(find_capacity_after_severe_loss(kAudioRate * 10, 0.8), DataRate());
+}
+
+TEST(CapacityEstimatorTest, CapacityRisesToWhatArrivesWithoutAProbe) {
+  CapacityEstimator estimator;
+  LanePool pool;
+  estimator.adopt_capacity(Instant{10s}, kAudioRate * 0.5);
+  for (Instant now{10s}; now < Instant{10200ms}; now += kTrunkReportInterval) {
+    report_delivery(now, pool, kAudioRate, kAudioRate);
+    estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 80ms});
+  }
+  EXPECT_NEAR(estimator.get_capacity() / kAudioRate, 1, 0.01);
+}
+
 }  // namespace
 }  // namespace wovenline

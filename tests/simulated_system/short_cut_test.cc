@@ -1,4 +1,5 @@
 // A cut of the only path that ends within the slack of its audio.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "lab/scenario/scenario_parser.h"
@@ -35,16 +36,31 @@ events = [
   EXPECT_LT(Simulation(scenario, 1).finish_run()["audio"]["max_gap_ms"].get<double>(), 1000);
 }
 
-TEST(ShortCut, ItsBacklogRarelyLeavesANearlyFullLinkOverloaded) {
-  constexpr int kSeedCount = 48;
+// Returns on how many seeds ten calls have under 98% of their audio from 5 s after a cut of their link.
+int count_lasting_overloads(std::string_view link_conditions, int seed_count) {
   int overloaded_count = 0;
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
-    const Scenario scenario = load_scenario(
-        WOVENLINE_SOURCE_DIR "/tests/known_issues/scenarios/nearly_full_link_stays_overloaded_after_a_cut.toml", seed);
-    const auto audio = Simulation(scenario, 1).finish_run()["windows"]["after"]["audio"];
+  for (int seed = 1; seed <= seed_count; ++seed) {
+    const std::string text = fmt::format(R"(seed = {}
+duration_s = 16
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 40, {} }}]
+calls = [{{ name = "main", count = 10, from = "a", to = "b", access = {{ delay_ms = 20 }} }}]
+events = [{{ at_s = 3, until_s = 3.8, action = "cut_link", between = ["a", "b"] }}]
+windows = [{{ name = "after", from_s = 9, until_s = 14 }}]
+)",
+                                         seed, link_conditions);
+    const auto audio = Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["windows"]["after"]["audio"];
     overloaded_count += audio["on_time_percent"].get<double>() < 98 ? 1 : 0;
   }
-  EXPECT_LE(overloaded_count, kSeedCount / 3);
+  return overloaded_count;
+}
+
+TEST(ShortCut, ItsBacklogRarelyLeavesANearlyFullLinkOverloaded) {
+  EXPECT_LE(count_lasting_overloads("capacity_mbit_s = 1.125, queue_ms = 20", 48), 3);
+}
+
+TEST(ShortCut, ParityDoesNotKeepTheQueueOfItsBacklogFull) {
+  EXPECT_LE(count_lasting_overloads("capacity_mbit_s = 1, queue_ms = 100", 6), 1);
 }
 
 }  // namespace

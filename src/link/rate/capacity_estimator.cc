@@ -64,6 +64,8 @@ constexpr double kMinRefutingDatagramCount = 20;
 constexpr Duration kVerdictTrialTime = 3s;
 constexpr double kMinRevokingRise = 0.4;
 constexpr double kMaxRevokingYield = 0.45;
+// Severe loss is tested again at this multiple of the send rate of its last signal.
+constexpr double kMaxUntestedRateRatio = 2.5;
 // A test is doubtful with a larger standard error of its loss.
 constexpr double kMaxTestLossDeviation = 0.03;
 // A bottleneck whose delay stays below this is a policer.
@@ -145,7 +147,8 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
     return end_probe(
         now, std::ranges::max(signal, pool.sum_delivery({now - kLongRateWindow}), {}, &Delivery::delivered_rate));
   }
-  if (phase_ == Phase::kHold) continue_hold(now);
+  if (phase_ == Phase::kUnlimited) retest_lossy_path(now, pool);
+  if (phase_ == Phase::kHold) continue_hold(now, pool);
   if (phase_ == Phase::kProbe) continue_probe(now, pool);
 }
 
@@ -213,6 +216,7 @@ void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const D
     track_path_delay(now, pool);
   }
   peak_capacity_ = std::max(signal.get_loss() > kMaxCompetingLoss ? DataRate() : peak_capacity_, signal.delivered_rate);
+  tested_send_rate_ = signal.send_rate;
   backoff_ = {.signal = signal,
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
@@ -222,6 +226,15 @@ void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const D
               .test_range = {now, now},
               .is_confirmed = is_confirmed};
   enter_phase(now, Phase::kBackoff);
+}
+
+// Other traffic can make an overflow look like the path's loss. The copies for that loss then sustain it, and cause no
+// new signal. So the verdict holds only near the rates at which it was tested.
+void CapacityEstimator::retest_lossy_path(Instant now, const LanePool& pool) {
+  if (path_loss_ <= kMaxCompensatedLoss || now - phase_start_time_ < kLongRateWindow) return;
+  const Delivery recent = pool.sum_delivery({now - kLongRateWindow, phase_start_time_});
+  if (recent.send_rate > tested_send_rate_ * kMaxUntestedRateRatio && has_overflow_loss(recent))
+    start_backoff(now, pool, recent);
 }
 
 // After an outage, more arrives than a bottleneck that caused the signal could deliver.
@@ -386,8 +399,13 @@ bool CapacityEstimator::is_loss_independent(const Delivery& test) const {
   return test.get_loss() > (signal_loss + remaining_loss) / 2 - noise;
 }
 
-void CapacityEstimator::continue_hold(Instant now) {
+void CapacityEstimator::continue_hold(Instant now, const LanePool& pool) {
   const Duration elapsed = now - phase_start_time_;
+  // Audio may exceed the send rate, and so shows when other traffic has left the bottleneck.
+  if (const Delivery recent = pool.sum_delivery({now - kRateWindow});
+      elapsed >= kRateWindow && recent.duration >= kMinTestDuration &&
+      recent.delivered_rate > capacity_ * kMinRefutingRatio)
+    capacity_ = recent.delivered_rate;
   const Duration interval = needs_.media_cost < capacity_ * kMaxFittingShare
                                 ? kFittingProbeInterval
                                 : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);

@@ -29,6 +29,7 @@ class CapacityEstimator {
   // What can arrive. It is known from the start of a backoff, and zero while unlimited.
   DataRate get_deliverable_rate() const;
   double get_path_loss() const { return path_loss_; }
+  Duration get_path_delay() const { return path_delay_; }
   // Beyond the path's own delay.
   Duration get_queue_delay() const { return queue_delay_; }
   bool is_policed() const { return is_policed_; }
@@ -72,6 +73,7 @@ class CapacityEstimator {
   void track_path_delay(Instant now, const LanePool& pool);
   void track_path_loss(Instant now, const LanePool& pool);
   void start_backoff(Instant now, const LanePool& pool, const Delivery& signal);
+  void retest_lossy_path(Instant now, const LanePool& pool);
   bool is_signal_refuted(Instant now, const LanePool& pool) const;
   void continue_backoff(Instant now, const LanePool& pool);
   bool needs_larger_sample(Instant now, const Delivery& test) const;
@@ -80,7 +82,7 @@ class CapacityEstimator {
   bool is_bottleneck_confirmed(const Delivery& test) const;
   void finish_backoff(Instant now, const Delivery& test, bool is_bottleneck);
   bool is_loss_independent(const Delivery& test) const;
-  void continue_hold(Instant now);
+  void continue_hold(Instant now, const LanePool& pool);
   void continue_probe(Instant now, const LanePool& pool);
   void end_probe(Instant now, const Delivery& signal);
 
@@ -97,6 +99,8 @@ class CapacityEstimator {
   Duration path_delay_{};
   // The last backoff allows path_loss_ to rise to this.
   double tested_loss_ = 0;
+  // Of the signal of the last backoff.
+  DataRate tested_send_rate_;
   // The last backoff that found no bottleneck.
   Instant lossy_path_time_ = kDistantPast;
   Delivery lossy_path_test_;

@@ -84,6 +84,8 @@ constexpr double kMaxUnverifiedLoss = 0.22;
 constexpr double kMaxPacedUnverifiedLoss = 0.04;
 // Parity of audio is sized for at most this loss, and then adds two thirds.
 constexpr double kMaxAudioParityLoss = 0.18;
+// Beside a larger share of audio, it would overflow a bottleneck and so sustain the loss for which it is sent.
+constexpr double kMaxParityAudioShare = 0.7;
 // It may be the cause of a longer queue than this, and then obeys the lane's share.
 constexpr Duration kMaxEssentialParityDelay = 12ms;
 // What the repair of audio assumes before an expected overflow.
@@ -306,7 +308,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   }
   // Parity needs small datagrams, whose headers would displace a fifth of the calls on a link that sheds audio.
   if (is_paced && tuning_.parity_mode == ParityMode::kBlock && rate.priority_limit >= kOriginalAudioLimit &&
-      allows_redundancy()) {
+      allows_redundancy() && !exceeds_audio_share(kMaxParityAudioShare)) {
     conditions.audio_parity_loss_fraction = std::min(conditions.audio_loss_fraction, kMaxAudioParityLoss);
   }
   conditions.allows_control_copies = !is_paced;
