@@ -90,6 +90,17 @@ TEST_F(HealthReportTest, LeaderThatIsListedAtAnotherAddressHandsOver) {
   cluster_->wait_until("another node leads", [&] { return cluster_->wait_for_leader() != leader; });
 }
 
+TEST_F(HealthReportTest, LeaderWhoseApiNoOtherNodeReachesHandsOver) {
+  create_cluster({.election_timeout = 2s});
+  const size_t leader = cluster_->wait_for_leader();
+  for (size_t offset : {1, 2}) replace_listed_address((leader + offset) % 3, leader, {kLabControlApiPort});
+  cluster_->wait_until("another node leads", [&] { return cluster_->wait_for_leader() != leader; });
+  cluster_->wait_until("a former follower admits", [&] {
+    const HttpResult result = cluster_->send_request((leader + 1) % 3, "PUT", "/v1/calls/first", make_call_body());
+    return result.has_status(200) || result.has_status(201);
+  });
+}
+
 TEST_F(HealthReportTest, CutBetweenFollowersIsReported) {
   create_cluster({.election_timeout = 2s});
   const size_t leader = cluster_->wait_for_leader();

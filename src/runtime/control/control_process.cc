@@ -219,7 +219,7 @@ class ControlNode {
       return respond(make_json_response(status_pages_.get_trunk_history().describe_history()));
     if (!path.starts_with(kSupervisorPathPrefix)) return respond(make_unknown_path_response());
     std::string command(path.substr(kSupervisorPathPrefix.size()));
-    if (command == "status") return respond(make_json_response(supervisor_.get_status()));
+    if (command == "status") return respond(make_json_response(status_pages_.describe_member()));
     supervisor_workers_.post_task([this, command = std::move(command), body = std::move(request.body), respond] {
       try {
         respond(make_json_response(supervisor_.execute_command(command, nlohmann::json::parse(body))));

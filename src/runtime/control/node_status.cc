@@ -99,6 +99,13 @@ std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_vi
   return make_json_response({{"ready", true}});
 }
 
+MemberStatus NodeStatusPages::describe_member() const {
+  MemberStatus member = supervisor_.get_status();
+  member.unusable_node_names = peers_.list_unusable_peers();
+  if (find_expiry_error(initial_inventory_)) member.unusable_node_names.insert(member.node_name);
+  return member;
+}
+
 json NodeStatusPages::describe_node() const {
   const auto config = config_.get_config();
   const MemberStatus member = supervisor_.get_status();

@@ -24,6 +24,8 @@ class NodeStatusPages {
   nlohmann::json describe_node() const;
   nlohmann::json describe_mesh_view(bool include_details) const;
   HttpResponse make_metrics_response() const;
+  // What the other nodes' supervisors are told.
+  MemberStatus describe_member() const;
   const TrunkHistoryFile& get_trunk_history() const { return trunk_history_; }
 
   void count_api_response(int status, Duration latency);

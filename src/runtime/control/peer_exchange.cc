@@ -54,6 +54,19 @@ bool PeerExchange::is_peer_reachable(const std::string& peer_name) const {
   return list_reachable_peers(kUnreachableTimeout).contains(peer_name);
 }
 
+std::set<std::string> PeerExchange::list_unusable_peers() const {
+  const std::scoped_lock lock(mutex_);
+  const std::set<std::string> reachable_names = list_reachable_peers(kUnreachableTimeout);
+  std::set<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    const auto validity_s = peer.status.find("certificate_validity_s");
+    const bool has_expired =
+        validity_s != peer.status.end() && validity_s->second.is_number() && validity_s->second <= 0;
+    if (has_expired || !reachable_names.contains(name)) names.insert(name);
+  }
+  return names;
+}
+
 std::string PeerExchange::find_partitioned_peer() const {
   const auto config = config_.get_config();
   const std::scoped_lock lock(mutex_);

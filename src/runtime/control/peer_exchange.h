@@ -30,6 +30,8 @@ class PeerExchange {
   nlohmann::json get_peer_status(const std::string& peer_name) const;
   // False if the peer has answered none of the last requests, does not serve, or is not in [[nodes]].
   bool is_peer_reachable(const std::string& peer_name) const;
+  // Those that are not reachable, or accept no new connection because their certificates have expired.
+  std::set<std::string> list_unusable_peers() const;
   // A peer that another one reaches but this node does not; empty if there is none.
   std::string find_partitioned_peer() const;
   // A peer that serves, but whose etcd_peer_url does not answer this node; empty if there is none.

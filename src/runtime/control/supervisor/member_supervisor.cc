@@ -85,6 +85,18 @@ bool has_waiting_node(const std::vector<NodeStatus>& statuses) {
   });
 }
 
+// Whether most of the other nodes that answer cannot forward requests to node_name.
+bool is_api_unusable(const std::vector<NodeStatus>& statuses, const std::string& node_name) {
+  size_t node_count = 0;
+  size_t failure_count = 0;
+  for (const NodeStatus& status : statuses) {
+    if (!status.member || status.node.name == node_name) continue;
+    ++node_count;
+    failure_count += status.member->unusable_node_names.count(node_name);
+  }
+  return 2 * failure_count > node_count;
+}
+
 // etcd exits with 1 after a fatal error and with 2 after a panic. Any other end was caused from outside.
 bool is_own_failure(int exit_status) { return exit_status == 1 || exit_status == 2; }
 
@@ -413,6 +425,13 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   const auto config = config_.get_config();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   next_listing_check_time_ = read_monotonic_clock() + kListingCheckInterval;
+  // One check could see the end of a pause.
+  unusable_api_check_count_ = is_api_unusable(statuses, config->name) ? unusable_api_check_count_ + 1 : 0;
+  const auto has_better_api = [&](const NodeStatus& candidate) {
+    return unusable_api_check_count_ > 1 && std::ranges::none_of(statuses, [&](const NodeStatus& status) {
+             return status.member && status.member->unusable_node_names.contains(candidate.node.name);
+           });
+  };
   // Such a node forwards no request to this one.
   const auto omits_this_node = [&](const NodeStatus& status) {
     if (!status.member || status.member->listed_peer_urls.empty()) return false;
@@ -421,12 +440,13 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   };
   const std::vector<EtcdMember> members = etcd_.list_members();
   for (const NodeStatus& status : statuses) {
-    if (!has_fault && !omits_this_node(status)) continue;
+    if (!has_fault && !omits_this_node(status) && !has_better_api(status)) continue;
     const auto member = std::ranges::find(members, status.node.name, &EtcdMember::name);
     if (!status.member || !status.member->can_lead() || member == members.end()) continue;
     log_warning("transferring the leadership",
                 {{"node", status.node.name},
-                 {"reason", has_fault ? "a fault of this node" : "that node does not list this one"}});
+                 {"reason", has_fault ? "a fault of this node" : "that node does not list or reach this one"}});
+    unusable_api_check_count_ = 0;
     next_transfer_time_ = read_monotonic_clock() + kMinTransferInterval;
     etcd_.call_method("Maintenance/MoveLeader", {member->id});
     return;
@@ -473,7 +493,7 @@ void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
 // The disk cannot be old, because this process has run the member on it until now. So the member stays a voter, and
 // kServing keeps it from being replaced while it has no leader.
 void MemberSupervisor::restart_member_in_place() {
-  if (describe_disk().at("damage") != "") return;
+  if (!describe_disk().at("damage").get<std::string>().empty()) return;
   log_warning("restarting etcd, because no member accepts connections");
   peer_port_monitor_ = {};
   restart_from_disk(MemberState::kServing, estimate_start_timeout(*config_.get_config(), StartMode::kFromDisk));

@@ -113,6 +113,7 @@ class MemberSupervisor {
   std::filesystem::file_time_type last_write_time_;
   Instant next_transfer_time_ = kDistantPast;
   Instant next_listing_check_time_ = kDistantPast;
+  size_t unusable_api_check_count_ = 0;
   Instant next_forced_election_time_ = kDistantPast;
 
   std::optional<PeriodicThread> monitor_thread_;

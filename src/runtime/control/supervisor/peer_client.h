@@ -3,6 +3,7 @@
 
 #include <future>
 #include <map>
+#include <set>
 
 #include "runtime/control/supervisor/etcd_client.h"
 
@@ -68,6 +69,8 @@ struct MemberStatus {
   // Whether the node has loaded the ledger, which stays usable if the stored copy is damaged afterwards.
   bool has_ledger_in_memory = false;
   bool is_peer_port_unresponsive = false;
+  // The nodes whose API this one cannot use. Only its replies to other nodes have them.
+  std::set<std::string> unusable_node_names;
 
   // The following fields are not sent to other nodes.
   // Whether the member has every write from before its start.
@@ -97,7 +100,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, h
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
                                                 is_storage_full, is_disk_slow, ledger_state, disk_damage, problem,
                                                 node_name, listed_peer_urls, incarnation, member_id, ledger_sequence,
-                                                has_ledger_in_memory, is_peer_port_unresponsive)
+                                                has_ledger_in_memory, is_peer_port_unresponsive, unusable_node_names)
 
 struct NodeStatus {
   ControlNodeAddress node;
