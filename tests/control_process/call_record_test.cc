@@ -176,6 +176,25 @@ TEST(CallRecordTest, StopCancelsASearch) {
       20s);
 }
 
+TEST(CallRecordTest, LeaderHandsOverAtAStopAlthoughItsRecordFilesHang) {
+  ControlCluster cluster;
+  cluster.bootstrap_nodes();
+  const size_t leader = cluster.wait_for_leader();
+  // Opening a FIFO for writing blocks while it has no reader.
+  const fs::path path = cluster.get_data_directory(leader) / "call-records/calls.jsonl";
+  fs::create_directories(path.parent_path());
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  for (const ParticipantIndex participant : {0, 1}) close_session(cluster, "one", participant);
+  cluster.send_until_decided("DELETE", "/v1/calls/one");
+  cluster.wait_until("a follower writes the record", [&] {
+    return fs::exists(cluster.get_data_directory((leader + 1) % 3) / "call-records/calls.jsonl");
+  });
+  cluster.get_process(leader).send_signal(SIGTERM);
+  EXPECT_LT(cluster.send_until_decided("PUT", "/v1/calls/two", make_call_body()).status, 300);
+  cluster.wait_until("another node leads", [&] { return cluster.wait_for_leader() != leader; });
+  cluster.kill_node(leader);
+}
+
 TEST(CallRecordTest, RotationDropsOnlyTheOldestRecordsAndStaysWithinTheLimit) {
   constexpr int kCallCount = 3000;
   constexpr int kThreadCount = 30;

@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 // Also the resolution of a record's end_time.
 constexpr Duration kWriteInterval = 200ms;
+// A leader that stops admits nothing until it has handed over.
+constexpr Duration kLastWriteTimeout = 1s;
 constexpr Duration kLossLogInterval = 1min;
 constexpr size_t kFileCount = 8;
 constexpr std::string_view kLiveSessionFileName = "live-sessions";
@@ -33,15 +35,17 @@ void terminate_last_line(const fs::path& path) {
 
 }  // namespace
 
-CallRecordLog::CallRecordLog(const ControlConfig& config, LedgerReplicator& replicator)
+CallRecordLog::CallRecordLog(const ControlConfig& config)
     : config_(config.call_records),
       // Records stop well before admissions do.
       min_free_disk_bytes_(2 * config.min_free_disk_bytes),
-      replicator_(replicator),
-      session_file_(config_.directory / kLiveSessionFileName) {
+      session_file_(config_.directory / kLiveSessionFileName) {}
+
+void CallRecordLog::start_writing(LedgerReplicator& replicator) {
+  replicator_ = &replicator;
   try {
     const std::vector<ReportedSession> sessions = session_file_.load_sessions();
-    replicator_.modify_service([&](AdmissionService& service, Instant now) {
+    modify_service([&](AdmissionService& service, Instant now) {
       for (const ReportedSession& session : sessions) service.add_session(now, session);
     });
   } catch (const std::exception& error) {
@@ -50,10 +54,22 @@ CallRecordLog::CallRecordLog(const ControlConfig& config, LedgerReplicator& repl
   write_thread_.emplace([this] { return write_ended_calls(); });
 }
 
-CallRecordLog::~CallRecordLog() {
-  write_thread_.reset();
-  if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
-  write_ended_calls();
+void CallRecordLog::stop_writing() {
+  search_stop_source_.request_stop();
+  last_write_ = std::async(std::launch::async, [this] {
+    write_thread_.reset();
+    if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
+    write_ended_calls();
+  });
+  last_write_.wait_for(kLastWriteTimeout);
+  const std::scoped_lock lock(replicator_mutex_);
+  replicator_ = nullptr;
+}
+
+bool CallRecordLog::modify_service(const LedgerReplicator::ServiceAction& action) {
+  const std::scoped_lock lock(replicator_mutex_);
+  if (replicator_ != nullptr) replicator_->modify_service(action);
+  return replicator_ != nullptr;
 }
 
 void CallRecordLog::require_free_space() const {
@@ -72,8 +88,10 @@ void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsav
     return session_file_.append_sessions(unsaved_sessions);
   std::vector<ReportedSession> sessions;
   for (LiveSessionPage page{.next_call_id = 0}; page.next_call_id;) {
-    replicator_.modify_service(
-        [&](AdmissionService& service, Instant) { page = service.list_live_sessions(*page.next_call_id); });
+    const auto read_page = [&](AdmissionService& service, Instant) {
+      page = service.list_live_sessions(*page.next_call_id);
+    };
+    if (!modify_service(read_page)) throw std::runtime_error("the disk was too slow for the node's stop");
     std::ranges::move(page.sessions, std::back_inserter(sessions));
   }
   session_file_.replace_sessions(sessions);
@@ -86,10 +104,11 @@ void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsav
 Duration CallRecordLog::write_ended_calls() {
   EndedCalls ended;
   std::shared_ptr<const RelayDirectory> relays;
-  replicator_.modify_service([&](AdmissionService& service, Instant now) {
+  const bool has_service = modify_service([&](AdmissionService& service, Instant now) {
     ended = service.take_ended_calls(now);
     relays = service.get_ledger().get_directory();
   });
+  if (!has_service) return kWriteInterval;
   try {
     if (!ended.calls.empty() && config_.max_bytes > 0) write_records(ended.calls, *relays);
   } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/live_session_file.h"
@@ -16,18 +17,29 @@ inline constexpr std::string_view kCallRecordsPath = "/v1/call-records";
 
 class CallRecordLog {
  public:
-  CallRecordLog(const ControlConfig& config, LedgerReplicator& replicator);
-  // Saves the sessions of live calls, which the next start loads.
-  ~CallRecordLog();
+  // The log takes ended calls from the replicator while this exists. Both outlive it.
+  class Subscription {
+   public:
+    // Loads the sessions of live calls.
+    Subscription(CallRecordLog& log, LedgerReplicator& replicator) : log_(log) { log_.start_writing(replicator); }
+    Subscription(const Subscription&) = delete;
+    // Saves them, but waits only briefly for the disk.
+    ~Subscription() { log_.stop_writing(); }
+
+   private:
+    CallRecordLog& log_;
+  };
+
+  explicit CallRecordLog(const ControlConfig& config);
 
   // Answers GET kCallRecordsPath from another thread.
   void search_records(const HttpRequest& request, const HttpResponder& respond);
-  void stop_searches() {
-    search_stop_source_.request_stop();
-    search_thread_.stop_threads();
-  }
 
  private:
+  void start_writing(LedgerReplicator& replicator);
+  void stop_writing();
+  // Returns false, without calling action, after stop_writing.
+  bool modify_service(const LedgerReplicator::ServiceAction& action);
   // Returns how long to wait before the next call.
   Duration write_ended_calls();
   // Throws if the disk is nearly full or the write fails.
@@ -40,7 +52,8 @@ class CallRecordLog {
 
   const CallRecordConfig config_;
   const uint64_t min_free_disk_bytes_;
-  LedgerReplicator& replicator_;
+  std::mutex replicator_mutex_;
+  LedgerReplicator* replicator_ = nullptr;
   LiveSessionFile session_file_;
   // When session_file_ must next be replaced; kNever while it has every session.
   Instant replacement_time_ = kNever;
@@ -56,6 +69,7 @@ class CallRecordLog {
   WorkerPool search_thread_{1};
   PeriodicThread stall_thread_{[this] { return fail_stalled_searches(); }};
   std::optional<PeriodicThread> write_thread_;
+  std::future<void> last_write_;
 };
 
 }  // namespace wovenline

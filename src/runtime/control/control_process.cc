@@ -72,7 +72,6 @@ class ControlNode {
         supervisor_workers_(kSupervisorThreadCount),
         supervisor_(config_),
         replicator_(config_, supervisor_),
-        call_records_(*config_.get_config(), replicator_),
         leader_api_(config_, replicator_, workers_, read_workers_),
         peer_exchange_(config_),
         status_pages_(config_, supervisor_, replicator_, peer_exchange_),
@@ -104,7 +103,6 @@ class ControlNode {
     is_listening_ = false;
     admin_server_.reset();
     server_.reset();
-    call_records_.stop_searches();
     workers_.stop_threads();
     read_workers_.stop_threads();
     supervisor_workers_.stop_threads();
@@ -234,10 +232,12 @@ class ControlNode {
   // For listings and views of the mesh.
   WorkerPool read_workers_{1};
   WorkerPool supervisor_workers_;
+  // It is destroyed after the handover, because its disk may hang.
+  CallRecordLog call_records_{*config_.get_config()};
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
   LostRelayProber lost_relay_prober_{replicator_};
-  CallRecordLog call_records_;
+  CallRecordLog::Subscription call_record_subscription_{call_records_, replicator_};
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;
   NodeStatusPages status_pages_;

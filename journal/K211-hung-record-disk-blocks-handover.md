@@ -1,0 +1,23 @@
+# K211: A hung record disk blocked the handover at SIGTERM
+
+Found by a model-run test of the control nodes (`operator3/hung_record_disk_blocks_handover.py`). With the leader's
+`call_record_directory` frozen, SIGTERM stopped all admission for over 60 s. ec7ab6e does the same.
+
+## Cause
+
+The node closed its API and then waited for the thread that writes records. It kept appending heartbeats meanwhile, so no
+other node took over.
+
+## Fix
+
+The node waits at most 1 s for the last write, then hands over and stops etcd, and only then waits for the record threads,
+searches included.
+
+## Test
+
+`CallRecordTest.LeaderHandsOverAtAStopAlthoughItsRecordFilesHang`, which fails without the fix.
+
+## Cost and limits
+
+If a write takes over 1 s at the stop, that node loses the sessions that ended during it. The process still exits only
+when the disk returns or on SIGKILL, and a node does not start while reads of that directory hang.
