@@ -37,6 +37,12 @@ void IngressTable::record_arrival(Instant now, RelayId ingress, Instant send_tim
   }
 }
 
+bool IngressTable::is_delivering(Instant now, RelayId ingress) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.relay == ingress && now - entry.arrival_time <= kEvidenceWindow;
+  });
+}
+
 AttachmentList IngressTable::list_delivering_relays(Instant now, RelayId peer_primary) const {
   InlineVector<const Entry*, kMaxEntryCount> recent_entries;
   for (const Entry& entry : entries_) {

@@ -14,6 +14,7 @@ class IngressTable {
   // The relays that are heard: peer_primary first, then the others by latency. The peer sends every packet through its
   // primary, so that relay is left out when it lacks a report that another one has delivered.
   AttachmentList list_delivering_relays(Instant now, RelayId peer_primary) const;
+  bool is_delivering(Instant now, RelayId ingress) const;
 
  private:
   struct Entry {

@@ -73,6 +73,13 @@ void InterruptionMonitor::track_harmless_delay(const LinkQuality& quality) {
     context_.harmless_delay = delay;
 }
 
+// A route that has stopped answering keeps its last limit. That may be a long queue, unless other relays of the peer
+// deliver on time.
+bool InterruptionMonitor::is_route_overloaded(const ServiceState& service) const {
+  return service.route_overloaded && (!service.route_suspect || peer_.list_delivering_ingress_relays().empty() ||
+                                      peer_.is_delivering_ingress(peer_.get_primary_relay()));
+}
+
 // An overload delays and sheds packets, but lets reports pass.
 void InterruptionMonitor::track_total_silence() {
   const Instant now = context_.now;
@@ -85,7 +92,7 @@ void InterruptionMonitor::track_total_silence() {
   const Duration silence = std::max(now - unheard_start_time_, peer_.get_silence_duration());
   if (const RelayConnection* primary = attachments_.get_primary(); primary != nullptr && primary->is_healthy()) {
     const ServiceState& service = primary->get_state().service;
-    if (service.relay_overloaded || service.route_overloaded) return;
+    if (service.relay_overloaded || is_route_overloaded(service)) return;
     // The peer's own recovery may reach a standby, which says nothing about the primary's route.
     const Duration primary_silence =
         now - std::max(primary->last_delivery_time, attachments_.get_primary_change_time());
@@ -103,13 +110,16 @@ void InterruptionMonitor::track_total_silence() {
 bool InterruptionMonitor::has_route_returned() const {
   const RelayConnection* primary = attachments_.get_primary();
   return primary != nullptr && attachments_.get_primary_change_time() < route_failure_time_ &&
-         total_silence_time_ - route_failure_time_ < kCongestedSilenceTime && primary->is_delivering() &&
+         total_silence_time_ - route_failure_time_ < kCongestedSilenceTime &&
+         peer_.is_primary_delivering_through(primary->get_contact().id) &&
          !has_failed_route(primary->get_state().service);
 }
 
 // The recovery of all callers would overload a link that has just returned.
 bool InterruptionMonitor::is_path_broken() const {
-  return context_.now - total_silence_time_ < kRecoveryHoldTime && !has_route_returned();
+  return context_.now - total_silence_time_ <
+             (are_primaries_disconnected() ? kCongestionHoldTime : kRecoveryHoldTime) &&
+         !has_route_returned();
 }
 
 bool InterruptionMonitor::has_path_just_returned() const {
@@ -126,7 +136,7 @@ bool InterruptionMonitor::is_overloaded() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr || !primary->is_healthy()) return false;
   const ServiceState& service = primary->get_state().service;
-  if (service.relay_overloaded || service.route_overloaded) return true;
+  if (service.relay_overloaded || is_route_overloaded(service)) return true;
   // A relay also announces overload after one stall, which explains a silence only briefly.
   return !is_path_broken() && (context_.now - primary->get_overload_time() < kRecoveryHoldTime ||
                                context_.now - shed_time_ < kCongestionHoldTime);
@@ -145,13 +155,19 @@ bool InterruptionMonitor::is_congested() const {
   return !is_path_broken() && context_.now - congestion_time_ <= kCongestionHoldTime;
 }
 
+bool InterruptionMonitor::are_primaries_disconnected() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  return primary != nullptr && attachments_.is_searching() && peer_.is_report_fresh() &&
+         !peer_.is_primary_delivering_through(primary->get_contact().id);
+}
+
 bool InterruptionMonitor::is_primary_bypassed() const {
   const RelayConnection* primary = attachments_.get_primary();
   if (primary == nullptr || !peer_.is_report_fresh()) return false;
   const auto lacks_relay = [](const AttachmentList& delivering_relays, RelayId relay) {
     return !delivering_relays.empty() && !delivering_relays.contains(relay);
   };
-  return lacks_relay(peer_.list_confirmed_relays(), primary->get_contact().id) ||
+  return are_primaries_disconnected() || lacks_relay(peer_.list_confirmed_relays(), primary->get_contact().id) ||
          lacks_relay(peer_.list_delivering_ingress_relays(), peer_.get_primary_relay());
 }
 

@@ -41,9 +41,13 @@ class InterruptionMonitor {
   bool is_congested() const;
   // Whether either caller receives the other only through a standby.
   bool is_primary_bypassed() const;
+  // Whether a search has reached the peer, but nothing arrives from one primary through the other. Each may still
+  // deliver through a standby of the other caller.
+  bool are_primaries_disconnected() const;
 
  private:
   void track_harmless_delay(const LinkQuality& quality);
+  bool is_route_overloaded(const ServiceState& service) const;
   void track_total_silence();
   bool has_route_returned() const;
 

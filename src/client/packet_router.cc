@@ -194,10 +194,25 @@ RelayConnection* PacketRouter::find_trial_standby() const {
   return nullptr;
 }
 
+// The peer confirms only the ingress of a path, which may not reach every egress. A relay to which both callers send
+// needs no route. The peer's primary is preferred, since the call can move there.
+RelayConnection* PacketRouter::find_common_standby() const {
+  if (!interruption_.needs_recovery() || !interruption_.are_primaries_disconnected()) return nullptr;
+  RelayConnection* common = nullptr;
+  for (RelayConnection* standby : list_probed_standbys()) {
+    const RelayId relay = standby->get_contact().id;
+    if (!standby->is_answering() || !peer_.is_delivering_ingress(relay)) continue;
+    if (relay == peer_.get_primary_relay()) return standby;
+    if (common == nullptr || relay == audio_relay_) common = standby;
+  }
+  return common;
+}
+
 // Audio takes one standby that the peer has confirmed, or else those that may work.
 ConnectionList PacketRouter::list_audio_standbys() const {
   if (selector_.is_primary_down()) return list_failover_standbys();
   if (!interruption_.needs_recovery() || attachments_.get_primary() == nullptr) return {};
+  if (RelayConnection* common = find_common_standby()) return {common};
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
   if (interruption_.is_congested() && confirmed_relays.contains(attachments_.get_first().get_contact().id)) return {};
   // While the primaries deliver some audio, copies could add to the congestion that loses the rest.
@@ -275,7 +290,8 @@ AttachmentList PacketRouter::list_copy_targets(const RelayConnection& connection
   if (selector_.awaits_confirmation(connection) && (!interruption_.needs_recovery() || !connection.is_remote()))
     return targets;
   // The peer's own search may have found this relay, although its last report does not list it.
-  const bool may_meet_peer = targets.contains(relay) || (!connection.is_delivering() && attempt % 2 == 0);
+  const bool may_meet_peer = targets.contains(relay) || &connection == find_common_standby() ||
+                             (!connection.is_delivering() && attempt % 2 == 0);
   if (attachments_.is_searching() && may_meet_peer) {
     // A relay that both callers are attached to needs no route. If the peer is not there, it tries the next target.
     move_to_front(targets, relay);

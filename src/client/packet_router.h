@@ -28,6 +28,7 @@ class PacketRouter {
   ConnectionList list_probed_standbys() const;
   ConnectionList list_failover_standbys() const;
   RelayConnection* find_trial_standby() const;
+  RelayConnection* find_common_standby() const;
   ConnectionList list_audio_standbys() const;
   ConnectionList list_report_standbys(uint16_t sequence) const;
   AttachmentList list_targets() const;

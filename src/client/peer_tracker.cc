@@ -54,6 +54,8 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   }
   if (!header.route.empty() && !is_late)
     ingresses_.record_arrival(now, header.route.front(), arrival.local_send_time, header.stream == Stream::kReport);
+  if (!header.route.empty() && !is_late && header.route.front() == get_primary_relay())
+    record_primary_path(header.route.back());
   // Send times cannot order reports: they go back when the peer changes its time scale.
   const bool is_reordered = header.epoch == report_epoch_ && now - report_arrival_time_ < kLongSilenceTime &&
                             static_cast<int16_t>(header.sequence - report_sequence_) < 0;
@@ -68,6 +70,19 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   report_arrival_time_ = now;
   if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};
   return true;
+}
+
+void PeerTracker::record_primary_path(RelayId egress) {
+  auto path = std::ranges::find(primary_paths_, egress, &PrimaryPath::egress);
+  if (path == primary_paths_.end()) path = std::ranges::min_element(primary_paths_, {}, &PrimaryPath::arrival_time);
+  *path = {get_primary_relay(), egress, context_.now};
+}
+
+bool PeerTracker::is_primary_delivering_through(RelayId egress) const {
+  return std::ranges::any_of(primary_paths_, [&](const PrimaryPath& path) {
+    return path.ingress == get_primary_relay() && path.egress == egress &&
+           context_.now - path.arrival_time <= kEvidenceWindow;
+  });
 }
 
 void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time) {

@@ -56,8 +56,19 @@ class PeerTracker {
   // The peer's audio that has arrived, if its packets have stopped or many are missing.
   std::optional<AudioWindow> find_audio_loss() const;
   AttachmentList list_delivering_ingress_relays() const;
+  // That list holds only the best of them.
+  bool is_delivering_ingress(RelayId relay) const { return ingresses_.is_delivering(context_.now, relay); }
+  // Whether a packet has recently arrived on time from the peer's primary through this caller's relay egress.
+  bool is_primary_delivering_through(RelayId egress) const;
 
  private:
+  struct PrimaryPath {
+    RelayId ingress = kNoRelay;
+    RelayId egress = kNoRelay;
+    Instant arrival_time = kDistantPast;
+  };
+
+  void record_primary_path(RelayId egress);
   void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
 
   const CallContext& context_;
@@ -79,6 +90,7 @@ class PeerTracker {
   // When the peer sent its newest audio packet, or the first report that counted it.
   Instant audio_send_time_ = kDistantPast;
   IngressTable ingresses_;
+  std::array<PrimaryPath, AttachmentList::kCapacity> primary_paths_;
   std::optional<uint32_t> audio_epoch_;
   AudioWindow audio_window_;
   Instant audio_advance_time_ = kDistantPast;
