@@ -11,9 +11,12 @@ Relays keep a close until a later location replaces it. A new instance that hear
 
 A stored close names its instance. A relay that holds one, and gets a heartbeat of another instance, replaces it at the rendezvous relays.
 
+A model-run check of a record showed that this cannot cross a partition: both callers reopened, each read the other's close, and neither searched. So the close of a peer
+that was never heard now stops no search, and counts only while a route reaches the peer's region. Any later location ends it.
+
 ## Test
 
-`HangUpTest.IsWithdrawnWhenTheCallerOpensTheCallAgain` fails without the fix.
+`HangUpTest.IsWithdrawnWhenTheCallerOpensTheCallAgain` and `DoesNotEndACallThatIsOpenedAgainDuringAPartition` fail without the fix. The finders' scripts pass.
 
 ## Cost
 

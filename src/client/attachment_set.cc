@@ -256,6 +256,13 @@ bool AttachmentSet::allows_tls(const RelayConnection& connection) const {
   return outage > kStandbyTlsDelay || &connection == connections_[1].get() || !get_first().has_tcp_connection();
 }
 
+bool AttachmentSet::has_route_to_peer() const {
+  const RelayConnection* primary = get_primary();
+  if (primary == nullptr) return false;
+  const RelayNotice& notice = primary->get_state();
+  return notice.service.has_route && notice.route_length > 0 && !notice.is_peer_region_unreachable;
+}
+
 bool AttachmentSet::is_trunk_congested() const {
   const RelayConnection* primary = get_primary();
   return primary != nullptr && primary->get_state().service.trunk_congested;

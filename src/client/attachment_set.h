@@ -61,6 +61,8 @@ class AttachmentSet {
   bool is_queue_beyond_last_mile() const;
   // Whether a trunk of the primary sheds. The path to a relay in another region may cross the same bottleneck.
   bool is_trunk_congested() const;
+  // Whether the primary's route reaches the region of the peer's primary.
+  bool has_route_to_peer() const;
   AttachmentList list_relays() const;
   bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
   // Whether the primary has failed or drains, and no relay of the home region could replace it.

@@ -287,7 +287,7 @@ class Client::Implementation final : private RelayListener {
 
   void update_status() {
     std::optional<StatusReason> end_reason;
-    if (has_ended_ || peer.get_report().closed)
+    if (has_ended_ || peer.get_report().closed || (peer.has_unheard_close() && attachments.has_route_to_peer()))
       end_reason = is_replaced_ ? StatusReason::kReplaced : StatusReason::kCallEnded;
     has_status_event_ |= status.update_status(context.now, end_reason);
   }

@@ -45,6 +45,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   if (!has_received_from_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
   if (get_silence_duration() > kAudioWindowLifetime) audio_epoch_.reset();
   last_arrival_time_ = now;
+  last_send_time_ = arrival.send_time;
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
   newest_send_time_ = std::max(newest_send_time_, arrival.local_send_time);
   if (header.stream == Stream::kAudio) {
@@ -61,7 +62,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
                             static_cast<int16_t>(header.sequence - report_sequence_) < 0;
   if (!arrival.report || is_reordered) return false;
   report_ = *arrival.report;
-  if (!report_.closed) close_time_ = kNever;
+  if (!report_.closed) close_location_time_.reset();
   record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
   if (std::exchange(report_epoch_, header.epoch) != header.epoch) report_epoch_time_ = now;
@@ -93,13 +94,18 @@ void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Insta
 }
 
 void PeerTracker::record_location(const CallerLocation& location) {
-  // The close of an instance that this caller has never heard counts only until it hears one.
-  if (location.closed_epoch && location.relays.empty() &&
-      (location.closed_epoch == report_epoch_ || !has_received_from_peer())) {
-    report_.closed = true;
-    if (const std::optional<TimeBounds> time = context_.clock.estimate_time(context_.now);
-        time && is_in_clock_range(location.time.time_since_epoch()))
-      close_time_ = context_.now - (time->latest - location.time);
+  if (!location.closed_epoch || !location.relays.empty()) {
+    if (close_location_time_ && location.time > *close_location_time_) {
+      close_location_time_.reset();
+      report_.closed = false;
+    }
+  } else if (location.closed_epoch == report_epoch_ || location.time > std::max(location_.time, last_send_time_)) {
+    close_location_time_ = location.time;
+    report_.closed = has_received_from_peer();
+    const std::optional<TimeBounds> time = context_.clock.estimate_time(context_.now);
+    close_time_ = time && is_in_clock_range(location.time.time_since_epoch())
+                      ? context_.now - (time->latest - location.time)
+                      : kNever;
   }
   if (location.time > location_.time && !location.relays.empty()) location_ = location;
 }

@@ -24,8 +24,11 @@ class PeerTracker {
   RelayId get_primary_relay() const { return location_.relays.empty() ? kNoRelay : location_.relays.front(); }
   const PeerReport& get_report() const { return report_; }
   bool is_report_fresh() const;
+  // Whether the relays report a close of a peer that this caller has never heard. It may have opened the call again
+  // beyond a partition.
+  bool has_unheard_close() const { return close_location_time_ && !has_received_from_peer(); }
   // When the peer closed the call, on this caller's clock; kNever until its last location has arrived.
-  Instant get_close_time() const { return report_.closed ? close_time_ : kNever; }
+  Instant get_close_time() const { return close_location_time_ ? close_time_ : kNever; }
   // When the peer sent its newest report, on this caller's clock.
   Instant get_report_time() const { return report_local_send_time_; }
   // This caller's relays through which the peer receives it on time, best first; empty without a fresh report.
@@ -75,6 +78,8 @@ class PeerTracker {
   CallerLocation location_;
   PeerReport report_;
   Instant close_time_ = kNever;
+  // Set while the peer's newest location is a close.
+  std::optional<MeshTime> close_location_time_;
   uint32_t report_epoch_ = 0;
   // When the first report of that epoch arrived.
   Instant report_epoch_time_ = kNever;
@@ -85,6 +90,8 @@ class PeerTracker {
   Instant peer_silence_start_time_ = kNever;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
+  // The send time of the packet of last_arrival_time_.
+  MeshTime last_send_time_;
   Instant last_video_time_ = kDistantPast;
   Instant newest_send_time_ = kDistantPast;
   // When the peer sent its newest audio packet, or the first report that counted it.

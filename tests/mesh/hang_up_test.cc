@@ -111,6 +111,35 @@ TEST_F(HangUpTest, ReachesAPeerThatWasRestarting) {
   EXPECT_EQ(statistics.expected_packets[0], statistics.delivered_packets[0]);
 }
 
+TEST_F(HangUpTest, ReachesAPeerThatHasNotHeardTheClosingInstance) {
+  mesh.begin_close(caller);
+  MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(peer.address, 2s);
+  mesh.begin_close(reopened);
+  mesh.block_address(peer.address, 2s);
+  mesh.run_for(5s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpTest, DoesNotEndACallThatIsOpenedAgainDuringAPartition) {
+  mesh.begin_close(caller);
+  mesh.begin_close(peer);
+  mesh.run_for(500ms);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    const auto is_relay = [&](const SocketAddress& address) {
+      return address == mesh.get_address(1) || address == mesh.get_address(2);
+    };
+    return !is_relay(datagram.source) || !is_relay(datagram.destination);
+  };
+  mesh.run_for(3s);
+  const auto [first, second] = mesh.add_call(5);
+  for (int step = 0; step < 200; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(first.client->get_status_reason(), StatusReason::kCallEnded) << step;
+  }
+  EXPECT_GT(mesh.measure_delivery(first, second, 2s)[0], 0.98);
+}
+
 TEST_F(HangUpTest, IsWithdrawnWhenTheCallerOpensTheCallAgain) {
   mesh.begin_close(caller);
   const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
