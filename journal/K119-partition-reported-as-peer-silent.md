@@ -33,6 +33,7 @@ That remainder has no fix while it lasts. A callee that has not joined and whose
 behind a partition of its region, both cause the same datagrams on the caller's side: none. The second must count as an outage, so the
 first does too. Once the callee is heard, its uptime tells the two apart and the count is corrected, which
 `CallStatisticsTest.CutBeforeThePeerJoinsIsNoLoss` checks. `RingingTest.LossOfTheAbsentPeersRegionIsExpectedToCountAsAnOutage` shows the remainder.
+Probing the relays' ports, as the leader does for K6, could tell them apart only while their hosts run. That was not built.
 
 ## Report of its tester
 

@@ -10,15 +10,16 @@ The coordinator could stop the nodes between the command's stop and start.
 ## Fix
 
 A node that an operator's command has stopped refuses automatic rounds for 20 s. The command repeats its stop until all
-nodes accept it, and then plans from the disks as they are.
+nodes accept it, and then plans from the disks as they are. A model-run test saw that refusal, which says that a command
+is restarting the cluster, after the command had succeeded. It now ends once the node's member has a leader.
 
 ## Test
 
-`RestoreTest.AutomaticRoundDoesNotReplaceThatOfAnOperator`.
+`RestoreTest.AutomaticRoundDoesNotReplaceThatOfAnOperator` and `CommandThatHasSucceededDelaysNoAutomaticRound`.
 
 ## Cost
 
-An automatic restart within 20 s of `bootstrap` or `recover` can be delayed.
+An automatic restart within 20 s of `bootstrap` or `recover` can be delayed by a node that has not joined by then.
 
 ## Report of its tester
 

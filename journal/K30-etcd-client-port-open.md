@@ -38,6 +38,15 @@ etcd authenticates peers only by TLS certificates. Its user accounts would prote
 the same port, which can write any entry. Requiring TLS would reject existing configurations with `http` peer URLs.
 `NodeFaultTest.PeerPortWithoutTlsDoesNotServeTheLedger` shows it as an expected failure.
 
+A second review confirmed that in `rafthttp/http.go`: those handlers check only versions and IDs, which the port
+itself gives out. Two further designs were considered, and neither was built:
+
+- A proxy before a Unix socket could admit only connections of the node's own user. It would break nodes that run as
+  different users or behind a local tunnel. Another user could still bind a stopped node's ports and collect the token
+  that its peers send.
+- Certificates derived from the mesh key would close the port. They need their own rotation, and members with and without
+  them cannot talk, so the upgrade would stop all nodes. Adding `[tls]` has that effect already.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

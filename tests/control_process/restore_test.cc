@@ -244,6 +244,15 @@ TEST_F(RestoreTest, AutomaticRoundDoesNotReplaceThatOfAnOperator) {
   expect_all_calls_present();
 }
 
+TEST_F(RestoreTest, CommandThatHasSucceededDelaysNoAutomaticRound) {
+  create_cluster();
+  admit_call("first");
+  kill_nodes({1, 2});
+  start_nodes({1, 2});
+  expect_working_cluster();
+  EXPECT_THAT(read_file(get_node_file(0, ".log")), testing::Not(testing::HasSubstr("command is restarting")));
+}
+
 TEST_F(RestoreTest, ReplacedHostDoesNotRestartTheClusterWithoutItsReplacement) {
   create_cluster();
   const fs::path former_config = get_node_file(0, ".toml");

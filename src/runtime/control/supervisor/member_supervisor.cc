@@ -234,6 +234,8 @@ void MemberSupervisor::check_process() {
   } else if (identify_etcd_directory(*config) != etcd_directory_identity_) {
     log_warning("stopping etcd, because its directory was removed or mounted over");
     stop_member();
+  } else if (get_status().has_raft_leader) {
+    operator_deadline_ = kDistantPast;
   }
 }
 
