@@ -44,6 +44,22 @@ Excluding every target with a long queue, even of known capacity, kept flows on 
 
 A detour that holds 60 to 100% of its new audio is offloaded up to 0.4 s later.
 
+## Returns to the collapsed link
+
+A later trace showed that the worst flows lost 17 to 29 packets one to three seconds after the fault. Detours at 85 to 100% of their capacity offloaded them
+to the collapsed link, whose loss or ended notices hid how little it could take. Audio that still fits now moves to no path that has loss or a queue and is,
+or just was, a bottleneck. `AudioMovesToANarrowLossyPathOnlyIfItDoesNotFit` fails without that.
+
+| Excluded targets; simulated, 40 seeds | Mean bad windows |
+|---|---|
+| None | 5.5% |
+| All with loss or a queue, which would also bar a wide lossy detour | 2.3% |
+| Those of them that flows have just left | 3.4% |
+| And those of them with a bottleneck (chosen) | 2.3% |
+
+Detours with 8% loss, 32 scorecard cases and 300 seeds of the fault search gave the same results as before. `herd_with_further_faults` did not improve: 11.2 against 10.3% on 12 seeds,
+from one seed. Its worst flows lose their packets in the 0.4 s after their egress pauses. The cost is that a detour can stay 85 to 100% full.
+
 ## What remains
 
 The replay still overflows detours that hold less than twice their audio, before any feedback can arrive.

@@ -58,6 +58,8 @@ struct CandidatePath {
   Instant suboptimal_start = kNever;
   // When flows last left it for an overload.
   Instant offload_time = kDistantPast;
+  // When all flows last left it at once.
+  Instant evacuation_time = kDistantPast;
   // The fraction of a slot that earlier moves have left over. It starts at a random value, so that ingresses differ.
   std::optional<double> move_remainder;
   // No flow moves here from a working path until this time, because the path has failed a trial.

@@ -41,6 +41,8 @@ constexpr double kMinAudioImbalance = 1.06;
 constexpr double kMinMediaImbalance = 1.25;
 // A path without a known bottleneck is taken to have this share of the overloaded one's load to spare.
 constexpr double kAssumedSpareShare = 0.4;
+// With more loss, repair overflows a narrow path that an offload has filled.
+constexpr float kMaxNarrowTargetLoss = 0.05;
 // A path that must give up more is not worth keeping for the remainder.
 constexpr double kMaxPartialFraction = 0.75;
 // The time for a bottleneck's load to reflect a move of audio, and of video, which follows in a ramp.
@@ -123,6 +125,12 @@ bool share_bottleneck(const CandidatePath& first, const CandidatePath& second) {
   return first.bottleneck && second.bottleneck && first.bottleneck->key == second.bottleneck->key;
 }
 
+// A narrow path with loss or a queue. One that all flows have just left counts as narrow, since it sends no notices.
+bool lacks_repair_capacity(Instant now, const CandidatePath& path) {
+  return (path.bottleneck || now - std::max(path.evacuation_time, path.offload_time) < kHoldDown) &&
+         (!can_carry_audio(now, path) || path.metrics.max_loss_fraction > kMaxNarrowTargetLoss);
+}
+
 bool can_take_offload(Instant now, const CandidatePath& path, const CandidatePath& target, bool is_for_audio) {
   if (!target.is_healthy() || target.metrics.crosses_draining_relay || share_bottleneck(path, target) ||
       target.metrics.delay_ms > std::max(kMeshBudgetMs, path.metrics.delay_ms)) {
@@ -130,6 +138,11 @@ bool can_take_offload(Instant now, const CandidatePath& path, const CandidatePat
   }
   // A collapsed link reports no bottleneck once its flows have left.
   if (!target.bottleneck && target.get_queue_delay(now) >= kMinOffloadQueueDelay) return false;
+  // Audio that still fits moves only to restore a margin, which is not worth any loss.
+  if (is_overloaded_by_audio(now, path) && get_utilization(path, true) < 1 && !path.is_shedding_audio() &&
+      lacks_repair_capacity(now, target)) {
+    return false;
+  }
   // Only audio is worth testing whether another trunk of the same region pair shares the bottleneck.
   return is_for_audio || (!target.is_unrepairable() && now >= target.next_trial_time &&
                           target.metrics.region_pairs != path.metrics.region_pairs);
@@ -345,6 +358,7 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
 
 void FlowSplitter::execute_move(Instant now, CandidatePath& path, const Move& move) {
   const auto path_index = static_cast<PathIndex>(&path - paths_.data());
+  if (move.fraction >= 1) path.evacuation_time = now;
   SlotList slots = slots_.list_slots(path_index);
   std::erase_if(slots, [&](const FlowSlot* slot) { return slot->move_time > move.latest_move_time; });
   const double slot_count =

@@ -353,6 +353,23 @@ TEST_F(PathSelectorTest, OffloadAvoidsAPathWithALongQueueOfUnknownCapacity) {
   EXPECT_EQ(count_flows(3), 0);
 }
 
+TEST_F(PathSelectorTest, AudioMovesToANarrowLossyPathOnlyIfItDoesNotFit) {
+  cut_link(kIngress, 4);
+  cut_link(kIngress, 5);
+  builder_.get_link(kIngress, 3).loss_percent = 15;
+  run_for(2s);
+  const auto report_audio_rate = [&](DataRate rate) {
+    selector_->record_bottleneck(now_, kIngress, 3, {.capacity = kFlowRate * 20});
+    selector_->record_bottleneck(now_, kIngress, kEgress,
+                                 {.capacity = kFlowRate * 100, .audio_rate = rate, .media_rate = rate});
+    run_for(500ms);
+  };
+  report_audio_rate(kFlowRate * 80);
+  EXPECT_EQ(count_flows(3), 0);
+  report_audio_rate(kFlowRate * 100);
+  EXPECT_GT(count_flows(3), 0);
+}
+
 TEST_F(PathSelectorTest, LongQueueOfARegionPairThatHoldsItsLoadMovesNoFlows) {
   capacities_ = {{kEgress, 2 * kFlowCount}};
   measured_hops_ = {kEgress};
