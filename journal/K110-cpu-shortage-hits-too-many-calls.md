@@ -1,6 +1,6 @@
 # K110: a CPU shortage costs more calls than it must
 
-Open.
+Partly fixed.
 
 ## How it showed
 
@@ -56,11 +56,23 @@ Withdrawing it did not cure that. Whole calls in further valid runs on such mach
 | Without the rule | 0, 0, 0 | 0.2.0 | 0, 24, 54 |
 | Also without K90's rule for consecutive stalls | 20, 0, 17 | c2b4848 | 45, 0, 0 |
 
-So every build can keep none, and the present one did in all its runs. The cause of that difference is not isolated.
+So every build can keep none, and the present one did in all its runs. See [K210](K210-cpu-shortage-leaves-no-call-whole.md).
+
+## Fix
+
+K210's cut for a rising queue also applies at the onset, once paired audio has had five samples to drain it. At 300%, 8 simulated
+seeds keep 48 to 66% of the calls whole, against 0 to 66% with a mean of 13%. At 400% none is whole through the onset, as before.
+
+## What remains
+
+A shortage freezes ranks. If it begins within 3 s of the calls' start on one relay only, that relay orders them by another hash than its
+peer. In a real run with 54% and 34% carried, 18% were whole. One hash for both orders changes every simulation's timing, and
+`ended_trunk_queue_does_not_delay_the_recovery_from_a_cut.toml` then fails (185 of 200 seeds, against 175), so that was not kept.
 
 ## Test
 
-tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml is expected to fail.
+`CpuShortage.CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu` is the former expected failure.
+tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml now has a load of 400%, and is expected to fail.
 
 ## Report of its tester
 

@@ -31,8 +31,16 @@ constexpr Duration kMaxBurstTime = 600ms;
 // Calls are shed for a growing queue that reaches this delay within the horizon. Audio survives it on two relays.
 constexpr Duration kMaxGrowingQueueDelay = 150ms;
 constexpr Duration kGrowthHorizon = 100ms;
-// A shortage is settled after this time. The delay for a growing queue then doubles.
+// A shortage is settled after this time. The delay for a queue that grows through stalls then doubles.
 constexpr Duration kOnsetTime = 1s;
+// Before that, paired audio has this many samples to drain the queue.
+constexpr size_t kPairingSampleCount = 5;
+// A queue of about 150 ms costs every call its audio: it overflows a 4 MiB socket, and two of them miss the deadline.
+// So the part of a rising queue beyond kSafeQueueDelay is drained in kUrgentDrainTime, if that and its growth need a
+// cut of kMinUrgentShare.
+constexpr Duration kSafeQueueDelay = 60ms;
+constexpr Duration kUrgentDrainTime = 250ms;
+constexpr double kMinUrgentShare = 0.1;
 // A queue that grows this fast, with under this share of the usual CPU and for at most this many samples, is probably
 // that of consecutive stalls, and drains by itself. A lasting shortage of that size makes all calls late anyway, so
 // they lose little by the wait.
@@ -45,9 +53,12 @@ constexpr Duration kMaxDrainTime = 2s;
 // A cut frees the CPU that drains the queue in this time.
 constexpr Duration kTargetDrainTime = 1s;
 constexpr double kMaxShedShare = 0.75;
+// Once calls are shed, the queue may consist of the messages that this has caused.
+constexpr double kMaxRepeatedShedShare = 0.5;
 // Below this share of the datagrams, media is not what overloads the worker, and shedding more calls would not help.
 constexpr double kMinMediaShare = 0.1;
-// The senders of a shed flow stop after this time and a wait in the queue.
+// The senders of a shed flow stop after this time and a wait in the queue. The peer of a shed caller learns of it from
+// a report, which waits in the queue too.
 constexpr Duration kStopTime = 350ms;
 
 // Restored flows take about this long to show in the load.
@@ -159,27 +170,49 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   const Duration delay = samples_.front().queue_delay;
   const double drain_share =
       to_seconds(std::min<Duration>(min_delay, kDeliveryDeadline)) / to_seconds(kTargetDrainTime);
-  if (drop_share >= kMinDropShare) return Excess{drop_share + std::max(growth, 0.0) + drain_share, true};
+  const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
+  const bool has_pairing_failed =
+      is_settled || (backlog_sample_count_ >= kPairingSampleCount && min_delay >= kLongQueueDelay);
+  const double urgent_share = has_pairing_failed ? measure_urgent_share(growth) : 0;
+  if (drop_share >= kMinDropShare)
+    return Excess{std::max(drop_share + std::max(growth, 0.0) + drain_share, urgent_share), true};
   const double cpu_use = to_seconds(samples_.front().cpu_time) / to_seconds(samples_.front().interval);
   if (cpu_use < kMaxStallCpuShare * cpu_use_ && growth >= kMinStallGrowth &&
       backlog_sample_count_ <= kMaxStallSampleCount)
     return Excess{growth + drain_share, false};
-  // Near its capacity a worker falls behind in each slow moment of the host, so the queue's length then decides alone.
-  const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
   if (growth > 0 && delay + growth * kGrowthHorizon >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
-    return Excess{growth + drain_share, true};
+    return Excess{std::max(growth + drain_share, urgent_share), true};
   }
+  if (urgent_share >= kMinUrgentShare) return Excess{urgent_share, true};
   // Expired packets cost little, so the queue stops growing at the deadline although the excess remains.
   if (expired_share_ >= kMinExpiredShare && backlog_sample_count_ >= kStandingSampleCount &&
       min_delay >= kLongStallTime) {
     return Excess{std::max(expired_share_, drain_share), true};
   }
-  const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
-  const bool is_standing =
-      backlog_sample_count_ >= kStandingSampleCount && delay > samples_.back().queue_delay * (1 - drained_share);
+  const bool is_standing = backlog_sample_count_ >= kStandingSampleCount && !is_queue_draining();
   if (!is_standing && growth <= 0) return std::nullopt;
   if (is_settled) return Excess{drain_share, min_delay >= kLongQueueDelay};
   return Excess{std::max(growth, 0.0) + drain_share, is_standing && min_delay >= kLongQueueDelay};
+}
+
+double CpuBudget::measure_urgent_share(double growth) const {
+  // The queue of a long stall may yet drain by itself.
+  const auto has_long_stall = [](const LoadSample& sample) { return sample.interval >= kLongStallTime; };
+  if (backlog_sample_count_ < samples_.size() || is_queue_draining() || std::ranges::any_of(samples_, has_long_stall))
+    return 0;
+  const Duration delay = samples_[0].queue_delay;
+  const Duration previous_delay = samples_[1].queue_delay;
+  // The queue of a full socket stops rising, and its drops come in bursts that single samples miss.
+  const double drop_share = (get_drop_share(samples_[0]) + get_drop_share(samples_[1])) / 2;
+  if (delay < previous_delay && drop_share == 0) return 0;
+  const Duration lasting_delay = growth > 0 ? delay : std::min(delay, previous_delay);
+  return std::max(growth, 0.0) + drop_share +
+         to_seconds(lasting_delay - kSafeQueueDelay) / to_seconds(kUrgentDrainTime);
+}
+
+bool CpuBudget::is_queue_draining() const {
+  const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
+  return samples_.front().queue_delay <= samples_.back().queue_delay * (1 - drained_share);
 }
 
 // A worker that has lost CPU reads fewer datagrams than usual. One that reads more may only be receiving what a stall
@@ -192,17 +225,22 @@ bool CpuBudget::may_be_burst(Instant now) const {
 
 void CpuBudget::shed_excess(Instant now, double share, bool may_shed_calls) {
   const int lowest_level = may_shed_calls ? kLevelsPerPriority : kAudioLevelCount;
+  const Duration delay = samples_.front().queue_delay;
   // Until the senders have stopped, the queue still shows the excess that is shed already.
   if (now >= cut_end_time_ || cut_count_ == 0) {
     cut_count_ = 0;
-    cut_end_time_ = now + kStopTime + samples_.front().queue_delay;
+    cut_end_time_ = now + kStopTime + delay;
+    max_cut_share_ = limit_ < kAudioLevelCount ? kMaxRepeatedShedShare : kMaxShedShare;
   }
-  const double excess_count = (count_packets_below(limit_) + cut_count_) * std::min(share, kMaxShedShare);
+  const double excess_count = (count_packets_below(limit_) + cut_count_) * std::min(share, max_cut_share_);
   for (int level = limit_ - 1; level >= lowest_level && cut_count_ < excess_count; --level) {
     if (packet_counts_[level] == 0) continue;
     cut_count_ += packet_counts_[level];
     limit_ = level;
+    cut_time_ = now;
   }
+  if (limit_ < kAudioLevelCount)
+    cut_end_time_ = std::max(cut_end_time_, cut_time_ + kStopTime + 2 * std::min<Duration>(delay, kDeliveryDeadline));
   if (cut_count_ < excess_count || limit_ < kAudioLevelCount) {
     if (!std::exchange(has_audio_shortage_, true)) shortage_start_time_ = now;
     audio_excess_time_ = now;

@@ -77,6 +77,9 @@ class CpuBudget {
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
   double count_packets_below(int level) const;
   std::optional<Excess> measure_excess(Instant now) const;
+  // The cut that keeps a rising queue from making all audio late.
+  double measure_urgent_share(double growth) const;
+  bool is_queue_draining() const;
   bool may_be_burst(Instant now) const;
   // Returns the number of packets admitted in the last sample.
   uint64_t update_packet_counts();
@@ -100,8 +103,11 @@ class CpuBudget {
   int limit_ = kLevelCount;
   // The restored part of packet_counts_ that does not show in the load yet.
   double pending_count_ = 0;
-  // The part that the latest cut has shed, and when that cut shows in the queue.
+  // The part that the latest cut has shed, the share that it may reach, when it last deepened, and when it shows in the
+  // queue.
   double cut_count_ = 0;
+  double max_cut_share_ = 0;
+  Instant cut_time_ = kDistantPast;
   Instant cut_end_time_ = kDistantPast;
 
   bool has_audio_shortage_ = false;

@@ -29,6 +29,19 @@ class CpuBudgetTest : public testing::Test {
     }
   }
 
+  // One sample of a saturated worker, whose queue does not follow its limit.
+  void record_backlog(Duration delay, uint64_t dropped_count = 0) {
+    now += kInterval;
+    for (int rank = 1; rank <= kRankCount; ++rank) budget.admit_packet(rank, rank);
+    budget.record_load(now, {kInterval, kInterval, 1, delay, kRankCount, dropped_count});
+  }
+
+  int count_carried_calls() const {
+    int call_count = 0;
+    for (int rank = 1; rank <= kRankCount; ++rank) call_count += rank < budget.get_limit(rank) ? 1 : 0;
+    return call_count;
+  }
+
   CpuBudget budget;
   std::vector<Layer> layers{Layer::kAudio};
   Instant now;
@@ -51,6 +64,33 @@ TEST_F(CpuBudgetTest, ShedsTheExcessOfAudioAndRestoresItWithTheCpu) {
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
   run_for(2s, 0.5);
   EXPECT_FALSE(budget.is_overloaded(now));
+}
+
+TEST_F(CpuBudgetTest, ShedsAFurtherExcessDuringAShortageBeforeTheQueuePasses100Milliseconds) {
+  run_for(1s, 0.5);
+  run_for(3s, 1.2);
+  const int previous_count = count_carried_calls();
+  // An excess of 30%.
+  for (Duration delay = 25ms; delay <= 100ms; delay += 15ms) record_backlog(delay);
+  EXPECT_LT(count_carried_calls(), 0.7 * previous_count);
+  EXPECT_GT(count_carried_calls(), 0.4 * previous_count);
+}
+
+TEST_F(CpuBudgetTest, ShedsForAFullSocketThatDropsInEverySecondSample) {
+  run_for(1s, 0.5);
+  run_for(3s, 1.2);
+  const int previous_count = count_carried_calls();
+  for (int index = 0; index < 4; ++index) record_backlog(70ms, index % 2 == 0 ? kRankCount : 0);
+  EXPECT_LE(count_carried_calls(), 0.75 * previous_count);
+}
+
+TEST_F(CpuBudgetTest, RepeatsACutOnlyAfterThePeersOfItsCallersHaveStopped) {
+  run_for(1s, 0.5);
+  for (Duration delay = 25ms; delay <= 300ms; delay += 25ms) record_backlog(delay);
+  for (int index = 0; index < 8; ++index) record_backlog(300ms);
+  EXPECT_GE(count_carried_calls(), 4);
+  for (int index = 0; index < 8; ++index) record_backlog(300ms);
+  EXPECT_LE(count_carried_calls(), 2);
 }
 
 TEST_F(CpuBudgetTest, StaysSaturatedWhileRestoredCallsHaveNotResumed) {

@@ -30,6 +30,32 @@ windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", f
   expect_success(simulation.finish_run());
 }
 
+// The bound is that of cpu_overload.toml.
+void expect_whole_calls(const std::string& timeline) {
+  Simulation simulation(parse_scenario(timeline + R"(
+seed = 3
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "all", count = 200, from = "a", to = "b" }]
+expect = { "windows.short.audio.whole_call_percent" = { min = 35 } })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
+TEST(CpuShortage, CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu) {
+  expect_whole_calls(R"(duration_s = 10
+events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 300 }]
+windows = [{ name = "short", from_s = 0, until_s = 8.4 }])");
+}
+
+TEST(CpuShortage, CallsStayWholeThroughAFurtherLossOfCpu) {
+  expect_whole_calls(R"(duration_s = 13
+events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 250 },
+          { at_s = 7, action = "limit_cpu", target = "*", load_percent = 150 }]
+windows = [{ name = "short", from_s = 6, until_s = 11.4 }])");
+}
+
 TEST(CpuShortage, PairedAudioKeepsAllCallsOfAModerateOverload) {
   Simulation simulation(parse_scenario(R"(duration_s = 7
 warmup_s = 2
