@@ -63,15 +63,13 @@ So every build can keep none, and the present one did in all its runs. See [K210
 K210's cut for a rising queue also applies at the onset, once paired audio has had five samples to drain it. At 300%, 8 simulated
 seeds keep 48 to 66% of the calls whole, against 0 to 66% with a mean of 13%. At 400% none is whole through the onset, as before.
 
-## What remains
-
-A shortage freezes ranks. If it begins within 3 s of the calls' start on one relay only, that relay orders them by another hash than its
-peer. In a real run with 54% and 34% carried, 18% were whole. One hash for both orders changes every simulation's timing, and
-`ended_trunk_queue_does_not_delay_the_recovery_from_a_cut.toml` then fails (185 of 200 seeds, against 175), so that was not kept.
+A shortage freezes ranks. If it began within 3 s of the calls' start on one relay only, that relay ordered them by another hash than its
+peer: in a real run with 54% and 34% carried, 18% were whole. New calls now have the order that they will have once established.
 
 ## Test
 
 `CpuShortage.CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu` is the former expected failure.
+`FlowRankTest.NewCallsHaveTheOrderThatTheyHaveOnceEstablished` covers the order.
 tests/known_issues/scenarios/sudden_cpu_shortage_hits_all_calls.toml now has a load of 400%, and is expected to fail.
 
 ## Report of its tester

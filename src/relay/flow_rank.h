@@ -14,7 +14,11 @@ namespace wovenline {
 class FlowRank {
  public:
   FlowRank(CallId call_id, Instant now) : hash_(mix_bits(call_id)), served_since_(now) {
-    audio_rank_ = previous_rank_ = kFirstNewFlowRank + (hash_ >> 8) % (kFirstCopyRank - kFirstNewFlowRank);
+    // A call can still be new at one of its relays and established at the other. In different orders, each would shed
+    // calls that the other keeps.
+    constexpr int kRanksPerOffset = (kFirstCopyRank - kFirstNewFlowRank) / kRanksPerAge;
+    audio_rank_ = previous_rank_ =
+        kFirstNewFlowRank + get_rank_offset() * kRanksPerOffset + (hash_ >> 8) % kRanksPerOffset;
   }
 
   uint8_t get_audio_rank() const { return audio_rank_; }
@@ -25,7 +29,7 @@ class FlowRank {
     const double age_ratio = to_seconds(now - served_since_) / to_seconds(kMinEstablishedAge);
     if (age_ratio < 1 || now - shed_time_ < kMinServedTime) return;
     const double age_rank = (kFirstNewFlowRank - kRanksPerAge) / std::sqrt(std::sqrt(age_ratio));
-    previous_rank_ = std::exchange(audio_rank_, static_cast<int>(age_rank) + (hash_ >> 16) % kRanksPerAge);
+    previous_rank_ = std::exchange(audio_rank_, static_cast<int>(age_rank) + get_rank_offset());
     update_time_ = now;
   }
 
@@ -52,6 +56,8 @@ class FlowRank {
   static constexpr Duration kMinServedTime = 2s;
   // A probe interval and a round trip with queues.
   static constexpr Duration kLimitDelay = 400ms;
+
+  int get_rank_offset() const { return (hash_ >> 16) % kRanksPerAge; }
 
   uint64_t hash_;
   Instant served_since_;

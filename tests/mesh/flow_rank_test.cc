@@ -21,6 +21,13 @@ TEST(FlowRankTest, CallsPrecedeAllThatHaveAThirdOfTheirAge) {
   }
 }
 
+TEST(FlowRankTest, NewCallsHaveTheOrderThatTheyHaveOnceEstablished) {
+  for (CallId call_id = 1; call_id < 200; ++call_id) {
+    if (get_rank_at_age(call_id, 10s) >= get_rank_at_age(call_id + 1, 10s)) continue;
+    EXPECT_LT(get_rank_at_age(call_id, 1s), get_rank_at_age(call_id + 1, 1s));
+  }
+}
+
 TEST(FlowRankTest, ShedFlowKeepsItsRankWhileItsRouteAppearsUnlimitedBriefly) {
   FlowRank rank(1, kStartTime);
   rank.update_rank(kStartTime + 5s);
