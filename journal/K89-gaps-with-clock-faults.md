@@ -15,6 +15,18 @@ After the repairs of [K22](K22-unreliable-kernel-bound.md), 11 seeds failed with
 
 **Test.** `gap_with_clock_faults.toml` is expected to fail.
 
+## Seeds from 91000001
+
+With `--clock-faults`, 11 to 13 of 2,000 fail, depending on the commit, against 9 on ec7ab6e. The 13 scenarios were each replayed on 9 other seeds: 54 of 117 runs failed, and 58 on ec7ab6e. None of them shows a regression.
+
+| Last digits | Cause |
+|---|---|
+| 0758, 0982, 1426 | They fail as often without the clock events. |
+| 0072, 0378, 1692, 1935, 1974 | At most 2 of the 9 other seeds fail. Not traced to a cause. |
+| 1026, 1220, 1954 | A relay has no NTP, one direction of its routes takes over 300 ms, and the callers' round trip exceeds the deadline. By the events, a proof needs relays' exchanges from before a restart or a change of routes. Keeping those was not tried. |
+| 1532 | Only a rebooted kernel could prove the deadline. |
+| 0033 | A gap of 1.1 s on a route of 311 ms without NTP. Not traced. |
+
 ## A restart among false clocks
 
 A model-run test found one direction silent after a relay's crash (`record2/random_faults.py`, seed 74). The silence had no end, and ec7ab6e has it too.

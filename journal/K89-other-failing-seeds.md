@@ -24,13 +24,17 @@ Three more causes were in the caller:
 
 Two wider rules failed. Counting any two suspicions as loss moved 22 of 100 callers off a healthy relay at 15% loss. Keeping every caller that had left its relay on a lossy link cost audio after a partition.
 
+In seed 62100003 of `--cpu-faults`, a call starts in a region at 600% of its CPU. An overloaded primary forbids a search, and the only outside standby had just restarted, which its hellos found only after 2 s.
+A caller that has not heard its peer and has an overloaded primary now dials that standby at the normal rate. `new_call_at_an_overloaded_relay...` fails on 0 of 48 seeds, against 26. A burst of 600 calls
+onto relays at 95% of their CPU has 62.6% of its audio, against 62.8% (simulated, 6 seeds).
+
 ## Still open
 
 | Seeds | Cause |
 |---|---|
 | `narrow_trunk_with_a_lossy_link...` | Most gaps are now 1.0 to 1.7 s. In the one of 5 s that was traced, the relay never allowed a bypass. |
-| 62100003 (`--cpu-faults`) | A call starts in a region at 600% of its CPU. An overloaded primary forbids a search, and the only outside standby had just restarted. The gap is 1.5 s. |
-| 77002779 | Two black holes and a crash behind real access queues. The echo check waits for the queue. |
+| 77002779, `black_holes_behind_access_queues.toml` | Two black holes and a crash behind real access queues. The queue delays the echo check by 300 ms and the search by 560 ms. Checking at once left 30 of 48 seeds failing, against 32, and was not kept. |
+| 91000853 (`--unreported-clock-faults`) | The caller knows only the three relays of its own region, and all are dead. |
 | 51500085, 51701386 | After a partition, the mesh takes about 0.7 s to find a path over idle trunks. The callers search in time. |
 
 With the first two fixes, 10,000 new seeds from 51900001 had no violation, 2 gaps over 1 s (51902548, and 51908241 with 1.02 s, not traced) and 12 intervals under 98%.

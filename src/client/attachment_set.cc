@@ -295,6 +295,10 @@ bool AttachmentSet::is_background(const RelayConnection& connection) const {
     return true;
   // This link crosses no link between regions, so a congested relay must not drop what it delivers there.
   if (!connection.is_remote() && connection.is_healthy()) return false;
+  // A call that starts at an overloaded relay may not search, so this standby may be its only way to the peer.
+  if (connection.get_link() == nullptr && primary.get_state().service.relay_overloaded &&
+      context_.heartbeat.awaits_peer)
+    return false;
   const bool is_dialling =
       primary.get_state().sequence == 0 && context_.now - primary.get_health_change_time() < kFirstDialTime;
   return !connection.is_home() && primary.is_home() && (primary.is_healthy() || is_dialling);
