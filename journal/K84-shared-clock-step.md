@@ -75,8 +75,13 @@ of 2 s for a call in which both relays step. If only one steps, that limit would
 **What failed.** Discarding the old samples at the step (see K207) gave calls with two 70 ms access links a gap of 480 ms, because their round trip forbade the peer's clock. That clock is now always used if it
 cost nothing before the step. Ending the cover whenever the peer's round trip exceeds the step was rejected unbuilt: a peer that has kept the old time would then pass too.
 
-**What remains.** A region that steps only after the others have followed, or never, is as on ec7ab6e. If it is outvoted, its long calls have no audio until its wall clocks step
-(`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time, and packets can be late by the step. A caller that opens during the 30 s of wide intervals has only those.
+**A region that stays behind.** A notice made a caller give up the old time, although its peer's relay might never follow. With a step of -100 ms and delay spikes, 422 packets were late (446 on ec7ab6e; simulated).
+The cover now ends only on the peer's word, as after a step without notice, and none is late: `running_calls_outlive_a_partial_clock_step.toml` and `AnnouncedStepStaysCoveredIf...`. That first gave a gap of
+12 s, because the covered bounds made the peer's clock seem affordable; it is no longer chosen by that estimate if only one primary steps. A step of 60 ms is barely outside the drift of the holdover, and still gives 82 late packets in place of 267.
+
+**What remains.** A region that steps only after the others have followed, or never, splits the mesh. If it is outvoted, its long calls have no audio until its wall clocks step
+(`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time, and packets of later calls can be late by the step (`distant_region_misses_a_small_clock_step.toml`). A caller that opens during the 30 s of wide intervals has only those, so one direction of a long call is silent until the step, as on ec7ab6e.
+If it opens in the last 10 s before a step back, so is the other, which ec7ab6e delivered (`LongCallIsExpectedToLoseAudioUntilAStepBack...`). Mesh time would admit late packets there if the two relays stepped over 1.5 s apart.
 
 ## Report of its tester
 

@@ -54,6 +54,7 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
+  if (sample.is_from_primary) has_steady_primary_ = !is_wide && !sample.is_stepping;
   const bool completes_step = sample.is_from_primary && !is_wide && completed_step_time_ < pending_step_time_ &&
                               now - pending_step_time_ <= kMinStepInterval;
   if (completes_step) completed_step_time_ = now;
@@ -68,7 +69,8 @@ void CallClock::add_sample(const ClockSample& sample) {
   // The period starts only when the peer is heard, so that a peer that was offline receives the flag too.
   if (!has_heard_peer_with_precise_time_) {
     missed_step_end_time_ =
-        std::max(missed_step_end_time_, now + (has_precise_sample_ ? kMaxStepPropagationDelay : kMaxStepDelay));
+        std::max(missed_step_end_time_,
+                 now + (has_precise_sample_ && !sample.is_stepping ? kMaxStepPropagationDelay : kMaxStepDelay));
   }
   if (sample.is_proven) {
     // Samples from before a relay's reboot, or a standing queue, remain the best ones for minutes.
@@ -80,8 +82,6 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
     asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay, retention);
   }
-  // A notice that starts with the step is from a relay that has gained its proof, which the peer may not notice.
-  if (now - pending_step_time_ <= kMaxStepDelay) mesh_clock_.accept_step();
   if (!mesh_clock_.is_disputed()) asserted_clock_.accept_step();
   // Until a relay takes a shared step, its interval covers both times.
   if (sample.is_from_primary && sample.is_stepping && sample.is_proven && is_wide) pending_step_time_ = now;
@@ -192,9 +192,11 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
 
 bool CallClock::can_bridge_step(Instant now, Duration margin) const {
   if (!peer_clock_ || (is_after_step(now) && peer_clock_->is_after_step)) return false;
-  return peer_clock_->matches_time_before_step ||
-         (peer_clock_cost_ && peer_clock_->return_cost &&
-          *peer_clock_cost_ + *peer_clock_->return_cost + 2 * step_access_cost_ + margin <= kMaxBridgedRoundTrip);
+  if (peer_clock_->matches_time_before_step) return true;
+  // If only one primary steps, its caller covers both times. That needs no bridge, and lowers the sum of the costs.
+  if (mesh_clock_.is_disputed() || has_steady_primary_) return false;
+  return peer_clock_cost_ && peer_clock_->return_cost &&
+         *peer_clock_cost_ + *peer_clock_->return_cost + 2 * step_access_cost_ + margin <= kMaxBridgedRoundTrip;
 }
 
 CallClock::ScaleList CallClock::list_scales() const {
@@ -252,6 +254,7 @@ bool CallClock::is_after_step(Instant now) const {
 bool CallClock::has_peer_followed_step(Instant now, const ClockOffer& offer) const {
   const Duration distance = mesh_clock_.get_step_distance();
   if (!offer.reports_steps || (distance < 0us ? offer.has_stepped_back : offer.has_stepped_forward)) return true;
+  if (offer.is_after_step && is_after_step(now)) return true;
   // A peer that joined after the step has seen none. Across a large step, the offer's age shows which time it has.
   // Across a small one, it can only refute that the peer has the new time.
   if (std::chrono::abs(distance) < kMaxProvenOfferDelay && !offer.may_have_missed_step) return false;

@@ -129,6 +129,8 @@ class CallClock {
   Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;
   bool has_precise_sample_ = false;
+  // The primary's last sample was precise, and announced no step.
+  bool has_steady_primary_ = false;
   bool has_heard_peer_with_precise_time_ = false;
   // Offers set ClockOffer::may_have_missed_step until this time.
   Instant missed_step_end_time_ = kDistantPast;

@@ -269,8 +269,7 @@ std::optional<OffsetInterval> MeshClock::run_boot_check(Instant now) {
 }
 
 // Wall clocks step at different times, but a call needs both of its relays to follow together. All therefore adopt the
-// schedule of the first. Callers give up the old time after a notice, so no neighbour's kernel may still have that
-// time.
+// schedule of the first, unless a neighbour's kernel still vouches for the old time.
 void MeshClock::synchronize_step(Instant now) {
   const auto has_no_step = [](const ClockClaim& claim) {
     return claim.is_from_own_kernel() && claim.step_distance == 0us;

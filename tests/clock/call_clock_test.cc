@@ -269,6 +269,16 @@ TEST_F(CallClockTest, LongCallReturnsToMeshTimeAfterTheStepIfACallerJoinedDuring
   expect_proof_cost(31ms);
 }
 
+TEST_F(CallClockTest, LongCallIsExpectedToLoseAudioUntilAStepBackIfThePeerJoinedDuringTheNotice) {
+  path_delay_ = 210ms;
+  run_for(5s);
+  callers_[0].relays = {{true, kRunningRelay.error.shift_by(-300ms).extend_to(kRunningRelay.error), true}};
+  callers_[1] = {30h, -100, callers_[0].relays};
+  run_for(4s);
+  report_expected_failure(get_proof_cost(0).value() + path_delay_ > kDeliveryDeadline,
+                          "a long call that is opened during the notice of a step back has no audio until the step");
+}
+
 TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersRoundTripExceedsIt) {
   path_delay_ = 245ms;
   for (const Duration step : {100ms, -100ms, 50ms, -50ms, 500ms}) {
@@ -279,6 +289,33 @@ TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersR
     EXPECT_LE(get_proof_cost(0).value(), 91ms);
     EXPECT_LE(get_proof_cost(1).value(), 91ms);
   }
+}
+
+TEST_F(CallClockTest, AnnouncedStepStaysCoveredIfThePeersRelayKeepsTheOldTime) {
+  path_delay_ = 210ms;
+  for (const Duration step : {100ms, -100ms}) {
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    run_for(5s);
+    for (const RelayClock& relay :
+         {RelayClock{true, new_time.extend_to(kRunningRelay.error), true}, {true, new_time, true}, {true, new_time}}) {
+      callers_[0].relays = {relay};
+      run_for(10s);
+      expect_proof_cost(145ms);
+    }
+  }
+}
+
+TEST_F(CallClockTest, AnnouncedStepIsAcceptedIfThePeerJoinsBetweenTheStepsOfTheTwoRelays) {
+  path_delay_ = 250ms;
+  const OffsetInterval new_time = kRunningRelay.error.shift_by(-300ms);
+  run_for(5s);
+  callers_[0].relays = {{true, new_time.extend_to(kRunningRelay.error), true}};
+  callers_[1] = {30h, -100, {{true, new_time, true}}};
+  run_for(9s);
+  callers_[0].relays = callers_[1].relays;
+  run_for(3s);
+  expect_proof_cost(31ms);
 }
 
 TEST_F(CallClockTest, ChangingRoundTripOfThePeerIsNotTakenForAStep) {
