@@ -98,6 +98,7 @@ void RelaySelector::run_maintenance() {
                                    return carries_call_alone(*standby);
                                  });
     not_carrying_start_time_ = is_not_carrying ? std::min(not_carrying_start_time_, now) : kNever;
+    no_route_start_time_ = primary->get_state().service.has_route ? kNever : std::min(no_route_start_time_, now);
     track_route_loss(*primary);
     const bool is_shed = is_call_starved_of_cpu() && context_.heartbeat.audio_shed;
     if (!std::exchange(is_shed_, is_shed) && is_shed) {
@@ -193,6 +194,13 @@ bool RelaySelector::disproves_fault(const RelayConnection& standby, RelayFault f
     case kFaultBlackHole:
       return now - standby.get_echo_monitor().get_forwarding_time() < kMaxEchoAge;
     case kFaultNoRoute:
+      // A peer that sends through this primary may be moving to it.
+      if (context_.ticket.participant == 1 && standby.is_remote() &&
+          peer_.is_delivering_ingress(primary.get_contact().id) && now - no_route_start_time_ < kSecondParticipantDelay)
+        return false;
+      // Other standbys may deliver only the copies of the peer's search.
+      if (peer_.is_primary_delivering_through(peer_.get_primary_relay()))
+        return peer_.is_primary_delivering_through(standby.get_contact().id);
       return standby.is_delivering();
     case kFaultNotCarrying:
       return fits_deadline && carries_call_alone(standby) &&

@@ -63,6 +63,7 @@ class RelaySelector {
   Instant outage_start_time_ = kNever;
   Instant promotion_time_ = kNever;
   Instant not_carrying_start_time_ = kNever;
+  Instant no_route_start_time_ = kNever;
   Instant long_path_start_time_ = kNever;
   Instant route_loss_start_time_ = kNever;
   Instant bypass_time_ = kNever;
