@@ -49,7 +49,7 @@ The slow rate exists because a dead region looks like a partition to everyone el
 dead region dials nobody. So the relays of that side now try all that they have lost, at up to 32 a second each.
 
 With 12 regions of 4 split in half and one open transit pair, the longest gap on 8 simulated seeds fell from over 21 s (the end of the run) to 3.5 s.
-The storm tests of 320 routers gave the same figures as before. `DensePartitionTest` fails without the fix for two of its three splits.
+Three runs on real processes had 1.8, 2.0 and 3.5 s. The storm tests of 320 routers gave the same figures as before. `DensePartitionTest` fails without the fix for two of its three splits.
 
 The cost is hellos from the minority: about seven for each lost relay, and then 14 a second until the partition ends. Calls within the sides, and the
 recovery after a partition of 4 s, did not change (96 relays, 8 seeds).
