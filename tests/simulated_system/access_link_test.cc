@@ -136,6 +136,12 @@ TEST_F(AccessLinkTest, PolicedCallersSendNoCopies) {
   EXPECT_LE(get_field("/wire/bytes_per_payload_byte"), 2.6);
 }
 
+TEST_F(AccessLinkTest, CallersAboveTheirRateProbeOnlyForWhatTheySend) {
+  simulate_scenario(make_scenario(R"(to = "a", count = 3, video_kbit_s = [300], rate_multiplier = 1.1, )"
+                                  "access = { delay_ms = 10, loss_percent = 5 }"));
+  EXPECT_LE(get_field("/wire/access_bytes_per_payload_byte"), 3);
+}
+
 TEST_F(AccessLinkTest, CallerReturnsToItsRestartedRelay) {
   const Scenario scenario = make_scenario(R"(to = "b", count = 1, video_kbit_s = [])",
                                           R"({ at_s = 1, until_s = 3, action = "kill", target = "a" })", 30);

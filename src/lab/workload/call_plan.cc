@@ -142,10 +142,10 @@ std::string format_admission_request(const CallPlan& plan, size_t call_index) {
 }
 
 Ticket make_caller_ticket(const CallPlan& plan, CallerIndex caller_index, Ticket ticket) {
-  if (plan.profiles[plan.get_call(caller_index).group_index].rate_multiplier <= 1) return ticket;
-  for (auto& rate_kbit_s : std::span(ticket.rates_kbit_s).subspan(1)) {
-    if (rate_kbit_s != 0) rate_kbit_s = std::numeric_limits<LayerRates::value_type>::max();
-  }
+  const double multiplier = plan.profiles[plan.get_call(caller_index).group_index].rate_multiplier;
+  if (multiplier <= 1) return ticket;
+  for (auto& rate_kbit_s : std::span(ticket.rates_kbit_s).subspan(1))
+    rate_kbit_s = std::lround(rate_kbit_s * multiplier);
   return ticket;
 }
 
