@@ -97,6 +97,21 @@ class MachinesTest(ProcessTestCase):
         self.assertLess(report["groups"]["capped"]["video1"]["on_time_percent"], 50)
         self.skip_if_invalid(report)
 
+    def test_a_machine_with_another_rtt_matrix_is_refused(self):
+        if self.run_command(*UNSHARE, "true", expected_status=None).returncode != 0:
+            self.skipTest("this system allows no user namespaces")
+        for index, round_trip_ms in enumerate([40, 300]):
+            (self.directory / str(index)).mkdir()
+            (self.directory / f"{index}/rtt.csv").write_text(f"region,a,b\na,0,{round_trip_ms}\nb,{round_trip_ms},0\n")
+            (self.directory / f"{index}/scenario.toml").write_text('duration_s = 1\nmesh = { rtt_matrix = "rtt.csv" }')
+        result = self.run_command(*UNSHARE, "bash", "-c", """
+            ip link set lo up
+            run_machine() { exec "$0" run $1/scenario.toml --out $1 --machines 127.0.0.1,127.0.0.2 --machine-index $1; }
+            run_machine 0 &
+            trap "kill $!" EXIT
+            (run_machine 1)""", self.program, expected_status=2)
+        self.assertIn("but this machine has", result.stderr)
+
     def test_a_bad_machine_list_names_the_cause(self):
         (self.directory / "scenario.toml").write_text(MESH)
         for machines, index, cause in [("127.0.0.1,localhost", 0, "is not IP or IP:PORT"),

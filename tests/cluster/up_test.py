@@ -72,6 +72,18 @@ class UpTest(ProcessTestCase):
         stale = self.run_wovenline("inject", "--state-dir", "second", "-", input="", expected_status=1)
         self.assertIn("no longer up", stale.stderr)
 
+    def test_sighup_removes_the_cluster_file_unless_it_is_ignored(self):
+        self.addCleanup(signal.signal, signal.SIGHUP, signal.getsignal(signal.SIGHUP))
+        launchers = {}
+        for name, handler in [("terminal", signal.SIG_DFL), ("state", signal.SIG_IGN)]:
+            signal.signal(signal.SIGHUP, handler)
+            launchers[name] = self.start_cluster(name)
+            launchers[name].send_signal(signal.SIGHUP)
+        self.assertEqual(launchers["terminal"].wait(), 0)
+        self.assertFalse((self.directory / "terminal/cluster.json").exists())
+        self.start_call()
+        self.assertIsNone(launchers["state"].poll())
+
     def test_events_act_on_the_processes_that_they_name(self):
         self.start_cluster()
         stream = self.start_call()
@@ -130,6 +142,8 @@ class UpTest(ProcessTestCase):
     def test_bad_input_is_refused_with_its_cause(self):
         refusal = self.run_wovenline("inject", "--state-dir", ".", "-", expected_status=2)
         self.assertIn("no cluster is up", refusal.stderr)
+        refusal = self.run_wovenline("up", "/dev/stdin", "--state-dir", "state", input=SCENARIO, expected_status=2)
+        self.assertIn("regular file", refusal.stderr)
         (self.directory / "mine/nodes").mkdir(parents=True)
         self.start_cluster()
         self.assertIn("is not a cluster's", self.run_wovenline("up", "mesh.toml", "--state-dir", "mine",

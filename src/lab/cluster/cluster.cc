@@ -50,7 +50,8 @@ std::string describe_run(const Scenario& scenario, const ClusterOptions& options
     return std::to_string(std::hash<std::string>()(read_file(path, SIZE_MAX / 2)));
   };
   return "program " + hash_file(get_executable_path()) + ", scenario " + hash_file(options.scenario_file) + ", seed " +
-         std::to_string(scenario.seed) + ", machines " + absl::StrJoin(options.machines, ",");
+         std::to_string(scenario.seed) + ", machines " + absl::StrJoin(options.machines, ",") +
+         (scenario.rtt_matrix_path.empty() ? "" : ", rtt_matrix " + hash_file(scenario.rtt_matrix_path));
 }
 
 }  // namespace
@@ -66,6 +67,8 @@ Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, Interr
     throw InputError("a cluster of processes has at most " + std::to_string(AddressPlan::kRangeSize) +
                      " nodes and regions");
   }
+  if (!std::filesystem::is_regular_file(options.scenario_file))
+    throw InputError(options.scenario_file + " must be a regular file, because the emulator reads the scenario again");
   warn_of_small_socket_buffers();
   agree_on_setup(options);
   directory_.write_configuration(get_addresses(), secrets_, options.bypasses_emulator);

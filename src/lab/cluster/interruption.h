@@ -1,4 +1,4 @@
-// Waiting that SIGINT and SIGTERM cut short.
+// Waiting that SIGINT, SIGTERM and SIGHUP cut short.
 #pragma once
 
 #include <functional>
@@ -19,7 +19,12 @@ struct Interruption : std::runtime_error {
 class InterruptibleWaiter {
  public:
   void sleep_for(Duration duration) {
-    if (const std::optional<int> signal_number = signals_.wait_for_signal(duration)) throw Interruption(*signal_number);
+    const std::optional<int> signal_number = signals_.wait_for_signal(duration);
+    if (!signal_number) return;
+    // A blocked signal arrives even if `nohup` has set it to be ignored.
+    struct sigaction action {};
+    sigaction(SIGHUP, nullptr, &action);
+    if (signal_number != SIGHUP || action.sa_handler != SIG_IGN) throw Interruption(*signal_number);
   }
 
   // Returns false if condition is still false after timeout.
@@ -33,7 +38,7 @@ class InterruptibleWaiter {
   }
 
  private:
-  SignalReceiver signals_{SIGINT, SIGTERM};
+  SignalReceiver signals_{SIGINT, SIGTERM, SIGHUP};
 };
 
 }  // namespace wovenline

@@ -115,6 +115,8 @@ struct Scenario {
   // The keys of [tuning] as TOML, for the same table of a relay's configuration.
   std::string tuning_text;
 
+  // Empty without mesh.rtt_matrix.
+  std::string rtt_matrix_path;
   std::vector<Region> regions;
   std::vector<ScenarioRelay> relays;
   std::vector<RegionLink> links;

@@ -139,6 +139,7 @@ void read_topology(const TomlTable& root, Scenario& scenario) {
     scenario.relay_capacity_calls = mesh.get_integer("relay_capacity_calls", 1, INT32_MAX);
   }
   scenario.relay_clock_drift_ppm = mesh.get_number("relay_clock_drift_ppm", 0, kMaxClockDriftPpm, 0);
+  if (mesh.has_key("rtt_matrix")) scenario.rtt_matrix_path = mesh.get_path("rtt_matrix");
   const RttMatrix matrix = mesh.has_key("rtt_matrix") ? read_matrix(mesh) : RttMatrix{};
   read_links(root, matrix, read_regions(root, mesh, matrix, scenario), scenario);
   read_control_regions(mesh, scenario);
