@@ -77,6 +77,20 @@ TEST_F(NodeFaultTest, JoinNeedsNoReplyOfAnotherFollower) {
   cluster_->wait_until("the node has the call", [&] { return cluster_->fetch_status(4)["call_count"] == 1; });
 }
 
+TEST_F(NodeFaultTest, NodeWhoseJoinTimedOutLetsAnotherJoinFirst) {
+  create_cluster({.node_count = 5});
+  kill_nodes({3, 4});
+  replace_etcd_start(4, "exec sleep 600");
+  const auto wait_for_state = [&](size_t node, const std::string& state) {
+    cluster_->wait_until("the node is " + state, [&] { return cluster_->fetch_status(node)["state"] == state; });
+  };
+  cluster_->start_node(4);
+  wait_for_state(4, "joining");
+  cluster_->start_node(3);
+  wait_for_problem(4, "its join did not complete");
+  wait_for_state(3, "serving");
+}
+
 TEST_F(NodeFaultTest, FullRestartLeavesOutAStarterThatHangs) {
   create_cluster();
   cluster_->kill_node(2);

@@ -35,6 +35,8 @@ constexpr Duration kBaseStartTimeout = 3s;
 constexpr Duration kBaseJoinTimeout = 15s;
 // A join that makes progress may take this many times its timeout. It has a limit because it delays other joins.
 constexpr int kMaxJoinTimeoutFactor = 20;
+// One node joins at a time. Another that waits asks within this time, even if one of its status requests times out.
+constexpr Duration kFailedJoinDelay = 1500ms;
 // A learner reports a damaged copy for this long before it takes another, so that the leader verifies its own.
 constexpr Duration kDamageReportDuration = 3s;
 constexpr Duration kShutdownTimeout = 3s;
@@ -340,8 +342,13 @@ void MemberSupervisor::maintain_member(const MemberStatus& status) {
 void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status) {
   const auto config = config_.get_config();
   const std::scoped_lock lock(transition_mutex_);
-  if (const MemberStatus status = get_status(); !status.may_stop || status.state == MemberState::kServing) return;
+  const MemberStatus status = get_status();
+  if (!status.may_stop || status.state == MemberState::kServing) return;
   stop_member();
+  if (status.state == MemberState::kJoining) {
+    next_join_time_ = read_monotonic_clock() + kFailedJoinDelay + join_backoff_;
+    throw ClusterError("its join did not complete, and is repeated after other nodes have had time to join");
+  }
   // The present data is kept until the new copy is verified, unless it is an unverified copy itself.
   const uint64_t needed_bytes = kLogFileBytes + leader_status.database_bytes;
   if (measure_free_space(*config) + (has_previous_data(*config) ? measure_etcd_data(*config) : 0) < needed_bytes) {
