@@ -24,7 +24,19 @@ SYN, and that case has 98.1 to 100% (one run). `AudioOfAHighRateKeepsFullSegment
 next dial succeeded. It failed, because that dial came after the outage.
 
 A model-run test of that found that a SYN in flight counted too, which delayed the fallback at a small MTU by up to 5.8 s (`last_fixes2/small_mtu_after_outage.py`). The answer must now
-be overdue. Only that script shows it, since loopback has no delay. An outage that ends with a smaller MTU still costs about 1 s more than before, so the script fails.
+be overdue. `TlsOutageTest.SynInFlightDoesNotPostponeTheFallbackToSmallSegments` fails without that.
+
+An outage that ended with a smaller MTU still waited out that second, and then the backoff of its dials. Now a replacement whose SYN was answered and whose handshake stalls is
+evidence at once, and the fallback dials without backoff (`TlsOutageTest.OutageThatEndsWithASmallMtuCostsOneStall`). The longest gaps after the outage, on real processes, in seconds:
+
+| Round trip, ms | 20 | 40 | 80 | 120 | 180 |
+|---|---|---|---|---|---|
+| ec7ab6e (one run) | 0.2 | 0.4 | 0.7 | 0.6 | 1.6 |
+| Before (two runs) | 1.5 | 1.9 | 2.0 | 2.2 | 2.6 |
+| Now (two runs) | 0.8 | 0.9 | 1.1 | 1.6 | 2.2 |
+
+That is what a small MTU costs without an outage, since only a stall shows it. So the script still fails at 180 ms, and that test reports the stall as an expected failure.
+The case of the plain outage still passes, with a mean of 99.1%.
 
 ## Report of its tester
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "net/socket_calls.h"
+#include "support/expected_failure.h"
 #include "support/wait_until.h"
 
 namespace wovenline {
@@ -523,6 +524,56 @@ TEST_F(TlsTransportQueueTest, AudioOfAHighRateKeepsFullSegmentsAfterAnOutage) {
   run_command("ip rule delete priority 1");
   ASSERT_TRUE(exchange_until([&] { return server.last_source != old_source; }));
   EXPECT_GT(segment_size, 1280);
+}
+
+// The path of a caller with full segments has been down for almost the time of a stall, and it has just dialled again.
+class TlsOutageTest : public TlsTransportQueueTest {
+ protected:
+  void start_outage() {
+    caller.transport.queue_datagram(now, path, to_bytes("audio"));
+    ASSERT_TRUE(process_until([&] {
+      caller.process_events(now);
+      return !server.datagrams.empty();
+    }));
+    old_source = server.last_source;
+    run_command("ip rule add priority 2 lookup local && ip rule delete priority 0");
+    run_command(("ip rule add priority 1 blackhole sport " + std::to_string(path.remote.port)).c_str());
+    advance_time(20ms);
+    // The kernel times acknowledgements on the real clock.
+    std::this_thread::sleep_for(300ms);
+    advance_time(295ms);
+    ASSERT_EQ(caller.transport.get_stream_count(), 2);
+  }
+
+  void advance_time(Duration duration) {
+    now += duration;
+    caller.transport.queue_datagram(now, path, filler);
+    caller.process_events(now);
+    server.process_events(now);
+  }
+
+  Endpoint caller{{.audio_kbit_s = 256}};
+  NetworkPath old_source;
+};
+
+TEST_F(TlsOutageTest, SynInFlightDoesNotPostponeTheFallbackToSmallSegments) {
+  start_outage();
+  advance_time(50ms);
+  EXPECT_EQ(caller.transport.get_stream_count(), 0);
+}
+
+TEST_F(TlsOutageTest, OutageThatEndsWithASmallMtuCostsOneStall) {
+  start_outage();
+  advance_time(200ms);
+  run_command("tc qdisc add dev lo root tbf rate 80mbit burst 600 limit 100000");
+  run_command("ip rule delete priority 1");
+  // The next SYN is due in 200 ms.
+  const Instant end_time = now + 700ms;
+  EXPECT_TRUE(wait_until([&] {
+    advance_time(std::min<Duration>(end_time - now, 20ms));
+    return std::ranges::count(server.datagrams, filler) > 0 && server.last_source != old_source;
+  }));
+  report_expected_failure(now > end_time - 250ms, "the first stream after the outage has segments above the MTU");
 }
 
 TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {
