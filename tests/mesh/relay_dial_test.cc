@@ -172,6 +172,41 @@ TEST_F(RelayDialTest, FallbackOnAVeryLongLinkTakesUnderASecond) {
   EXPECT_EQ(measure_received_audio(1s), 1);
 }
 
+class TlsSearchTest : public RelayDialTest {
+ protected:
+  // The caller loses the relays of its ticket, and reaches the peer's with round_trip_time.
+  Duration measure_search_gap(Duration round_trip_time) {
+    block_udp();
+    start_call();
+    mesh_.run_for(10s);
+    Instant connect_time = kNever;
+    mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+      if (datagram.source != caller_->address && datagram.destination != caller_->address) return true;
+      if (datagram.transport == Transport::kUdp ||
+          (datagram.source != mesh_.get_address(4) && datagram.destination != mesh_.get_address(4)))
+        return false;
+      // The handshakes of TCP and TLS.
+      connect_time = std::min(connect_time, mesh_.get_time() + 2 * round_trip_time);
+      datagram.arrival_time = std::max(connect_time, mesh_.get_time()) + round_trip_time / 2;
+      return true;
+    };
+    const Instant cut_time = mesh_.get_time();
+    mesh_.run_for(30ms);
+    const auto count_deliveries = [&] { return std::array{caller_->deliveries[0].size(), peer_.deliveries[0].size()}; };
+    for (const auto counts = count_deliveries();
+         count_deliveries()[0] == counts[0] || count_deliveries()[1] == counts[1];) {
+      if (mesh_.get_time() - cut_time > 3s) throw std::runtime_error("audio did not resume");
+      mesh_.run_for(10ms);
+    }
+    return mesh_.get_time() - cut_time;
+  }
+};
+
+TEST_F(TlsSearchTest, TakesUnderASecondToANearRegion) { EXPECT_LT(measure_search_gap(120ms), 1s); }
+TEST_F(TlsSearchTest, TakesUnderASecondToADistantRegion) {
+  report_expected_failure(measure_search_gap(160ms) > 1s, "a search over TLS takes five round trips of 160 ms");
+}
+
 TEST_F(RelayDialTest, TlsCallerReturnsOnlyToUdpThatCarriesTheRateOfAudio) {
   block_udp();
   start_call();
