@@ -69,6 +69,13 @@ or if an outage had already ended the caller's connections.
 Today's relays order instances by the first heartbeat, and say so in a spare bit of their notices. If every notice of the call had it, a closed call redials its primary, over TLS too. It sends the close only after
 that heartbeat is answered, so a replaced instance is refused first. `HangUpWithoutUdpTest` and `HangUpTest.SurvivesAnOutageThatBeganLongBeforeTheClose` fail without the fix.
 
+Two model-run tests on real processes then found that a delayed close could outlive its meaning.
+
+| Fault | Change | Test |
+|---|---|---|
+| An application closed and reopened while offline, and the peer of the live call got `call_ended` (`clients3/delayed_hang_up_follows_reopen.py`). | A pending close sends nothing while a later instance is open in its process. Cancelling it would lose the hang-up if that instance is closed offline too. A withheld close records no final counts. | `MiddleboxTest.HangUpIsWithheldWhileTheCallIsOpenAgain` |
+| The heartbeat of a closed instance's new session withdrew the close of a later instance (`call_fixes3/hang_ups/hang_up_cases.py two_hang_ups`). | A spare bit marks that heartbeat, and it withdraws nothing. | `IsNotRevokedByTheDelayedHangUpOfAnEarlierInstance` |
+
 **Cost.** `exit` now also waits its 2 s for a call that was offline when it was closed. A primary whose confirmations are all lost can get a second, empty session.
 
 **What remains.** The close is given up after 10 s (`IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds`), and a process that has exited can tell nobody.

@@ -100,6 +100,7 @@ class Client::Implementation final : private RelayListener {
   void close_call(DatagramSink& sink) {
     if (std::exchange(has_ended_, true)) return;
     update_heartbeat();
+    context.heartbeat.is_closed = true;
     close_time_ = context.now;
     standbys_at_close_ = attachments.list_standbys();
     attachments.stop_dialling();

@@ -282,7 +282,7 @@ void CallerSession::handle_request(const CallerHeartbeat& heartbeat) {
     caller_relays_ = heartbeat.introduction->relays;
   }
   if (attachment_deadline_ != kNever && !replace_attached_session()) return;
-  if (!has_detached_)
+  if (!has_detached_ && !heartbeat.is_closed)
     parts_.relay_messages.withdraw_stale_close(grant_.call_id, grant_.participant, instance_start_.instance_id);
   if (heartbeat.primary) {
     mark_active();

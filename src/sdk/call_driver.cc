@@ -37,6 +37,15 @@ class ScopeExit {
   Action action_;
 };
 
+class DiscardingSink final : public DatagramSink {
+ public:
+  MutableBytes begin_datagram() override { return buffer_; }
+  void commit_datagram(const NetworkPath& /*path*/, size_t /*size*/) override {}
+
+ private:
+  std::array<uint8_t, kMaxDatagramSize> buffer_{};
+};
+
 wovenline_packet make_packet(Layer layer, Bytes payload, const Route& route) {
   wovenline_packet packet{static_cast<wovenline_layer>(layer), payload.data(), payload.size(),
                           std::min(route.size(), kMaxRouteLength)};
@@ -78,6 +87,7 @@ CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, c
       start_time_(read_clock()),
       sockets_(bind_ip, options.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)]),
       client_(make_client_config(), ticket, start_time_, entropy_),
+      registration_(ticket),
       next_timeout_(start_time_) {
   negated_send_delay_.add_sample(start_time_, 0us, kLocalDelayWindow);
 }
@@ -138,6 +148,7 @@ void CallDriver::set_layer_paused(Layer layer, bool paused) {
 }
 
 wovenline_statistics CallDriver::close_call() {
+  registration_.mark_closed();
   {
     const std::scoped_lock lock(mutex_);
     is_closed_ = true;
@@ -169,7 +180,10 @@ void CallDriver::finish_close(Duration clock_offset) {
   const auto read_time = [&] { return read_unslewed_clock() + clock_offset; };
   try {
     while (OpenSslUser::is_available()) {
-      const Instant timeout = client_.poll_close(read_time(), sockets_);
+      // The close stays pending, because the successor may be closed before it reaches a relay.
+      DiscardingSink discarding_sink;
+      DatagramSink& sink = registration_.has_open_successor() ? static_cast<DatagramSink&>(discarding_sink) : sockets_;
+      const Instant timeout = client_.poll_close(read_time(), sink);
       sockets_.flush_datagrams();
       if (timeout == kNever || has_exit_timed_out()) return;
       // If a callback has closed the call, process_io needs the lock to return.

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "link/rate/recent_minimum.h"
 #include "sdk/call_sockets.h"
+#include "sdk/instance_registration.h"
 #include "sdk/openssl_user.h"
 #include "wovenline/wovenline.h"
 
@@ -62,6 +63,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   SystemEntropy entropy_;
   CallSockets sockets_;
   Client client_;
+  InstanceRegistration registration_;
   // Kept for its capacity.
   std::vector<Bytes> frame_payloads_;
   std::deque<wovenline_event> pending_events_;

@@ -68,6 +68,8 @@ struct CallerHeartbeat {
   bool is_assigned_elsewhere = false;
   // Nothing has arrived from the peer yet, as while the call rings.
   bool awaits_peer = false;
+  // This instance has closed the call, and has connected only to say so.
+  bool is_closed = false;
   // A relay that this caller's packets should not cross, because one of the callers found it to be a black hole.
   // It must be set, if only to kNoRelay, for a later field to be set.
   std::optional<RelayId> avoided_relay;
@@ -77,8 +79,8 @@ struct CallerHeartbeat {
 
   auto tie_fields() {
     return std::tie(sequence, primary, background, audio_shed, reason, uplink_layer_count, peer_rates_kbit_s,
-                    downlink_kbit_s, clock_savings, quality, is_assigned_elsewhere, awaits_peer, avoided_relay,
-                    grant_version, introduction);
+                    downlink_kbit_s, clock_savings, quality, is_assigned_elsewhere, awaits_peer, is_closed,
+                    avoided_relay, grant_version, introduction);
   }
 };
 

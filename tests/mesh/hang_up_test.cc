@@ -171,6 +171,22 @@ TEST_F(HangUpTest, IsRevokedByARejoinThatTheOfflinePeerHasMissed) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
+TEST_F(HangUpTest, IsNotRevokedByTheDelayedHangUpOfAnEarlierInstance) {
+  const SocketAddress offline_address = caller.address;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != offline_address && datagram.destination != offline_address;
+  };
+  mesh.run_for(2s);
+  mesh.begin_close(caller);
+  MemoryMesh::Caller& rejoined = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(2s);
+  mesh.begin_close(rejoined);
+  mesh.run_for(1s);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh.run_for(15s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 TEST_F(HangUpTest, IsFinishedAfterOneRoundTrip) {
   mesh.begin_close(caller);
   mesh.run_for(50ms);

@@ -181,6 +181,25 @@ TEST_F(MiddleboxTest, ClosingRemovesTheFdFromTheApplicationsEpollAndTellsThePeer
   }
 }
 
+TEST_F(MiddleboxTest, HangUpIsWithheldWhileTheCallIsOpenAgain) {
+  const auto is_call_ended = [&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; };
+  Call caller({.ticket = encode_ticket(tickets[0]), .disable_tls = true});
+  ASSERT_TRUE(wait_until([&] {
+    const wovenline_status status = peer.call.get_state().status;
+    return status == WOVENLINE_STATUS_CONNECTED || status == WOVENLINE_STATUS_DEGRADED;
+  }));
+  middlebox.max_datagram_size = 0;
+  caller.close_call();
+  // Without process_io it sends nothing, like an instance that is still offline.
+  Call reopened({.ticket = encode_ticket(tickets[0]), .use_application_loop = true});
+  std::this_thread::sleep_for(500ms);
+  middlebox.max_datagram_size = SIZE_MAX;
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(is_call_ended());
+  reopened.close_call();
+  EXPECT_TRUE(wait_until(is_call_ended));
+}
+
 TEST_F(MiddleboxTest, ProcessIoDoesNotWaitForTheConfirmationOfACloseInItsCallback) {
   std::optional<Call> caller;
   Instant callback_end_time = kNever;
