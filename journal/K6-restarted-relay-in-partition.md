@@ -27,13 +27,23 @@ listed it, and any dead relay held all calls whose callers had vanished. Two tes
 
 No rule on reports alone can repair that. A relay that has stopped, and one that has started again behind a partition, send
 the same reports, including any final one. Their hosts differ, so the leader now probes each lost relay's ports once a
-second. Closed ports count as a report without calls, with the same wait after a gap. They lift only holds that ec7ab6e did
-not have: a crashed relay still holds the calls that are likely to use it. So a false answer is never worse than that
-release.
+second. Closed ports count as a report without calls, with the same wait after a gap. To limit the harm of a false answer,
+a crashed relay still holds the calls that are likely to use it, as in ec7ab6e.
 
 A firewall must not pass for a stopped relay. UDP must be refused from the relay's own address, which excludes routers, and
 TCP by a reset, which excludes a plain `reject` rule (Linux queues an ICMP error for a SYN in `tcp_v4_err`). A relay that
 has run without reports may have another address, so its probes do not count.
+
+A model-run test found two ways around the first version (`control_fixes3/running_relay_looks_stopped.py`). One closed address
+of a dual-stack relay sufficed; now all that the leader can route to must be closed. Without `tls_fallback` the kernel resets
+TCP anyway, so a `reject` rule for UDP sufficed; such a relay now says so in its reports, and its probes do not count. A
+leader that has had no report of it, or only those of ec7ab6e, does not know that.
+
+The same test found that a relay on the leader's host uses up the stopped host's ICMP rate limit with its redials, so that
+releases took 173 to over 267 s (`control_fixes3/icmp_rate_limit_holds_calls.py`). TCP resets now bridge such gaps, but count
+only once a later probe gets both answers. That alone failed 2 of 4 runs, so the interval is random too. It also found that
+the last answer of a host that then went off held all later calls of its region. Stopped relays now decide for a region
+only if all its relays have drained.
 
 ## What failed
 
@@ -73,7 +83,7 @@ abandoned calls whose tickets list it; in a mesh with fewer than three other liv
 `ReleaseEvidenceTest.DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls` shows it.
 
 A relay looks stopped if its own host's firewall blocks its reports and trunks, and answers the leader with TCP resets and
-ICMP errors. Calls that only it carries can then be released, as in ec7ab6e.
+ICMP errors. Calls that only it carries can then be released.
 
 By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 

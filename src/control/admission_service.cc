@@ -531,8 +531,8 @@ std::vector<RelayContact> AdmissionService::list_lost_relays(Instant now) const 
   return contacts;
 }
 
-void AdmissionService::record_closed_ports(Instant probe_time, RelayId relay) {
-  if (get_ledger().get_directory()->contains(relay)) implementation_->registry.record_closed_ports(probe_time, relay);
+void AdmissionService::record_probe(Instant probe_time, RelayId relay, ProbeResult result) {
+  if (get_ledger().get_directory()->contains(relay)) implementation_->registry.record_probe(probe_time, relay, result);
 }
 
 void AdmissionService::poll(Instant now) {

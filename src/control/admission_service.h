@@ -67,8 +67,8 @@ class AdmissionService {
   std::optional<ControlUpdate> receive_load_report(Instant now, const LoadReport& report);
   // The relays that neither report nor are reachable, whose ports the driver probes. Empty on a follower.
   std::vector<RelayContact> list_lost_relays(Instant now) const;
-  // A probe that began at probe_time found that no process has the relay's ports.
-  void record_closed_ports(Instant probe_time, RelayId relay);
+  // probe_time is when the probe began.
+  void record_probe(Instant probe_time, RelayId relay, ProbeResult result);
   // Called at least every 100 ms. Releases abandoned calls, so take_batch follows.
   void poll(Instant now);
 

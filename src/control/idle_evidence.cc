@@ -12,15 +12,20 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
       directory_(directory),
       registry_(registry) {
   std::set<RelayId> known_relays = registry.get_reached_relays();
+  std::map<std::string, Instant> stopped_region_cutoffs;
   for (const auto& [id, contact] : directory) {
     known_relays.insert(id);
     Instant& region_cutoff = region_cutoffs_.try_emplace(contact.region, kNever).first->second;
-    if (!has_drained(id) || registry.find_stop_series(id) != nullptr)
+    if (!has_drained(id)) {
       region_cutoff = std::min(region_cutoff, get_relay_cutoff(id));
+    } else if (registry.find_stop_series(id) != nullptr) {
+      Instant& cutoff = stopped_region_cutoffs.try_emplace(contact.region, kDistantPast).first->second;
+      cutoff = std::max(cutoff, get_relay_cutoff(id));
+    }
   }
   // Only a relay that reports, or whose host answers, shows that its region is not partitioned.
   for (auto& [region, cutoff] : region_cutoffs_) {
-    if (cutoff == kNever) cutoff = kDistantPast;
+    if (cutoff == kNever) cutoff = stopped_region_cutoffs.try_emplace(region, kDistantPast).first->second;
   }
   std::optional<Instant> contact_coverage;
   Instant mesh_coverage = kNever;
@@ -35,7 +40,7 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
     const Instant coverage_time = state != nullptr ? state->get_coverage_time() : kDistantPast;
     if (registry.is_in_contact(now, id)) contact_coverage = std::min(contact_coverage.value_or(kNever), coverage_time);
     if (const StopSeries* stop_series = registry.find_stop_series(id)) {
-      add_coverage(stop_series->last_time, *stop_series);
+      add_coverage(stop_series->closed_time, *stop_series);
     } else if (state != nullptr) {
       add_coverage(coverage_time, state->series.back());
     } else {
@@ -89,7 +94,7 @@ Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {
   if (state == nullptr) return kDistantPast;
   const StopSeries* stop_series = registry_.find_stop_series(relay);
   // A firewall can imitate closed ports, so for the calls that are likely to use a relay they count only after a drain.
-  if (stop_series != nullptr && has_drained(relay)) return stop_series->last_time - idle_timeout_;
+  if (stop_series != nullptr && has_drained(relay)) return stop_series->closed_time - idle_timeout_;
   const Instant cutoff = state->get_coverage_time() - idle_timeout_;
   return cutoff >= state->get_continuity_start() ? cutoff : kDistantPast;
 }

@@ -97,12 +97,19 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   return true;
 }
 
-void RelayRegistry::record_closed_ports(Instant probe_time, RelayId relay) {
+void RelayRegistry::record_probe(Instant probe_time, RelayId relay, ProbeResult result) {
+  if (result == ProbeResult::kInconclusive) return;
   const Duration gap = probe_time - get_evidence_time(relay);
   // A relay that has run without reports may have other addresses than the probed ones.
   if (gap <= Duration{} || has_run_without_reports(relay)) return;
-  if (gap > kMaxContinuousGap) stop_series_.erase(relay);
-  stop_series_.try_emplace(relay, StopSeries{probe_time, probe_time, gap}).first->second.last_time = probe_time;
+  // Without a TCP listener, a firewall that rejects only UDP would make a running relay look stopped.
+  if (const RelayState* state = find_relay(relay); state != nullptr && !state->report.has_tls_fallback) return;
+  const auto [entry, is_new] = stop_series_.try_emplace(relay);
+  StopSeries& series = entry->second;
+  if (is_new || probe_time - series.last_time > kMaxContinuousGap)
+    series = {.first_time = probe_time, .preceding_gap = gap};
+  series.last_time = probe_time;
+  if (result == ProbeResult::kClosed) series.closed_time = probe_time;
 }
 
 void RelayRegistry::remove_relay(RelayId relay) {
@@ -119,7 +126,7 @@ const RelayState* RelayRegistry::find_relay(RelayId relay) const {
 
 const StopSeries* RelayRegistry::find_stop_series(RelayId relay) const {
   const auto found = stop_series_.find(relay);
-  return found == stop_series_.end() ? nullptr : &found->second;
+  return found == stop_series_.end() || found->second.closed_time == kDistantPast ? nullptr : &found->second;
 }
 
 Instant RelayRegistry::get_report_time(RelayId relay) const {
@@ -129,7 +136,7 @@ Instant RelayRegistry::get_report_time(RelayId relay) const {
 
 Instant RelayRegistry::get_evidence_time(RelayId relay) const {
   const StopSeries* series = find_stop_series(relay);
-  return series != nullptr ? series->last_time : get_report_time(relay);
+  return series != nullptr ? series->closed_time : get_report_time(relay);
 }
 
 bool RelayRegistry::has_run_without_reports(RelayId relay) const {

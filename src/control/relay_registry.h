@@ -28,11 +28,15 @@ struct ReportSeries {
   std::array<Instant, kCallSliceCount> slice_report_times;
 };
 
-// The probes that have found a relay's ports closed since its last report, or since a long gap. Each shows that the
-// relay carried no call at that time.
+// A host limits its rate of ICMP errors, so the probe of a stopped relay can have kTcpRefused for a while.
+enum class ProbeResult : uint8_t { kInconclusive, kTcpRefused, kClosed };
+
+// The refused probes since a relay's last report, or since a long gap.
 struct StopSeries {
   Instant first_time;
   Instant last_time;
+  // That of the last kClosed. The relay carried no call from first_time until then.
+  Instant closed_time = kDistantPast;
   // As in ReportSeries.
   Duration preceding_gap;
 };
@@ -68,11 +72,12 @@ class RelayRegistry {
   bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
   // For a report that arrived before the ledger was complete. The relay has reported.
   void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
-  void record_closed_ports(Instant probe_time, RelayId relay);
+  void record_probe(Instant probe_time, RelayId relay, ProbeResult result);
   void remove_relay(RelayId relay);
 
   const std::map<RelayId, RelayState>& get_relays() const { return relays_; }
   const RelayState* find_relay(RelayId relay) const;
+  // nullptr unless the series has a closed_time.
   const StopSeries* find_stop_series(RelayId relay) const;
   // Whether another relay has just reported a usable trunk to `relay`, which itself may never have reported.
   bool is_reachable(Instant now, RelayId relay) const;

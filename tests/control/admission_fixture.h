@@ -39,7 +39,7 @@ class AdmissionFixture : public testing::Test {
 
   void probe_lost_relays() {
     for (const RelayContact& contact : service_->list_lost_relays(now_)) {
-      if (responsive_hosts_.contains(contact.id)) service_->record_closed_ports(now_, contact.id);
+      if (responsive_hosts_.contains(contact.id)) service_->record_probe(now_, contact.id, probe_result_);
     }
   }
 
@@ -96,8 +96,9 @@ class AdmissionFixture : public testing::Test {
   SyntheticMesh mesh_;
   // These run, but their reports do not arrive.
   std::set<RelayId> silent_relays_;
-  // While one of these relays is lost, its host answers that its ports are closed. Other hosts answer nothing.
+  // While one of these relays is lost, its host answers with probe_result_. Other hosts answer nothing.
   std::set<RelayId> responsive_hosts_;
+  ProbeResult probe_result_ = ProbeResult::kClosed;
   AdmissionConfig config_{.keys = {{{.id = 1, .secret = {1}}}}};
   SeededEntropy entropy_{1};
   Instant now_{1000s};

@@ -179,6 +179,37 @@ TEST_F(ReleaseEvidenceTest, RelayThatRanWithoutReportsMayHaveLeftItsClosedPortsF
   EXPECT_FALSE(wait_for_release());
 }
 
+TEST_F(ReleaseEvidenceTest, RelayWithoutTlsFallbackMayRunBehindPortsThatLookClosed) {
+  responsive_hosts_ = {2};
+  admit_call();
+  mesh_.get_report(2).has_tls_fallback = false;
+  drain_relay(2);
+  EXPECT_FALSE(wait_for_release());
+}
+
+TEST_F(ReleaseEvidenceTest, TcpResetsCountOnlyOnceAnIcmpErrorConfirmsThem) {
+  responsive_hosts_ = {2};
+  probe_result_ = ProbeResult::kTcpRefused;
+  admit_call();
+  drain_relay(2);
+  EXPECT_FALSE(wait_for_release());
+  probe_result_ = ProbeResult::kClosed;
+  run_for(kLoadReportInterval);
+  probe_result_ = ProbeResult::kTcpRefused;
+  run_for(config_.idle_timeout / 4 + 1s);
+  EXPECT_FALSE(has_call("one"));
+}
+
+TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostGoesOffLaterHoldsNoNewCallOfItsRegion) {
+  responsive_hosts_ = {2};
+  start_mesh();
+  drain_relay(2);
+  run_for(10s);
+  responsive_hosts_ = {};
+  admit_call();
+  EXPECT_TRUE(wait_for_release());
+}
+
 // The leader gets the same messages as in CallersMayFirstJoinOnARelayOfTheirTicketsThatRestartedBehindAPartition.
 TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls) {
   admit_call();

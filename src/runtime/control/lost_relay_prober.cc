@@ -3,26 +3,24 @@
 namespace wovenline {
 namespace {
 
-// By default, Linux sends one ICMP error a second to each destination.
-constexpr Duration kProbeInterval = 1s;
+// By default, Linux sends one ICMP error a second to each destination. The interval is random, because the periodic
+// redials of a relay on this host could otherwise get every one.
+constexpr Duration kMinProbeInterval = 500ms;
+constexpr Duration kMaxProbeInterval = 1500ms;
 
 }  // namespace
 
 Duration LostRelayProber::run_round() {
-  std::vector<RelayId> stopped_relays;
-  for (auto& [relay, probe] : std::exchange(probes_, {})) {
-    if (probe.read_is_closed()) stopped_relays.push_back(relay);
-  }
+  std::map<RelayId, ProbeResult> results;
+  for (auto& [relay, probe] : std::exchange(probes_, {})) results[relay] = probe.read_result();
   std::vector<RelayContact> lost_relays;
   replicator_.modify_service([&](AdmissionService& service, Instant now) {
-    for (const RelayId relay : stopped_relays) service.record_closed_ports(probe_time_, relay);
+    for (const auto& [relay, result] : results) service.record_probe(probe_time_, relay, result);
     lost_relays = service.list_lost_relays(now);
     probe_time_ = now;
   });
-  for (const RelayContact& contact : lost_relays) {
-    for (const SocketAddress& address : contact.addresses) probes_.emplace_back(contact.id, address);
-  }
-  return kProbeInterval;
+  for (const RelayContact& contact : lost_relays) probes_.emplace_back(contact.id, contact);
+  return random_.draw_duration(kMinProbeInterval, kMaxProbeInterval);
 }
 
 }  // namespace wovenline

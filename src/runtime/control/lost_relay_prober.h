@@ -18,6 +18,7 @@ class LostRelayProber {
   LedgerReplicator& replicator_;
   std::vector<std::pair<RelayId, PortProbe>> probes_;
   Instant probe_time_;
+  Random random_{SystemEntropy().draw_integer()};
   PeriodicThread thread_{[this] { return run_round(); }};
 };
 

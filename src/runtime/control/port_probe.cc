@@ -2,6 +2,7 @@
 
 #include <linux/errqueue.h>
 
+#include <algorithm>
 #include <cstring>
 #include <optional>
 
@@ -10,7 +11,7 @@
 namespace wovenline {
 namespace {
 
-// The socket queues its ICMP errors. It is not open after a failure, so the port then does not count as closed.
+// The socket queues its ICMP errors. It is not open after a failure.
 FileDescriptor connect_socket(const SocketAddress& address, int type) {
   FileDescriptor socket = open_socket(get_family(address.ip), type);
   const KernelAddress target = to_kernel_address(address, get_family(address.ip));
@@ -38,15 +39,24 @@ std::optional<IpAddress> read_icmp_error_source(const FileDescriptor& socket) {
 
 }  // namespace
 
-PortProbe::PortProbe(const SocketAddress& address)
-    : ip_(address.ip), tcp_socket_(connect_socket(address, SOCK_STREAM)) {
-  if (tcp_socket_.is_open()) udp_socket_ = connect_socket(address, SOCK_DGRAM);
-  if (udp_socket_.is_open()) send(udp_socket_.get(), "", 0, 0);
+PortProbe::PortProbe(const RelayContact& contact) {
+  for (const SocketAddress& address : contact.addresses) {
+    FileDescriptor tcp_socket = connect_socket(address, SOCK_STREAM);
+    if (!tcp_socket.is_open()) continue;
+    targets_.push_back({address.ip, std::move(tcp_socket), connect_socket(address, SOCK_DGRAM)});
+    send(targets_.back().udp_socket.get(), "", 0, 0);
+  }
 }
 
-bool PortProbe::read_is_closed() {
-  return read_is_refused(udp_socket_) && read_icmp_error_source(udp_socket_) == ip_ && read_is_refused(tcp_socket_) &&
-         !read_icmp_error_source(tcp_socket_);
+ProbeResult PortProbe::read_result() {
+  const auto has_tcp_reset = [](const Target& target) {
+    return read_is_refused(target.tcp_socket) && !read_icmp_error_source(target.tcp_socket);
+  };
+  const auto has_udp_refusal = [](const Target& target) {
+    return read_is_refused(target.udp_socket) && read_icmp_error_source(target.udp_socket) == target.ip;
+  };
+  if (targets_.empty() || !std::ranges::all_of(targets_, has_tcp_reset)) return ProbeResult::kInconclusive;
+  return std::ranges::all_of(targets_, has_udp_refusal) ? ProbeResult::kClosed : ProbeResult::kTcpRefused;
 }
 
 }  // namespace wovenline
