@@ -35,8 +35,22 @@ The queue was gone 0.1 s later, but their senders needed over a second to resume
 
 A worker that has hardly run now sheds only video for the first five samples of its queue. That seed's gap is 280 ms, and
 `CpuBudgetTest.ShedsCallsForConsecutiveStallsOnlyOnceTheyLast` is the test. A lasting loss of most of the CPU sheds calls up to 0.2 s later.
-Whether the real runs had this cause is not proven. A herd under a lasting CPU limit still loses audio; `herd_on_busy_relays.toml` is
-expected to fail.
+Whether the real runs had this cause is not proven.
+
+A herd under a lasting CPU limit lost its audio in the 0.2 s after the fault, although its relays kept up. Small batches and video held
+their load near 1, so their recovery budget held 20 ms of work. The replay emptied it, and the copies on second routes were refused. It now
+holds at least 100 ms while the worker is not overloaded; `CpuBudgetTest.BusyWorkerHasTheBudgetForAFailoverUnlessItsQueueIsLong` is the
+test. Bad windows of `herd_on_busy_relays.toml`, simulated, as means of 12 seeds:
+
+| Variant | Load of 130% | 150% | 170% |
+|---|---|---|---|
+| Before | 5.8% | 31% | 47% |
+| Replayed audio may overdraw the budget | 5.8% | 31% | 47% |
+| At least 50 ms | | 14% | 23% |
+| 100 ms (chosen) | 0% | 3.8% | 9.2% |
+| 200 ms | | 0.1% | 16% |
+
+It costs 3 to 5 points of video0 at 150 and 170%. At 170%, 5 of 12 seeds still fail, so that scenario is still expected to fail.
 
 ## Test
 

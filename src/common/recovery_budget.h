@@ -11,11 +11,12 @@ namespace wovenline {
 class RecoveryBudget {
  public:
   // capacity is the cores that the worker gets while it is busy, and load is the share of that in use. Until the first
-  // call there is no limit, which suits a driver whose work takes no time.
-  void set_capacity(double capacity, double load) {
+  // call there is no limit, which suits a driver whose work takes no time. At any load, the bucket holds the work of
+  // min_burst_time.
+  void set_capacity(double capacity, double load, CpuTime min_burst_time = {}) {
     is_limited_ = true;
     rate_ = capacity * (kGuaranteedShare + kSpareShare * (1 - load));
-    depth_ = rate_ * kBurstTime;
+    depth_ = std::max(rate_ * kBurstTime, capacity * min_burst_time);
   }
 
   bool has_budget(Instant now, CpuWork work) {

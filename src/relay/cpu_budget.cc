@@ -71,6 +71,10 @@ constexpr double kMinRestoreShare = 0.003;
 // Those shares are of the carried packets, or of this much of the offered ones, so that a deep cut ends as quickly.
 constexpr double kMinRestoreBase = 0.6;
 
+// Small batches and video keep the load near 1 long before audio is at risk. Such a worker can still fall behind by
+// this much once, for the copies and detours of a failover.
+constexpr Duration kMinRecoveryBurstTime = 100ms;
+
 // A shortage ends when the worker has carried all calls for this long without larger batches.
 constexpr Duration kSettlingTime = 2s;
 // Restored calls may still be stopped at their other relay. Their CPU is kept until this share of the audio is back.
@@ -92,7 +96,8 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   const std::pair previous_state(limit_, has_audio_shortage_);
   load_ += kLoadSmoothing * (sample.load - load_);
   cpu_use_ += kLoadSmoothing * (to_seconds(sample.cpu_time) / to_seconds(sample.interval) - cpu_use_);
-  recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load));
+  recovery.set_capacity(cpu_use_ < load_ ? cpu_use_ / load_ : 1, std::max(get_load(), sample.load),
+                        is_overloaded(now) ? 0ms : kMinRecoveryBurstTime);
   std::shift_right(samples_.begin(), samples_.end(), 1);
   samples_.front() = sample;
   const bool has_queue = sample.queue_delay >= kVideoQueueDelay || get_drop_share(sample) >= kMinDropShare;

@@ -93,6 +93,19 @@ TEST_F(CpuBudgetTest, RepeatsACutOnlyAfterThePeersOfItsCallersHaveStopped) {
   EXPECT_LE(count_carried_calls(), 2);
 }
 
+TEST_F(CpuBudgetTest, BusyWorkerHasTheBudgetForAFailoverUnlessItsQueueIsLong) {
+  const auto count_copies = [&] {
+    int copy_count = 0;
+    for (RecoveryBudget recovery = budget.recovery; recovery.try_spend(now, CpuWork::kCopy);) ++copy_count;
+    return copy_count;
+  };
+  run_for(3s, 0.99);
+  EXPECT_GE(count_copies() * get_cpu_cost(CpuWork::kCopy), 45ms);
+  budget.record_socket_delay(now, 60ms);
+  record_backlog(60ms);
+  EXPECT_LE(count_copies() * get_cpu_cost(CpuWork::kCopy), 15ms);
+}
+
 TEST_F(CpuBudgetTest, StaysSaturatedWhileRestoredCallsHaveNotResumed) {
   run_for(2s, 0.5);
   run_for(2s, 2);
