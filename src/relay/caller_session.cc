@@ -85,8 +85,17 @@ bool CallerSession::replace_attached_session() {
       policed_packets_ += attached->policed_packets_;
     }
     attached->finish_recording(SessionEnd::kReplaced);
-    std::is_gt(order) ? attached->close_as_replaced() : attached->close_connection(0s);
+    if (std::is_gt(order)) {
+      attached->close_as_replaced();
+    } else if (std::is_eq(order) || instance_start_.instance_id == 0 || attached->instance_start_.instance_id == 0) {
+      attached->close_connection(0s);
+    } else {
+      // Its next heartbeat repeats the comparison. Its caller would take a close for a failure of this relay.
+      attached->is_superseded_ = true;
+      attached->attachment_deadline_ = worker_.now + kAttachmentTimeout;
+    }
   }
+  is_superseded_ = false;
   attachment_deadline_ = kNever;
   synchronize_rates();
   parts_.callers.add_session(*this);
@@ -143,7 +152,7 @@ bool CallerSession::send_compressed_packet(Packet& packet, const MessageOptions&
 void CallerSession::handle_packet(Packet& packet) {
   PacketHeader& header = packet.header;
   // A Detach can overtake the last audio and the last report.
-  if (is_closed() && !has_detached_) return;
+  if ((is_closed() && !has_detached_) || is_superseded_) return;
   if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }
@@ -268,6 +277,10 @@ bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOpt
 bool CallerSession::handle_control_message(Bytes message) {
   const std::optional<UplinkMessage> request = decode_message<UplinkMessage>(message);
   if (!request) return false;
+  if (is_superseded_ && !std::holds_alternative<CallerHeartbeat>(*request)) {
+    if (std::holds_alternative<Detach>(*request)) close_connection(0s);
+    return true;
+  }
   const bool is_accepted = !is_closed() || (may_confirm_close_ && std::holds_alternative<Detach>(*request));
   if (is_accepted && participant_->control_message_bucket.take_tokens(worker_.now, 1, kMaxControlMessagesPerSecond)) {
     std::visit([this](const auto& alternative) { handle_request(alternative); }, *request);

@@ -116,6 +116,8 @@ class CallerSession final : public Connection {
   ServiceState service_;
   bool allows_bypass_ = false;
   bool has_detached_ = false;
+  // Another instance has taken over, but may prove to be the older one.
+  bool is_superseded_ = false;
   // This standby is closed, but a repeated Detach can still name it as confirming_relay.
   bool may_confirm_close_ = false;
   uint32_t state_sequence_ = 0;

@@ -5,6 +5,8 @@ namespace {
 
 // A cause that returns within this time continues its entry, so that a layer that flaps does not fill the list.
 constexpr uint32_t kMaxInterruptionMs = 2000;
+// Two heartbeats. After a longer silence, the caller moved while it could not reach this relay.
+constexpr Duration kMaxMoveDelay = 1s;
 
 }  // namespace
 
@@ -51,7 +53,8 @@ void SessionRecorder::record_degradation(const Degradation& degradation) {
 }
 
 SessionSummary SessionRecorder::take_summary(Instant now, const CallerDetails& details, SessionEnd end) {
-  if (end != SessionEnd::kLost && end != SessionEnd::kReplaced) record_state(now, details);
+  const bool is_late_move = end == SessionEnd::kMoved && now - start_time_ - summary_.duration_ms * 1ms > kMaxMoveDelay;
+  if (end != SessionEnd::kLost && end != SessionEnd::kReplaced && !is_late_move) record_state(now, details);
   summary_.end = end;
   summary_.age_ms = (now - start_time_) / 1ms - summary_.duration_ms;
   summary_.downlink_bytes = details.downlink_bytes - initial_downlink_bytes_;

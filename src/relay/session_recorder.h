@@ -12,7 +12,7 @@ class SessionRecorder {
   SessionRecorder(Instant now, const CallerDetails& details);
 
   void record_state(Instant now, const CallerDetails& details);
-  // No other call follows. A lost or replaced session ends at its last record_state.
+  // No other call follows. A lost or replaced session, or one whose move is heard late, ends at its last record_state.
   SessionSummary take_summary(Instant now, const CallerDetails& details, SessionEnd end);
 
  private:

@@ -64,6 +64,33 @@ TEST_P(SecondInstanceTest, LosesNothingWhenTheSuspendedFirstResumes) {
   expect_replacement(first, newer);
 }
 
+TEST_F(ParticipantTest, ReplacementWithinSecondsCountsNoFailover) {
+  MemoryMesh::Caller* older = &first;
+  mesh.run_for(2s);
+  for (Duration delay = 2s; delay < 3s; delay += 70ms) {
+    MemoryMesh::Caller& newer = open_first_ticket();
+    mesh.run_for(delay);
+    EXPECT_EQ(older->client->get_status_reason(), StatusReason::kReplaced);
+    EXPECT_EQ(older->client->get_statistics().failover_count, 0);
+    mesh.close_caller(*std::exchange(older, &newer));
+  }
+}
+
+TEST_F(ParticipantTest, ClosingTheOlderInstanceJustAfterItsReplacementKeepsTheCall) {
+  MemoryMesh::Caller* older = &first;
+  mesh.run_for(2s);
+  for (Duration delay = 20ms; delay < 1s; delay += 70ms) {
+    MemoryMesh::Caller& newer = open_first_ticket();
+    mesh.run_for(delay);
+    mesh.close_caller(*std::exchange(older, &newer));
+    for (int step = 0; step < 100; ++step) {
+      mesh.run_for(20ms);
+      ASSERT_NE(second.client->get_status_reason(), StatusReason::kCallEnded) << delay / 1ms;
+    }
+    EXPECT_EQ(mesh.measure_delivery(second, newer, 1s)[0], 1);
+  }
+}
+
 TEST_F(ParticipantTest, ExactlyOneOfTwoSimultaneousInstancesSurvivesJitter) {
   Random random(1);
   mesh.filter = [&](MemoryMesh::Datagram& datagram) {

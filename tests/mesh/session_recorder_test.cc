@@ -23,6 +23,16 @@ TEST(SessionRecorderTest, FlappingLayerIsOneEntryAndALayerThatIsNotAdmittedIsNon
   EXPECT_EQ(summary.age_ms, 10'000);
 }
 
+TEST(SessionRecorderTest, MoveThatIsHeardLateDoesNotExtendTheSession) {
+  const auto measure_duration_ms = [](Duration move_time) {
+    SessionRecorder recorder(Instant{}, make_details(3));
+    recorder.record_state(Instant{7s}, make_details(3));
+    return recorder.take_summary(Instant{move_time}, make_details(3), SessionEnd::kMoved).duration_ms;
+  };
+  EXPECT_EQ(measure_duration_ms(7400ms), 7400);
+  EXPECT_EQ(measure_duration_ms(15s), 7000);
+}
+
 TEST(SessionRecorderTest, LongestDegradationOutlastsManyShortOnes) {
   SessionRecorder recorder(Instant{}, make_details(3));
   for (int second = 0; second < 300; ++second)
