@@ -83,7 +83,12 @@ abandoned calls whose tickets list it; in a mesh with fewer than three other liv
 `ReleaseEvidenceTest.DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls` shows it.
 
 A relay looks stopped if its own host's firewall blocks its reports and trunks, and answers the leader with TCP resets and
-ICMP errors. Calls that only it carries can then be released.
+ICMP errors. Calls that only it carries can then be released
+(`FirewallThatImitatesClosedPortsIsExpectedToReleaseALiveCall`). For a leader without an IPv6 route, false answers over IPv4
+suffice. A model-run test showed that in 2 of 2 runs, in which ec7ab6e kept the call. Requiring both families would hold
+calls after every drain in such a mesh.
+
+A drained relay with `tls_fallback = false` holds calls like one whose host is off, unlike in ec7ab6e.
 
 By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 

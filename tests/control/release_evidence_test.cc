@@ -210,6 +210,15 @@ TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostGoesOffLaterHoldsNoNewCallOfIts
   EXPECT_TRUE(wait_for_release());
 }
 
+TEST_F(ReleaseEvidenceTest, FirewallThatImitatesClosedPortsIsExpectedToReleaseALiveCall) {
+  responsive_hosts_ = {2};
+  admit_call();
+  drain_relay(2);
+  // It has started again behind that firewall, so its reports do not arrive.
+  mesh_.get_report(2).active_calls = {{call_id_}};
+  report_expected_failure(wait_for_release(), "a call is released although a relay that looks stopped carries it");
+}
+
 // The leader gets the same messages as in CallersMayFirstJoinOnARelayOfTheirTicketsThatRestartedBehindAPartition.
 TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls) {
   admit_call();
