@@ -61,7 +61,7 @@ A model-run test found that one direction of a call stayed silent for minutes if
 | Cause | Fix | Test |
 |---|---|---|
 | Each relay counted from its own wall clock's step. The later region gave no notice, because its neighbours no longer reported a step by then. | Two spare bits of the probe say that a step is due, and that it is announced. A relay with the same step adopts that schedule, and one without NTP repeats the notice. | `staggered_clock_step_on_a_long_call.toml`: 2,280 ms before, 21 ms now |
-| The peer's samples were 145 ms wide, so the step contradicted none. It reported no step, and the caller kept covering the old time. | A caller also reports a step for a minute after both bounds of a sample have moved by 10 ms in one direction. Queues and jitter move them apart. | `UnannouncedStepOfBothRelaysIsCoveredBriefly...`, and `ChangingRoundTripOfThePeerIsNotTakenForAStep` against the converse |
+| The peer's samples were 145 ms wide, so the step contradicted none. It reported no step, and the caller kept covering the old time. | A caller also reports a step for a minute after both bounds of a sample have moved by 10 ms in one direction, during a notice or at the end of 20 s of wide intervals. | `UnannouncedStepOfBothRelaysIsCoveredBriefly...`, and `ChangingRoundTripOfThePeerIsNotTakenForAStep` against the converse |
 | After a reopening, a caller kept using the peer's clock at a high cost until the notice ended. | A spare bit of the offer says that the sender's relay has taken the step. Once both have, the cheaper scale wins. | `LongCallReturnsToMeshTimeAfterTheStep...` |
 
 On real processes the original case now has 100% in every window. With relays of ec7ab6e it loses 17 s, as does that release's SDK. Reopened calls resume when those of ec7ab6e do (`reopen_around_step.py`).
@@ -70,14 +70,19 @@ Simulated with delay spikes, a step of -100 ms that one region took 100 s later 
 `CoversBothScalesBrieflyAfterContradictingSample` is again the test of ec7ab6e, and describes `CallerClock`'s default. A call still asks for the long cover of K22, so the first new test checks the same limit
 of 2 s for a call in which both relays step. If only one steps, that limit would admit late packets.
 
-**Cost.** A change of access routes that shortens one direction and lengthens the other looks like a step. If the peer's relay reboots with a false clock in that direction within the minute, the peer does not cover it.
+**Cost.** A queue on the access link at just those times can look like a step. If the peer's relay reboots with a false clock within the minute, the peer does not cover it.
 
 **What failed.** Discarding the old samples at the step (see K207) gave calls with two 70 ms access links a gap of 480 ms, because their round trip forbade the peer's clock. That clock is now always used if it
 cost nothing before the step. Ending the cover whenever the peer's round trip exceeds the step was rejected unbuilt: a peer that has kept the old time would then pass too.
 
+The first version looked for a shift in every sample, and kept the earlier samples. A model-run test showed late packets from both: a download followed by an upload passed for a step
+(`call_fixes3/clocks/queue_looks_like_step.py`), and a caller behind a queue reported a step while it still had the old time (`step_matrix.py` with relays of ec7ab6e). The samples are now discarded at each shift and after
+the wide intervals. A queue can hide even the shift, which left the peer covering for good, so such a caller says that it may have missed a step. `DownloadAndThenUpload...` and `SamplesFromBeforeAQueueDoNotOutlastAStepWithoutNotice` check these.
+An outvoted relay steps without wide intervals, so behind a queue, or without any notice, a small step of such a relay can still go unreported.
+
 **A region that stays behind.** A notice made a caller give up the old time, although its peer's relay might never follow. With a step of -100 ms and delay spikes, 422 packets were late (446 on ec7ab6e; simulated).
 The cover now ends only on the peer's word, as after a step without notice, and none is late: `running_calls_outlive_a_partial_clock_step.toml` and `AnnouncedStepStaysCoveredIf...`. That first gave a gap of
-12 s, because the covered bounds made the peer's clock seem affordable; it is no longer chosen by that estimate if only one primary steps. A step of 60 ms is barely outside the drift of the holdover, and still gives 82 late packets in place of 267.
+12 s, because the covered bounds made the peer's clock seem affordable; it is no longer chosen by that estimate if only one primary steps. Late packets also remained if a delayed sample replaced the old ones without contradicting them, so the next samples are compared with those too (`AnnouncedStepStaysCoveredIfItsFirstSampleIsDelayed`).
 
 **What remains.** A region that steps only after the others have followed, or never, splits the mesh. If it is outvoted, its long calls have no audio until its wall clocks step
 (`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time, and packets of later calls can be late by the step (`distant_region_misses_a_small_clock_step.toml`). A caller that opens during the 30 s of wide intervals has only those, so one direction of a long call is silent until the step, as on ec7ab6e.

@@ -1,5 +1,7 @@
 #include "clock/call_clock.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
@@ -30,6 +32,10 @@ constexpr Duration kMaxStepDelay = 20s;
 constexpr Duration kMaxStepPropagationDelay = 3s;
 // Relays follow a shared step only after two minutes, so a notice this soon after a step is for that same step.
 constexpr Duration kMinStepInterval = 2min;
+// Jitter moves a sample's bounds apart, and drift moves them by less than this.
+constexpr Duration kMinShiftDistance = 10ms;
+// Outlasts the time between two relays' steps.
+constexpr Duration kShiftLifetime = 1min;
 
 // nullopt if second is absent or contradicts first.
 std::optional<TimeBounds> intersect_bounds(const TimeBounds& first, const std::optional<TimeBounds>& second) {
@@ -59,7 +65,9 @@ void CallClock::add_sample(const ClockSample& sample) {
                               now - pending_step_time_ <= kMinStepInterval;
   if (completes_step) completed_step_time_ = now;
   // A long round trip can hide the step, so the samples of the old time must not wait for a contradiction.
-  const bool has_outdated_samples = completes_step && now - mesh_clock_.get_step_time() > kMaxStepDelay;
+  const bool may_have_stepped = sample.is_from_primary && !is_wide && detect_hidden_step(sample);
+  const bool has_outdated_samples =
+      (completes_step || may_have_stepped) && now - mesh_clock_.get_step_time() > kMaxStepDelay;
   const SampleRetention retention = has_outdated_samples ? SampleRetention::kDiscard : SampleRetention::kExpire;
   if (const std::optional<TimeBounds> known = mesh_clock_.get_bounds(now);
       known && sample.is_from_primary && now - sample.request_time >= known->get_width() + kMinHoldoverQueueDelay &&
@@ -91,10 +99,30 @@ void CallClock::add_sample(const ClockSample& sample) {
   if (bounds && sample.is_from_primary && now - step_notice_time_ > kWideSampleLifetime) {
     const MeshTime origin{now.time_since_epoch()};
     offset_before_notice_ = {{bounds->earliest - origin, bounds->latest - origin}, now};
+    if (!is_wide) steady_offset_ = offset_before_notice_;
   }
   if (is_wide && (!bounds || bounds->get_width() >= now - sample.request_time + kMinWideInterval)) {
     wide_bounds_time_ = now;
   }
+}
+
+// A step that is smaller than the round trip only shifts both bounds of a sample. So does a queue that changes its
+// direction, so a shift counts only where a step is to be expected: during a notice, or after the wide intervals.
+bool CallClock::detect_hidden_step(const ClockSample& sample) {
+  const Instant now = sample.reply_time;
+  const bool ends_wide_period = now - std::exchange(precise_primary_time_, now) >= kMaxStepDelay;
+  if (!steady_offset_ || (!ends_wide_period && now - step_notice_time_ > kWideSampleLifetime)) return ends_wide_period;
+  const OffsetInterval known = steady_offset_->get_offset_at(now);
+  const OffsetInterval offset = to_exchange(sample.request_time, sample.relay_time, now).get_offset();
+  // A queue can hide even the shift.
+  if (ends_wide_period && offset.get_width() >= known.get_width() + kMinWideInterval)
+    missed_step_end_time_ = now + kShiftLifetime;
+  const auto [least, greatest] = std::minmax({offset.min - known.min, offset.max - known.max});
+  if (least < kMinShiftDistance && greatest > -kMinShiftDistance) return ends_wide_period;
+  shift_distance_ = least > 0us ? least : greatest;
+  shift_time_ = now;
+  steady_offset_.reset();
+  return true;
 }
 
 void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc, Instant end_time) {
@@ -104,7 +132,7 @@ void CallClock::add_application_sample(Instant start_time, const TimeBounds& utc
 void CallClock::discard_holdover(Instant now) {
   if (now - wide_sample_time_ > kWideSampleLifetime) return;
   mesh_clock_ = asserted_clock_ = CallerClock(StepCoverage::kUntilAccepted);
-  offset_before_notice_.reset();
+  offset_before_notice_ = steady_offset_ = std::nullopt;
   wide_bounds_time_ = now;
 }
 
@@ -221,11 +249,12 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
   } else if (!relay_offset->widen_by(kMaxOfferedClockError).contains(offered_clocks_.front().offset)) {
     offered_clocks_ = {{to_offered_scale(random()), relay_offset->max}, offered_clocks_.front()};
   }
+  const bool reports_shift = shift_time_ > std::max(mesh_clock_.get_step_time(), now - kShiftLifetime);
+  const Duration step_distance = reports_shift ? shift_distance_ : mesh_clock_.get_step_distance();
   ClockOffer offer{.scale = offered_clocks_.front().scale,
                    .time = MeshTime{now.time_since_epoch() + offered_clocks_.front().offset},
                    .requests_offer = now - wide_bounds_time_ <= kWideSampleLifetime,
-                   .has_stepped_back = mesh_clock_.get_apparent_step_distance(now) < 0us,
-                   .has_stepped_forward = mesh_clock_.get_apparent_step_distance(now) > 0us,
+                   .has_stepped_back = step_distance<0us, .has_stepped_forward = step_distance> 0us,
                    .reports_steps = true,
                    .may_have_missed_step = now < missed_step_end_time_,
                    .is_after_step = is_after_step(now)};

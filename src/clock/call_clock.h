@@ -104,6 +104,8 @@ class CallClock {
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
   // While the primary announces a step: bounds on the mesh time before it.
   std::optional<TimeBounds> get_bounds_before_step(Instant now) const;
+  // For a precise sample of the primary. Returns true if the earlier samples may be of another time.
+  bool detect_hidden_step(const ClockSample& sample);
   // See ClockOffer::is_after_step.
   bool is_after_step(Instant now) const;
   // Whether the peer's clock is still needed during a notice, and leaves margin of the deadline.
@@ -125,6 +127,11 @@ class CallClock {
   Instant completed_step_time_ = kDistantPast;
   // Mesh time minus local time before the notice. Later samples can narrow to the new time without a contradiction.
   std::optional<DriftingInterval> offset_before_notice_;
+  // The same from the primary's last precise sample, until a sample is shifted against it.
+  std::optional<DriftingInterval> steady_offset_;
+  Instant precise_primary_time_ = kDistantPast;
+  Instant shift_time_ = kDistantPast;
+  Duration shift_distance_{};
   // The uncertainty before the step. It stands for the delay of both access links, which a stamp's gain excludes.
   Duration step_access_cost_{};
   TimeScaleId peer_scale_ = kMeshScale;

@@ -8,11 +8,6 @@ namespace {
 constexpr Duration kTransitionDuration = 1500ms;
 // Past this move, a packet stamped on the other scale appears late or from the future, and is dropped either way.
 constexpr Duration kMaxTransitionDistance = 2s;
-// Jitter and queues move a sample's bounds apart. For both to move by this much in one direction, one delay must fall
-// that far below its recent minimum while the other rises.
-constexpr Duration kMinShiftDistance = 10ms;
-// Outlasts the time between two relays' steps. It is limited because a change of routes can also shift the samples.
-constexpr Duration kShiftLifetime = 1min;
 
 }  // namespace
 
@@ -23,36 +18,32 @@ void CallerClock::add_sample(Instant request_time, const TimeBounds& relay_time,
     return;
   }
   const std::optional<OffsetInterval> old_offset = get_offset(reply_time);
-  const std::optional<OffsetInterval> old_samples = filter_.get_interval(reply_time);
-  const TimestampExchange exchange = to_exchange(request_time, relay_time, reply_time);
+  std::optional<OffsetInterval> old_samples = filter_.get_interval(reply_time);
   if (retention == SampleRetention::kDiscard) filter_ = {};
-  filter_.add_exchange(exchange, retention == SampleRetention::kHold);
+  filter_.add_exchange(to_exchange(request_time, relay_time, reply_time), retention == SampleRetention::kHold);
   const std::optional<OffsetInterval> new_samples = filter_.get_interval(reply_time);
   if (!old_offset || !old_samples || !new_samples) return;
+  if (discarded_offset_ && reply_time - discarded_offset_->time > OffsetFilter::kWindow) discarded_offset_.reset();
+  if (retention == SampleRetention::kDiscard && !discarded_offset_) discarded_offset_ = {*old_samples, reply_time};
+  if (discarded_offset_ && !discarded_offset_->get_offset_at(reply_time).overlaps(*new_samples)) {
+    old_samples = discarded_offset_->get_offset_at(reply_time);
+    discarded_offset_.reset();
+  }
   const DriftingInterval original = original_offset_.value_or(DriftingInterval{*old_samples, reply_time});
   const bool is_disputed = coverage_ == StepCoverage::kUntilAccepted &&
                            !original.get_offset_at(reply_time).overlaps(*new_samples) &&
                            std::chrono::abs(new_samples->min - original.offset.min) <= kMaxTransitionDistance;
   original_offset_ = is_disputed ? std::optional(original) : std::nullopt;
   if (old_samples->overlaps(*new_samples)) {
-    detect_shift(*old_samples, exchange);
     if (retention != SampleRetention::kDiscard) return;
   } else {
-    step_time_ = shift_expiry_time_ = reply_time;
+    step_time_ = reply_time;
     step_distance_ =
         new_samples->min > old_samples->max ? new_samples->min - old_samples->max : new_samples->max - old_samples->min;
   }
   const bool is_near = std::chrono::abs(new_samples->min - old_offset->min) <= kMaxTransitionDistance;
   previous_offset_ = old_offset->widen_by(2 * get_max_drift(kTransitionDuration));
   transition_end_time_ = is_near ? reply_time + kTransitionDuration : kDistantPast;
-}
-
-void CallerClock::detect_shift(const OffsetInterval& known, const TimestampExchange& exchange) {
-  const OffsetInterval sample = exchange.get_offset();
-  const auto [least, greatest] = std::minmax({sample.min - known.min, sample.max - known.max});
-  if (least < kMinShiftDistance && greatest > -kMinShiftDistance) return;
-  shift_distance_ = least > 0us ? least : greatest;
-  shift_expiry_time_ = exchange.reply_time + kShiftLifetime;
 }
 
 std::optional<OffsetInterval> CallerClock::get_offset(Instant local_time) const {

@@ -24,7 +24,7 @@ class CallerClock {
                   SampleRetention retention = SampleRetention::kExpire);
 
   // For a step that the peer follows too, so the time before it need not stay covered.
-  void accept_step() { original_offset_.reset(); }
+  void accept_step() { original_offset_ = discarded_offset_ = std::nullopt; }
   // Whether the samples have stepped, and the bounds still cover the time before that because the peer may have kept
   // it.
   bool is_disputed() const { return original_offset_.has_value(); }
@@ -32,11 +32,6 @@ class CallerClock {
   Instant get_step_time() const { return step_time_; }
   // The least distance of that step, with its sign. Zero without one.
   Duration get_step_distance() const { return step_distance_; }
-  // The same, unless both bounds of a sample have recently moved in one direction. A step that is smaller than the
-  // round trip contradicts no sample, and shows only in that way.
-  Duration get_apparent_step_distance(Instant now) const {
-    return now < shift_expiry_time_ ? shift_distance_ : step_distance_;
-  }
 
   // Bounds the mesh time of local_time, which may be before the samples. nullopt before the first sample.
   std::optional<TimeBounds> get_bounds(Instant local_time) const;
@@ -45,7 +40,6 @@ class CallerClock {
 
  private:
   std::optional<OffsetInterval> get_offset(Instant local_time) const;
-  void detect_shift(const OffsetInterval& known, const TimestampExchange& exchange);
 
   StepCoverage coverage_ = StepCoverage::kBrief;
   OffsetFilter filter_;
@@ -54,10 +48,10 @@ class CallerClock {
   Instant transition_end_time_ = kDistantPast;
   Instant step_time_ = kDistantPast;
   Duration step_distance_{};
-  Duration shift_distance_{};
-  Instant shift_expiry_time_ = kDistantPast;
   // From before the first contradicting sample, until the samples return to it or its drift reaches them.
   std::optional<DriftingInterval> original_offset_;
+  // A delayed sample may have replaced these without a contradiction, which a faster one can still show.
+  std::optional<DriftingInterval> discarded_offset_;
 };
 
 }  // namespace wovenline

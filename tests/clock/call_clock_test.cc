@@ -283,11 +283,61 @@ TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersR
   path_delay_ = 245ms;
   for (const Duration step : {100ms, -100ms, 50ms, -50ms, 500ms}) {
     callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}, {}, 70ms}};
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
     run_for(10s);
-    for (Caller& caller : callers_) caller.relays = {{true, kRunningRelay.error.shift_by(step)}};
+    for (Caller& caller : callers_) caller.relays = {{true, new_time.extend_to(kRunningRelay.error)}};
+    run_for(30s);
+    for (Caller& caller : callers_) caller.relays = {{true, new_time}};
     run_for(2s);
-    EXPECT_LE(get_proof_cost(0).value(), 91ms);
-    EXPECT_LE(get_proof_cost(1).value(), 91ms);
+    expect_proof_cost(91ms);
+  }
+}
+
+TEST_F(CallClockTest, SuddenStepOfBothRelaysIsCoveredBriefly) {
+  path_delay_ = 245ms;
+  run_for(10s);
+  for (Caller& caller : callers_) caller.relays = {{true, kRunningRelay.error.shift_by(500ms)}};
+  run_for(2s);
+  expect_proof_cost(31ms);
+}
+
+TEST_F(CallClockTest, SuddenStepBehindALongAccessLinkIsNoticedDuringANotice) {
+  path_delay_ = 245ms;
+  callers_[1].access_delay = 70ms;
+  run_for(10s);
+  for (const Duration step : {0ms, 100ms}) {
+    for (Caller& caller : callers_) caller.relays = {{true, kRunningRelay.error.shift_by(step), true}};
+    run_for(10s);
+  }
+  expect_proof_cost(91ms);
+}
+
+TEST_F(CallClockTest, DownloadAndThenUploadOfThePeerAreNotTakenForAStep) {
+  path_delay_ = 245ms;
+  callers_[1].access_delay = 25ms;
+  // A queue of 30 ms in one direction gives the samples of a symmetric link whose relay is off by 15 ms.
+  for (const Duration shift : {-15ms, 15ms}) {
+    callers_[1].relays = {{true, kRunningRelay.error.shift_by(shift)}};
+    run_for(25s);
+  }
+  callers_[0].relays = {{true, kRunningRelay.error.shift_by(120ms)}};
+  run_for(5s);
+  expect_proof_cost(200ms);
+}
+
+TEST_F(CallClockTest, SamplesFromBeforeAQueueDoNotOutlastAStepWithoutNotice) {
+  for (const Duration step : {100ms, -100ms}) {
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    run_for(5s);
+    callers_[0].access_delay = 120ms;
+    path_delay_ = 230ms;
+    run_for(60s);
+    for (Caller& caller : callers_) caller.relays = {{true, new_time.extend_to(kRunningRelay.error)}};
+    run_for(30s);
+    for (Caller& caller : callers_) caller.relays = {{true, new_time}};
+    run_for(2s);
+    expect_proof_cost(141ms);
   }
 }
 
@@ -304,6 +354,20 @@ TEST_F(CallClockTest, AnnouncedStepStaysCoveredIfThePeersRelayKeepsTheOldTime) {
       expect_proof_cost(145ms);
     }
   }
+}
+
+TEST_F(CallClockTest, AnnouncedStepStaysCoveredIfItsFirstSampleIsDelayed) {
+  path_delay_ = 210ms;
+  const OffsetInterval new_time = kRunningRelay.error.shift_by(100ms);
+  run_for(5s);
+  callers_[0].relays = {{true, new_time.extend_to(kRunningRelay.error), true}};
+  run_for(10s);
+  callers_[0].relays = {{true, new_time, true}};
+  callers_[0].access_delay = 150ms;
+  run_for(100ms);
+  callers_[0].access_delay = kAccessDelay;
+  run_for(5s);
+  expect_proof_cost(145ms);
 }
 
 TEST_F(CallClockTest, AnnouncedStepIsAcceptedIfThePeerJoinsBetweenTheStepsOfTheTwoRelays) {
