@@ -44,7 +44,8 @@ The offers continue while that bound saves 40 ms. `shared_clock_step_behind_stan
 `BoundsFromBeforeAQueueStayInUseAcrossAnAnnouncedStep` checks that stamps stay lower bounds. On real processes (`CALL_GROUPS=queue clock_fixes2/hidden_step.py`), the three windows around the step
 had 95 to 99% in place of 0 to 63%, with no late packet; the script's delay spikes cost the rest.
 
-A step of over 2 s has no wide intervals to mark the time before it, so it still ends the benefit of the held samples. Such a call is then as on 0.2.0.
+A step of over 2 s has no wide intervals to mark the time before it, so it still ends the benefit of the held samples. The wider bounds also made the peer's clock seem affordable, which cost a long call 10 s
+where 0.2.0 lost under 1 s. The reported cost now includes the queue (`LongCallBehindAQueueReturnsToMeshTimeAfterALargeStep`).
 
 ## Report of its tester
 

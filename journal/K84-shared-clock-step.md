@@ -77,8 +77,9 @@ cost nothing before the step. Ending the cover whenever the peer's round trip ex
 
 The first version looked for a shift in every sample, and kept the earlier samples. A model-run test showed late packets from both: a download followed by an upload passed for a step
 (`call_fixes3/clocks/queue_looks_like_step.py`), and a caller behind a queue reported a step while it still had the old time (`step_matrix.py` with relays of ec7ab6e). The samples are now discarded at each shift and after
-the wide intervals. A queue can hide even the shift, which left the peer covering for good, so such a caller says that it may have missed a step. `DownloadAndThenUpload...` and `SamplesFromBeforeAQueueDoNotOutlastAStepWithoutNotice` check these.
+the wide intervals. A queue, or another link after an outage (`outage_hides_announced_step.py`), can hide even the shift. That left the peer covering for good, so such a caller says that it may have missed a step. `DownloadAndThenUpload...` and `SamplesFromBeforeAQueueDoNotOutlastAStepWithoutNotice` check these.
 An outvoted relay steps without wide intervals, so behind a queue, or without any notice, a small step of such a relay can still go unreported.
+Relays keep their own schedules if some run ec7ab6e or a neighbour never steps. A call near the deadline then lost one direction for the 15 s between its relays' steps, where the older SDKs lost 0 to 16 s and that of ec7ab6e had late packets.
 
 **A region that stays behind.** A notice made a caller give up the old time, although its peer's relay might never follow. With a step of -100 ms and delay spikes, 422 packets were late (446 on ec7ab6e; simulated).
 The cover now ends only on the peer's word, as after a step without notice, and none is late: `running_calls_outlive_a_partial_clock_step.toml` and `AnnouncedStepStaysCoveredIf...`. That first gave a gap of

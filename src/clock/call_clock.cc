@@ -114,8 +114,8 @@ bool CallClock::detect_hidden_step(const ClockSample& sample) {
   if (!steady_offset_ || (!ends_wide_period && now - step_notice_time_ > kWideSampleLifetime)) return ends_wide_period;
   const OffsetInterval known = steady_offset_->get_offset_at(now);
   const OffsetInterval offset = to_exchange(sample.request_time, sample.relay_time, now).get_offset();
-  // A queue can hide even the shift.
-  if (ends_wide_period && offset.get_width() >= known.get_width() + kMinWideInterval)
+  // A change of the round trip can hide even the shift.
+  if (ends_wide_period && std::chrono::abs(offset.get_width() - known.get_width()) >= kMinWideInterval)
     missed_step_end_time_ = now + kShiftLifetime;
   const auto [least, greatest] = std::minmax({offset.min - known.min, offset.max - known.max});
   if (least < kMinShiftDistance && greatest > -kMinShiftDistance) return ends_wide_period;
@@ -204,7 +204,10 @@ std::optional<SendStamp> CallClock::create_stamp(Instant now, Instant offer_time
   if (bounds && peer_clock_->mesh_lead) {
     const Duration gain = peer_stamp.time + *peer_clock_->mesh_lead - mesh_stamp.time;
     const Duration min_gain = uses_peer_clock_ ? 0us : kMinStampGain;
-    if (gain > -kMaxOfferDelay) peer_clock_cost_ = std::max(-gain, 0us);
+    // A step replaces the samples from before a queue, which lowers the gain of mesh time but not the round trip.
+    const Duration access_cost = std::min(bounds->get_width(), estimate->get_width());
+    const Duration queue_cost = is_stepping ? std::max(access_cost - step_access_cost_, 0us) : 0us;
+    if (gain > -kMaxOfferDelay) peer_clock_cost_ = std::max(-gain, 0us) + queue_cost;
     if (peer_clock_->is_before_step && get_bounds_before_step(now) && gain >= -kClockErrorAllowance)
       peer_clock_->matches_time_before_step = true;
     // Behind a queue, the bound from before the step stays better than any new sample, so the offers continue.

@@ -36,7 +36,8 @@ struct ClockOffer {
   bool is_after_step = false;
   // The latest possible mesh time at that reading. Empty if the sender has no proof of it.
   std::optional<MeshTime> latest_mesh_time;
-  // How much earlier the sender's stamps are on the receiver's clock than on mesh time. Needs latest_mesh_time.
+  // How much earlier the sender's stamps are on the receiver's clock than on mesh time, plus any queue that
+  // has entered its bounds during a notice. Needs latest_mesh_time.
   std::optional<Duration> peer_clock_cost;
   // The clock that scale replaces, read at the same instant, so that the receiver keeps its bound. Needs
   // peer_clock_cost.

@@ -293,6 +293,35 @@ TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersR
   }
 }
 
+TEST_F(CallClockTest, StepIsAcceptedIfThePeerWasOfflineAndReturnsOnAnotherLink) {
+  path_delay_ = 230ms;
+  for (const auto& [old_delay, new_delay] : {std::pair{10ms, 120ms}, {120ms, 10ms}}) {
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}, {}, old_delay}};
+    run_for(10s);
+    callers_[0].relays = {{true, kRunningRelay.error.shift_by(100ms)}};
+    callers_[1].relays.clear();
+    is_connected_ = false;
+    run_for(30s);
+    callers_[1].relays = callers_[0].relays;
+    callers_[1].access_delay = new_delay;
+    is_connected_ = true;
+    run_for(2s);
+    expect_proof_cost(141ms);
+  }
+}
+
+TEST_F(CallClockTest, LongCallBehindAQueueReturnsToMeshTimeAfterALargeStep) {
+  run_for(5s);
+  callers_[0].access_delay = 120ms;
+  path_delay_ = 230ms;
+  run_for(30s);
+  for (const Duration step : {0s, 3s}) {
+    for (Caller& caller : callers_) caller.relays = {{true, kRunningRelay.error.shift_by(step), true}};
+    run_for(2s);
+  }
+  expect_proof_cost(141ms);
+}
+
 TEST_F(CallClockTest, SuddenStepOfBothRelaysIsCoveredBriefly) {
   path_delay_ = 245ms;
   run_for(10s);

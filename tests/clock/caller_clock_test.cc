@@ -72,6 +72,16 @@ TEST(CallerClockTest, CoversBothScalesBrieflyAfterContradictingSample) {
   EXPECT_LT(caller.get_checked_width(3s), 22ms);
 }
 
+TEST(CallerClockTest, CoversBothScalesBrieflyAfterAnAcceptedStep) {
+  DriftingCaller caller{.clock = CallerClock(StepCoverage::kUntilAccepted)};
+  caller.take_sample(0s, 10ms, 10ms);
+  caller.offset -= 500ms;
+  caller.take_sample(1s, 10ms, 10ms);
+  caller.clock.accept_step();
+  EXPECT_GT(caller.get_checked_width(2s), 500ms);
+  EXPECT_LT(caller.get_checked_width(3s), 22ms);
+}
+
 TEST(CallerClockTest, CoversTheTimeBeforeAnUnannouncedStepUntilTheSamplesReturnToIt) {
   DriftingCaller caller{.drift_ppm = 100, .clock = CallerClock(StepCoverage::kUntilAccepted)};
   caller.take_sample(0s, 10ms, 10ms);
