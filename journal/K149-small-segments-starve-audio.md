@@ -38,6 +38,12 @@ evidence at once, and the fallback dials without backoff (`TlsOutageTest.OutageT
 That is what a small MTU costs without an outage, since only a stall shows it. So the script still fails at 180 ms, and that test reports the stall as an expected failure.
 The case of the plain outage still passes, with a mean of 99.1%.
 
+## Repair of the faster fallback
+
+A model-run test found that a second outage, 0.15 s after the first, stalled the replacement's handshake and so shrank the segments of 10 of 12 calls (`tls_fixes3/tls_faults.py`).
+That evidence is removed, and only the dial without backoff remains. Its test replaces the one above (`TlsOutageTest.FallbackAfterAnOutageDialsWithoutBackoff`).
+The gaps of the table are now 1.3, 1.5, 1.7, 2.1 and 2.3 s, so most of the extra second remains.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

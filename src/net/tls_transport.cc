@@ -272,10 +272,7 @@ void TlsTransport::check_main_streams(Instant now) {
     // A small MTU would let the SYN of the replacement pass. redial_time allows for its round trip.
     const bool is_answer_overdue = now > peer.redial_time - kUnansweredDialInterval + kSynAnswerMargin;
     if (is_stalled && peer.replacement && is_unanswered(*peer.replacement) && is_answer_overdue) outage_time_ = now;
-    // The outage had ended when the replacement's SYN was answered.
-    const bool is_replacement_stalled =
-        is_stalled && peer.replacement && peer.replacement->is_stalled_with_segments_above(now, kMaxAudioSegmentSize);
-    if (is_replacement_stalled || (is_stalled && now - outage_time_ > kOutageRecoveryTime)) {
+    if (is_stalled && now - outage_time_ > kOutageRecoveryTime) {
       allows_large_audio_segments_ = false;
       peer.next_dial_time = now;
       close_stream(peer);

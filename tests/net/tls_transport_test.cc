@@ -552,7 +552,7 @@ class TlsOutageTest : public TlsTransportQueueTest {
     server.process_events(now);
   }
 
-  Endpoint caller{{.audio_kbit_s = 256}};
+  Endpoint caller{{.audio_kbit_s = 256, .idle_timeout = 10s}};
   NetworkPath old_source;
 };
 
@@ -562,18 +562,19 @@ TEST_F(TlsOutageTest, SynInFlightDoesNotPostponeTheFallbackToSmallSegments) {
   EXPECT_EQ(caller.transport.get_stream_count(), 0);
 }
 
-TEST_F(TlsOutageTest, OutageThatEndsWithASmallMtuCostsOneStall) {
+TEST_F(TlsOutageTest, FallbackAfterAnOutageDialsWithoutBackoff) {
   start_outage();
-  advance_time(200ms);
+  for (int index = 0; index < 9; ++index) advance_time(210ms);
+  run_command(("ip rule add priority 0 blackhole dport " + std::to_string(old_source.remote.port)).c_str());
   run_command("tc qdisc add dev lo root tbf rate 80mbit burst 600 limit 100000");
   run_command("ip rule delete priority 1");
-  // The next SYN is due in 200 ms.
-  const Instant end_time = now + 700ms;
+  // The next SYN is due in 200 ms, and stalls count from 1 s after it.
+  const Instant end_time = now + 1420ms;
   EXPECT_TRUE(wait_until([&] {
     advance_time(std::min<Duration>(end_time - now, 20ms));
     return std::ranges::count(server.datagrams, filler) > 0 && server.last_source != old_source;
   }));
-  report_expected_failure(now > end_time - 250ms, "the first stream after the outage has segments above the MTU");
+  report_expected_failure(now > end_time - 800ms, "the first stream after the outage has segments above the MTU");
 }
 
 TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {
