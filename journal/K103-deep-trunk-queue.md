@@ -47,6 +47,15 @@ simulated trunks and 30 pairs of access links, 13 and 2 had a gap over 1 s, as o
 The long gaps with three relays a region are not forced. On seed 4 (3.2 s), the reporting trunks sent only 200 to 600 of
 940 kbit/s while the queue stood. The source of the other bytes was not identified.
 
+## Searches that outlast the notice
+
+A trace of the link by source identified those bytes. Some callers search before their relay knows of the queue. A search keeps its links to the other region active for 2 s,
+and they sent 100 to 400 kbit/s. It now ends when the primary reports an overload.
+
+On 96 seeds, the mean of the longest gaps fell from 1,227 to 1,193 ms, and seed 4 from 2,767 to 1,487 (`DeepTrunkQueueTest`). 85 seeds still exceed 1 s.
+400 random scenarios with CPU faults had two breaches, which the earlier code has too. Batches of 30 ms and fewer control datagrams behind the queue gained 80 ms there,
+and nothing in `deep_trunk_queue`, and were not kept.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

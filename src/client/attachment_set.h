@@ -30,6 +30,7 @@ class AttachmentSet {
   void promote_standby(RelayConnection& standby);
   // Called at each maintenance while none of the attached relays may have a path to the peer. It dials further relays.
   void search_relays(const AttachmentList& peer_relays);
+  void end_search() { search_end_time_ = kDistantPast; }
   // True during a search, and after it until a relay that it found has had time to become the primary.
   bool is_searching() const { return context_.now < search_end_time_; }
   // Outside a search, leaves one standby if there are more than two.

@@ -116,6 +116,8 @@ void RelaySelector::run_maintenance() {
   if (attachments_.needs_home_standby()) attachments_.shorten_retry_delays(kNoRelay);
   if (is_recovering && interruption_.is_interrupted())
     attachments_.shorten_retry_delays(peer_.is_report_fresh() ? peer_.get_primary_relay() : kNoRelay);
+  // The search may have begun before the relay knew of the queue, which the probes of its links would keep full.
+  if (interruption_.is_overloaded() && bypass_time_ == kNever) attachments_.end_search();
   if (is_search_due()) attachments_.search_relays(peer_.get_relays());
   if (!interruption_.needs_recovery() || interruption_.is_lasting()) attachments_.leave_surplus_standby();
 }

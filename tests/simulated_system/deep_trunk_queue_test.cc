@@ -21,6 +21,8 @@ events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s
   }
   std::ranges::sort(gaps_ms);
   EXPECT_LT(gaps_ms[gaps_ms.size() / 2], 1800);
+  // A search that outlasts the notice of the queue keeps it full for longer.
+  EXPECT_LT(gaps_ms.back(), 2400);
 }
 
 }  // namespace
