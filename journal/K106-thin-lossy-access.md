@@ -68,6 +68,28 @@ Another found a regression on real processes. When loss rose from 10 to 45% for 
 A link with 4% of known random loss now keeps the old floor (`LossyAccessLink.RiseOfKnownRandomLossLeavesRateForRepair`). Over 12 s of such a run,
 audio is 99.1% before the fix, 97.1% with its first version and 99.4% now. A threshold of 6% gave 98.6%.
 
+## Pauses at 25% loss (fixed in part)
+
+With DTX, a false verdict of a policer limited the link to a mean rate that included the pauses, so speech was dropped. Such a limit now never lies below 1.2 times the rate between the pauses.
+A floor on the test's own rate alone gained nothing certain.
+
+In `SpeechPauseTest`, audio rose from 98.5 to 99.5%, and the worst flow from 89.7 to 96.7%, which that test reports as an expected failure. A floor of 1.6 gives every flow 98%,
+but would exceed real policers that hold the audio. On real processes, 9 of 32 flows missed over 5 packets before, and 1 with a floor that did not yet count the known loss (one run each).
+Calls without pauses have the same results behind nine policers, and in 60 seeds each of `thin_access` and `access_fall`.
+
+## A rise from 5 to 45% loss (open)
+
+The link has often learned less than 4% by then, so its test removes the copies. Every setting that helps it costs more behind a real policer, which the promises cover:
+
+| Setting, 8 or 12 seeds | That rise, % | A policer of 110 kbit/s after 5% loss, % |
+|---|---|---|
+| ec7ab6e | 93.9 | 63 |
+| Unchanged | 92.9 | 91 |
+| Known loss from 3.6, 3 or 2% | 94.0, 96.2, 98.1 | 87, 80, 70 |
+| A floor of 1.5 times the audio from 2% | 95.1 | 68 |
+
+`rise_to_severe_access_loss.toml` is the expected failure.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.

@@ -180,6 +180,7 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
   const double key_frame_bytes =
       std::max({demand_.key_frame_bytes * (1 - to_seconds(elapsed) / to_seconds(kKeyFrameMemory)),
                 offered_video_.pending_bytes - video_demand_.get_bytes_in(elapsed), 0.0});
+  speech_.add_interval(elapsed, offered_audio_.pending_bytes);
   for (RateAverage* average : {&offered_audio_, &offered_video_, &carried_video_, &requested_copies_})
     average->finish_interval(elapsed);
   repair_.finish_rate_interval(elapsed, summary.send_rate);
@@ -193,6 +194,8 @@ void AccessPolicy::update_demand(const LinkSummary& summary) {
   if (offered_audio_.averaged_time == kDemandAveragingTime)
     peak_audio_rate_ = std::max(peak_audio_rate_, offered_audio_.rate);
   demand_.peak_essential_rate = std::max(peak_audio_rate_, offered_audio_.rate) + kOverheadRate;
+  if (speech_.get_rate() > DataRate())
+    demand_.speech_rate = speech_.get_rate() * (1 + controller_.get_random_loss_fraction()) + kOverheadRate;
   demand_.is_muted = carried_video_.rate == DataRate() &&
                      offered_audio_.rate <
                          std::clamp(peak_audio_rate_ * kMaxMutedAudioShare, kMinProbingAudioRate, kMaxMutedAudioRate);

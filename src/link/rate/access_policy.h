@@ -3,6 +3,7 @@
 #include "link/rate/access_rate_controller.h"
 #include "link/rate/access_window.h"
 #include "link/rate/layer_shedder.h"
+#include "link/rate/speech_rate_meter.h"
 #include "link/rate/stream_policy.h"
 #include "link/repair/repair_policy.h"
 
@@ -78,6 +79,7 @@ class AccessPolicy final : public LinkPolicy {
   std::optional<DataRate> video_payload_rate_;
   RateAverage offered_audio_;
   DataRate peak_audio_rate_;
+  SpeechRateMeter speech_;
   RateAverage offered_video_;
   RateAverage carried_video_;
   RateAverage requested_copies_;

@@ -376,6 +376,8 @@ void AccessRateController::adopt_capacity(Instant now, DataRate capacity) {
 
 AccessRate AccessRateController::update_rate(Instant now, const AccessDemand& demand, size_t bytes_in_flight) {
   demand_ = demand;
+  // Loss alone never limits original audio, but essential_rate and the throughput are means that include its pauses.
+  if (is_policed()) capacity_ = std::max(capacity_, demand.speech_rate * kAudioHeadroom);
   if (is_limited_ || capacity_ < demand.essential_rate + demand.recovery_rate) update_probing(now);
   if (const DataRate pulse_rate = prober_.get_pulse_rate(now); pulse_rate > DataRate()) return {pulse_rate, true};
   if (is_limited_ && now < drain_end_time_ && !is_policed_) return get_drain_rate(now, bytes_in_flight);

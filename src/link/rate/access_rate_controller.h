@@ -18,6 +18,8 @@ struct AccessDemand {
   DataRate essential_rate;
   // The same at the highest audio rate so far. Loss before this link does not lower it.
   DataRate peak_essential_rate;
+  // The same while the caller speaks, if its audio has recently paused. Otherwise zero.
+  DataRate speech_rate;
   // The copies of audio that take precedence over video, and all that the repair policy asks for.
   DataRate reserved_copy_rate;
   DataRate copy_rate;
