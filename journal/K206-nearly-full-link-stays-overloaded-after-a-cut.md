@@ -57,6 +57,21 @@ A path with over 60% of random loss can get one more backoff. After a cut that e
 Of 32 lossy, nearly full links, those with 110 ms of delay changed: most gained, by up to 10 points. Fifty calls behind a policer of 6.25 Mbit/s with 10% loss
 fell from 96.5 to 94.7% (8 seeds). The cost of the first fix was not measured, apart from the gaps that its tester found.
 
+## Repair of the second fix
+
+A model-run test on real processes found two regressions (`link_fixes3/compare_builds.py`). The figures here are simulated.
+
+| Case | Before the second fix | With it | Repaired |
+|---|---|---|---|
+| A cut that ends on a longer, lossy path | 98.1% | 95.5% | 98.5% |
+| Three calls at 80% of random loss | 97.5% | 96.1% | 97.9% |
+
+The inherited base delay and the rule on the path's own delay caused the first, and are removed with their test. Without parity, the queue drains anyway.
+The second test now follows only a verdict that discards a known capacity. Lasting overloads are then 1 of 48 seeds at 1.125 Mbit/s, and 1 of 24 at 1 Mbit/s behind 100 ms.
+
+The remaining ones at 0.95 Mbit/s are callers that bypass the trunk. Refusing that by the offered audio of a shared bottleneck took them from 4 to 1 of 72 seeds.
+It was not kept: by reading, it would starve calls behind several trunks that really are narrow.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.

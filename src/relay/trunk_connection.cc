@@ -73,10 +73,6 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
   if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
 }
 
-void TrunkConnection::inherit_base_delay(const TrunkConnection& previous) {
-  if (link_.get_path().remote == previous.link_.get_path().remote) policy_.inherit_base_delay(previous.policy_);
-}
-
 void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
   policy_.set_allocation(worker_.now, allocation);
   if (policy_.get_allocation().load.capacity > DataRate()) bottleneck_time_ = worker_.now;

@@ -52,8 +52,6 @@ class TrunkConnection final : public Connection {
 
   void send_routed_packet(const Packet& packet, const MessageOptions& options);
 
-  // This session replaces previous.
-  void inherit_base_delay(const TrunkConnection& previous);
   void set_allocation(const TrunkAllocation& allocation);
   // What the ingresses that use this lane need to know: its bottleneck, or that it has just ended.
   std::optional<BottleneckLoad> get_bottleneck_load() const;

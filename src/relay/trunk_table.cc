@@ -124,7 +124,6 @@ bool TrunkTable::add_lane(TrunkConnection& connection) {
   if (previous == nullptr) return true;
   connection.inherit_address_history(*previous);
   previous->close_connection(kControlMessageLifetime);
-  connection.inherit_base_delay(*previous);
   update_usability(session.key.neighbour);
   return true;
 }

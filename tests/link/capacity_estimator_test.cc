@@ -63,8 +63,10 @@ void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate d
 DataRate find_capacity_after_severe_loss(DataRate policed_rate, double later_loss_fraction) {
   CapacityEstimator estimator;
   LanePool pool;
-  for (Instant now{10s}; now < Instant{14s} && estimator.get_capacity() == DataRate(); now += kTrunkReportInterval) {
+  estimator.adopt_capacity(Instant{10s}, kAudioRate * 2);
+  for (Instant now{10s}; now < Instant{14s}; now += kTrunkReportInterval) {
     const bool has_verdict = estimator.get_lossy_path_time() != kDistantPast;
+    if (has_verdict && estimator.get_capacity() > DataRate()) break;
     const DataRate send_rate = kAudioRate * (has_verdict && !estimator.is_backing_off() ? 7 : 1.5);
     report_delivery(now, pool, send_rate,
                     std::min(send_rate * (has_verdict ? 1 - later_loss_fraction : 0.2), policed_rate));

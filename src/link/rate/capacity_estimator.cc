@@ -216,7 +216,7 @@ void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const D
     track_path_delay(now, pool);
   }
   peak_capacity_ = std::max(signal.get_loss() > kMaxCompetingLoss ? DataRate() : peak_capacity_, signal.delivered_rate);
-  tested_send_rate_ = signal.send_rate;
+  retest_send_rate_.reset();
   backoff_ = {.signal = signal,
               .delivered_rate = signal.delivered_rate,
               .previous_capacity = capacity_,
@@ -229,12 +229,11 @@ void CapacityEstimator::start_backoff(Instant now, const LanePool& pool, const D
 }
 
 // Other traffic can make an overflow look like the path's loss. The copies for that loss then sustain it, and cause no
-// new signal. So the verdict holds only near the rates at which it was tested.
+// new signal. So a verdict that discards a capacity holds only near the rates at which it was tested.
 void CapacityEstimator::retest_lossy_path(Instant now, const LanePool& pool) {
-  if (path_loss_ <= kMaxCompensatedLoss || now - phase_start_time_ < kLongRateWindow) return;
+  if (!retest_send_rate_ || path_loss_ <= kMaxCompensatedLoss || now - phase_start_time_ < kLongRateWindow) return;
   const Delivery recent = pool.sum_delivery({now - kLongRateWindow, phase_start_time_});
-  if (recent.send_rate > tested_send_rate_ * kMaxUntestedRateRatio && has_overflow_loss(recent))
-    start_backoff(now, pool, recent);
+  if (recent.send_rate > *retest_send_rate_ && has_overflow_loss(recent)) start_backoff(now, pool, recent);
 }
 
 // After an outage, more arrives than a bottleneck that caused the signal could deliver.
@@ -370,6 +369,7 @@ void CapacityEstimator::finish_backoff(Instant now, const Delivery& test, bool i
     lossy_path_time_ = now;
     lossy_path_test_ = test;
     path_loss_ = std::min(test.get_loss(), (test.get_loss() + backoff_.signal.get_loss()) / 2);
+    if (backoff_.previous_capacity > DataRate()) retest_send_rate_ = backoff_.signal.send_rate * kMaxUntestedRateRatio;
     capacity_ = path_loss_ > kMaxCompensatedLoss ? DataRate() : backoff_.previous_capacity;
     path_delay_ += add_delay_noise(std::exchange(queue_delay_, 0us));
   }

@@ -29,7 +29,6 @@ class CapacityEstimator {
   // What can arrive. It is known from the start of a backoff, and zero while unlimited.
   DataRate get_deliverable_rate() const;
   double get_path_loss() const { return path_loss_; }
-  Duration get_path_delay() const { return path_delay_; }
   // Beyond the path's own delay.
   Duration get_queue_delay() const { return queue_delay_; }
   bool is_policed() const { return is_policed_; }
@@ -99,8 +98,8 @@ class CapacityEstimator {
   Duration path_delay_{};
   // The last backoff allows path_loss_ to rise to this.
   double tested_loss_ = 0;
-  // Of the signal of the last backoff.
-  DataRate tested_send_rate_;
+  // Set if the last backoff found a lossy path in place of a known bottleneck.
+  std::optional<DataRate> retest_send_rate_;
   // The last backoff that found no bottleneck.
   Instant lossy_path_time_ = kDistantPast;
   Delivery lossy_path_test_;

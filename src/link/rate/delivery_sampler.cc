@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "link/frames.h"
-
 namespace wovenline {
 namespace {
 
@@ -21,8 +19,6 @@ constexpr uint32_t kMinReleaseDatagramCount = 12;
 // The host will stall again, so such a delay counts as no queue, up to this limit and for about kStallMemory.
 constexpr Duration kMaxStallDelay = 100ms;
 constexpr Duration kStallMemory = 4s;
-// Of AckFrame::arrival_timestamp.
-constexpr Duration kTimestampPeriod = kArrivalTimeUnit * (1 << 16);
 
 void append_sample(DeliverySample& sum, const DeliverySample& next) {
   sum.send_duration_us += next.send_duration_us;
@@ -37,7 +33,6 @@ void append_sample(DeliverySample& sum, const DeliverySample& next) {
 
 void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate) {
   min_round_trip_time_.add_sample(now, feedback.round_trip_time, kRoundTripWindow);
-  lowest_round_trip_time_ = std::min(lowest_round_trip_time_, feedback.round_trip_time);
   DeliverySample sample{.datagram_count = feedback.delivered_datagrams + feedback.lost_datagrams,
                         .delivered_bytes = feedback.delivered_bytes + feedback.delivered_passive_bytes,
                         .lost_bytes = feedback.lost_bytes + feedback.lost_passive_bytes};
@@ -58,30 +53,11 @@ void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback,
 
 void DeliverySampler::track_delay(const LinkFeedback& feedback) {
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
-  if (send_time_ == kDistantPast) {
-    delay_ = delay;
-    base_delay_ = delay - find_initial_queue_delay(feedback.round_trip_time);
-    return;
-  }
+  if (send_time_ == kDistantPast) delay_ = base_delay_ = delay;
   // The limit keeps a step or a growing queue from being learned as jitter.
   const Duration change = std::min(std::chrono::abs(delay - std::exchange(delay_, delay)), 2 * jitter_ + 2ms);
   jitter_ += (change - jitter_) / kJitterSmoothing;
   base_delay_ = std::min(base_delay_ + (feedback.send_time - send_time_) / kBaseRiseDivisor, delay);
-}
-
-void DeliverySampler::inherit_base_delay(const DeliverySampler& previous) {
-  inherited_base_ = previous.send_time_ == kDistantPast
-                        ? previous.inherited_base_
-                        : BaseDelays{previous.base_delay_, previous.lowest_round_trip_time_};
-  if (inherited_base_) lowest_round_trip_time_ = inherited_base_->round_trip_time;
-}
-
-// Each session unwraps the peer's timestamps from an origin of its own. A difference that the round trip does not
-// confirm is a new clock of the peer.
-Duration DeliverySampler::find_initial_queue_delay(Duration round_trip_time) const {
-  if (!inherited_base_) return 0us;
-  const Duration rise = ((delay_ - inherited_base_->delay) % kTimestampPeriod + kTimestampPeriod) % kTimestampPeriod;
-  return rise < round_trip_time - inherited_base_->round_trip_time + kMaxQueueJitter ? rise : 0us;
 }
 
 // A stalled host releases its datagrams at once, and a queue no faster than the bottleneck.

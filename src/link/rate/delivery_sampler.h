@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "link/link_feedback.h"
 #include "link/rate/recent_minimum.h"
 #include "link/rate/trunk_messages.h"
@@ -11,8 +9,6 @@ namespace wovenline {
 // Turns one lane's acknowledgements into DeliverySamples.
 class DeliverySampler {
  public:
-  // For a new session on the path of previous. It would otherwise take the queue in which it opens for no queue.
-  void inherit_base_delay(const DeliverySampler& previous);
   void record_feedback(Instant now, const LinkFeedback& feedback, DataRate send_rate);
   // Ends a sampling interval. Returns true if it had enough loss or queue delay to be reported at once; the intervals
   // that have not are merged into one sample.
@@ -25,12 +21,6 @@ class DeliverySampler {
   Duration get_jitter() const { return jitter_; }
 
  private:
-  struct BaseDelays {
-    Duration delay;
-    Duration round_trip_time;
-  };
-
-  Duration find_initial_queue_delay(Duration round_trip_time) const;
   void track_delay(const LinkFeedback& feedback);
   void update_stall_delay(const DeliverySample& sample, Duration previous_queue_delay, DataRate send_rate);
 
@@ -47,9 +37,6 @@ class DeliverySampler {
   Duration stall_delay_{};
   DataRate peak_send_rate_;
   RecentMinimum min_round_trip_time_;
-  // Of this session and its predecessors.
-  Duration lowest_round_trip_time_ = Duration::max();
-  std::optional<BaseDelays> inherited_base_;
 };
 
 }  // namespace wovenline

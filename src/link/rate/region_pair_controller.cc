@@ -42,8 +42,6 @@ constexpr Duration kMinShedDuration = 400ms;
 // A queue of this delay is neither jitter nor a probe's. Redundancy keeps it from draining once audio has this share.
 constexpr Duration kStandingQueueDelay = 60ms;
 constexpr double kMaxRedundantAudioShare = 0.3;
-// Beside more audio, a backoff drains a queue so slowly that it may pass for the path's own delay.
-constexpr double kMaxTestableAudioShare = 0.6;
 // From this delay on, a queue may be one that TCP is about to overflow.
 constexpr Duration kMinFillingDelay = 25ms;
 // Audio of up to this share of what arrived then gets parity, with which it still fits the rate of the backoff.
@@ -94,9 +92,7 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const bool is_audio_share_low = audio_rate < deliverable_rate * kMaxRedundantAudioShare;
   const bool is_queue_filling =
       estimator_.is_backing_off() && queue_delay > kMinFillingDelay && queue_delay < kLateQueueDelay;
-  const Duration doubtful_delay =
-      audio_rate > deliverable_rate * kMaxTestableAudioShare ? estimator_.get_path_delay() : 0us;
-  allocation_.allows_redundancy = queue_delay + doubtful_delay < kStandingQueueDelay || is_audio_share_low;
+  allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
   allocation_.expects_overflow =
       estimator_.is_competing() || (is_queue_filling && audio_rate < deliverable_rate * kMaxProtectedAudioShare);
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.

@@ -21,8 +21,6 @@ class TrunkPolicy : public LinkPolicy {
   void update_decision(const LinkSummary& summary, LinkDecision& decision) override;
   RepairPlan plan_repair(const RepairRequest& request) override { return repair_.plan_transmission(request); }
 
-  // See DeliverySampler::inherit_base_delay.
-  void inherit_base_delay(const TrunkPolicy& previous) { reporter_.inherit_base_delay(previous.reporter_); }
   void set_allocation(Instant now, const TrunkAllocation& allocation);
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }
   const TrunkAllocation& get_allocation() const { return allocation_; }

@@ -11,7 +11,6 @@ class TrunkReporter {
  public:
   explicit TrunkReporter(Instant now) : load_time_(now) {}
 
-  void inherit_base_delay(const TrunkReporter& previous) { sampler_.inherit_base_delay(previous.sampler_); }
   void record_offered_bytes(Priority priority, size_t size, bool is_admitted);
   void record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback);
   // allocation is the one in force. A lane without media has nothing to report.
