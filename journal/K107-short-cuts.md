@@ -43,6 +43,21 @@ the backlog overflows it, and the capacity is then estimated at half its value, 
 | The repeat 3, 30 or 45 ms before the expiry | 64, 58, 97 |
 | Repeats that end with the peer's first datagram, which precedes its first report by 40 ms | 48 |
 
+## Narrow links (open)
+
+The repeats cause the tester's lead below: with them switched off, the 2 s from a cut of a link of 1.5 times its traffic have 88% of their audio, in place of 82 (ec7ab6e: 89).
+A packet is repeated on each lane that has replayed it, and the queue that this builds delays the report that ends the repeats. The link has shown no limit by then.
+
+| Attempt | That link, % | Bad windows of `short_cuts.toml`, % |
+|---|---|---|
+| Unchanged | 82 | 9 |
+| Repeats end half a round trip after the peer's first datagram | 84 | 15 |
+| That, and none of recently replayed packets | 86 | 25 |
+| A longer backoff while the loss falls behind a standing queue | 84 | Not run alone |
+| No repeats | 88 | 99 |
+
+None closes the gap, and links with spare capacity are the usual case, so the repeats stay. `short_cut_of_a_narrow_link.toml` is the expected failure.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.

@@ -44,3 +44,6 @@ A model-run comparison of seeds found that 100 calls behind a policer for 55 get
 seeds, against over 60% on others (simulated). In a trace, a backoff's test lost 99% and counted as a lossy path, after
 which the unpaced trunks sent over 30 Mbit/s into 5. Keeping the policer's capacity at that verdict gained under a point.
 `policed_audio_overload_collapses` is the expected failure.
+
+A later trace by source shows that the callers' own links then carry 15 to 30 Mbit/s, with 600 moves. A second test of severe loss (K206) and a refusal of bypasses
+each left both seeds at 40% or less.

@@ -66,6 +66,20 @@ when a fifth more arrives than during the fall, and ignores up to 35 ms of queue
 first cleared those 16 seeds. The second took falls of 6 s from 88 to 99.9% afterwards, and costs lasting falls 2 points.
 On 80 new lasting falls, the final code has 81.3% of audio, against 65.7% before the fix and 66.8% on ec7ab6e.
 
+## The second after a dip (open)
+
+A link that sends below its limit cannot see that the capacity has returned, and each probe refills the queue while the fall lasts.
+Simulated, for a fall to 60 kbit/s of 6 s:
+
+| Attempt | Audio in the next second, % | Cost |
+|---|---|---|
+| ec7ab6e | 98 | 73% over the whole run, against 78 now |
+| Unchanged | 85 | |
+| Growth by 200% a second without a queue | 88 | 3 points at 75 kbit/s |
+| The audio rate at once after 160 ms without a datagram's transmission time | 93 | Up to 5 points of lasting falls. No gain behind the kernel's shaper, whose bucket hides that time. |
+
+Neither was kept. `audio_returns_slowly_after_an_access_dip.toml` is the expected failure.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
