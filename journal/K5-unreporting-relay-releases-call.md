@@ -26,8 +26,7 @@ that was elected during its partition released its calls.
 
 No abandoned call is released while a relay without `control_urls` runs. `status` names the relay and that setting.
 Exempting it is unsafe while callers can move to it. An ec7ab6e node parses the new entry as an ordinary relay (by
-reading). A relay that no reporting relay has ever had a trunk to stays unknown: no message names it. One that has never
-reported has no known address, so the probes of K6-restarted-relay-in-partition.md cannot show that it has stopped.
+reading). A relay that no reporting relay has ever had a trunk to stays unknown: no message names it.
 
 ## Test of the fix
 

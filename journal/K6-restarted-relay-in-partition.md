@@ -20,31 +20,6 @@ The one exemption is a vacant call: this leader admitted it or saw it closed, no
 report of a relay in its tickets was skipped since. Its callers can know only those relays. Each of them must report it
 absent, even one that has drained. So that a drained relay does not hold later calls too, new tickets omit it.
 
-## Stopped relays
-
-That rule broke the promise that unused calls are released: unlike in ec7ab6e, a drained relay held the calls whose tickets
-listed it, and any dead relay held all calls whose callers had vanished. Two tests had been reversed for it.
-
-No rule on reports alone can repair that. A relay that has stopped, and one that has started again behind a partition, send
-the same reports, including any final one. Their hosts differ, so the leader now probes each lost relay's ports once a
-second. Closed ports count as a report without calls, with the same wait after a gap. To limit the harm of a false answer,
-a crashed relay still holds the calls that are likely to use it, as in ec7ab6e.
-
-A firewall must not pass for a stopped relay. UDP must be refused from the relay's own address, which excludes routers, and
-TCP by a reset, which excludes a plain `reject` rule (Linux queues an ICMP error for a SYN in `tcp_v4_err`). A relay that
-has run without reports may have another address, so its probes do not count.
-
-A model-run test found two ways around the first version (`control_fixes3/running_relay_looks_stopped.py`). One closed address
-of a dual-stack relay sufficed; now all that the leader can route to must be closed. Without `tls_fallback` the kernel resets
-TCP anyway, so a `reject` rule for UDP sufficed; such a relay now says so in its reports, and its probes do not count. A
-leader that has had no report of it, or only those of ec7ab6e, does not know that.
-
-The same test found that a relay on the leader's host uses up the stopped host's ICMP rate limit with its redials, so that
-releases took 173 to over 267 s (`control_fixes3/icmp_rate_limit_holds_calls.py`). TCP resets now bridge such gaps, but count
-only once a later probe gets both answers. That alone failed 2 of 4 runs, so the interval is random too. It also found that
-the last answer of a host that then went off held all later calls of its region. Stopped relays now decide for a region
-only if all its relays have drained.
-
 ## What failed
 
 - Holding only the calls of a region without a reporting relay misses a partition of one host.
@@ -58,16 +33,16 @@ only if all its relays have drained.
   partition: the reports equal those of an unused call. Having standbys list such a call helped only if the callers
   reached one. Having a restarted relay refuse callers until it has reported was rejected, because it would starve
   admitted calls whenever the control nodes are down.
+- Probing a lost relay's ports (9a84e14, dc71e14) released a drained relay's calls after 25 s, at an idle timeout of 10 s. It was
+  withdrawn. It helps only while the host still runs, and a firewall that answers with TCP resets and ICMP errors makes a running relay
+  look stopped. A model-run test released live calls that way, in one case that ec7ab6e kept. A late release loses nothing, so it is the lesser fault.
+
+No rule keeps all three promises when a host is off. To the leader, that equals a relay that has restarted behind a partition. To that
+relay, the partition equals an outage of the control nodes, during which it must carry calls.
 
 ## Test
 
-`AbandonedCallTest.DrainedRelayDoesNotHoldIt` and `ReleaseEvidenceTest.DistantRelayThatDiedEarlierHoldsNoCall` have their
-original assertions again, with hosts that answer. `PortProbeTest` and `LostRelayTest` use real sockets. On real
-processes with an idle timeout of 10 s (`admission3/stopped_or_isolated_relay.py`), a drained relay's calls were released
-after 25 s, and never before the fix. A call on a relay that restarted behind a `drop` or `reject` rule stayed; ec7ab6e
-releases it behind `drop`.
-
-`ReleaseModelTest` (2,000 seeds passed with the probes) moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
+`ReleaseModelTest` moves callers among relays that crash, drain, are partitioned or have their reports blocked, under
 elections. It also checks that every call is released in time once the faults end. Single cases are
 `ReleaseEvidenceTest.DrainedRegionMayHaveRestartedBehindAPartition` in tests/control,
 `CallersMayHaveReturnedToADrainedRelayUnlessTheyClosedTheCall`, `CallersMayMoveTo*` and
@@ -76,19 +51,11 @@ elections. It also checks that every call is released in time once the faults en
 
 ## Cost and limits
 
-Still open, without a possible fix: a relay whose host is off or drops the probes could be carrying calls. Until it is
-removed, every call stays whose callers vanished without closing it and whose backend does not delete it. So does an unused
-or closed call if a relay in its tickets has also restarted, stopped or skipped a report. After a drain, it also holds the
-abandoned calls whose tickets list it; in a mesh with fewer than three other live relays, that includes later calls.
-`ReleaseEvidenceTest.DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls` shows it.
+While any relay is lost and not removed, every call stays whose callers vanished without closing it and whose backend
+does not delete it. So does an unused or closed call if a relay in its tickets has also restarted or skipped a report.
 
-A relay looks stopped if its own host's firewall blocks its reports and trunks, and answers the leader with TCP resets and
-ICMP errors. Calls that only it carries can then be released
-(`FirewallThatImitatesClosedPortsIsExpectedToReleaseALiveCall`). For a leader without an IPv6 route, false answers over IPv4
-suffice. A model-run test showed that in 2 of 2 runs, in which ec7ab6e kept the call. Requiring both families would hold
-calls after every drain in such a mesh.
-
-A drained relay with `tls_fallback = false` holds calls like one whose host is off, unlike in ec7ab6e.
+A relay that drains for good holds the abandoned calls that were admitted with it in their tickets, until it is removed.
+In a mesh with fewer than three other live relays, that includes later calls. ec7ab6e's `DrainedRelayDoesNotHoldIt` is expected to fail.
 
 By reading, a close also counts if a second instance of the same ticket runs on a lost relay.
 

@@ -521,20 +521,6 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   return self.outbox.take_update(report, self.ledger.get_directory());
 }
 
-std::vector<RelayContact> AdmissionService::list_lost_relays(Instant now) const {
-  const Implementation& self = *implementation_;
-  std::vector<RelayContact> contacts;
-  if (!self.leader_since || now - *self.leader_since < kSilenceTimeout) return contacts;
-  for (const auto& [id, contact] : *self.ledger.get_directory()) {
-    if (!self.registry.is_in_contact(now, id)) contacts.push_back(contact);
-  }
-  return contacts;
-}
-
-void AdmissionService::record_probe(Instant probe_time, RelayId relay, ProbeResult result) {
-  if (get_ledger().get_directory()->contains(relay)) implementation_->registry.record_probe(probe_time, relay, result);
-}
-
 void AdmissionService::poll(Instant now) {
   implementation_->poll_time = now;
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.

@@ -65,10 +65,6 @@ class AdmissionService {
 
   // Returns the reply for the relay; nullopt on a follower.
   std::optional<ControlUpdate> receive_load_report(Instant now, const LoadReport& report);
-  // The relays that neither report nor are reachable, whose ports the driver probes. Empty on a follower.
-  std::vector<RelayContact> list_lost_relays(Instant now) const;
-  // probe_time is when the probe began.
-  void record_probe(Instant probe_time, RelayId relay, ProbeResult result);
   // Called at least every 100 ms. Releases abandoned calls, so take_batch follows.
   void poll(Instant now);
 

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace wovenline {
+namespace {
+
+// Neighbours report their trunks to a stopped relay as unusable within this time.
+constexpr Duration kMaxStopDetectionTime = 5s;
+
+}  // namespace
 
 IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle_timeout,
                            const RelayDirectory& directory, const RelayRegistry& registry)
@@ -12,40 +18,27 @@ IdleEvidence::IdleEvidence(Instant now, Instant observation_start, Duration idle
       directory_(directory),
       registry_(registry) {
   std::set<RelayId> known_relays = registry.get_reached_relays();
-  std::map<std::string, Instant> stopped_region_cutoffs;
   for (const auto& [id, contact] : directory) {
     known_relays.insert(id);
     Instant& region_cutoff = region_cutoffs_.try_emplace(contact.region, kNever).first->second;
-    if (!has_drained(id)) {
-      region_cutoff = std::min(region_cutoff, get_relay_cutoff(id));
-    } else if (registry.find_stop_series(id) != nullptr) {
-      Instant& cutoff = stopped_region_cutoffs.try_emplace(contact.region, kDistantPast).first->second;
-      cutoff = std::max(cutoff, get_relay_cutoff(id));
-    }
+    if (!has_drained(id)) region_cutoff = std::min(region_cutoff, get_relay_cutoff(id));
   }
-  // Only a relay that reports, or whose host answers, shows that its region is not partitioned.
+  // Only a relay that reports shows that its region is not partitioned.
   for (auto& [region, cutoff] : region_cutoffs_) {
-    if (cutoff == kNever) cutoff = stopped_region_cutoffs.try_emplace(region, kDistantPast).first->second;
+    if (cutoff == kNever) cutoff = kDistantPast;
   }
   std::optional<Instant> contact_coverage;
   Instant mesh_coverage = kNever;
   Instant required_coverage = kDistantPast;
-  const auto add_coverage = [&](Instant coverage_time, const auto& series) {
-    mesh_coverage = std::min(mesh_coverage, coverage_time);
-    // The relay may have carried any call until its gap ended, and those callers need time to attach elsewhere.
-    required_coverage = std::max(required_coverage, series.first_time + std::min(series.preceding_gap, idle_timeout));
-  };
   for (const RelayId id : known_relays) {
     const RelayState* state = registry.find_relay(id);
     const Instant coverage_time = state != nullptr ? state->get_coverage_time() : kDistantPast;
+    mesh_coverage = std::min(mesh_coverage, coverage_time);
     if (registry.is_in_contact(now, id)) contact_coverage = std::min(contact_coverage.value_or(kNever), coverage_time);
-    if (const StopSeries* stop_series = registry.find_stop_series(id)) {
-      add_coverage(stop_series->closed_time, *stop_series);
-    } else if (state != nullptr) {
-      add_coverage(coverage_time, state->series.back());
-    } else {
-      mesh_coverage = kDistantPast;
-    }
+    if (state == nullptr) continue;
+    // The relay may have carried any call until its gap ended, and those callers need time to attach elsewhere.
+    const ReportSeries& series = state->series.back();
+    required_coverage = std::max(required_coverage, series.first_time + std::min(series.preceding_gap, idle_timeout));
   }
   contact_cutoff_ = contact_coverage.value_or(kDistantPast) - idle_timeout;
   mesh_cutoff_ = mesh_coverage >= required_coverage ? mesh_coverage - idle_timeout : kDistantPast;
@@ -77,13 +70,12 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
 bool IdleEvidence::has_drained(RelayId relay) const {
   const RelayState* state = registry_.find_relay(relay);
   return state != nullptr && state->report.draining && !registry_.is_running(now_, *state) &&
-         !registry_.has_run_without_reports(relay);
+         registry_.get_reachable_time(relay) <= state->report_time + kMaxStopDetectionTime;
 }
 
 bool IdleEvidence::has_complete_reports(RelayId relay, Instant start_time) const {
   const RelayState* state = registry_.find_relay(relay);
-  // Between two probes, a stopped relay may have run and told callers of other relays.
-  return state != nullptr && registry_.find_stop_series(relay) == nullptr &&
+  return state != nullptr &&
          std::ranges::max(state->series, {}, &ReportSeries::complete_time).complete_time <= start_time;
 }
 
@@ -92,9 +84,6 @@ Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {
   if (!directory_.contains(relay)) return kNever;
   const RelayState* state = registry_.find_relay(relay);
   if (state == nullptr) return kDistantPast;
-  const StopSeries* stop_series = registry_.find_stop_series(relay);
-  // A firewall can imitate closed ports, so for the calls that are likely to use a relay they count only after a drain.
-  if (stop_series != nullptr && has_drained(relay)) return stop_series->closed_time - idle_timeout_;
   const Instant cutoff = state->get_coverage_time() - idle_timeout_;
   return cutoff >= state->get_continuity_start() ? cutoff : kDistantPast;
 }

@@ -14,7 +14,6 @@ namespace wovenline {
 //    callers may have moved anywhere.
 //  - Either its callers can know only the relays in its tickets, or all relays, including those that are out of
 //    contact, have reported it absent at one time. Callers that have attached may know any relay.
-// Closed ports count as a report without calls in the last rule, and in the first if the relay has drained.
 class IdleEvidence {
  public:
   // Only reports since observation_start were matched against calls. The references outlive this object.

@@ -8,21 +8,19 @@ namespace {
 
 // A longer gap could hide a slice's only report of a call that is attached just briefly.
 constexpr Duration kMaxContinuousGap = 5s;
-// Neighbours report their trunks to a stopped relay as unusable within this time.
-constexpr Duration kMaxStopDetectionTime = 5s;
 constexpr size_t kMaxSeriesCount = 16;
 constexpr Duration kMaxDelayJitter = kLoadReportInterval / 2;
 constexpr uint32_t kMinBurstCallerCount = 20;
 
 // Returns true for the first report of a series.
-bool add_to_series(Instant now, const LoadReport& report, Duration preceding_gap, RelayState& state) {
+bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
   std::vector<ReportSeries>& all_series = state.series;
   std::erase_if(all_series, [&](const ReportSeries& series) { return now - series.last_time > kMaxContinuousGap; });
   auto series = std::ranges::find(all_series, report.incarnation, &ReportSeries::incarnation);
   const bool is_first = series == all_series.end();
   if (is_first) {
     if (all_series.size() == kMaxSeriesCount) all_series.erase(all_series.begin());
-    series = all_series.insert(all_series.end(), {report.incarnation, now, now, now, preceding_gap});
+    series = all_series.insert(all_series.end(), {report.incarnation, now, now, now, now - state.report_time});
     series->slice_report_times.fill(kDistantPast);
   }
   const size_t slice_step = (report.slice_index + kCallSliceCount - series->last_slice_index) % kCallSliceCount;
@@ -77,8 +75,7 @@ bool RelayState::is_duplicated() const {
 bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count) {
   if (relays_.size() >= kMaxRelayCount && !relays_.contains(report.contact.id)) return false;
   RelayState& state = relays_[report.contact.id];
-  const bool restarted = add_to_series(now, report, now - get_evidence_time(report.contact.id), state);
-  stop_series_.erase(report.contact.id);
+  const bool restarted = add_to_series(now, report, state);
   if (restarted || state.is_silent(now) || state.report.ready != report.ready ||
       state.report.draining != report.draining) {
     ++change_count_;
@@ -97,23 +94,7 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   return true;
 }
 
-void RelayRegistry::record_probe(Instant probe_time, RelayId relay, ProbeResult result) {
-  if (result == ProbeResult::kInconclusive) return;
-  const Duration gap = probe_time - get_evidence_time(relay);
-  // A relay that has run without reports may have other addresses than the probed ones.
-  if (gap <= Duration{} || has_run_without_reports(relay)) return;
-  // Without a TCP listener, a firewall that rejects only UDP would make a running relay look stopped.
-  if (const RelayState* state = find_relay(relay); state != nullptr && !state->report.has_tls_fallback) return;
-  const auto [entry, is_new] = stop_series_.try_emplace(relay);
-  StopSeries& series = entry->second;
-  if (is_new || probe_time - series.last_time > kMaxContinuousGap)
-    series = {.first_time = probe_time, .preceding_gap = gap};
-  series.last_time = probe_time;
-  if (result == ProbeResult::kClosed) series.closed_time = probe_time;
-}
-
 void RelayRegistry::remove_relay(RelayId relay) {
-  stop_series_.erase(relay);
   change_count_ += relays_.erase(relay);
   reached_relays_.erase(relay);
   reachable_times_[relay] = kDistantPast;
@@ -122,25 +103,6 @@ void RelayRegistry::remove_relay(RelayId relay) {
 const RelayState* RelayRegistry::find_relay(RelayId relay) const {
   const auto found = relays_.find(relay);
   return found == relays_.end() ? nullptr : &found->second;
-}
-
-const StopSeries* RelayRegistry::find_stop_series(RelayId relay) const {
-  const auto found = stop_series_.find(relay);
-  return found == stop_series_.end() || found->second.closed_time == kDistantPast ? nullptr : &found->second;
-}
-
-Instant RelayRegistry::get_report_time(RelayId relay) const {
-  const RelayState* state = find_relay(relay);
-  return state != nullptr ? state->report_time : kDistantPast;
-}
-
-Instant RelayRegistry::get_evidence_time(RelayId relay) const {
-  const StopSeries* series = find_stop_series(relay);
-  return series != nullptr ? series->closed_time : get_report_time(relay);
-}
-
-bool RelayRegistry::has_run_without_reports(RelayId relay) const {
-  return reachable_times_[relay] > get_report_time(relay) + kMaxStopDetectionTime;
 }
 
 bool RelayRegistry::is_reachable(Instant now, RelayId relay) const {

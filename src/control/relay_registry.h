@@ -22,23 +22,10 @@ struct ReportSeries {
   Instant last_time;
   // No report since this time has been skipped, so every call that attached has been listed.
   Instant complete_time;
-  // From the relay's previous report, or the last probe that found it stopped, to first_time.
+  // From the relay's previous report to first_time.
   Duration preceding_gap;
   uint8_t last_slice_index = 0;
   std::array<Instant, kCallSliceCount> slice_report_times;
-};
-
-// A host limits its rate of ICMP errors, so the probe of a stopped relay can have kTcpRefused for a while.
-enum class ProbeResult : uint8_t { kInconclusive, kTcpRefused, kClosed };
-
-// The refused probes since a relay's last report, or since a long gap.
-struct StopSeries {
-  Instant first_time;
-  Instant last_time;
-  // That of the last kClosed. The relay carried no call from first_time until then.
-  Instant closed_time = kDistantPast;
-  // As in ReportSeries.
-  Duration preceding_gap;
 };
 
 struct RelayState {
@@ -72,19 +59,15 @@ class RelayRegistry {
   bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
   // For a report that arrived before the ledger was complete. The relay has reported.
   void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
-  void record_probe(Instant probe_time, RelayId relay, ProbeResult result);
   void remove_relay(RelayId relay);
 
   const std::map<RelayId, RelayState>& get_relays() const { return relays_; }
   const RelayState* find_relay(RelayId relay) const;
-  // nullptr unless the series has a closed_time.
-  const StopSeries* find_stop_series(RelayId relay) const;
   // Whether another relay has just reported a usable trunk to `relay`, which itself may never have reported.
   bool is_reachable(Instant now, RelayId relay) const;
-  // The relays that have been reachable since this node started.
+  // The relays that have been reachable since this node started, and when each last was.
   const std::set<RelayId>& get_reached_relays() const { return reached_relays_; }
-  // Whether the mesh has reached the relay long after its last report.
-  bool has_run_without_reports(RelayId relay) const;
+  Instant get_reachable_time(RelayId relay) const { return reachable_times_[relay]; }
   // Whether the relay reports or is reachable.
   bool is_in_contact(Instant now, RelayId relay) const;
   // Whether the relay runs, by its own reports or by those of its neighbours.
@@ -98,12 +81,7 @@ class RelayRegistry {
   uint64_t get_change_count() const { return change_count_; }
 
  private:
-  Instant get_report_time(RelayId relay) const;
-  // That of the last report, or of the last probe that found the relay stopped.
-  Instant get_evidence_time(RelayId relay) const;
-
   std::map<RelayId, RelayState> relays_;
-  std::map<RelayId, StopSeries> stop_series_;
   std::vector<Instant> reachable_times_ = std::vector<Instant>(size_t{UINT16_MAX} + 1, kDistantPast);
   std::set<RelayId> reached_relays_;
   uint64_t change_count_ = 0;

@@ -143,8 +143,6 @@ struct LoadReport {
   uint32_t silent_caller_count = 0;
   // The relays to which this one needs a trunk and has none.
   std::vector<RelayId> dialled_neighbours;
-  // Whether the relay listens on the TCP ports of its addresses too.
-  bool has_tls_fallback = true;
 };
 
 struct RateUpdate {

@@ -165,7 +165,6 @@ void write_trailing_fields(ByteWriter& writer, const LoadReport& report) {
     writer.write<uint8_t>(link.displayed_loss_fraction.has_value());
     if (link.displayed_loss_fraction) write_fraction(writer, *link.displayed_loss_fraction);
   }
-  if (!report.has_tls_fallback) writer.write<uint8_t>(0);
 }
 
 void read_trailing_fields(ByteReader& reader, LoadReport& report) {
@@ -186,7 +185,6 @@ void read_trailing_fields(ByteReader& reader, LoadReport& report) {
   for (LinkMeasurement& link : report.links) {
     if (reader.read<uint8_t>() != 0) link.displayed_loss_fraction = read_fraction(reader);
   }
-  if (reader.get_remaining_size() > 0) report.has_tls_fallback = reader.read<uint8_t>() != 0;
 }
 
 void write_rate_update(ByteWriter& writer, const RateUpdate& update) {

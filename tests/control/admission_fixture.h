@@ -31,15 +31,8 @@ class AdmissionFixture : public testing::Test {
         for (CallId call_id : update->revoked_calls) revoked_calls_[relay].insert(call_id);
         for (const RateUpdate& rates : update->rate_updates) rate_updates_[relay] = rates;
       }
-      probe_lost_relays();
       service_->poll(now_);
       store_batches();
-    }
-  }
-
-  void probe_lost_relays() {
-    for (const RelayContact& contact : service_->list_lost_relays(now_)) {
-      if (responsive_hosts_.contains(contact.id)) service_->record_probe(now_, contact.id, probe_result_);
     }
   }
 
@@ -96,9 +89,6 @@ class AdmissionFixture : public testing::Test {
   SyntheticMesh mesh_;
   // These run, but their reports do not arrive.
   std::set<RelayId> silent_relays_;
-  // While one of these relays is lost, its host answers with probe_result_. Other hosts answer nothing.
-  std::set<RelayId> responsive_hosts_;
-  ProbeResult probe_result_ = ProbeResult::kClosed;
   AdmissionConfig config_{.keys = {{{.id = 1, .secret = {1}}}}};
   SeededEntropy entropy_{1};
   Instant now_{1000s};

@@ -2,7 +2,6 @@
 #include "admission_fixture.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/operator/mesh_problems.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -127,109 +126,7 @@ TEST_F(ReleaseEvidenceTest, NewLeaderKeepsACallThatMayBeOnAnyRelayBehindAPartiti
   EXPECT_TRUE(wait_for_release());
 }
 
-TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsNoCall) {
-  responsive_hosts_ = {7};
-  start_mesh();
-  mesh_.set_running(7, false);
-  run_for(1min);
-  admit_call();
-  carry_call(1);
-  EXPECT_TRUE(wait_for_release());
-}
-
-TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedHoldsNoCallUnderANewLeader) {
-  responsive_hosts_ = {7};
-  admit_call();
-  mesh_.set_running(7, false);
-  restart_leader();
-  run_for(config_.idle_timeout * 5 / 4 + 16s);
-  EXPECT_FALSE(has_call("one"));
-}
-
-TEST_F(ReleaseEvidenceTest, DrainedRegionWithClosedPortsHoldsNoCallThatItCarried) {
-  responsive_hosts_ = {1, 2};
-  admit_call();
-  carry_call(2);
-  mesh_.get_report(2).primary_caller_count = 3;
-  for (const RelayId relay : {1, 2}) drain_relay(relay);
-  run_for(config_.idle_timeout * 5 / 4 + 14s);
-  EXPECT_FALSE(has_call("one"));
-}
-
-TEST_F(ReleaseEvidenceTest, ClosedPortsAreNoEvidenceForTheTimeAfterTheHostFallsSilent) {
-  responsive_hosts_ = {2};
-  admit_call();
-  drain_relay(2);
-  run_for(1min);
-  responsive_hosts_ = {};
-  EXPECT_FALSE(wait_for_release());
-  // The relay may have carried the call until now.
-  responsive_hosts_ = {2};
-  run_for(config_.idle_timeout - 1s);
-  EXPECT_TRUE(has_call("one"));
-  EXPECT_TRUE(wait_for_release());
-}
-
-TEST_F(ReleaseEvidenceTest, RelayThatRanWithoutReportsMayHaveLeftItsClosedPortsForAnotherAddress) {
-  responsive_hosts_ = {7};
-  admit_call();
-  silent_relays_ = {7};
-  carry_call(1);
-  mesh_.set_running(7, false);
-  EXPECT_FALSE(wait_for_release());
-}
-
-TEST_F(ReleaseEvidenceTest, RelayWithoutTlsFallbackMayRunBehindPortsThatLookClosed) {
-  responsive_hosts_ = {2};
-  admit_call();
-  mesh_.get_report(2).has_tls_fallback = false;
-  drain_relay(2);
-  EXPECT_FALSE(wait_for_release());
-}
-
-TEST_F(ReleaseEvidenceTest, TcpResetsCountOnlyOnceAnIcmpErrorConfirmsThem) {
-  responsive_hosts_ = {2};
-  probe_result_ = ProbeResult::kTcpRefused;
-  admit_call();
-  drain_relay(2);
-  EXPECT_FALSE(wait_for_release());
-  probe_result_ = ProbeResult::kClosed;
-  run_for(kLoadReportInterval);
-  probe_result_ = ProbeResult::kTcpRefused;
-  run_for(config_.idle_timeout / 4 + 1s);
-  EXPECT_FALSE(has_call("one"));
-}
-
-TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostGoesOffLaterHoldsNoNewCallOfItsRegion) {
-  responsive_hosts_ = {2};
-  start_mesh();
-  drain_relay(2);
-  run_for(10s);
-  responsive_hosts_ = {};
-  admit_call();
-  EXPECT_TRUE(wait_for_release());
-}
-
-TEST_F(ReleaseEvidenceTest, FirewallThatImitatesClosedPortsIsExpectedToReleaseALiveCall) {
-  responsive_hosts_ = {2};
-  admit_call();
-  drain_relay(2);
-  // It has started again behind that firewall, so its reports do not arrive.
-  mesh_.get_report(2).active_calls = {{call_id_}};
-  report_expected_failure(wait_for_release(), "a call is released although a relay that looks stopped carries it");
-}
-
-// The leader gets the same messages as in CallersMayFirstJoinOnARelayOfTheirTicketsThatRestartedBehindAPartition.
-TEST_F(ReleaseEvidenceTest, DrainedRelayWhoseHostIsOffIsExpectedToHoldEarlierCalls) {
-  admit_call();
-  drain_relay(2);
-  ASSERT_EQ(execute_request(make_put("later")).outcome, CallOutcome::kCreated);
-  run_for(config_.idle_timeout * 5 / 4 + 16s);
-  EXPECT_FALSE(has_call("later"));
-  report_expected_failure(has_call("one"), "a relay whose host is off holds an abandoned call");
-}
-
-TEST_F(ReleaseEvidenceTest, DistantRelayThatWasCutOffEarlierHoldsOnlyCallsThatWereJoinedAndNotClosed) {
+TEST_F(ReleaseEvidenceTest, DistantRelayThatDiedEarlierHoldsOnlyCallsThatWereJoinedAndNotClosed) {
   start_mesh();
   mesh_.set_running(7, false);
   run_for(1min);

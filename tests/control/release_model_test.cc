@@ -46,9 +46,7 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
 
   void set_condition(RelayId id, RelayCondition condition) {
     ModelRelay& relay = relays_[id];
-    responsive_hosts_.erase(id);
     if (condition == RelayCondition::kStopped) {
-      if (host_random_() % 3 != 0) responsive_hosts_.insert(id);
       relay = {};
       ++mesh_.get_report(id).incarnation;
     }
@@ -130,13 +128,11 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     // These callers have given up.
     std::erase_if(calls_, [&](const ModelCall& call) { return now_ - call.last_carried_time > kIdleTimeout / 3; });
     for (const auto& [id, relay] : relays_) send_report(id);
-    probe_lost_relays();
     service_->poll(now_);
     store_batches();
   }
 
   Random random_{static_cast<uint64_t>(GetParam())};
-  Random host_random_{~static_cast<uint64_t>(GetParam())};
   std::map<RelayId, ModelRelay> relays_;
   std::vector<ModelCall> calls_;
 };

@@ -127,8 +127,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .former_neighbours = {{9, 20ms}},
                     .send_time = Instant{5s},
                     .silent_caller_count = 6,
-                    .dialled_neighbours = {9, 300},
-                    .has_tls_fallback = false};
+                    .dialled_neighbours = {9, 300}};
   const ByteVector sealed = seal_load_report(report, keys_);
   const LoadReport opened = open_load_report(sealed, keys_).value();
   EXPECT_EQ(seal_load_report(opened, keys_), sealed);
@@ -139,7 +138,6 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
   EXPECT_EQ(opened.slice_count, 3);
   EXPECT_EQ(opened.ticket_time, report.ticket_time);
   EXPECT_EQ(opened.send_time, report.send_time);
-  EXPECT_FALSE(opened.has_tls_fallback);
   EXPECT_EQ(opened.silent_caller_count, 6);
   EXPECT_EQ(opened.dialled_neighbours, report.dialled_neighbours);
   EXPECT_EQ(opened.links[0].displayed_loss_fraction, std::nullopt);

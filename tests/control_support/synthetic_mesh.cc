@@ -5,9 +5,9 @@ namespace wovenline {
 void SyntheticMesh::add_region(const std::string& name, size_t relay_count, uint32_t capacity_callers) {
   for (size_t index = 0; index < relay_count; ++index) {
     const auto id = static_cast<RelayId>(reports_.size() + 1);
-    // The kernel refuses TCP to a multicast address, so the leader's probes of a lost relay send nothing.
+    // 198.18.0.0/15 is reserved for benchmarks; nothing is sent there.
     const RelayContact contact{
-        id, name + "-" + std::to_string(index), name, {{IpAddress::from_ipv4(0xefc00000 + id), 7000}}};
+        id, name + "-" + std::to_string(index), name, {{IpAddress::from_ipv4(0xc6120000 + id), 7000}}};
     reports_.push_back({.contact = contact, .incarnation = 1, .ready = true, .capacity_callers = capacity_callers});
     is_running_.push_back(true);
   }

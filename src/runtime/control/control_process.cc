@@ -7,7 +7,6 @@
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_log.h"
 #include "runtime/control/leader_api.h"
-#include "runtime/control/lost_relay_prober.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_files.h"
@@ -236,7 +235,6 @@ class ControlNode {
   CallRecordLog call_records_{*config_.get_config()};
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
-  LostRelayProber lost_relay_prober_{replicator_};
   CallRecordLog::Subscription call_record_subscription_{call_records_, replicator_};
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;

@@ -21,7 +21,6 @@ constexpr size_t kMaxLoggedBodySize = 200;
 
 LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay)
     : relay_(relay),
-      has_tls_fallback_(config.has_tls_fallback),
       keys_(config.relay.keys),
       inventory_(read_node_inventory(keys_, config.control_client.tls)),
       log_(config.control_urls.size()),
@@ -39,7 +38,6 @@ void LoadReporter::send_report() {
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
   report.inventory = inventory_;
-  report.has_tls_fallback = has_tls_fallback_;
   log_.add_report(read_monotonic_clock(), std::move(report));
   if (log_.get_lost_record_count() > 2 * logged_loss_count_) {
     logged_loss_count_ = log_.get_lost_record_count();

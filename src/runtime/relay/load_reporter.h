@@ -53,7 +53,6 @@ class LoadReporter {
   std::string apply_reply(const HttpResult& result);
 
   Relay& relay_;
-  const bool has_tls_fallback_;
   mutable std::mutex mutex_;
   std::condition_variable has_reply_;
   MeshKeys keys_;
