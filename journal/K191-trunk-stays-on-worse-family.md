@@ -43,7 +43,7 @@ so a lane that does not shed now needs a third (`LongTrunkDoesNotRiskTheOtherFam
 
 A hello shows no loss or capacity, so a trunk stays on a narrow or lossy family whose delay is no longer than the other's.
 `TrunkLeavesANarrowFamilyOfEqualDelay` is expected to fail. A trunk that needs a shorter delay finds out only by moving that the faster
-family is narrow or unstable. It stays there if its audio is late or shed in the slower one too.
+family is narrow or unstable. It stays there if it lost as much audio in the slower one.
 
 ## Report of its tester
 
@@ -74,3 +74,31 @@ audio after the outage, one run each:
 **Cost.** Timely calls keep the longer delay. If both families shed audio, a trunk spends 15 s in the slower one every 16 minutes.
 
 **What failed.** Reverting regardless of lateness returned calls with access links of 65 ms to a family on which three quarters of their audio was late.
+
+## Three flags in place of one measure
+
+**Found by** a model-run test of the section above, on real processes (`link_fixes3/dual_stack/`).
+
+**Cause.** The policy knew only whether most outgoing audio was late, and whether some was lost. So a burst of repaired loss reverted an old
+move to a family that had shed audio, the initiator overlooked late incoming audio, and the backoff ignored a minority of late calls.
+
+**Fix.** A lane keeps one number, the fraction of its audio that is late (in either direction), shed or beyond repair, and remembers it of
+the family that it has left. If it loses more than there, it skips the backoff, or reverts a move within its first 10 s of audio.
+The rule for a shared bottleneck, with its own timer, is gone: a lane that has shed audio ignores shedding for the next 15 s.
+
+| Script (real, 1 to 3 runs each) | Before (by its tester) | Now | 3febfcc |
+|---|---|---|---|
+| `loss_burst_reverts_trunk_to_bad_family.py`, audio | 92 to 93% | 99.9 to 100% | 100.0% |
+| `trunk_stays_on_family_late_in_one_direction.py`, gap | 10 s or more | 0.5 to 0.6 s | 0.2 to 0.6 s |
+| `backoff_ignores_minority_of_late_calls.py`, gap | 7.5 to 31 s | 0.3 to 0.5 s | 0.4 to 0.8 s |
+
+**Tests.** `LaterLossBurstDoesNotRevertAMove`, `TrunkLeavesAFamilyThatIsLateInOneDirection` and `MinorityOfLateCallsSkipsTheBackoff` fail
+without the fix. `LongTrunkDoesNotRiskTheOtherFamilyForASmallGain` had timely audio, so it never reached the threshold. It has long access
+links now, and fails if a third becomes a tenth.
+
+**Cost.** A family that turns narrow or lossy after those 10 s keeps its trunk. A loss burst within them still reverts the move, unless the
+previous family lost as much audio. Late calls make a trunk return to a flapping family every time, which interrupts its timely calls too.
+Only the initiator skips the backoff, so shedding at the other end waits for it.
+
+**What failed.** Counting the 10 s only while a lane has audio gave 99.1% in one run of the loss burst, probably on a lane that its calls had
+left. For a lane that shed, they now start with the move.

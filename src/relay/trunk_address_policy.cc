@@ -7,7 +7,7 @@ namespace wovenline {
 namespace {
 
 constexpr Duration kShedMemory = 30s;
-// Bridges pauses of speech, and a link's attempts to admit shed audio again.
+// Bridges pauses of speech.
 constexpr Duration kAudioMemory = 1s;
 // A longer round trip leaves usual calls no retransmission.
 constexpr Duration kMaxAdequateRoundTrip = 190ms;
@@ -18,8 +18,11 @@ constexpr Duration kBusyProbeInterval = 400ms;
 constexpr Duration kIdleProbeInterval = 10s;
 constexpr Duration kAnsweredProbeInterval = 1min;
 constexpr Duration kMinRoundTripGain = 5ms;
-// A move is reverted after audio loss for a quarter of the time since the move, or for this long.
-constexpr Duration kMaxAudioLossTime = 2s;
+// Twice the loss that repair is designed for.
+constexpr double kMaxRepairableLoss = 0.3;
+constexpr double kMinAudioLossDifference = 0.02;
+// Later loss is a new fault, and no evidence that the previous family is better.
+constexpr Duration kTrialTime = 10s;
 // The region pair's controller applies the capacity of the previous family for up to this long.
 constexpr Duration kCapacityRecoveryTime = 15s;
 // The backoff after a second outage, and after a first reverted move. Each further one multiplies it.
@@ -40,9 +43,9 @@ void TrunkAddressPolicy::record_family_change(Instant now, const TrunkAddressPol
   history_ = previous.history_;
   history_.change_time = now;
   history_.other_round_trip_time = std::exchange(history_.lowest_round_trip_time, lowest_round_trip_time_);
-  history_.was_outage = is_outage;
-  history_.was_late = previous.has_late_audio_;
-  if (previous.loses_audio_in_both_families(now)) history_.earliest_revert_time = now + kMaxBackoff;
+  history_.other_audio_loss_fraction = is_outage ? 0 : previous.audio_loss_fraction_;
+  history_.other_audio_shed_time = is_outage ? kDistantPast : previous.audio_shed_time_;
+  history_.trial_start_time = now - previous.shed_time_ < kShedMemory ? now : kNever;
   if (is_outage && (!previous.is_on_faster_family() || now - previous.history_.change_time >= kStableTime)) {
     history_.backoff = 0s;
   } else if (previous.is_on_faster_family()) {
@@ -54,18 +57,25 @@ void TrunkAddressPolicy::record_family_change(Instant now, const TrunkAddressPol
 void TrunkAddressPolicy::add_sample(Instant now, const Sample& sample) {
   lowest_round_trip_time_ = std::min(lowest_round_trip_time_, sample.round_trip_time);
   history_.lowest_round_trip_time = std::min(history_.lowest_round_trip_time, lowest_round_trip_time_);
-  has_late_audio_ = sample.has_late_audio;
   is_busy_ = sample.is_busy;
   if (sample.has_timely_audio) timely_audio_time_ = now;
   if (sample.sheds_media) shed_time_ = now;
-  if (!sample.loses_audio) return;
-  if (now - last_audio_loss_time_ > kAudioMemory) first_audio_loss_time_ = now;
-  last_audio_loss_time_ = now;
+  if (sample.has_audio) history_.trial_start_time = std::min(history_.trial_start_time, now);
+  const bool is_delay_avoidable = !is_on_faster_family() && lowest_round_trip_time_ > kMaxAdequateRoundTrip;
+  if (is_delay_avoidable && lowest_round_trip_time_ > kMaxUsableRoundTrip) {
+    audio_loss_fraction_ = 1;
+  } else if (sample.has_audio) {
+    audio_loss_fraction_ = is_delay_avoidable ? sample.late_audio_fraction : 0;
+    if (now - history_.other_audio_shed_time < kCapacityRecoveryTime) return;
+    if (sample.shed_audio_fraction > 0) audio_shed_time_ = now;
+    audio_loss_fraction_ =
+        std::max({audio_loss_fraction_, sample.shed_audio_fraction, sample.loss_fraction - kMaxRepairableLoss});
+  }
 }
 
 bool TrunkAddressPolicy::try_start_probe(Instant now) {
-  const bool is_urgent = is_busy_ || needs_revert(now);
-  if (now - probe_time_ < (is_urgent ? kBusyProbeInterval : kIdleProbeInterval)) return false;
+  if (!is_initiator_ && now - open_time_ < kSimultaneousDialTime) return false;
+  if (now - probe_time_ < (is_busy_ ? kBusyProbeInterval : kIdleProbeInterval)) return false;
   if (!needs_revert(now) && (!needs_faster_family(now) || now - reply_time_ < kAnsweredProbeInterval)) return false;
   probe_time_ = now;
   return true;
@@ -87,31 +97,21 @@ bool TrunkAddressPolicy::is_on_faster_family() const {
          is_clearly_shorter(history_.lowest_round_trip_time, *history_.other_round_trip_time);
 }
 
-// Either end reverts, since each sees only the loss of its own direction.
+bool TrunkAddressPolicy::loses_more_audio() const {
+  return audio_loss_fraction_ > history_.other_audio_loss_fraction + kMinAudioLossDifference;
+}
+
 bool TrunkAddressPolicy::needs_revert(Instant now) const {
-  return is_on_faster_family() && !history_.was_late && history_.other_round_trip_time <= kMaxUsableRoundTrip &&
-         now >= history_.earliest_revert_time && (is_initiator_ || now - open_time_ >= kSimultaneousDialTime) &&
-         now - last_audio_loss_time_ <= kAudioMemory &&
-         last_audio_loss_time_ - first_audio_loss_time_ >=
-             std::min((first_audio_loss_time_ - history_.change_time) / 4, kMaxAudioLossTime);
+  return is_on_faster_family() && now - history_.trial_start_time < kTrialTime && loses_more_audio() &&
+         history_.other_round_trip_time <= kMaxUsableRoundTrip;
 }
 
+// Both ends see the same delay, so the initiator alone acts on it. Only that end knows the loss that caused a revert.
 bool TrunkAddressPolicy::needs_faster_family(Instant now) const {
-  if (!is_initiator_) return false;
-  const bool is_too_slow = lowest_round_trip_time_ > kMaxAdequateRoundTrip && now - timely_audio_time_ > kAudioMemory;
-  // The backoff protects audio, so it does not apply to a lane that loses it anyway.
-  if (loses_audio_in_both_families(now) ||
-      (is_too_slow && (has_late_audio_ || lowest_round_trip_time_ > kMaxUsableRoundTrip)))
-    return true;
-  return (is_too_slow || now - shed_time_ < kShedMemory) && now - history_.change_time >= history_.backoff;
-}
-
-// A revert has not helped, as on a bottleneck that the families share.
-bool TrunkAddressPolicy::loses_audio_in_both_families(Instant now) const {
-  return history_.other_round_trip_time && !history_.was_outage && !is_on_faster_family() &&
-         now - last_audio_loss_time_ <= kAudioMemory &&
-         first_audio_loss_time_ - history_.change_time < kCapacityRecoveryTime &&
-         last_audio_loss_time_ - history_.change_time >= kCapacityRecoveryTime;
+  const bool has_timely_audio = now - timely_audio_time_ <= kAudioMemory;
+  const bool is_too_slow = lowest_round_trip_time_ > (has_timely_audio ? kMaxUsableRoundTrip : kMaxAdequateRoundTrip);
+  return (now - shed_time_ < kShedMemory || (is_initiator_ && is_too_slow)) &&
+         (now - history_.change_time >= history_.backoff || (is_initiator_ && loses_more_audio()));
 }
 
 }  // namespace wovenline

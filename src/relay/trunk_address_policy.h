@@ -1,6 +1,7 @@
 // When a lane to a dual-stack neighbour changes its IP family without an outage. A dial keeps the first address that
 // answers, which during an outage of the other may be a much slower one. But a hello shows neither the capacity nor the
-// stability of an address. So a lane that serves its calls stays, and a move that loses audio is reverted.
+// stability of an address. So only a lane that sheds or is too slow tries a faster family, with a backoff after each
+// failure. If it loses more audio than it did in the other family, it reverts a recent move, or skips the backoff.
 #pragma once
 
 #include <optional>
@@ -18,10 +19,13 @@ class TrunkAddressPolicy {
     bool is_busy = false;
     // It carried audio that a shorter delay would not improve.
     bool has_timely_audio = false;
-    // Most of its audio will miss the deadline.
-    bool has_late_audio = false;
     bool sheds_media = false;
-    bool loses_audio = false;
+    bool has_audio = false;
+    // Of the audio in both directions.
+    double late_audio_fraction = 0;
+    // Of the outgoing audio and datagrams.
+    double shed_audio_fraction = 0;
+    double loss_fraction = 0;
   };
 
   TrunkAddressPolicy(Instant now, Duration round_trip_time, bool is_initiator)
@@ -49,17 +53,19 @@ class TrunkAddressPolicy {
     Duration lowest_round_trip_time{};
     // Of the family that the lane left at change_time; null before the first change.
     std::optional<Duration> other_round_trip_time;
-    bool was_outage = false;
-    bool was_late = false;
-    Instant earliest_revert_time = kDistantPast;
+    // The audio_loss_fraction_ with which the lane left that family; 0 after an outage.
+    double other_audio_loss_fraction = 0;
+    Instant other_audio_shed_time = kDistantPast;
+    // When a lane that shed has moved, or else its first audio after the move.
+    Instant trial_start_time = kNever;
     // Since change_time, before a move to a faster family.
     Duration backoff{};
   };
 
   bool is_on_faster_family() const;
+  bool loses_more_audio() const;
   bool needs_revert(Instant now) const;
   bool needs_faster_family(Instant now) const;
-  bool loses_audio_in_both_families(Instant now) const;
 
   const bool is_initiator_;
   const Instant open_time_;
@@ -69,10 +75,10 @@ class TrunkAddressPolicy {
   Instant reply_time_ = kDistantPast;
   Instant timely_audio_time_ = kDistantPast;
   Instant shed_time_ = kDistantPast;
-  Instant first_audio_loss_time_ = kDistantPast;
-  Instant last_audio_loss_time_ = kDistantPast;
+  Instant audio_shed_time_ = kDistantPast;
+  // The audio that was late, shed or beyond repair in the last sample with audio.
+  double audio_loss_fraction_ = 0;
   bool is_busy_ = false;
-  bool has_late_audio_ = false;
   History history_;
 };
 

@@ -23,8 +23,6 @@ constexpr Duration kUrgentAudioSlack = 50ms;
 constexpr Duration kLateAudioSlack = 10ms;
 // A shorter delay would improve the audio of a lane on which more than this fraction is urgent or needs repair.
 constexpr double kMaxEndangeredAudioFraction = 0.02;
-// Twice the loss that repair is designed for.
-constexpr double kMaxRepairableLoss = 0.3;
 constexpr Duration kLaneTimeout = 8s;
 // Longer than the interval of the probes of a backup path.
 constexpr Duration kBottleneckEndNoticeTime = 2500ms;
@@ -64,13 +62,20 @@ void TrunkConnection::send_routed_packet(const Packet& packet, const MessageOpti
     last_media_time_ = worker_.now;
     request_maintenance(worker_.now + 2 * kBusyReportInterval);
   }
-  if (packet.header.stream == Stream::kAudio) {
-    const Duration slack = options.latest_departure - worker_.now;
-    ++audio_counts_.total;
-    audio_counts_.urgent += slack < kUrgentAudioSlack ? 1 : 0;
-    audio_counts_.late += slack < kLateAudioSlack ? 1 : 0;
-  }
-  if (!send_packet(packet, options)) worker_.increment_counter(RelayCounter::kShedPackets);
+  const bool is_shed = !send_packet(packet, options);
+  if (is_shed) worker_.increment_counter(RelayCounter::kShedPackets);
+  if (packet.header.stream != Stream::kAudio) return;
+  count_audio_packet(options.latest_departure - worker_.now);
+  // Duplicates are shed first, which loses no audio.
+  if (options.is_duplicate || options.priority >= kOriginalAudioLimit) return;
+  ++audio_counts_.offered;
+  audio_counts_.shed += is_shed ? 1 : 0;
+}
+
+void TrunkConnection::count_audio_packet(Duration slack) {
+  ++audio_counts_.total;
+  audio_counts_.urgent += slack < kUrgentAudioSlack ? 1 : 0;
+  audio_counts_.late += slack < kLateAudioSlack ? 1 : 0;
 }
 
 void TrunkConnection::set_allocation(const TrunkAllocation& allocation) {
@@ -119,14 +124,17 @@ void TrunkConnection::update_address_policy(bool is_busy) {
   if (contact == nullptr) return;
   const LinkStatistics statistics = link_.get_statistics();
   const double loss = std::max(statistics.recent_loss_fraction, statistics.severe_loss_fraction);
+  const double total_count = std::max(counts.total, 1U);
+  const double endangered_fraction = std::max(counts.urgent / total_count, loss);
   address_policy_.add_sample(
-      worker_.now,
-      {.round_trip_time = round_trip_time_,
-       .is_busy = is_busy,
-       .has_timely_audio = counts.urgent < kMaxEndangeredAudioFraction * counts.total &&
-                           loss<kMaxEndangeredAudioFraction, .has_late_audio = 2 * counts.late> counts.total,
-       .sheds_media = link_.get_priority_limit() < kNoPriorityLimit,
-       .loses_audio = sheds_audio_ || (is_busy && loss > kMaxRepairableLoss)});
+      worker_.now, {.round_trip_time = round_trip_time_,
+                    .is_busy = is_busy,
+                    .has_timely_audio = counts.total != 0 && endangered_fraction < kMaxEndangeredAudioFraction,
+                    .sheds_media = link_.get_priority_limit() < kNoPriorityLimit,
+                    .has_audio = counts.total != 0,
+                    .late_audio_fraction = counts.late / total_count,
+                    .shed_audio_fraction = counts.shed / std::max<double>(counts.offered, 1),
+                    .loss_fraction = is_busy ? loss : 0});
   if (address_policy_.try_start_probe(worker_.now)) parts_.trunks.probe_other_addresses(*this, *contact);
 }
 
@@ -159,6 +167,7 @@ bool TrunkConnection::handle_packet_message(Bytes message) {
   const PacketHeader& header = packet->header;
   if (!is_valid_route(header.route) || header.route[header.hop_index] != worker_.shared.config.self.id) return false;
   if (header.stream != Stream::kRelay && !std::exchange(has_received_media_, true)) link_.set_receives_media(true);
+  if (header.stream == Stream::kAudio) count_audio_packet(parts_.forwarder.get_time_left(header));
   parts_.forwarder.route_from_trunk(*packet);
   return true;
 }

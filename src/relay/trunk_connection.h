@@ -70,9 +70,13 @@ class TrunkConnection final : public Connection {
 
  private:
   struct AudioPacketCounts {
+    // Of both directions.
     uint32_t total = 0;
     uint32_t urgent = 0;
     uint32_t late = 0;
+    // Of the outgoing direction.
+    uint32_t offered = 0;
+    uint32_t shed = 0;
   };
 
   void handle_open() override;
@@ -87,6 +91,7 @@ class TrunkConnection final : public Connection {
   // Null unless the neighbour has several addresses.
   const RelayContact* find_multihomed_contact() const;
   Duration get_redial_delay() const;
+  void count_audio_packet(Duration slack);
   void update_address_policy(bool is_busy);
   void count_sent_bytes();
   double estimate_loss(const LinkStatistics& statistics) const;

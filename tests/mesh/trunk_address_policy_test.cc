@@ -12,7 +12,7 @@ constexpr Duration kFastRoundTrip = 160ms;
 
 class TrunkAddressPolicyTest : public testing::Test {
  protected:
-  // Runs a lane that sheds audio in both families, and answers its probes. Returns the number of moves.
+  // Runs a lane that sheds 40% of its audio in the faster family, and answers its probes. Returns the number of moves.
   int run_overloaded_lane(Duration slow_round_trip, Duration duration) {
     round_trip_time_ = slow_round_trip;
     const Instant start_time{1000s};
@@ -22,9 +22,10 @@ class TrunkAddressPolicyTest : public testing::Test {
       const bool is_slow = round_trip_time_ == slow_round_trip;
       policy->add_sample(now, {.round_trip_time = round_trip_time_,
                                .is_busy = true,
-                               .has_late_audio = is_slow && is_slow_family_late_,
                                .sheds_media = true,
-                               .loses_audio = true});
+                               .has_audio = true,
+                               .late_audio_fraction = is_slow ? slow_late_fraction_ : 0,
+                               .shed_audio_fraction = is_slow ? slow_shed_fraction_ : 0.4});
       const Duration other_round_trip = is_slow ? kFastRoundTrip : slow_round_trip;
       if (!policy->try_start_probe(now) || !policy->record_reply(now, other_round_trip)) continue;
       round_trip_time_ = other_round_trip;
@@ -36,18 +37,25 @@ class TrunkAddressPolicyTest : public testing::Test {
   }
 
   Duration round_trip_time_{};
-  bool is_slow_family_late_ = false;
+  double slow_late_fraction_ = 0;
+  double slow_shed_fraction_ = 0.4;
 };
 
 TEST_F(TrunkAddressPolicyTest, SharedBottleneckLeavesTheLaneInTheFasterFamily) {
-  EXPECT_EQ(run_overloaded_lane(300ms, 15min), 3);
+  EXPECT_EQ(run_overloaded_lane(300ms, 15min), 1);
   EXPECT_EQ(round_trip_time_, kFastRoundTrip);
 }
 
 TEST_F(TrunkAddressPolicyTest, NeverRevertsToAFamilyThatMakesCallsLate) {
   EXPECT_EQ(run_overloaded_lane(560ms, 1h), 1);
-  is_slow_family_late_ = true;
+  slow_late_fraction_ = 0.5;
   EXPECT_EQ(run_overloaded_lane(300ms, 1h), 1);
+}
+
+TEST_F(TrunkAddressPolicyTest, FewLateCallsDoNotKeepTheLaneInAFamilyThatShedsMore) {
+  slow_late_fraction_ = 0.1;
+  slow_shed_fraction_ = 0;
+  EXPECT_EQ(run_overloaded_lane(300ms, 50s), 2);
 }
 
 }  // namespace
