@@ -14,7 +14,7 @@ message. That instance took this for a failure, and moved to its standby before 
 
 A move that is heard over 1 s after the last heartbeat ends the session at that heartbeat.
 
-An unordered session stays open for up to 4 s, and the relay drops all but its heartbeats. The next one repeats the
+An unordered session stays open for up to 4 s, and the relay drops all but its heartbeats and media. The next one repeats the
 comparison, as a redial did.
 
 ## What failed
@@ -29,5 +29,5 @@ fail without the fix. `ClosingTheOlderInstanceJustAfterItsReplacementKeepsTheCal
 
 ## Cost and limits
 
-By reading: if the dropped instance proves to be the newer, which takes nearly simultaneous starts, it loses its audio until
-its next heartbeat. A former primary whose first news after a cut is the close still ends its session then.
+The peer can hear both instances until that heartbeat. Dropping the media too cost the newer one up to 320 ms if the older connected late
+(`cpu_fixes3/instances/two_instances.py`, `NewerInstanceLosesNoSentAudioWhenTheOlderConnectsLate`). A former primary whose first news after a cut is the close still ends its session then.

@@ -152,7 +152,9 @@ bool CallerSession::send_compressed_packet(Packet& packet, const MessageOptions&
 void CallerSession::handle_packet(Packet& packet) {
   PacketHeader& header = packet.header;
   // A Detach can overtake the last audio and the last report.
-  if ((is_closed() && !has_detached_) || is_superseded_) return;
+  if (is_closed() && !has_detached_) return;
+  // Its report could close the call. Its media would not be sent again if it proves to be the newer instance.
+  if (is_superseded_ && header.stream == Stream::kReport) return;
   if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
     return worker_.increment_counter(RelayCounter::kMalformedMessages);
   }

@@ -76,6 +76,23 @@ TEST_F(ParticipantTest, ReplacementWithinSecondsCountsNoFailover) {
   }
 }
 
+TEST_F(ParticipantTest, NewerInstanceLosesNoSentAudioWhenTheOlderConnectsLate) {
+  mesh.close_caller(first);
+  second.payload_sizes = {};
+  for (Duration delay = 3s; delay < 3500ms; delay += 100ms) {
+    MemoryMesh::Caller& older = open_first_ticket();
+    older.payload_sizes = {};
+    mesh.block_address(older.address, 1s);
+    MemoryMesh::Caller& newer = open_first_ticket();
+    mesh.block_address(older.address, delay);
+    const uint64_t delivered_count = second.client->get_statistics().delivered_packets[0];
+    mesh.run_for(3s);
+    EXPECT_EQ(second.client->get_statistics().delivered_packets[0] - delivered_count, 150) << delay / 1ms;
+    mesh.close_caller(older);
+    mesh.close_caller(newer);
+  }
+}
+
 TEST_F(ParticipantTest, ClosingTheOlderInstanceJustAfterItsReplacementKeepsTheCall) {
   MemoryMesh::Caller* older = &first;
   mesh.run_for(2s);
