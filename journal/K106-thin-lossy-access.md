@@ -74,7 +74,8 @@ With DTX, a false verdict of a policer limited the link to a mean rate that incl
 A floor on the test's own rate alone gained nothing certain.
 
 In `SpeechPauseTest`, audio rose from 98.5 to 99.5%, and the worst flow from 89.7 to 96.7%, which that test reports as an expected failure. A floor of 1.6 gives every flow 98%,
-but would exceed real policers that hold the audio. On real processes, 9 of 32 flows missed over 5 packets before, and 1 with a floor that did not yet count the known loss (one run each).
+but would exceed real policers that hold the audio. On real processes, 6, 9 and 11 of 32 flows missed over 5 packets before, and 1, 2 and 6 after.
+The worst flow had 86.9% before and 95.3% after. DTX behind a real policer was not measured.
 Calls without pauses have the same results behind nine policers, and in 60 seeds each of `thin_access` and `access_fall`.
 
 ## A rise from 5 to 45% loss (open)
