@@ -64,7 +64,9 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
 bool AttachmentSet::charge_recovery(size_t size) {
   AccessPolicy& policy = get_first().get_policy();
   // TCP would retransmit these bytes too, into the queue that delays the primary.
-  if (policy.get_stream_policy().is_congested() && get_first().is_answering()) return false;
+  if ((policy.get_stream_policy().is_congested() && get_first().is_answering()) ||
+      (has_outage_backlog() && get_first().is_stream_alive()))
+    return false;
   DataRate rate = policy.get_spare_rate() + (policy.get_capacity() ? kMinRecoveryRate : kUnprovenRecoveryRate);
   // Copies then take the place of the primary's own audio.
   if (!get_first().is_answering()) rate = std::max(rate, policy.get_capacity().value_or(DataRate()));
@@ -112,8 +114,9 @@ AttachmentList AttachmentSet::list_relays() const {
 }
 
 void AttachmentSet::run_maintenance() {
+  track_outage_backlog();
   remove_failed_connections();
-  dialler_.add_connections();
+  if (!has_outage_backlog()) dialler_.add_connections();
   avoid_stale_nat_entries();
   RelayConnection* primary = get_primary();
   for (const auto& connection : connections_) {
@@ -125,6 +128,14 @@ void AttachmentSet::run_maintenance() {
   if (primary != nullptr && primary->is_remote() && primary->get_quality().get_queue_start_time() == context_.now) {
     for (RelayConnection* standby : list_standbys()) standby->send_heartbeat();
   }
+}
+
+void AttachmentSet::track_outage_backlog() {
+  access_outage_.run_maintenance(context_.now, connections_);
+  if (!has_outage_backlog() || !is_searching()) return;
+  end_search();
+  for (size_t index = kAttachmentCount; index < connections_.size(); ++index)
+    connections_[index]->close_time = std::min(connections_[index]->close_time, context_.now);
 }
 
 // A NAT in front of a restarted relay may lead this caller's flow to the old address, and each hello renews that entry.
@@ -178,7 +189,7 @@ void AttachmentSet::remove_failed_connections() {
     }
     if (connection->get_link() == nullptr && dialler_.has_new_address(contact)) return true;
     const Duration timeout = connection->is_background() ? kBackgroundConnectionTimeout : kConnectionTimeout;
-    const bool has_failed = !connection->is_healthy() &&
+    const bool has_failed = !connection->is_healthy() && !is_behind_backlog(*connection) &&
                             (connection->is_answering() || !connection->is_stream_alive()) &&
                             context_.now - connection->get_health_change_time() >= timeout;
     const bool has_left = context_.now >= connection->close_time + kDetachTime;
@@ -249,6 +260,7 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
 }
 
 bool AttachmentSet::allows_tls(const RelayConnection& connection) const {
+  if (is_behind_backlog(connection)) return false;
   const Duration outage = context_.now - udp_time_;
   // No stall explains a relay that UDP did not reach before. A NAT in front of it may hold a stale entry.
   if (&connection == &get_first() || (connection.is_retry && connection.get_link() == nullptr)) return outage > 0ms;

@@ -2,6 +2,7 @@
 // and carries out the decisions of RelaySelector.
 #pragma once
 
+#include "client/access_outage_monitor.h"
 #include "client/relay_dialler.h"
 
 namespace wovenline {
@@ -64,6 +65,8 @@ class AttachmentSet {
   bool is_trunk_congested() const;
   // Whether the primary's route reaches the region of the peer's primary.
   bool has_route_to_peer() const;
+  // See AccessOutageMonitor.
+  bool has_outage_backlog() const { return access_outage_.has_backlog(context_.now); }
   AttachmentList list_relays() const;
   bool has_healthy_relay() const { return dialler_.has_healthy_relay(); }
   // Whether the primary has failed or drains, and no relay of the home region could replace it.
@@ -74,6 +77,10 @@ class AttachmentSet {
   std::optional<RejectReason> get_ticket_rejection() const { return ticket_rejection_; }
 
  private:
+  void track_outage_backlog();
+  bool is_behind_backlog(const RelayConnection& connection) const {
+    return has_outage_backlog() && connection.has_open_link();
+  }
   bool is_background(const RelayConnection& connection) const;
   bool allows_tls(const RelayConnection& connection) const;
   void avoid_stale_nat_entries();
@@ -86,6 +93,7 @@ class AttachmentSet {
   std::optional<RejectReason> ticket_rejection_;
   Instant primary_change_time_;
   uint32_t failover_count_ = 0;
+  AccessOutageMonitor access_outage_;
   Instant search_end_time_ = kDistantPast;
   // When a link over UDP to a relay that can carry the call was last healthy.
   Instant udp_time_ = kDistantPast;

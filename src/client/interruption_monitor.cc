@@ -43,6 +43,9 @@ void InterruptionMonitor::run_maintenance() {
       access_congestion_time_ = now;
   }
   track_total_silence();
+  if (attachments_.has_outage_backlog()) access_congestion_time_ = now;
+  if (attachments_.has_outage_backlog() || (peer_.get_report().access_congested && are_primaries_connected()))
+    total_silence_time_ = kDistantPast;
   if (has_access_congestion() || attachments_.is_trunk_congested()) congestion_time_ = now;
 
   if (is_interrupted_) duration_ += now - update_time_;
@@ -56,7 +59,7 @@ void InterruptionMonitor::run_maintenance() {
 
   Duration delay = is_congested() && attachments_.has_healthy_relay() ? kCongestedRecoveryDelay : 0ms;
   if (!needs_recovery_ && !is_silent) delay = kRerouteTime;
-  needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded();
+  needs_recovery_ = has_failed && duration_ >= delay && !is_overloaded() && !attachments_.has_outage_backlog();
   // Every relay lies behind an access link's queue. While reports still arrive, nothing else has failed.
   if (has_access_congestion() && !is_path_broken() && !is_primary_bypassed() &&
       peer_.get_silence_duration() < kCongestedSilenceTime &&
@@ -153,6 +156,13 @@ bool InterruptionMonitor::has_access_congestion() const {
 
 bool InterruptionMonitor::is_congested() const {
   return !is_path_broken() && context_.now - congestion_time_ <= kCongestionHoldTime;
+}
+
+// In both directions.
+bool InterruptionMonitor::are_primaries_connected() const {
+  const RelayConnection* primary = attachments_.get_primary();
+  return primary != nullptr && peer_.is_primary_delivering_through(primary->get_contact().id) &&
+         peer_.list_confirmed_relays().contains(primary->get_contact().id);
 }
 
 bool InterruptionMonitor::are_primaries_disconnected() const {

@@ -50,6 +50,7 @@ class InterruptionMonitor {
   bool is_route_overloaded(const ServiceState& service) const;
   void track_total_silence();
   bool has_route_returned() const;
+  bool are_primaries_connected() const;
 
   CallContext& context_;
   const AttachmentSet& attachments_;

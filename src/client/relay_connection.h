@@ -93,6 +93,8 @@ class RelayConnection final : private MessageHandler {
   Instant get_health_change_time() const { return health_change_time_; }
   // A link counts no loss while it is suspect, so very heavy loss shows only in this.
   bool has_repeated_suspicion() const { return count_recent_suspicions() == std::ssize(suspicion_times_); }
+  // False also if its TCP connection has ended.
+  bool has_open_link() const { return link_ && !get_policy().get_stream_policy().is_closed(); }
   bool is_stream_alive() const;
   bool has_stream_loss() const;
   // Whether the relay's kernel has answered a dial over TLS, as it does while the relay is stalled.

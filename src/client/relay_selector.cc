@@ -466,7 +466,7 @@ bool RelaySelector::awaits_confirmation(const RelayConnection& standby) const {
 }
 
 bool RelaySelector::is_search_due() const {
-  if (peer_.get_report().closed) return false;
+  if (peer_.get_report().closed || attachments_.has_outage_backlog()) return false;
   if (bypass_time_ != kNever && !attachments_.is_attached_to(peer_.get_primary_relay())) return true;
   const RelayConnection* primary = attachments_.get_primary();
   if (interruption_.is_overloaded()) return false;
@@ -500,14 +500,6 @@ Duration RelaySelector::choose_search_delay() const {
       std::ranges::all_of(attachments_.list_standbys(), is_distant))
     return 0ms;
   if (primary == nullptr || !primary->is_healthy() || !primary->get_state().service.has_route) return kFaultSearchDelay;
-  // Suspicion of a stream waits for a timeout of TCP, but that would not silence the standbys' streams too.
-  const auto is_unheard = [this](const RelayConnection* connection) {
-    return context_.now - connection->get_link()->get_last_receive_time() >
-           kAudioSilenceTime + std::max(kFaultSearchDelay, connection->get_quality().get_round_trip_time());
-  };
-  if (primary->uses_tls() && !attachments_.is_narrow() && is_unheard(primary) && peer_.was_peer_sending_audio() &&
-      std::ranges::all_of(attachments_.list_standbys(), is_unheard))
-    return 0ms;
   if (context_.now - interruption_.get_shed_time() < kOverloadSearchHoldTime) return Duration::max();
   const ServiceState& service = primary->get_state().service;
   const Duration primary_age =

@@ -27,6 +27,7 @@ class LinkSender {
   bool is_suspect() const { return liveness_.is_suspect(); }
   // The send time of the newest acknowledged datagram, or kDistantPast.
   Instant get_last_acknowledged_send_time() const { return detector_.get_last_acknowledged_send_time(); }
+  Instant get_oldest_unacknowledged_time() const { return detector_.get_oldest_unacknowledged_time(); }
   Instant get_last_receive_time() const { return liveness_.get_last_arrival_time(); }
   // Makes the next poll send a datagram that the peer acknowledges at once.
   void request_probe(Instant now) { liveness_.request_probe(now); }

@@ -202,7 +202,26 @@ class TlsSearchTest : public RelayDialTest {
   }
 };
 
-TEST_F(TlsSearchTest, TakesUnderASecondToANearRegion) { EXPECT_LT(measure_search_gap(120ms), 1s); }
+TEST_F(TlsSearchTest, TakesUnderASecondToANearRegion) { EXPECT_LT(measure_search_gap(70ms), 1s); }
+
+TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {
+  block_udp();
+  start_call();
+  mesh_.run_for(10s);
+  const Instant outage_end_time = mesh_.get_time() + 600ms;
+  draw_tls_delay_ = [&] { return std::max<Duration>(outage_end_time - mesh_.get_time(), 420ms); };
+  mesh_.run_for(1500ms);
+  int search_datagram_count = 0;
+  mesh_.filter = [&, filter = mesh_.filter](MemoryMesh::Datagram& datagram) {
+    search_datagram_count += datagram.source == caller_->address && datagram.destination == mesh_.get_address(4);
+    return filter(datagram);
+  };
+  mesh_.run_for(3s);
+  EXPECT_EQ(search_datagram_count, 0);
+  draw_tls_delay_ = [] { return 0ms; };
+  mesh_.run_for(1s);
+  EXPECT_EQ(measure_received_audio(2s), 1);
+}
 TEST_F(TlsSearchTest, TakesUnderASecondToADistantRegion) {
   report_expected_failure(measure_search_gap(160ms) > 1s, "a search over TLS takes five round trips of 160 ms");
 }

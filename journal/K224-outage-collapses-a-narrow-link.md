@@ -1,0 +1,41 @@
+# K224: a short outage collapsed a call on a narrow access link
+
+Found by a model-run test of the TLS fixes. Over TLS on 256 kbit/s, one outage of 0.5 s left 7 of 8 calls at 9 to 18% of their audio for 45 s, as on 0.2.0.
+Over UDP on 200 kbit/s, an outage of 0.6 s gave a gap of 2.4 s. 0.2.0 has 1.2 s, so that part was a regression.
+
+## Cause
+
+The silence starts a search, and since K73's fix it also overrides the holds for congestion. When the link returned, dials and copies filled it, which kept the call interrupted and the search going.
+
+## Fix, in part
+
+If the primary answers again after all relays were silent, the fault was the caller's own link. `AccessOutageMonitor` then ends the search and holds all recovery while acknowledgements are late.
+The peer stops overriding its holds once the primaries carry both directions and the caller reports congestion.
+
+| Case | 0.2.0 | Before | After |
+|---|---|---|---|
+| Real, TLS, 256 kbit/s: audio over 45 s | 9 to 18% in 7 of 8 calls | The same | 85 to 94% |
+| Real, UDP, 200 kbit/s: mean longest gap | 1.25 s | 2.46 s | 1.09 s |
+| Simulated, both callers on 220 kbit/s, 12 seeds: audio | 94.1% | 87.8% | 93.4% |
+| The same on 170 kbit/s | 92.5% | 83.1% | 90.8% |
+| The same with one caller on 170 kbit/s | 87.6% | 83.5% | 87.0% |
+
+The run over TLS precedes the peer's rule. Over TLS, the longest gaps are still 2 to 6 s on average.
+
+## Tests
+
+`TlsSearchTest.EndsWhileTcpDeliversTheBacklogOfAnOutage` and `short_outage_of_a_narrow_access_link.toml` fail without the fix. `short_outage_of_a_very_narrow_access_link.toml` is expected to fail.
+
+## Cost
+
+A fault that needs a search waits for the end of the backlog, which is at least 500 ms over TLS or on a narrow link.
+
+## What failed
+
+On real TLS links of 200 and 256 kbit/s, whose results varied much between runs:
+
+- A quarter of the dial budget left 11 to 25% of audio over 12 s.
+- A fixed hold of 3 s left 2 to 14% in most runs, because the backlog outlasted it.
+- Fewer TLS dials during an outage of UDP did not shorten its gap.
+
+A hold after every outage of UDP gave 0.86 s and 90.4% in rows 2 and 5, but a gap of 2.4 s in `ShortCut.DoesNotDelayTheBypass...`. Over UDP it therefore needs a narrow link or a queue.
