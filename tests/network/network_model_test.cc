@@ -149,6 +149,19 @@ TEST(NetworkModel, PacketQueueDropsSmallDatagramsLikeLargeOnes) {
   EXPECT_EQ(delivered_count, 20);
 }
 
+TEST(NetworkModel, BacklogLeavesAtTheNewRateAfterItsCapRises) {
+  for (const std::string link : {"capacity_mbit_s = 80", "queue_ms = 50"}) {
+    TestNetwork network(link, R"(events = [
+    { at_s = 1, until_s = 2, action = "set_link", between = ["a", "b"], capacity_mbit_s = 0.8, queue_ms = 2000 },
+    { at_s = 1.95, action = "set_link", between = ["a", "b"], mtu = 1400 }])");
+    for (int index = 0; index < 109; ++index) ASSERT_EQ(network.send_datagram(1900ms).copy_count, 1);
+    // Ten datagrams leave before the rise, and the others take 100 us each under the link's own cap.
+    const Duration datagram_time = link.starts_with("capacity") ? 100us : 0us;
+    EXPECT_EQ(network.send_datagram(1900ms).arrival_time, 2030ms + 100 * datagram_time);
+    EXPECT_EQ(network.send_datagram(2s).arrival_time, 2030ms + 101 * datagram_time);
+  }
+}
+
 TEST(NetworkModel, VaryingCapacityIsUniformAndKeepsTheQueueSizeInBytes) {
   TestNetwork network("capacity_mbit_s = 8, queue_ms = 50, capacity_variation_percent = 60");
   std::deque<Duration> departure_times;

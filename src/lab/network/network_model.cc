@@ -67,8 +67,10 @@ void NetworkShard::cross_access_link(Transit& transit, AccessLink& link, LinkDir
     const bool is_uplink = direction == LinkDirection::kForward;
     const Duration return_delay =
         state.get_access_conditions(link.caller, is_uplink ? LinkDirection::kReverse : LinkDirection::kForward).delay;
-    passed = apply_cap(transit, {conditions, *conditions.capacity, link_seed, conditions.delay + return_delay},
-                       is_uplink ? link.uplink_limiter : link.downlink_limiter, random);
+    passed = apply_cap(
+        transit, {conditions, *conditions.capacity, link_seed, conditions.delay + return_delay},
+        is_uplink ? link.uplink_limiter : link.downlink_limiter, random, state,
+        [&](const NetworkState& other) { return other.get_access_conditions(link.caller, direction).capacity; });
   }
   if (passed) {
     apply_conditions(transit, conditions, link_seed, random);
@@ -77,14 +79,29 @@ void NetworkShard::cross_access_link(Transit& transit, AccessLink& link, LinkDir
   }
 }
 
-bool NetworkShard::apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random) {
+template <typename CapacityGetter>
+bool NetworkShard::apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random,
+                             const NetworkState& state, CapacityGetter get_capacity) {
   if (cap.conditions.competing_flow_count > 0) {
     counters_.record_competing_bytes(transit.send_time,
                                      limiter.advance_competing_flows(transit.send_time, cap, random));
   }
   const std::optional<Duration> delay = limiter.admit_packet(transit.send_time, transit.ip_size, cap);
-  if (delay) transit.arrival_time += *delay;
-  return delay.has_value();
+  if (!delay) return false;
+  Duration departure_time = transit.send_time + *delay;
+  for (Duration time = cursor_.get_state_end_time(); time < departure_time;
+       time = lookahead_cursor_.get_state_end_time()) {
+    const DataRate capacity = get_capacity(state).value();
+    const std::optional<DataRate> later_capacity = get_capacity(lookahead_cursor_.get_state(time));
+    if (later_capacity && *later_capacity < capacity) break;
+    if (later_capacity == capacity) continue;
+    const double duration_ratio = later_capacity ? capacity / *later_capacity : 0;
+    departure_time = time + from_seconds(to_seconds(departure_time - time) * duration_ratio);
+    limiter.record_capacity_rise(time, departure_time);
+    break;
+  }
+  transit.arrival_time += departure_time - transit.send_time;
+  return true;
 }
 
 void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, const Endpoint& destination,
@@ -108,14 +125,20 @@ void NetworkShard::cross_mesh_link(Transit& transit, const Endpoint& source, con
   if (passed && &link != &region_link && link.conditions.capacity) {
     const LinkCap cap{link.conditions, *link.conditions.capacity, link.outage_seed,
                       link.conditions.delay + state.get_mesh_link(destination, source).conditions.delay};
-    queue_dropped = !apply_cap(transit, cap, model_->get_relay_pair_limiter(source.index, destination.index), random);
+    queue_dropped = !apply_cap(transit, cap, model_->get_relay_pair_limiter(source.index, destination.index), random,
+                               state, [&](const NetworkState& other) {
+                                 const LinkState* pair = other.find_relay_link(source.index, destination.index);
+                                 return pair != nullptr ? pair->conditions.capacity : std::nullopt;
+                               });
   }
   if (passed && !queue_dropped && (is_trunk || crosses_regions) && region_link.conditions.capacity) {
     const LinkCap cap{
         region_link.conditions, *region_link.conditions.capacity * cap_fraction, region_link.outage_seed,
         region_link.conditions.delay + state.get_region_link(destination.region, source.region).conditions.delay};
     RateLimiter& limiter = model_->region_limiters_[source.region * scenario_->regions.size() + destination.region];
-    queue_dropped = !apply_cap(transit, cap, limiter, random);
+    queue_dropped = !apply_cap(transit, cap, limiter, random, state, [&](const NetworkState& other) {
+      return other.get_region_link(source.region, destination.region).conditions.capacity;
+    });
   }
   if (crosses_regions && has_link) {
     counters_.record_link_datagram(transit.send_time, source.region, destination.region, transit.ip_size,

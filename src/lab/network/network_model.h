@@ -68,7 +68,8 @@ class NetworkModel {
   std::map<std::pair<RelayIndex, RelayIndex>, RateLimiter> relay_pair_limiters_;
 };
 
-// One thread's access to the model. Any shard may carry any datagram. Every condition is evaluated at the send time.
+// One thread's access to the model. Any shard may carry any datagram. Every condition is evaluated at the send time,
+// except that a queued datagram leaves sooner if its cap rises meanwhile.
 class NetworkShard {
  public:
   explicit NetworkShard(NetworkModel& model);
@@ -88,12 +89,15 @@ class NetworkShard {
   const WireCounters& get_counters() const { return counters_; }
 
  private:
-  // Returns false if the cap drops the datagram.
-  bool apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random);
+  // Returns false if the cap drops the datagram. get_capacity returns the link's optional cap in a NetworkState.
+  template <typename CapacityGetter>
+  bool apply_cap(Transit& transit, const LinkCap& cap, RateLimiter& limiter, Random& random, const NetworkState& state,
+                 CapacityGetter get_capacity);
 
   NetworkModel* model_;
   const Scenario* scenario_;
   NetworkCursor cursor_;
+  NetworkCursor lookahead_cursor_ = cursor_;
   WireCounters counters_;
 };
 

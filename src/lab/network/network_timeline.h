@@ -58,6 +58,8 @@ class NetworkCursor {
     }
     return *epoch_.state;
   }
+  // When the last result of get_state is replaced.
+  Duration get_state_end_time() const { return epoch_.end_time; }
 
  private:
   const NetworkTimeline* timeline_;

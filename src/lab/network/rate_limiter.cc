@@ -71,6 +71,13 @@ std::optional<Duration> RateLimiter::admit_packet(Duration now, size_t ip_size, 
   return delay;
 }
 
+void RateLimiter::record_capacity_rise(Duration rise_time, Duration departure_time) {
+  const std::lock_guard lock(queue_mutex_);
+  if (departure_times_ && !departure_times_->empty()) departure_times_->back() = departure_time;
+  busy_until_after_rise_ns_ = to_nanoseconds(departure_time);
+  rise_time_ns_ = to_nanoseconds(rise_time);
+}
+
 // The generic cell rate algorithm. A queue delays a packet by its backlog; a policer forwards it at once.
 std::optional<Duration> RateLimiter::enqueue_packet(Duration now, size_t ip_size, const LinkCap& cap) {
   const bool limits_bytes = !cap.conditions.queue_packet_count;
@@ -78,6 +85,8 @@ std::optional<Duration> RateLimiter::enqueue_packet(Duration now, size_t ip_size
   const int64_t now_ns = to_nanoseconds(now);
   const int64_t limit_ns = to_nanoseconds(is_policer ? kPolicerBucket : cap.conditions.queue_duration);
   const double transmission_ns = ip_size * 1e9 / cap.capacity.to_bytes_per_second();
+  if (now_ns >= rise_time_ns_ && rise_time_ns_.exchange(INT64_MAX) != INT64_MAX)
+    busy_until_ns_ = busy_until_after_rise_ns_.load();
   int64_t busy_until_ns = busy_until_ns_.load(std::memory_order_relaxed);
   int64_t finish_ns = 0;
   do {

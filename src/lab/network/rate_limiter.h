@@ -41,12 +41,17 @@ class RateLimiter {
   // Admits the packets that the competing flows have sent since the last call. It precedes each admit_packet while
   // the link has such flows.
   CompetingBytes advance_competing_flows(Duration now, const LinkCap& cap, Random& random);
+  // The cap rises at rise_time, so that the last admitted packet has been transmitted at departure_time.
+  void record_capacity_rise(Duration rise_time, Duration departure_time);
 
  private:
   std::optional<Duration> enqueue_packet(Duration now, size_t ip_size, const LinkCap& cap);
 
   // When the last admitted packet has been transmitted.
   std::atomic<int64_t> busy_until_ns_{INT64_MIN};
+  // From rise_time_ns_, busy_until_ns_ is busy_until_after_rise_ns_.
+  std::atomic<int64_t> rise_time_ns_{INT64_MAX};
+  std::atomic<int64_t> busy_until_after_rise_ns_{INT64_MIN};
   std::mutex queue_mutex_;
   // With queue_packets: when each queued packet has been transmitted.
   std::unique_ptr<std::deque<Duration>> departure_times_;
