@@ -66,6 +66,18 @@ seeds keep 48 to 66% of the calls whole, against 0 to 66% with a mean of 13%. At
 A shortage freezes ranks. If it began within 3 s of the calls' start on one relay only, that relay ordered them by another hash than its
 peer: in a real run with 54% and 34% carried, 18% were whole. New calls now have the order that they will have once established.
 
+## What remains
+
+A worker's load stays at 0.2 to 0.5 until its quota is reached. So restores overshoot, and a cut of up to half the calls follows about
+every 3 s. Real `cpu_overload` therefore still misses its 35% in some runs. These were tried on real processes, on a busy machine, and not kept:
+
+| Variant | Mean whole calls | Without it |
+|---|---|---|
+| At most 8% restored at once near the level of the last cut (6 windows, side by side) | 61% | 46% |
+| The same, ending 1 s after the last high load so that recovery takes under 3 s (10 windows, side by side, at smaller quotas) | 25% | 31% |
+| That version, in 6 alternating pairs of runs | 37% | 35% |
+| The first, and a cut of 12% from a rising delay of 35 ms (6 windows, side by side) | 43% | 47% |
+
 ## Test
 
 `CpuShortage.CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu` is the former expected failure.

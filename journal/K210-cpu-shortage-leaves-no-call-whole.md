@@ -1,6 +1,6 @@
 # K210: a lasting CPU shortage leaves no call whole
 
-Fixed.
+Fixed, except on hosts that also steal much time.
 
 ## How it showed
 
@@ -25,6 +25,18 @@ ec7ab6e has both, and also has runs without a whole call. Why later builds met t
 
 1. A rising queue gets a cut of its growth, its drops, and what drains it to 60 ms in 250 ms.
 2. A cut of calls is pending for two queue delays after it last deepened, and a further one takes at most half.
+
+Whole calls in the overload, on real processes. The first, second and last rows alternate the builds.
+
+| Setting | Before, % | After, % |
+|---|---|---|
+| `cpu_overload`, idle machine of 32 cores | 24, 0, 28 (ec7ab6e) | 38, 41, 21 |
+| The same on a host that stole 76 to 352 CPU seconds per run; the first pair is invalid | 0, 2, 26 (ec7ab6e) | 0, 0, 12 |
+| Two pinned relays, 900 calls at 180%, on a busy machine | Under 1 in 4 of 7 runs (3 of them invalid), else 51 to 59 | 16 to 66 in 14 runs (3 invalid) |
+| `cpu_overload` on six cores that the relays share with the lab, 7 runs | 6 to 50, mean 33 | 19 to 40, mean 30 |
+
+In the first row, audio on time was 51 to 65% against 57 to 72%, and its latency p99 278 to 328 ms against 357 to 365 ms. In the last, the
+cores stay saturated after the limit ends, and 2 of 7 runs met the bound of the recovery, against 4 of 7.
 
 ## What failed
 

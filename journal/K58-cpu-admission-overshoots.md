@@ -42,6 +42,14 @@ Each rule helps the middle case, misses the burst, and refuses 14 to 34% of the 
 needs the cost of a caller before the load shows it, which is what `capacity_callers` states. The runs on several
 machines were not repeated, and the simulator did not show their overload under a slow ramp.
 
+Smoothing a rising load four times as fast while the datagram rate rises gained nothing either (8 seeds): 4.9% bad windows against 0.3% for
+a burst of 2 s, 48% against 43% for one of 1 s, and up to 34 refusals with twice the CPU.
+
+## A larger recovery budget
+
+With [K90](K90-unexplained-gaps-in-real-runs.md)'s minimum budget of a busy worker, the burst of 2 s has 0.3% bad windows on 8 seeds,
+against 8.3%. Of 24 seeds, 9 still fail, with a mean of 4.8% over all. A burst of 1 s fails on all 8, so the expected failure now uses that.
+
 ## Test
 
 `PlacementTest.RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers`.
