@@ -25,3 +25,19 @@ After a failure, a small region's flows can take a tested path that is up to 80 
 - A surcharge of 30 ms left 19 of 48 seeds failing.
 - Copies over the recovered trunk left 25 of 48. By reading, a trunk refuses duplicates just after a stall.
 - Counting the loss of acknowledgements in the evidence for suspicion left 26 of 48.
+
+## Test of the fix
+
+A model-run test cut a link of 120 ms, with narrow detours of 130, 160 and 200 ms and access links of 55 ms (`capped_1.2_55` of
+`link_fixes3/compare_builds.py`). The longer detours make those calls late. On 96 simulated seeds, 93.9% of the audio was on time, and 96.7%
+without the surcharge.
+
+The surcharge now raises the shortest delay to at most 100 ms, which gives 96.7%. The scenario of this bug still has no bad window on 48 seeds.
+`LongPathIsNotLengthenedForAProbeResult` fails without the limit.
+
+False alarms on longer paths therefore move more audio to an untested relay: `false_alarms_on_a_long_trunk_beside_a_black_hole.toml`, which is
+expected to fail, has 5.0% bad windows on 24 seeds, against 2.4% without the limit and 8.2% on 3febfcc.
+With detours of 70, 100 and 140 ms and access links of 68 ms,
+the surcharge still costs audio: 96.7% against 97.5% on 48 seeds, with 22% bad windows against 23%.
+
+Applying it only to evacuations left 94.4%, and only to detours over the failed region pair 94.2% (32 seeds).

@@ -16,6 +16,8 @@ constexpr float kSuspectCost = 200;
 constexpr float kUnconfirmedCost = 150;
 // A relay that does not forward costs as much audio on an untested path, but is much rarer.
 constexpr float kUntestedCost = 80;
+// That surcharge raises the shortest delay to at most this, since a longer tested path can make calls late.
+constexpr float kMaxSurchargedDelayMs = 100;
 
 // A region below this rate spreads a forced move over a proportional part of kSpreadTolerance.
 constexpr DataRate kFullSpreadRate = DataRate::from_mbit_s(2);
@@ -161,10 +163,15 @@ std::optional<PathWeights> FlowSplitter::choose_targets(float tolerance, const T
   PathWeights capacities{};
   PathWeights scores;
   scores.fill(kInfiniteCost);
-  // A region at kFullSpreadRate needs the capacity of untested paths too.
-  const float untested_cost = kUntestedCost * (1 - get_spread_tolerance() / kSpreadTolerance);
+  float shortest_delay_ms = kMaxSurchargedDelayMs;
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].is_free()) capacities[index] = static_cast<float>(get_capacity(paths_[index]));
+    if (capacities[index] > 0) shortest_delay_ms = std::min(shortest_delay_ms, paths_[index].metrics.delay_ms);
+  }
+  // A region at kFullSpreadRate needs the capacity of untested paths too.
+  const float untested_cost = std::min(kUntestedCost * (1 - get_spread_tolerance() / kSpreadTolerance),
+                                       kMaxSurchargedDelayMs - shortest_delay_ms);
+  for (size_t index = 0; index < paths_.size(); ++index) {
     if (capacities[index] > 0)
       scores[index] = get_score(paths_[index]) + (paths_[index].is_untested() ? untested_cost : 0);
   }
