@@ -86,3 +86,5 @@ many seconds. Only a queue now bars a target. `LossyDetour.TakesTheAudioThatANar
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - The case with a lossy detour passes on real processes, with 98.9%.
+- About 60 simulated cases of detours showed one regression, from K208's first fix: a cut onto capped detours near the
+  deadline had 90.6% of audio, against 95.5%.

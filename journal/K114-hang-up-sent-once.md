@@ -90,3 +90,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   or SDKs of ec7ab6e, plain hang-ups and rejoins work, but a cut-off primary can give peer_silent, as does an offline
   peer with old relays. A peer that learns of the close late counts the time since as lost audio.
 - Two scripts pass, and 32 joins after the peer's reopening gave no false `call_ended`.
+- The redial undid a successor's hang-up and briefly ended reopened calls; the repair passes 20 of 20. A reopening over
+  TLS during an outage still gives a brief call_ended in 3 of 12 calls.

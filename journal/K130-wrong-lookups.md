@@ -54,3 +54,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   leader were right. If a running relay's reports are blocked, the lookup counts its caller as not attached and links
   omits its rows without a note, as in the previous release.
 - Silent callers show in `status`, and a cut trunk in `/v1/mesh`. The part on unreporting relays was read only.
+- Erased nodes relearn cut links, also beside a node of 0.2.0. A forgotten link returns if a node restarts before all
+  files are emptied; the runbook says so.

@@ -78,3 +78,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - In one run on 102 real relays, audio resumed after the cut between transit regions, with a gap of 1,001 ms. The rest
   was read only.
 - The search between transit regions was read only; nothing was found.
+- Simulated only: no flood with 16 of 96 relays cut off. Bytes rose by 8 to 23%, and audio was unchanged.

@@ -28,3 +28,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Read only, except that every recover that was accepted completed; found nothing.
 - Ran recover while automatic rounds were running, and cut the power during it six times; each recovery completed, if
   necessary by a second run, and lost nothing.
+- Seven minutes of recover, resizing and crashes passed.

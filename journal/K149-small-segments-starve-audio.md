@@ -53,3 +53,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - The small MTU passes. One outage of 1 s is taken for a small MTU, after which 256 kbit/s at 2% loss mostly has 41 to
   93% of its audio, as on ec7ab6e. This is open.
 - Reran the case with a small MTU, which had 100%. The limit after a short outage was read only.
+- Two outages 0.15 s apart shrank the segments of 10 of 12 calls at a full MTU. That evidence was then removed.

@@ -51,6 +51,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - Worse than before the fix, and repaired below: a trunk leaves a clean family of 130 ms for a narrow one of 80 ms, and
   stays there with 55% of its audio.
+- Found three regressions, which were then repaired: a burst of loss reverted a trunk to a narrow family, and lateness
+  in one direction, or of a minority of calls, kept it on a slow one. One test had become vacuous, and was repaired.
 
 ## Moves without need, and without a way back
 

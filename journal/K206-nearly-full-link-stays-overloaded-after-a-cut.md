@@ -80,3 +80,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   standby that carries it over a clean link (`ShortCut.DoesNotDelayTheBypassOfATrunkThatIsReallyNarrow`). Lasting
   overloads then rose from 4 to 6 of 24 seeds, against 11 without the rule and 1 on 0.2.0.
 - The overload remained in 1 of 3 real runs.
+- A cut that ended on a longer path left audio under 98% in 9 of 20 real runs, against 1, and 80% loss was probably
+  worse. The rules behind both were then removed or limited.

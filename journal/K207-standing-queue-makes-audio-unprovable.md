@@ -56,3 +56,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 That case then had no late packet at +100 or -100 ms (one real run each). Such a call then lost almost all audio for the 20 to 30 s of
 wide intervals, where 0.2.0 lost a part.
+- With relays of 0.2.0, or one that never steps, a call behind a queue got 30 to 55 late packets. Steps over 2 s cost
+  such calls about 10 s. Both were then addressed.

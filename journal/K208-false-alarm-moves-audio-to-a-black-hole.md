@@ -41,3 +41,10 @@ With detours of 70, 100 and 140 ms and access links of 68 ms,
 the surcharge still costs audio: 96.7% against 97.5% on 48 seeds, with 22% bad windows against 23%.
 
 Applying it only to evacuations left 94.4%, and only to detours over the failed region pair 94.2% (32 seeds).
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- About 60 simulated cases of detours showed one regression, from K208's first fix: a cut onto capped detours near the
+  deadline had 90.6% of audio, against 95.5%.

@@ -25,3 +25,10 @@ One lookup per heartbeat, and 5 bytes per published close.
 ## Rejected
 
 A location from every new instance would cost each call's set-up up to 12 messages, and would miss a close that follows the reopening.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- If the closing caller's region fails after the hang-up, a restarted peer gets no_route in place of call_ended (8 of
+  8). That is the price of the rule for partitions, and remains.

@@ -21,3 +21,9 @@ searches included.
 
 If a write takes over 1 s at the stop, that node loses the sessions that ended during it. The process still exits only
 when the disk returns or on SIGKILL, and a node does not start while reads of that directory hang.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- With the record disk frozen, admission resumed about 1.2 s after SIGTERM.

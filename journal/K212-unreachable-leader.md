@@ -22,3 +22,9 @@ the expiry.
 
 The handover takes up to about 9 s. The leader must still reach the others' APIs to learn of the fault. Nodes of ec7ab6e
 name no peer.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 22 random cuts of the API caused at most one transfer each, and 15 and 30% loss none. An expired certificate passed.

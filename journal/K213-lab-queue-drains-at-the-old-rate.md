@@ -27,3 +27,10 @@ A datagram that is already scheduled does not see an injected event, a second ch
 ## Rejected
 
 Rescaling the backlog at the change would only turn the drops into delay, because later datagrams do not pass those that are scheduled.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- For one rise, the model matches tbf in drops and within about 10 ms. After a rise of only 50 ms it keeps the high
+  rate. 22 scenarios and 90 scorecard cases keep their verdicts.

@@ -19,3 +19,10 @@ If the newest log has an uncommitted change of the voters, the starters must be 
 ## Cost
 
 Such a restart copies the ledger to the other nodes, which takes about 8 s longer than a start in a quorum.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 61 crashes of a majority at membership changes, and six minutes of power cuts, lost no call. All but one, on
+  overloaded cores, recovered within 17 s.

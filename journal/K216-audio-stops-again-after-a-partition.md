@@ -34,3 +34,10 @@ Audio is copied for about a second longer after a partition. Falls behind deep q
 | A primary through which the peer sends delivers the audio itself | All 72 seeds failed: it never reports the missing route, so nobody moves before the search ends. |
 | Any common relay, without a preference for the peer's primary | 4 of 48 seeds, and 36 moves in place of 22 |
 | Ignoring the limit of every silent route | 0 of 150 seeds, but gaps behind a deep queue rose from 1.4 to 4.1 s. |
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 81 simulated cases and three real ones showed no regression. One-way partitions with 200 kbit/s of access still give
+  gaps of about 1.2 s.

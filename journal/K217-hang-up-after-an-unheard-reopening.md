@@ -18,3 +18,9 @@ It accepts any close that is newer than the peer's last packet and location. K20
 ## Cost
 
 None measured.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- Bursts of 30 reopenings at 15% loss gave no lost hang-up, hang or crash.

@@ -20,3 +20,9 @@ runs, and 2 of 2 with `--move`.
 ## Cost and limits
 
 A repeated join starts 2 to 12 s later. A healthy node still waits for one failing join, about 15 s.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The original script passes.

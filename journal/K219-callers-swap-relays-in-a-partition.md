@@ -12,3 +12,10 @@ Unlike the other moves to the peer's relay, this one did not make participant 1 
 On real processes, both forms of the original case pass (one run each), with at most 3 moves for a caller and 3 lost packets for a new call.
 
 **Cost.** Video is not copied, so it waits for the move: in K216's scenario, video0 fell from 69.0 to 67.9% of the 4 s after the partition. 400 random fault scenarios broke no promise, before or after.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 81 simulated cases and three real ones showed no regression. One-way partitions with 200 kbit/s of access still give
+  gaps of about 1.2 s.

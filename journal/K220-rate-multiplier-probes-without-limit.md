@@ -17,3 +17,9 @@ It multiplies the rates by `rate_multiplier`.
 ## Cost
 
 The greedy callers of `mobile_access` now ask for five times their rate, which is what they send.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- In simulated mobile_access, relays police the same number of packets within 0.5%.

@@ -11,3 +11,9 @@ Found by a model-run test of the lab.
 ## Cost
 
 None. SIGKILL still leaves `cluster.json`, which the next `up` removes at its start.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- All three work. `run /dev/stdin < file` still exits with 1 and a misleading error.

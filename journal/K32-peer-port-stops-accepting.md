@@ -52,3 +52,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
   read only.
 - Read the fix, and reran the case with a firewall that drops the probe. Nothing restarted. The probe of a stuck port at
   the advertised address was read only.
+- Ten rounds of restarts in place under load lost nothing. Admission paused for at most 6.4 s.

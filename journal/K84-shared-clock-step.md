@@ -98,3 +98,6 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Found to be worse than 0.2.0: if regions step by 100 ms 15 s apart, and one caller's samples are wider than the
   step, one direction stays silent for minutes. Releasing the old time sooner would admit late packets.
 - All 20 calls that reopened around steps of 300 ms recovered, with no late packet.
+- Found two regressions, which were then repaired: a caller that was offline throughout a step's notice heard nothing
+  afterwards, and a change of queues counted as a step, after which a false reboot gave late packets. The restored unit
+  test guarded less than on 0.2.0, so another was added.

@@ -45,6 +45,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - In a region whose clocks falsely claim to be synchronized, a relay's crash left one flow
   without audio for 15 to 20 s.
+- Three restarts among false clocks gave no late packet, and gaps of at most 273 ms. The earlier SDK passed those runs
+  too.
 
 ## A search of 10,000 new seeds
 
