@@ -18,6 +18,11 @@ constexpr Duration kMaxQueuedAge = 16s;
 // Outlasts the packets that were under way when this caller started.
 constexpr Duration kMinMismatchDuration = kDeliveryDeadline;
 
+// An instance numbers its epochs consecutively from a random one, and some may not have arrived.
+bool are_epochs_of_one_instance(uint32_t first, uint32_t second) {
+  return std::min(first - second, second - first) <= kMaxEpochCount;
+}
+
 }  // namespace
 
 FlowReceiver::FlowReceiver(CallContext& context)
@@ -130,7 +135,7 @@ FlowReceiver::Epoch& FlowReceiver::find_or_add_epoch(uint32_t id) {
     history_start_time_ = std::max(history_start_time_, epochs_.front().last_receive_time);
     epochs_.erase(epochs_.begin());
   }
-  monitor_.start_epoch(context_.now);
+  monitor_.start_epoch(context_.now, !epochs_.empty() && are_epochs_of_one_instance(id, epochs_.back().id));
   return epochs_.emplace_back(Epoch{.id = id, .first_receive_time = context_.now});
 }
 
@@ -155,7 +160,7 @@ bool FlowReceiver::update_current_epoch(Epoch& epoch) {
   if (context_.now - epochs_.back().last_receive_time < kCurrentEpochTimeout && !is_replaced(epochs_.back()))
     return false;
   std::swap(epoch, epochs_.back());
-  monitor_.start_epoch(context_.now);
+  monitor_.start_epoch(context_.now, are_epochs_of_one_instance(epoch.id, epochs_.back().id));
   return true;
 }
 

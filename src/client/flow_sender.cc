@@ -69,7 +69,7 @@ std::optional<SendResult> FlowSender::seal_and_send(Instant offer_time, Stream s
   if (primary == nullptr || !stamp) return std::nullopt;
   if (stamp->scale == kUnprovenScale && stream != Stream::kReport) return std::nullopt;
   if (stamp->time < newest_send_time_ - kMaxSendTimeRegression) {
-    epoch_ = context_.entropy.draw_integer();
+    ++epoch_;
     newest_send_time_ = stamp->time;
   }
   newest_send_time_ = std::max(newest_send_time_, stamp->time);

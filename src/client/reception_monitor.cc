@@ -41,11 +41,11 @@ constexpr Duration kMinSlowDuration = 500ms;
 
 }  // namespace
 
-void ReceptionMonitor::start_epoch(Instant now) {
+void ReceptionMonitor::start_epoch(Instant now, bool may_continue) {
   for (SentPacketCounter& counter : sent_) {
     // The report of a close has the final sequence numbers, so nothing was sent while it was under way.
     const bool has_final_count = end_time_ < counter.get_update_time() + kMaxNewestPacketAge;
-    counter.start_epoch(has_final_count ? counter.get_update_time() : end_time_);
+    counter.start_epoch(has_final_count ? counter.get_update_time() : end_time_, may_continue);
   }
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   has_epoch_changed_ = first_contact_time_ != kNever;
@@ -128,7 +128,7 @@ void ReceptionMonitor::record_first_contact(Instant now, Instant send_time, uint
   const int64_t lost_count =
       std::min<int64_t>((now - start_time_ - kSetUpTime) / kAssumedAudioInterval, kMaxMissingCount);
   for (int64_t age = lost_count; age > 0; --age)
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time});
+    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time, age});
 }
 
 Duration ReceptionMonitor::get_initial_outage() const {
@@ -155,6 +155,9 @@ void ReceptionMonitor::record_totals(Instant now, Instant send_time, const SendT
   if (const std::optional<Rejoin> rejoin = std::exchange(rejoin_, std::nullopt))
     count_loss_before_rejoin(*rejoin, peer_start_time);
   if (!is_first) return;
+  std::erase_if(missing_audio_, [this](const MissingPacket& packet) {
+    return packet.assumed_offset > sent_[kAudioIndex].get_uncounted_count().value_or(0);
+  });
   is_peer_start_known_ = true;
   latest_peer_start_time_ = std::min(latest_peer_start_time_, peer_start_time);
   // The earlier packets are taken to be spread evenly over the peer's time before the first contact.
@@ -290,11 +293,13 @@ bool ReceptionMonitor::is_window_bad(Instant now, int64_t window_index) const {
 bool ReceptionMonitor::is_audio_degraded(Instant now) {
   // The first report tells whether the peer had joined before the first contact.
   const bool has_report = latest_peer_start_time_ != kNever;
-  if (!has_report && now - first_contact_time_ < kMaxUndecidedAge) return false;
+  // The totals tell whether a peer that sends no audio now has sent any.
+  const bool may_be_muted = sent_[kAudioIndex].get_count() == 0 && needs_totals();
+  if ((!has_report || may_be_muted) && now - first_contact_time_ < kMaxUndecidedAge) return false;
   // Send times are lower bounds, so after a set-up that overran they could excuse losses that followed it.
   const bool excuses_set_up = !has_slow_set_up_ || set_up_end_time_ > start_time_ + kSetUpTime;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
-    return now - packet.latest_send_time > kLossLifetime || (has_report && packet.assumed_age > get_initial_outage()) ||
+    return now - packet.latest_send_time > kLossLifetime ||
            (excuses_set_up && packet.sequence && packet.latest_send_time >= peer_start_time_ &&
             packet.latest_send_time < set_up_end_time_);
   });

@@ -20,7 +20,8 @@ class ReceptionMonitor {
  public:
   explicit ReceptionMonitor(Instant start_time) : start_time_(start_time) {}
 
-  void start_epoch(Instant now);
+  // Unless may_continue, the epoch is of another instance, with unrelated sequence numbers.
+  void start_epoch(Instant now, bool may_continue = true);
   // The peer has used every sequence number of layer up to this one, by send_time on this caller's clock.
   void record_sent(Instant now, Instant send_time, Layer layer, uint16_t sequence);
   // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
@@ -52,8 +53,8 @@ class ReceptionMonitor {
     std::optional<uint16_t> sequence;
     Instant earliest_send_time;
     Instant latest_send_time;
-    // For a packet that is only assumed to have been sent: how long before the first contact.
-    Duration assumed_age{};
+    // For a packet that is only assumed to have been sent: how many packets before the first contact.
+    int64_t assumed_offset = 0;
   };
 
   struct Rejoin {

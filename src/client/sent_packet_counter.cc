@@ -7,7 +7,7 @@
 namespace wovenline {
 namespace {
 
-// A restarted peer draws its first sequence number at random, so it is rarely this close after the previous one.
+// After a larger advance into a new epoch, the count is estimated from the rate.
 constexpr int kMaxAdvanceAcrossEpochs = 128;
 // No packet is reordered by this much, so a sequence number that appears older after such an outage has wrapped.
 constexpr Duration kMaxReorderTime = 2s;
@@ -23,7 +23,7 @@ std::optional<int> SentPacketCounter::record_sequence(Instant send_time, uint16_
   int advance = static_cast<uint16_t>(sequence - highest_sequence_.value_or(sequence));
   int estimated_count = 0;
   const std::optional<Instant> epoch_end_time = std::exchange(epoch_end_time_, std::nullopt);
-  if (epoch_end_time && advance > kMaxAdvanceAcrossEpochs) {
+  if (epoch_end_time && (!may_continue_ || advance > kMaxAdvanceAcrossEpochs)) {
     advance = 0;
     estimated_count = static_cast<int>(estimate_unreported_count(std::min(send_time, *epoch_end_time)));
     base_time_ = estimated_count == 0 ? send_time : kDistantPast;

@@ -17,8 +17,9 @@ class SentPacketCounter {
 
   // The peer has restarted, so its sequence numbers start anew, or its time scale has changed, and they continue.
   // The previous epoch sent nothing after end_time.
-  void start_epoch(Instant end_time) {
+  void start_epoch(Instant end_time, bool may_continue) {
     epoch_end_time_ = end_time;
+    may_continue_ = may_continue;
     uncounted_count_.reset();
   }
   // The peer had used every sequence number up to this one at send_time. Returns how many of them are new, or nullopt
@@ -58,6 +59,7 @@ class SentPacketCounter {
   Instant update_time_;
   uint32_t count_ = 0;
   std::optional<uint32_t> uncounted_count_;
+  bool may_continue_ = false;
   bool may_have_wrapped_ = false;
   // A ring of packet counts, up to the bucket of update_time_.
   std::array<float, kBucketCount> buckets_{};

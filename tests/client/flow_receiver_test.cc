@@ -86,6 +86,14 @@ TEST_F(FlowReceiverTest, ReplayIsRefusedHoweverOftenTheSenderRestarts) {
   }
 }
 
+TEST_F(FlowReceiverTest, OnlyAConsecutiveEpochContinuesTheSequenceNumbers) {
+  ASSERT_TRUE(is_delivered(990ms, 7, 1));
+  ASSERT_TRUE(is_delivered(991ms, 107, 5000));
+  EXPECT_EQ(receiver.get_monitor().get_counts(context.now).expected_packets[0], 2);
+  ASSERT_TRUE(is_delivered(992ms, 110, 5001));
+  EXPECT_EQ(receiver.get_monitor().get_counts(context.now).expected_packets[0], 5);
+}
+
 TEST_F(FlowReceiverTest, LossIsCountedAfterAnEarlierEpochArrivesOutOfOrder) {
   EXPECT_TRUE(is_delivered(990ms, 2, 2));
   EXPECT_TRUE(is_delivered(970ms, 1, 1));

@@ -172,6 +172,21 @@ TEST_F(RelayDialTest, FallbackOnAVeryLongLinkTakesUnderASecond) {
   EXPECT_EQ(measure_received_audio(1s), 1);
 }
 
+TEST_F(RelayDialTest, SlowFirstContactOfMutedCallersIsNoLoss) {
+  passes_udp_ = [this, end_time = mesh_.get_time() + 1300ms](const SocketAddress&) {
+    return mesh_.get_time() > end_time;
+  };
+  draw_tls_delay_ = [] { return 1300ms; };
+  start_call();
+  caller_->payload_sizes = peer_.payload_sizes = {};
+  for (int step = 0; step < 400; ++step) {
+    mesh_.run_for(10ms);
+    ASSERT_NE(caller_->client->get_status_reason(), StatusReason::kReceiveLoss) << step;
+  }
+  EXPECT_EQ(caller_->client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(peer_.client->get_status(), CallStatus::kConnected);
+}
+
 class TlsSearchTest : public RelayDialTest {
  protected:
   // The caller loses the relays of its ticket, and reaches the peer's with round_trip_time.
