@@ -61,7 +61,8 @@ So every build can keep none, and the present one did in all its runs. See [K210
 ## Fix
 
 K210's cut for a rising queue also applies at the onset, once paired audio has had five samples to drain it. At 300%, 8 simulated
-seeds keep 48 to 66% of the calls whole, against 0 to 66% with a mean of 13%. At 400% none is whole through the onset, as before.
+seeds kept 48 to 66% of the calls whole, against 0 to 66% with a mean of 13%. At 400% none is whole through the onset, as before.
+That cut was then restricted, as the last report below tells.
 
 A shortage freezes ranks. If it began within 3 s of the calls' start on one relay only, that relay ordered them by another hash than its
 peer: in a real run with 54% and 34% carried, 18% were whole. New calls now have the order that they will have once established.
@@ -90,3 +91,6 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - Simulated ten shortages and stalls. Stalls cost nothing more. With that rule, a shortage of 0.3 s shed calls on 11
   of 12 seeds, against 5 of 12 before and 6 of 8 on 0.2.0.
+- The cut at the onset shed more calls than 3febfcc after a sibling's crash and in an overload of 0.5 s.
+  [K210](K210-cpu-shortage-leaves-no-call-whole.md) has the numbers and the repair. Since then, 20 of 24 seeds keep 35% of the calls whole
+  at 300%, against 22 before it.

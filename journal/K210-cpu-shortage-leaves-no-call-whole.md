@@ -62,3 +62,40 @@ A slow moment of the host of 0.2 s now sheds calls for a second or two, where th
 `CpuShortage.CallsStayWholeThroughAFurtherLossOfCpu`, and in
 `CpuBudgetTest`: `ShedsAFurtherExcessDuringAShortageBeforeTheQueuePasses100Milliseconds`,
 `ShedsForAFullSocketThatDropsInEverySecondSample` and `RepeatsACutOnlyAfterThePeersOfItsCallersHaveStopped`.
+
+## Report of its tester
+
+A model-run test compared the fix with 3febfcc, and found that transient queues shed more calls:
+
+- A relay's crash at a load of 90 to 100%, on real processes, left under 90% of the calls whole in 10 of 19 runs, against 2 of 14 (valid
+  runs: 4 of 6 against 0 of 4). The last 5 runs passed, and so did 4 of 4 without the crash.
+- A simulated overload of 350% for 0.5 s left 0 to 46% whole, against 57 to 65%. Valid real runs at 400% showed no difference.
+- Open lead, on both builds: after a simulated pause of 0.3 s at 200%, calls stay shed for 9 to 18 s.
+- Not run: real stalls, noisy neighbours, bursts and cgroup quotas.
+
+## Repair of that regression
+
+The cause was the cut of a rising queue during a shortage's first second ([K110](K110-cpu-shortage-hits-too-many-calls.md)). There it now
+needs a worker that has lost CPU, and a queue that will not reach 150 ms within 100 ms. Mean whole calls, simulated, 8 seeds:
+
+| Case | 3febfcc | The fix | Repaired |
+|---|---|---|---|
+| 350% for 0.5 s | 65% | 35% | 65% |
+| A sibling's crash at 200% | 73% | 62% | 76% |
+| A lasting 300%, with its onset | 13% | 55% | 53% |
+| Step | 24% | 47% | 47% |
+
+Without any such cut in the first second, the third row had 1% (6 seeds).
+
+On real processes, on a busy machine:
+
+- A sibling's crash at 110 to 120% left under 90% whole in 2 of 8 runs of a prototype of the repair, against 3 of 8 on 3febfcc. Earlier
+  pairs had 3 of 6, against 2 of 6 without the repair. So real runs show no difference between the three. 9 of the 28 were invalid.
+- Two pinned relays with 900 calls at 180% kept 31 to 60% whole after the onset in 9 valid runs (4 of the prototype), against 29 to 67% in
+  5 without the repair.
+
+The repair has a cost, because a brief and a lasting loss of CPU begin alike. With the onset counted, 3 of those 9 runs kept at most 1%
+whole, against none of the 5. At a simulated 300%, 3 of 24 seeds keep no call whole, against none, while audio on time rises from 69.5 to 72.3%.
+
+Its tests are `MostCallsStayWholeThroughAnOverloadOfHalfASecond` and `MostCallsStayWholeThroughTheCrashOfABusySibling` of `CpuShortage`.
+The first cut in `RepeatsACutOnlyAfterThePeersOfItsCallersHaveStopped` now deepens for longer, so that test expects the second 0.3 s later.

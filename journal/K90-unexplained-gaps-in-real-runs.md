@@ -62,3 +62,6 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - Simulated ten shortages and stalls. Stalls cost nothing more. One lead is open: a shortage of 0.3 s shed calls on 11
   of 12 seeds, against 5 of 12 before and 6 of 8 on 0.2.0.
+- A sibling's crash at a simulated 200% left a mean of 80% of the calls whole on 3febfcc, 73% with the fix of
+  [K210](K210-cpu-shortage-leaves-no-call-whole.md), and 69% on a later build with the busy worker's recovery budget. The cause was K210's fix,
+  which is repaired. On one build, 6 seeds kept 60% with that budget and 58% without, so it stays.

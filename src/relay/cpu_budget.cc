@@ -35,6 +35,8 @@ constexpr Duration kGrowthHorizon = 100ms;
 constexpr Duration kOnsetTime = 1s;
 // Before that, paired audio has this many samples to drain the queue.
 constexpr size_t kPairingSampleCount = 5;
+// A saturated worker that gets under this share of its usual CPU has lost some, as opposed to having more work.
+constexpr double kMaxReducedCpuShare = 0.8;
 // A queue of about 150 ms costs every call its audio: it overflows a 4 MiB socket, and two of them miss the deadline.
 // So the part of a rising queue beyond kSafeQueueDelay is drained in kUrgentDrainTime, if that and its growth need a
 // cut of kMinUrgentShare.
@@ -176,16 +178,19 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   const double drain_share =
       to_seconds(std::min<Duration>(min_delay, kDeliveryDeadline)) / to_seconds(kTargetDrainTime);
   const bool is_settled = has_audio_shortage_ && now - shortage_start_time_ >= kOnsetTime;
-  const bool has_pairing_failed =
-      is_settled || (backlog_sample_count_ >= kPairingSampleCount && min_delay >= kLongQueueDelay);
-  const double urgent_share = has_pairing_failed ? measure_urgent_share(growth) : 0;
+  const auto projected_delay = delay + std::max(growth, 0.0) * kGrowthHorizon;
+  // At the onset, an urgent cut needs a loss of CPU, because the extra work of a failover ends by itself. It also needs
+  // a queue that it can keep below kMaxGrowingQueueDelay: a longer one gets the cut for its growth.
+  const bool is_urgent_onset = backlog_sample_count_ >= kPairingSampleCount && min_delay >= kLongQueueDelay &&
+                               projected_delay < kMaxGrowingQueueDelay && has_lost_cpu();
+  const double urgent_share = is_settled || is_urgent_onset ? measure_urgent_share(growth) : 0;
   if (drop_share >= kMinDropShare)
     return Excess{std::max(drop_share + std::max(growth, 0.0) + drain_share, urgent_share), true};
   const double cpu_use = to_seconds(samples_.front().cpu_time) / to_seconds(samples_.front().interval);
   if (cpu_use < kMaxStallCpuShare * cpu_use_ && growth >= kMinStallGrowth &&
       backlog_sample_count_ <= kMaxStallSampleCount)
     return Excess{growth + drain_share, false};
-  if (growth > 0 && delay + growth * kGrowthHorizon >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
+  if (growth > 0 && projected_delay >= kMaxGrowingQueueDelay * (is_settled ? 2 : 1)) {
     return Excess{std::max(growth + drain_share, urgent_share), true};
   }
   if (urgent_share >= kMinUrgentShare) return Excess{urgent_share, true};
@@ -218,6 +223,16 @@ double CpuBudget::measure_urgent_share(double growth) const {
 bool CpuBudget::is_queue_draining() const {
   const double drained_share = to_seconds(kLoadSampleInterval) * kGrowthSampleCount / to_seconds(kMaxDrainTime);
   return samples_.front().queue_delay <= samples_.back().queue_delay * (1 - drained_share);
+}
+
+bool CpuBudget::has_lost_cpu() const {
+  Duration cpu_time{};
+  Duration interval{};
+  for (const LoadSample& sample : samples_) {
+    cpu_time += sample.cpu_time;
+    interval += sample.interval;
+  }
+  return cpu_time < kMaxReducedCpuShare * cpu_use_ * interval;
 }
 
 // A worker that has lost CPU reads fewer datagrams than usual. One that reads more may only be receiving what a stall

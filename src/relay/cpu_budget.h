@@ -80,6 +80,7 @@ class CpuBudget {
   // The cut that keeps a rising queue from making all audio late.
   double measure_urgent_share(double growth) const;
   bool is_queue_draining() const;
+  bool has_lost_cpu() const;
   bool may_be_burst(Instant now) const;
   // Returns the number of packets admitted in the last sample.
   uint64_t update_packet_counts();

@@ -87,7 +87,8 @@ TEST_F(CpuBudgetTest, ShedsForAFullSocketThatDropsInEverySecondSample) {
 TEST_F(CpuBudgetTest, RepeatsACutOnlyAfterThePeersOfItsCallersHaveStopped) {
   run_for(1s, 0.5);
   for (Duration delay = 25ms; delay <= 300ms; delay += 25ms) record_backlog(delay);
-  for (int index = 0; index < 8; ++index) record_backlog(300ms);
+  // The cut has deepened while the queue grew, and is pending for 350 ms and two queue delays after that.
+  for (int index = 0; index < 14; ++index) record_backlog(300ms);
   EXPECT_GE(count_carried_calls(), 4);
   for (int index = 0; index < 8; ++index) record_backlog(300ms);
   EXPECT_LE(count_carried_calls(), 2);

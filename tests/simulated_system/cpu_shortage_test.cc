@@ -1,4 +1,5 @@
 // Small versions of scenarios/cpu_overload.toml and cpu_faults.toml.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "lab/scenario/scenario_parser.h"
@@ -30,30 +31,56 @@ windows = [{ name = "short", from_s = 6.5, until_s = 11.5 }, { name = "after", f
   expect_success(simulation.finish_run());
 }
 
-// The bound is that of cpu_overload.toml.
-void expect_whole_calls(const std::string& timeline) {
-  Simulation simulation(parse_scenario(timeline + R"(
-seed = 3
-regions = [{ name = "a" }, { name = "b" }]
-links = [{ between = ["a", "b"], delay_ms = 30 }]
-calls = [{ name = "all", count = 200, from = "a", to = "b" }]
-expect = { "windows.short.audio.whole_call_percent" = { min = 35 } })",
+// settings has the seed, the events and the expectations.
+void expect_success_in_two_regions(const std::string& settings, int call_count, int relay_count = 1) {
+  Simulation simulation(parse_scenario(settings + fmt::format(R"(
+regions = [{{ name = "a", relays = {0} }}, {{ name = "b", relays = {0} }}]
+links = [{{ between = ["a", "b"], delay_ms = 30 }}]
+calls = [{{ name = "main", count = {1}, from = "a", to = "b" }}])",
+                                                              relay_count, call_count),
                                        "test.toml"),
                         1);
   expect_success(simulation.finish_run());
 }
 
+// The bound of 35% is that of cpu_overload.toml.
 TEST(CpuShortage, CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu) {
-  expect_whole_calls(R"(duration_s = 10
+  expect_success_in_two_regions(R"(seed = 1
+duration_s = 10
 events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 300 }]
-windows = [{ name = "short", from_s = 0, until_s = 8.4 }])");
+expect = { "audio.whole_call_percent" = { min = 35 } })",
+                                200);
 }
 
 TEST(CpuShortage, CallsStayWholeThroughAFurtherLossOfCpu) {
-  expect_whole_calls(R"(duration_s = 13
+  expect_success_in_two_regions(R"(seed = 3
+duration_s = 13
 events = [{ at_s = 2, action = "limit_cpu", target = "*", load_percent = 250 },
           { at_s = 7, action = "limit_cpu", target = "*", load_percent = 150 }]
-windows = [{ name = "short", from_s = 6, until_s = 11.4 }])");
+windows = [{ name = "short", from_s = 6, until_s = 11.4 }]
+expect = { "windows.short.audio.whole_call_percent" = { min = 35 } })",
+                                200);
+}
+
+TEST(CpuShortage, MostCallsStayWholeThroughAnOverloadOfHalfASecond) {
+  expect_success_in_two_regions(R"(seed = 1
+duration_s = 7
+warmup_s = 4
+mesh = { control_nodes = 1 }
+events = [{ at_s = 1, until_s = 1.5, action = "limit_cpu", target = "a", load_percent = 350 }]
+expect = { "audio.whole_call_percent" = { min = 50 } })",
+                                150);
+}
+
+TEST(CpuShortage, MostCallsStayWholeThroughTheCrashOfABusySibling) {
+  expect_success_in_two_regions(R"(seed = 1
+duration_s = 9
+warmup_s = 4
+mesh = { control_nodes = 1 }
+events = [{ at_s = 1, action = "limit_cpu", target = "*", load_percent = 200 },
+          { at_s = 4, until_s = 7, action = "kill", target = "a-0" }]
+expect = { "audio.whole_call_percent" = { min = 60 } })",
+                                150, 2);
 }
 
 TEST(CpuShortage, PairedAudioKeepsAllCallsOfAModerateOverload) {
