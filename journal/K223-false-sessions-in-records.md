@@ -31,3 +31,11 @@ fail without the fix. `ClosingTheOlderInstanceJustAfterItsReplacementKeepsTheCal
 
 The peer can hear both instances until that heartbeat. Dropping the media too cost the newer one up to 320 ms if the older connected late
 (`cpu_fixes3/instances/two_instances.py`, `NewerInstanceLosesNoSentAudioWhenTheOlderConnectsLate`). A former primary whose first news after a cut is the close still ends its session then.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- An older instance that connected late dropped up to 320 ms of the newer one's audio; the repair passed 90 calls. Its
+  packets also made the peer count 15 to 20 packets twice, which is fixed
+  (`FlowReceiverTest.PacketsOfAnotherInstance...`); 2 of 10 calls still count two.

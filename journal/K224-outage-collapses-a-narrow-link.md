@@ -18,7 +18,7 @@ The peer stops overriding its holds once the primaries carry both directions and
 | Real, UDP, 200 kbit/s: mean longest gap | 1.25 s | 2.46 s | 1.09 s |
 | Simulated, both callers on 220 kbit/s, 12 seeds: audio | 94.1% | 87.8% | 93.4% |
 | The same on 170 kbit/s | 92.5% | 83.1% | 90.8% |
-| The same with one caller on 170 kbit/s | 87.6% | 83.5% | 87.0% |
+| The same with one caller on 170 kbit/s | 87.6% | 83.5% | 89.5% |
 
 The run over TLS precedes the peer's rule. Over TLS, the longest gaps are still 2 to 6 s on average.
 
@@ -39,3 +39,12 @@ On real TLS links of 200 and 256 kbit/s, whose results varied much between runs:
 - Fewer TLS dials during an outage of UDP did not shorten its gap.
 
 A hold after every outage of UDP gave 0.86 s and 90.4% in rows 2 and 5, but a gap of 2.4 s in `ShortCut.DoesNotDelayTheBypass...`. Over UDP it therefore needs a narrow link or a queue.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- At 10% random loss, TCP's stalls renewed the hold without end, and a partition silenced 10 of 12 calls in place of 1.
+  Over TLS the hold now also needs a queue or a long stall, and a failed route ends it
+  (`IsNotPreventedByRepeatedStallsOfAWideLink`). That left 2 and 4 of 12 in two runs, against 0 and 2 without K224's
+  fix; such calls have a third of their audio either way. The original case kept 90%.

@@ -17,3 +17,10 @@ The totals withdraw the assumed packets that were never sent. While the peer sen
 ## Cost
 
 If a peer has really lost audio before the first contact and is muted by then, `degraded` comes up to 850 ms later. A peer of 0.2.0 sends no totals, and behaves as before.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- The false status had hidden a missing one: after a rejoin of over 2.55 s, a muted peer was never degraded. The totals
+  now show that restart (`HangUpTest.SlowRejoinDegrades...`), and the script passes.

@@ -12,6 +12,15 @@ constexpr Duration kRecoveryDuration = 500ms;
 constexpr Duration kMaxBacklogDuration = 10s;
 // A full link delivers from some relay, so a longer silence is a new fault.
 constexpr Duration kMaxBacklogSilence = 450ms;
+// Random loss seldom stalls a stream for longer.
+constexpr Duration kMaxStallDuration = 450ms;
+constexpr Duration kMinStandingQueueDelay = 60ms;
+
+// Retransmissions of TCP raise the mean round trip, but not its minimum.
+bool has_standing_queue(const RelayConnection& connection) {
+  return connection.get_link()->get_statistics().min_round_trip_time >
+         connection.get_policy().get_base_round_trip_time() + kMinStandingQueueDelay;
+}
 
 }  // namespace
 
@@ -21,10 +30,16 @@ void AccessOutageMonitor::run_maintenance(Instant now, const OwnedConnections& c
     *this = {};
     return;
   }
+  // The call needs a search then, whatever its own link does.
+  if (const RelayNotice& notice = primary->get_state();
+      !notice.service.has_route || notice.routes_to_standby || notice.service.route_suspect) {
+    *this = {};
+    return;
+  }
   const Link& link = *primary->get_link();
   const bool is_overdue = now - std::min(link.get_oldest_unacknowledged_time(), now) >
                           primary->get_policy().get_base_round_trip_time() + kMaxAckLateness;
-  if (is_overdue) overdue_time_ = now;
+  (is_overdue ? overdue_time_ : timely_time_) = now;
   Instant receive_time = kDistantPast;
   for (const auto& connection : connections) {
     if (connection->get_link() != nullptr)
@@ -40,10 +55,12 @@ void AccessOutageMonitor::run_maintenance(Instant now, const OwnedConnections& c
     silence_start_time_ = kNever;
   }
   is_backlog_confirmed_ =
-      now < backlog_end_time_ && (is_backlog_confirmed_ || primary->uses_tls() || primary->get_policy().is_narrow() ||
-                                  std::ranges::any_of(connections, [](const auto& connection) {
-                                    return !connection->is_remote() && connection->get_quality().has_queue();
-                                  }));
+      now < backlog_end_time_ &&
+      (is_backlog_confirmed_ || primary->get_policy().is_narrow() || now - timely_time_ > kMaxStallDuration ||
+       std::ranges::any_of(connections, [](const auto& connection) {
+         return !connection->is_remote() && connection->get_quality().has_queue() &&
+                (!connection->uses_tls() || has_standing_queue(*connection));
+       }));
 }
 
 }  // namespace wovenline

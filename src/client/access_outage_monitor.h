@@ -17,10 +17,11 @@ class AccessOutageMonitor {
   Instant silence_start_time_ = kNever;
   // The primary at that time.
   RelayId silent_relay_ = kNoRelay;
-  // When the primary's acknowledgements were last overdue.
+  // When the primary's acknowledgements were last overdue, and last in time.
   Instant overdue_time_ = kDistantPast;
+  Instant timely_time_ = kDistantPast;
   Instant backlog_end_time_ = kDistantPast;
-  // A wide link has no backlog over UDP, and another fault may follow its outage at once.
+  // A wide link has no backlog, and another fault may follow its outage at once.
   bool is_backlog_confirmed_ = false;
 };
 

@@ -175,6 +175,7 @@ void FlowReceiver::queue_opened_packet(const PacketHeader& header, const PacketA
   QueuedPacket& queued = queue_[queue_end_++];
   queued.layer = get_stream_layer(header.stream);
   queued.sequence = header.sequence;
+  queued.epoch = header.epoch;
   queued.time_scale = arrival.time_scale;
   queued.send_time = arrival.send_time;
   queued.route = header.route;
@@ -188,7 +189,7 @@ std::optional<ReceivedPacket> FlowReceiver::pop_packet() {
     const std::optional<TimeBounds> handoff_time = context_.clock.get_bounds(queued.time_scale, context_.now);
     if (handoff_time && queued.send_time <= handoff_time->latest &&
         handoff_time->latest + kHandoffMargin - queued.send_time <= kDeliveryDeadline) {
-      monitor_.record_delivered(context_.now, queued.layer, queued.sequence);
+      monitor_.record_delivered(context_.now, queued.layer, queued.sequence, queued.epoch == epochs_.back().id);
       const Instant send_time = context_.now - (handoff_time->latest - queued.send_time);
       return ReceivedPacket{queued.layer,    queued.payload, queued.route,
                             queued.sequence, send_time,      send_time + kDeliveryDeadline - kHandoffMargin};

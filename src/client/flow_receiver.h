@@ -51,6 +51,7 @@ class FlowReceiver {
   struct QueuedPacket {
     Layer layer = Layer::kAudio;
     uint16_t sequence = 0;
+    uint32_t epoch = 0;
     TimeScaleId time_scale = kUnprovenScale;
     MeshTime send_time;
     Route route;

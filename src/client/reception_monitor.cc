@@ -28,6 +28,8 @@ constexpr Duration kMaxAudioInterval = 150ms;
 constexpr Duration kAssumedAudioInterval = 20ms;
 // Audio that is lost while the handshakes finish says nothing about the call.
 constexpr Duration kSetUpTime = 1s;
+// After a later first contact, the clock bounds can still be wide when kSetUpTime ends.
+constexpr Duration kMaxFastSetUpTime = 800ms;
 // A peer that starts later than this after this caller has a set-up time of its own.
 constexpr Duration kMaxStartSkew = 500ms;
 // Both callers are degraded for 2 s, also if the first report that says so is lost.
@@ -49,6 +51,7 @@ void ReceptionMonitor::start_epoch(Instant now, bool may_continue) {
   }
   if (latest_peer_start_time_ != kNever) epoch_change_time_ = now;
   has_epoch_changed_ = first_contact_time_ != kNever;
+  has_instance_changed_ = !may_continue;
   rejoin_.reset();
   audio_delivery_time_ = kNever;
   if (end_time_ != kNever && has_epoch_changed_)
@@ -73,7 +76,8 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   if (!advance) return exclude_reordered_pause(now, send_time, sequence);
   exclude_pause_from_gap(now, send_time, sequence, *advance);
   if (now - start_time_ < kSetUpTime) return;
-  has_slow_set_up_ = has_slow_set_up_ || counts_.on_time_packets[kAudioIndex] == 0;
+  has_slow_set_up_ = has_slow_set_up_ || counts_.on_time_packets[kAudioIndex] == 0 ||
+                     first_contact_time_ - start_time_ > kMaxFastSetUpTime;
   // Across a restart of the peer, no sequence number names the missed packets, and the counter estimates them.
   const int64_t estimated_count =
       std::clamp<int64_t>(counter.get_count() - previous_count - *advance, 0, kMaxMissingCount);
@@ -154,6 +158,11 @@ void ReceptionMonitor::record_totals(Instant now, Instant send_time, const SendT
   const Instant peer_start_time = send_time - totals.uptime_ms * 1ms;
   if (const std::optional<Rejoin> rejoin = std::exchange(rejoin_, std::nullopt))
     count_loss_before_rejoin(*rejoin, peer_start_time);
+  // After a slow rejoin, the uptime of reports is already at its maximum.
+  if (has_instance_changed_ && epoch_change_time_ && totals.uptime_ms * 1ms >= UINT8_MAX * kUptimeUnit) {
+    epoch_change_time_.reset();
+    peer_restart_time_ = now;
+  }
   if (!is_first) return;
   std::erase_if(missing_audio_, [this](const MissingPacket& packet) {
     return packet.assumed_offset > sent_[kAudioIndex].get_uncounted_count().value_or(0);
@@ -215,9 +224,9 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
   set_up_end_time_ = (has_own_set_up ? start_time : std::min(start_time, start_time_)) + kSetUpTime;
 }
 
-void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t sequence) {
+void ReceptionMonitor::record_delivered(Instant now, Layer layer, uint16_t sequence, bool is_current_epoch) {
   ++counts_.on_time_packets[to_index(layer)];
-  if (sent_[to_index(layer)].is_before_count(sequence)) ++counts_.expected_packets[to_index(layer)];
+  if (is_current_epoch && sent_[to_index(layer)].is_before_count(sequence)) ++counts_.expected_packets[to_index(layer)];
   if (layer != Layer::kAudio) return;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) { return packet.sequence == sequence; });
   Duration gap = now - std::min(now, gap_start_time_);

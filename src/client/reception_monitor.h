@@ -28,7 +28,7 @@ class ReceptionMonitor {
   void record_peer_uptime(Instant send_time, uint8_t uptime);
   void record_totals(Instant now, Instant send_time, const SendTotals& totals);
   bool needs_totals() const { return std::ranges::any_of(sent_, &SentPacketCounter::needs_total); }
-  void record_delivered(Instant now, Layer layer, uint16_t sequence);
+  void record_delivered(Instant now, Layer layer, uint16_t sequence, bool is_current_epoch = true);
   // The packet of the last record_delivered has missed its deadline after all.
   void revoke_delivery(Layer layer, uint16_t sequence, Instant send_time);
   // The mesh could not carry the call for duration. Before the first contact, only this tells an outage from a peer
@@ -103,11 +103,12 @@ class ReceptionMonitor {
   Instant peer_restart_time_ = kDistantPast;
   Instant first_contact_time_ = kNever;
   Duration blocked_time_{};
-  // No audio was delivered within this caller's own set-up time.
+  // The first contact or the first audio took most of this caller's own set-up time.
   bool has_slow_set_up_ = false;
   // latest_peer_start_time_ is more than a bound.
   bool is_peer_start_known_ = false;
   bool has_epoch_changed_ = false;
+  bool has_instance_changed_ = false;
   // The packets of the initial outage.
   std::optional<std::array<uint32_t, kLayerCount>> initial_loss_counts_;
   std::array<SentPacketCounter, kLayerCount> sent_;

@@ -94,6 +94,18 @@ TEST_F(FlowReceiverTest, OnlyAConsecutiveEpochContinuesTheSequenceNumbers) {
   EXPECT_EQ(receiver.get_monitor().get_counts(context.now).expected_packets[0], 5);
 }
 
+TEST_F(FlowReceiverTest, PacketsOfAnotherInstanceAreNotComparedWithTheCurrentSequenceNumbers) {
+  for (uint16_t sequence = 0; sequence < 100; ++sequence) {
+    const Duration time = 1s + sequence * 20ms;
+    set_time(time);
+    if (sequence == 50) receive_packet(receiver, time - 30ms, 1000, 5000);
+    receive_packet(receiver, time - 10ms, sequence);
+    while (receiver.pop_packet()) continue;
+  }
+  const ReceptionCounts counts = receiver.get_monitor().get_counts(context.now);
+  EXPECT_NEAR(counts.expected_packets[0], counts.on_time_packets[0], 1);
+}
+
 TEST_F(FlowReceiverTest, LossIsCountedAfterAnEarlierEpochArrivesOutOfOrder) {
   EXPECT_TRUE(is_delivered(990ms, 2, 2));
   EXPECT_TRUE(is_delivered(970ms, 1, 1));

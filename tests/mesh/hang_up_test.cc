@@ -140,6 +140,17 @@ TEST_F(HangUpTest, DoesNotEndACallThatIsOpenedAgainDuringAPartition) {
   EXPECT_GT(mesh.measure_delivery(first, second, 2s)[0], 0.98);
 }
 
+TEST_F(HangUpTest, SlowRejoinDegradesTheCallOfAMutedPeer) {
+  peer.payload_sizes = {};
+  mesh.begin_close(caller);
+  mesh.run_for(1s);
+  const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(reopened.address, 6s);
+  for (int step = 0; step < 300 && peer.client->get_status() == CallStatus::kUnreachable; ++step) mesh.run_for(10ms);
+  mesh.run_for(1s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kReceiveLoss);
+}
+
 TEST_F(HangUpTest, IsWithdrawnWhenTheCallerOpensTheCallAgain) {
   mesh.begin_close(caller);
   const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
@@ -243,6 +254,23 @@ TEST_P(HangUpWithoutUdpTest, DoesNotDisturbAnInstanceThatHasOpenedTheCallAgain) 
   EXPECT_GE(rejoined.client->get_statistics().delivered_packets[0] - rejoined_delivered_count, 149);
   EXPECT_EQ(rejoined.client->get_statistics().failover_count, 0);
   EXPECT_EQ(caller.client, nullptr);
+}
+
+TEST_P(HangUpWithoutUdpTest, ReachesThePeerWithoutAStandby) {
+  MemoryMesh::Caller& sole_caller = mesh.add_caller(mesh.issue_ticket(6, 0, {2}, {1}), {.has_tls = true});
+  const MemoryMesh::Caller& sole_peer = mesh.add_caller(mesh.issue_ticket(6, 1, {1}, {2}));
+  bool is_udp_blocked = false;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source != sole_caller.address && datagram.destination != sole_caller.address) return true;
+    return (datagram.source == mesh.get_address(2) || datagram.destination == mesh.get_address(2)) &&
+           (!is_udp_blocked || datagram.transport != Transport::kUdp);
+  };
+  mesh.run_for(3s);
+  is_udp_blocked = true;
+  mesh.run_for(GetParam() * 1ms);
+  mesh.begin_close(sole_caller);
+  mesh.run_for(1500ms);
+  EXPECT_EQ(sole_peer.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
 INSTANTIATE_TEST_SUITE_P(CloseDelays, HangUpWithoutUdpTest, testing::Values(0, 50, 200, 350, 400, 450, 3000));

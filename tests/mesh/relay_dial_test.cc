@@ -219,6 +219,23 @@ class TlsSearchTest : public RelayDialTest {
 
 TEST_F(TlsSearchTest, TakesUnderASecondToANearRegion) { EXPECT_LT(measure_search_gap(70ms), 1s); }
 
+TEST_F(TlsSearchTest, IsNotPreventedByRepeatedStallsOfAWideLink) {
+  block_udp();
+  start_call();
+  mesh_.run_for(10s);
+  draw_tls_delay_ = [&] { return std::max<Duration>(180ms - mesh_.get_time().time_since_epoch() % 400ms, 0ms); };
+  mesh_.run_for(2s);
+  mesh_.filter = [&, filter = mesh_.filter](MemoryMesh::Datagram& datagram) {
+    const auto has_endpoint = [&](const SocketAddress& address) {
+      return datagram.source == address || datagram.destination == address;
+    };
+    return has_endpoint(caller_->address) ? filter(datagram)
+                                          : has_endpoint(mesh_.get_address(4)) == has_endpoint(peer_.address);
+  };
+  mesh_.run_for(2s);
+  EXPECT_GT(measure_received_audio(2s), 0.9);
+}
+
 TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {
   block_udp();
   start_call();
