@@ -32,3 +32,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - If the closing caller's region fails after the hang-up, a restarted peer gets no_route in place of call_ended (8 of
   8). That is the price of the rule for partitions, and remains.
+- A withdrawal just before the new instance's first packet made the peer count the closed time as loss, in 18 of 144
+  redials. A close that the peer has heard now lasts until that packet (`PeerTrackerTest.LaterLocation...`).

@@ -62,6 +62,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
                             static_cast<int16_t>(header.sequence - report_sequence_) < 0;
   if (!arrival.report || is_reordered) return false;
   report_ = *arrival.report;
+  is_close_of_other_epoch_ = false;
   if (!report_.closed) close_location_time_.reset();
   record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
@@ -95,11 +96,13 @@ void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Insta
 
 void PeerTracker::record_location(const CallerLocation& location) {
   if (!location.closed_epoch || !location.relays.empty()) {
-    if (close_location_time_ && location.time > *close_location_time_) {
+    // Otherwise the call is closed until the next instance is heard, so that the time between them is no loss.
+    if (is_close_of_other_epoch_ && close_location_time_ && location.time > *close_location_time_) {
       close_location_time_.reset();
       report_.closed = false;
     }
   } else if (location.closed_epoch == report_epoch_ || location.time > std::max(location_.time, last_send_time_)) {
+    is_close_of_other_epoch_ = location.closed_epoch != report_epoch_ && (!report_.closed || is_close_of_other_epoch_);
     close_location_time_ = location.time;
     report_.closed = has_received_from_peer();
     const std::optional<TimeBounds> time = context_.clock.estimate_time(context_.now);

@@ -80,6 +80,8 @@ class PeerTracker {
   Instant close_time_ = kNever;
   // Set while the peer's newest location is a close.
   std::optional<MeshTime> close_location_time_;
+  // The instance that was last heard is not known to have closed.
+  bool is_close_of_other_epoch_ = false;
   uint32_t report_epoch_ = 0;
   // When the first report of that epoch arrived.
   Instant report_epoch_time_ = kNever;

@@ -20,6 +20,19 @@ TEST(PeerTrackerTest, NewestReportIsChosenBySequenceNumberEvenIfItsSendTimeGoesB
   EXPECT_TRUE(receive_report(43'200, 3h));
 }
 
+TEST(PeerTrackerTest, LaterLocationEndsOnlyTheCloseOfAnUnheardInstance) {
+  for (const uint32_t closed_epoch : {1, 5000}) {
+    SeededEntropy entropy{1};
+    CallContext context{.entropy = entropy, .random = Random(1)};
+    PeerTracker peer(context);
+    peer.record_arrival({.stream = Stream::kReport, .epoch = 1}, {kMeshScale, MeshTime{1s}, context.now, PeerReport{}});
+    peer.record_location({MeshTime{2s}, {}, closed_epoch});
+    ASSERT_TRUE(peer.get_report().closed);
+    peer.record_location({.time = MeshTime{3s}});
+    EXPECT_EQ(peer.get_report().closed, closed_epoch == 1);
+  }
+}
+
 TEST(PeerTrackerTest, AudioLossIsDetectedAfterAnOutageOfOverHalfTheSequenceRange) {
   SeededEntropy entropy{1};
   CallContext context{.entropy = entropy, .random = Random(1)};
