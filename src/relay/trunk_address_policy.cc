@@ -46,6 +46,12 @@ void TrunkAddressPolicy::record_family_change(Instant now, const TrunkAddressPol
   history_.other_audio_loss_fraction = is_outage ? 0 : previous.audio_loss_fraction_;
   history_.other_audio_shed_time = is_outage ? kDistantPast : previous.audio_shed_time_;
   history_.trial_start_time = now - previous.shed_time_ < kShedMemory ? now : kNever;
+  // The shedding may have been a dip. Only a revert can show that, so the first move is judged without it.
+  if (history_.backoff < kMinRevertBackoff && is_on_faster_family() &&
+      now - history_.other_audio_shed_time < kCapacityRecoveryTime) {
+    history_.other_audio_loss_fraction = previous.late_audio_fraction_;
+    history_.trial_start_time = history_.other_audio_shed_time + kCapacityRecoveryTime;
+  }
   if (is_outage && (!previous.is_on_faster_family() || now - previous.history_.change_time >= kStableTime)) {
     history_.backoff = 0s;
   } else if (previous.is_on_faster_family()) {
@@ -60,12 +66,12 @@ void TrunkAddressPolicy::add_sample(Instant now, const Sample& sample) {
   is_busy_ = sample.is_busy;
   if (sample.has_timely_audio) timely_audio_time_ = now;
   if (sample.sheds_media) shed_time_ = now;
-  if (sample.has_audio) history_.trial_start_time = std::min(history_.trial_start_time, now);
+  if (sample.has_audio && history_.trial_start_time == kNever) history_.trial_start_time = now;
   const bool is_delay_avoidable = !is_on_faster_family() && lowest_round_trip_time_ > kMaxAdequateRoundTrip;
   if (is_delay_avoidable && lowest_round_trip_time_ > kMaxUsableRoundTrip) {
-    audio_loss_fraction_ = 1;
+    audio_loss_fraction_ = late_audio_fraction_ = 1;
   } else if (sample.has_audio) {
-    audio_loss_fraction_ = is_delay_avoidable ? sample.late_audio_fraction : 0;
+    audio_loss_fraction_ = late_audio_fraction_ = is_delay_avoidable ? sample.late_audio_fraction : 0;
     if (now - history_.other_audio_shed_time < kCapacityRecoveryTime) return;
     if (sample.shed_audio_fraction > 0) audio_shed_time_ = now;
     audio_loss_fraction_ =

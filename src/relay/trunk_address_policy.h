@@ -56,7 +56,7 @@ class TrunkAddressPolicy {
     // The audio_loss_fraction_ with which the lane left that family; 0 after an outage.
     double other_audio_loss_fraction = 0;
     Instant other_audio_shed_time = kDistantPast;
-    // When a lane that shed has moved, or else its first audio after the move.
+    // When a lane that shed has moved or its capacity has recovered, or else its first audio after the move.
     Instant trial_start_time = kNever;
     // Since change_time, before a move to a faster family.
     Duration backoff{};
@@ -78,6 +78,7 @@ class TrunkAddressPolicy {
   Instant audio_shed_time_ = kDistantPast;
   // The audio that was late, shed or beyond repair in the last sample with audio.
   double audio_loss_fraction_ = 0;
+  double late_audio_fraction_ = 0;
   bool is_busy_ = false;
   History history_;
 };

@@ -25,7 +25,8 @@ class TrunkAddressPolicyTest : public testing::Test {
                                .sheds_media = true,
                                .has_audio = true,
                                .late_audio_fraction = is_slow ? slow_late_fraction_ : 0,
-                               .shed_audio_fraction = is_slow ? slow_shed_fraction_ : 0.4});
+                               .shed_audio_fraction =
+                                   is_slow ? (now - start_time < slow_shed_duration_ ? slow_shed_fraction_ : 0) : 0.4});
       const Duration other_round_trip = is_slow ? kFastRoundTrip : slow_round_trip;
       if (!policy->try_start_probe(now) || !policy->record_reply(now, other_round_trip)) continue;
       round_trip_time_ = other_round_trip;
@@ -39,11 +40,17 @@ class TrunkAddressPolicyTest : public testing::Test {
   Duration round_trip_time_{};
   double slow_late_fraction_ = 0;
   double slow_shed_fraction_ = 0.4;
+  Duration slow_shed_duration_ = Duration::max();
 };
 
 TEST_F(TrunkAddressPolicyTest, SharedBottleneckLeavesTheLaneInTheFasterFamily) {
-  EXPECT_EQ(run_overloaded_lane(300ms, 15min), 1);
+  EXPECT_EQ(run_overloaded_lane(300ms, 15min), 3);
   EXPECT_EQ(round_trip_time_, kFastRoundTrip);
+}
+
+TEST_F(TrunkAddressPolicyTest, DipOfTheSlowerFamilyDoesNotLeaveTheLaneInANarrowOne) {
+  slow_shed_duration_ = 2s;
+  EXPECT_EQ(run_overloaded_lane(300ms, 50s), 2);
 }
 
 TEST_F(TrunkAddressPolicyTest, NeverRevertsToAFamilyThatMakesCallsLate) {
