@@ -63,3 +63,4 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Read only.
 - Four falls of capacity behind a 500 ms trunk queue, one with a relay crash, were each played once. The longest gap was
   0.42 s, against 0.52 s on ec7ab6e. The case with the crash had 98.3% of its audio, against 100%.
+- Partitions, crashes and cuts around stalls or shedding gave gaps of at most 0.72 s, as before.

@@ -97,3 +97,4 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - On real processes, a rise from 10 to 45% loss gave 98.8%, against 99.2% before the fix, and one from 5% gave 95.1%,
   against 96.1%.
+- DTX behind real policers of 85 to 170 kbit/s was at most 0.6 points below the earlier code in 11 cases.

@@ -55,6 +55,7 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   in one direction, or of a minority of calls, kept it on a slow one. One test had become vacuous, and was repaired.
 - A trunk that had left a family during a dip of its capacity stayed in a narrow one. It now tries the former once,
   after 15 s (`DipOfTheSlowerFamily...`). If both families shed, that costs a minute in the slower one.
+  Two real runs then recovered after 3 and 16 s. The script allows only 6 s.
 
 ## Moves without need, and without a way back
 
@@ -106,4 +107,3 @@ Only the initiator skips the backoff, so shedding at the other end waits for it.
 
 **What failed.** Counting the 10 s only while a lane has audio gave 99.1% in one run of the loss burst, probably on a lane that its calls had
 left. For a lane that shed, they now start with the move.
-- With that repair, two real runs recovered after 3 and 16 s. The script allows only 6 s.

@@ -82,3 +82,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 - The overload remained in 1 of 3 real runs.
 - A cut that ended on a longer path left audio under 98% in 9 of 20 real runs, against 1, and 80% loss was probably
   worse. The rules behind both were then removed or limited.
+- After the repair, the two cases have 98.5 and 99.3% of audio, against 97.1 and 97.7% before the fix. Both builds had
+  one gap over 3 s.

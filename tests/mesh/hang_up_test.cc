@@ -162,6 +162,34 @@ TEST_F(HangUpTest, IsWithdrawnWhenTheCallerOpensTheCallAgain) {
   EXPECT_NE(restarted.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
+TEST_F(HangUpTest, IsExpectedToBeHiddenFromARestartedPeerAfterTheRegionFails) {
+  mesh.begin_close(caller);
+  mesh.run_for(1s);
+  peer.client.reset();
+  mesh.block_address(mesh.get_address(1), 2s);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.block_address(mesh.get_address(1), 3s);
+  ASSERT_EQ(restarted.client->get_status(), CallStatus::kUnreachable);
+  report_expected_failure(restarted.client->get_status_reason() != StatusReason::kCallEnded,
+                          "a restarted peer gets no call_ended if the closing caller's region has failed");
+}
+
+// As when TCP retransmits the close after an outage.
+TEST_F(HangUpTest, IsExpectedToEndAReopenedCallBrieflyIfItArrivesFirst) {
+  const Instant outage_end_time = mesh.get_time() + 1s;
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == caller.address) datagram.arrival_time = std::max(datagram.arrival_time, outage_end_time);
+    return true;
+  };
+  mesh.close_caller(caller);
+  const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(reopened.address, 2s);
+  report_expected_failure(peer.client->get_status_reason() == StatusReason::kCallEnded,
+                          "a delayed hang-up ends a reopened call until the new instance is heard");
+  mesh.run_for(3s);
+  EXPECT_EQ(mesh.measure_delivery(reopened, peer, 1s)[0], 1);
+}
+
 TEST_F(HangUpTest, IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds) {
   mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
   mesh.begin_close(caller);

@@ -254,6 +254,10 @@ TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {
   mesh_.run_for(1s);
   EXPECT_EQ(measure_received_audio(2s), 1);
 }
+TEST_F(TlsSearchTest, TakesUnderASecondAtAModerateDistance) {
+  report_expected_failure(measure_search_gap(120ms) >= 1s, "a search over TLS takes five round trips of 120 ms");
+}
+
 TEST_F(TlsSearchTest, TakesUnderASecondToADistantRegion) {
   report_expected_failure(measure_search_gap(160ms) > 1s, "a search over TLS takes five round trips of 160 ms");
 }
