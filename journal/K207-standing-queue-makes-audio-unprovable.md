@@ -47,6 +47,21 @@ had 95 to 99% in place of 0 to 63%, with no late packet; the script's delay spik
 A step of over 2 s has no wide intervals to mark the time before it, so it still ends the benefit of the held samples. The wider bounds also made the peer's clock seem affordable, which cost a long call 10 s
 where 0.2.0 lost under 1 s. The reported cost now includes the queue (`LongCallBehindAQueueReturnsToMeshTimeAfterALargeStep`).
 
+## A peer of 0.2.0 that steps first
+
+**Cause.** Any relay's notice used to discard the held samples. Once only the primary's step did, a caller kept the old time until then, because the queue hid its standby's step.
+A current peer covers both times in that period, but one of 0.2.0 does not.
+
+**Fix.** If a standby takes an announced step within 20 s of a queued sample, and the peer's offers are those of 0.2.0, the caller uses its primary's wide interval until the primary steps.
+
+**Test.** `CallerBehindAQueueCoversAStepThatAnOlderPeerTakesFirst` fails without the fix. On real processes
+(`SDKS="new,released previous,released" STAGGER_S=15 OLD_RELAYS=a- last_fixes3/clocks/step_matrix.py`), no packet is late at +100 or -100 ms (one run each).
+With only current relays, the audio is as before.
+
+**Cost.** One direction of that call is silent for about 15 s, as with the SDK of 3febfcc. Calls between two current SDKs are unchanged.
+
+**What remains.** By reading, a caller that gets no notice, because all of its own relays run 0.2.0, still keeps the old time until its primary steps. That case was not run.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.
@@ -58,3 +73,7 @@ That case then had no late packet at +100 or -100 ms (one real run each). Such a
 wide intervals, where 0.2.0 lost a part.
 - With relays of 0.2.0, or one that never steps, a call behind a queue got 30 to 55 late packets. Steps over 2 s cost
   such calls about 10 s. Both were then addressed.
+- A current SDK behind a queue of 120 ms, on relays of 0.2.0, got 20 packets up to 433 ms old from an SDK of 0.2.0 on current
+  relays (2 of 2 real runs). All clocks stepped by 100 ms, those of the older relays 15 s later, and the late packets fell in
+  those 15 s. The SDKs of 3febfcc and 0.2.0 lost audio there instead. The section above has the fix. In the same runs, a long call
+  between two current SDKs lost one direction for 17 s, against 7 s with those of 0.2.0, which had 1 to 3 late packets. That remains (see K84).

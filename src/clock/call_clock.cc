@@ -61,6 +61,7 @@ void CallClock::add_sample(const ClockSample& sample) {
   const bool is_wide = !sample.is_proven || sample.relay_time.get_width() >= kMinWideInterval;
   if (is_wide) wide_sample_time_ = now;
   if (sample.is_from_primary) has_steady_primary_ = !is_wide && !sample.is_stepping;
+  update_staggered_step(sample, is_wide);
   const bool completes_step = sample.is_from_primary && !is_wide && completed_step_time_ < pending_step_time_ &&
                               now - pending_step_time_ <= kMinStepInterval;
   if (completes_step) completed_step_time_ = now;
@@ -106,6 +107,19 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
 }
 
+// A queue hides the standby's step, so the held samples keep the old time while the peer may have the new one.
+void CallClock::update_staggered_step(const ClockSample& sample, bool is_wide) {
+  const Instant now = sample.reply_time;
+  if (!sample.is_from_primary) {
+    if (sample.is_stepping && !is_wide && now - queued_sample_time_ <= kMaxStepDelay) is_step_staggered_ = true;
+  } else if (!is_wide) {
+    is_step_staggered_ = false;
+    wide_primary_clock_ = {};
+  } else if (sample.is_proven) {
+    wide_primary_clock_.add_exchange(to_exchange(sample.request_time, sample.relay_time, now));
+  }
+}
+
 // A step that is smaller than the round trip only shifts both bounds of a sample. So does a queue that changes its
 // direction, so a shift counts only where a step is to be expected: during a notice, or after the wide intervals.
 bool CallClock::detect_hidden_step(const ClockSample& sample) {
@@ -145,9 +159,14 @@ std::optional<TimeBounds> CallClock::get_bounds_before_step(Instant now) const {
 }
 
 std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
-  const std::optional<TimeBounds> proven = mesh_clock_.get_bounds(local_time);
+  std::optional<TimeBounds> proven = mesh_clock_.get_bounds(local_time);
   const std::optional<TimeBounds> application_time = application_clock_.get_bounds(local_time);
   if (!proven) return application_time;
+  // A peer that reports steps covers both times itself.
+  if (is_step_staggered_ && peer_clock_ && !peer_clock_->reports_steps) {
+    if (const std::optional<OffsetInterval> offset = wide_primary_clock_.get_interval(local_time))
+      proven = to_time_bounds(local_time, *offset);
+  }
   const std::optional<TimeBounds> by_backend = intersect_bounds(*proven, asserted_clock_.get_bounds(local_time));
   const std::optional<TimeBounds> by_application = intersect_bounds(*proven, application_time);
   if (!by_backend || !by_application) return by_backend.value_or(by_application.value_or(*proven));
@@ -161,7 +180,7 @@ ClockSavings CallClock::get_savings(Instant now) const {
   const std::optional<TimeBounds> bounds = get_mesh_bounds(now);
   if (!bounds) return {};
   if (const std::optional<TimeBounds> proven = mesh_clock_.get_bounds(now)) {
-    return {bounds->earliest - proven->earliest, proven->latest - bounds->latest};
+    return {std::max(bounds->earliest - proven->earliest, 0us), std::max(proven->latest - bounds->latest, 0us)};
   }
   const Duration savings = std::max(estimate_time(now).value_or(*bounds).get_width() - bounds->get_width(), 0us) / 2;
   return {savings, savings};
@@ -327,6 +346,7 @@ void CallClock::receive_offer(Instant now, const ClockOffer& offer) {
   peer_clock_->return_cost = offer.peer_clock_cost;
   peer_clock_->is_before_step = offer.is_before_step;
   peer_clock_->is_after_step = offer.is_after_step;
+  peer_clock_->reports_steps = offer.reports_steps;
 }
 
 MeshTime CallClock::PeerClock::get_earliest_time(Instant local_time) const {

@@ -95,6 +95,7 @@ class CallClock {
     std::optional<Duration> return_cost;
     bool is_before_step = false;
     bool is_after_step = false;
+    bool reports_steps = false;
     // During the notice of a step, min_offset cost no more of the deadline than the mesh time before it.
     bool matches_time_before_step = false;
 
@@ -104,6 +105,7 @@ class CallClock {
   std::optional<TimeBounds> get_mesh_bounds(Instant local_time) const;
   // While the primary announces a step: bounds on the mesh time before it.
   std::optional<TimeBounds> get_bounds_before_step(Instant now) const;
+  void update_staggered_step(const ClockSample& sample, bool is_wide);
   // For a precise sample of the primary. Returns true if the earlier samples may be of another time.
   bool detect_hidden_step(const ClockSample& sample);
   // See ClockOffer::is_after_step.
@@ -118,6 +120,10 @@ class CallClock {
   CallerClock application_clock_;
   Duration max_local_delay_{};
   OffsetFilter primary_clock_;
+  // The primary's proven samples since its last precise one. Before a step, they cover both times.
+  OffsetFilter wide_primary_clock_;
+  // Behind a queue, a standby has taken an announced step since the primary's last precise sample.
+  bool is_step_staggered_ = false;
   Instant wide_sample_time_ = kDistantPast;
   Instant queued_sample_time_ = kDistantPast;
   Instant step_notice_time_ = kDistantPast;

@@ -32,6 +32,8 @@ class CallClockTest : public testing::Test {
     std::vector<RelayClock> relays;
     CallClock clock;
     Duration access_delay = kAccessDelay;
+    // False for the SDK of 0.2.0.
+    bool reports_steps = true;
   };
 
   static Instant get_local_time(const Caller& caller, Duration time) {
@@ -49,7 +51,9 @@ class CallClockTest : public testing::Test {
         if (!is_connected_) continue;
         const Instant arrival_time = get_local_time(receiver, time_ + path_delay_);
         receiver.clock.record_peer_scale(stamps[sender].scale);
-        if (const auto offer = callers_[sender].clock.create_offer(get_local_time(callers_[sender], time_), random_)) {
+        if (auto offer = callers_[sender].clock.create_offer(get_local_time(callers_[sender], time_), random_)) {
+          // The SDK of 0.2.0 neither sends nor reads the flag.
+          if (!callers_[sender].reports_steps || !receiver.reports_steps) offer->reports_steps = false;
           receiver.clock.receive_offer(arrival_time, *offer);
           ++offer_count_;
         }
@@ -365,6 +369,30 @@ TEST_F(CallClockTest, SamplesFromBeforeAQueueDoNotOutlastAStepWithoutNotice) {
     for (Caller& caller : callers_) caller.relays = {{true, new_time.extend_to(kRunningRelay.error)}};
     run_for(30s);
     for (Caller& caller : callers_) caller.relays = {{true, new_time}};
+    run_for(2s);
+    expect_proof_cost(141ms);
+  }
+}
+
+TEST_F(CallClockTest, CallerBehindAQueueCoversAStepThatAnOlderPeerTakesFirst) {
+  for (const Duration step : {100ms, -100ms}) {
+    const OffsetInterval new_time = kRunningRelay.error.shift_by(step);
+    const OffsetInterval both_times = new_time.extend_to(kRunningRelay.error);
+    callers_ = {Caller{1h, 100, {kRunningRelay}}, Caller{30h, -100, {kRunningRelay}}};
+    callers_[1].reports_steps = false;
+    run_for(5s);
+    callers_[0].access_delay = 120ms;
+    path_delay_ = 230ms;
+    run_for(30s);
+    for (const RelayClock& relay : {RelayClock{true, both_times, true}, {true, new_time, true}, {true, new_time}}) {
+      callers_[0].relays = {{true, both_times}, relay};
+      callers_[1].relays = {relay};
+      for (int second = 0; second < 10; ++second) {
+        run_for(1s);
+        expect_proof_cost(250ms);
+      }
+    }
+    callers_[0].relays = {{true, new_time}};
     run_for(2s);
     expect_proof_cost(141ms);
   }
