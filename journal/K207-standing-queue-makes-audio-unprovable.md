@@ -60,7 +60,9 @@ With only current relays, the audio is as before.
 
 **Cost.** One direction of that call is silent for about 15 s, as with the SDK of 3febfcc. Calls between two current SDKs are unchanged.
 
-**What remains.** By reading, a caller that gets no notice, because all of its own relays run 0.2.0, still keeps the old time until its primary steps. That case was not run.
+**What remains.** A caller that gets no notice, because all of its relays run 0.2.0, still keeps the old time until its primary steps. With `OLD_RELAYS="a- b- c-"` it got 20 packets
+up to 431 ms old, against 32 with the SDK of 3febfcc, and none with that of 0.2.0 or between two current SDKs (one real run). `CallerBehindAQueueIsExpectedToAcceptLatePackets...` shows it.
+Using the wide interval without a notice was rejected unbuilt: one delay spike would end the holdover of a long call whose relay has merely lost NTP.
 
 ## Report of its tester
 

@@ -398,6 +398,23 @@ TEST_F(CallClockTest, CallerBehindAQueueCoversAStepThatAnOlderPeerTakesFirst) {
   }
 }
 
+TEST_F(CallClockTest, CallerBehindAQueueIsExpectedToAcceptLatePacketsIfAnOlderPeerStepsFirstWithoutNotice) {
+  const OffsetInterval new_time = kRunningRelay.error.shift_by(100ms);
+  callers_[1].reports_steps = false;
+  run_for(5s);
+  callers_[0].access_delay = 120ms;
+  path_delay_ = 230ms;
+  run_for(30s);
+  for (Caller& caller : callers_) caller.relays = {{true, new_time.extend_to(kRunningRelay.error)}};
+  run_for(15s);
+  // A new clock has only the new time, as the SDK of 0.2.0 does 1.5 s after a step.
+  callers_[1].clock = {};
+  callers_[1].relays = {{true, new_time}};
+  run_for(5s);
+  report_expected_failure(get_proof_cost(1).value() < 0us,
+                          "a caller behind a queue accepts late packets if a peer of 0.2.0 steps first without notice");
+}
+
 TEST_F(CallClockTest, AnnouncedStepStaysCoveredIfThePeersRelayKeepsTheOldTime) {
   path_delay_ = 210ms;
   for (const Duration step : {100ms, -100ms}) {
