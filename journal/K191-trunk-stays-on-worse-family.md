@@ -56,6 +56,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 - A trunk that had left a family during a dip of its capacity stayed in a narrow one. It now tries the former once,
   after 15 s (`DipOfTheSlowerFamily...`). If both families shed, that costs a minute in the slower one.
   Two real runs then recovered after 3 and 16 s. The script allows only 6 s.
+- That try is a cost if the former family is the narrower: 71% of audio against 78%, in five noisy runs each. It was
+  kept, because it ends and the earlier fault did not.
 
 ## Moves without need, and without a way back
 

@@ -48,3 +48,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - About 60 simulated cases of detours showed one regression, from K208's first fix: a cut onto capped detours near the
   deadline had 90.6% of audio, against 95.5%.
+- After the repair, real runs showed no regression. One cut onto capped detours of 120 ms has 54% of audio against 59%
+  in simulation, which five real runs did not confirm.

@@ -34,3 +34,4 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   8). That is the price of the rule for partitions, and remains.
 - A withdrawal just before the new instance's first packet made the peer count the closed time as loss, in 18 of 144
   redials. A close that the peer has heard now lasts until that packet (`PeerTrackerTest.LaterLocation...`).
+- After the repair, none of 576 redials over UDP and TLS counted the closed time.

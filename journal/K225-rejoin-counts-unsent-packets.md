@@ -17,3 +17,9 @@ An instance numbers its epochs consecutively, and only such an epoch continues t
 ## Cost
 
 When a sender of 0.2.0 changes its time scale, the packets lost at that moment are estimated and not counted.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- 720 redials counted exactly. With a sender of 0.2.0, a clock step that lost 9 packets counted 32.

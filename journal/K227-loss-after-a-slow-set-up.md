@@ -17,3 +17,9 @@ After a first contact later than 800 ms, send times excuse nothing, as was alrea
 ## Cost
 
 Such a call can be `degraded` for loss in the last part of its first second.
+
+## Report of its tester
+
+Each entry is from a separate model-run test, of the fix as it stood then.
+
+- No more joins were degraded than before.

@@ -57,3 +57,5 @@ From seed 120000001 on 3febfcc, eight broke a promise: one gap of 1.06 s, and se
 | Callers with video stay on a remote relay behind a policer, at 30% loss (`remote_primary_behind_a_policer.toml`, expected to fail) | Count a link's loss whenever the call is degraded | Bad windows fell from 17 to 9%. With that loss on the caller's own link, they rose from 4.3 to 5.9%. |
 | The same | Count it if a standby's heartbeats are lossless | 17 to 16% |
 | `black_hole_slow_neighbour.toml`, gaps of up to 2.4 s | Prefer a lossy standby to a primary beyond the deadline | From 8 to 7 of 200 seeds. In one other traced seed, the caller knows only relays behind the slow link. |
+
+Seeds 130000098 and 130000804 fail on most other seeds too, as on ec7ab6e. They are untraced, and are the expected failures `*_with_overlapping_faults.toml`.
