@@ -48,3 +48,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   Over TLS the hold now also needs a queue or a long stall, and a failed route ends it
   (`IsNotPreventedByRepeatedStallsOfAWideLink`). That left 2 and 4 of 12 in two runs, against 0 and 2 without K224's
   fix; such calls have a third of their audio either way. The original case kept 90%.
+- After that repair, an outage followed by a partition on 256 kbit/s has 67% of audio: less than the 82% before it, and
+  more than the 49% without the fix.

@@ -11,8 +11,9 @@ namespace wovenline {
 
 class FreezeCounter {
  public:
-  // Called at least every 50 ms.
-  void record_counts(Instant now, const ReceptionCounts& counts) {
+  // Called at least every 50 ms. end_time is kNever unless the call has ended.
+  void record_counts(Instant now, const ReceptionCounts& counts, Instant end_time) {
+    if (end_time != kNever && end_time - delivery_time_ <= kMinFreezeDuration) delivery_time_ = kNever;
     const int64_t delivered_count = sum_video_packets(counts.on_time_packets);
     const int64_t missed_count = sum_video_packets(counts.expected_packets) - delivered_count;
     if (missed_count <= earlier_missed_count_) confirmation_time_ = kNever;

@@ -268,7 +268,7 @@ void ReceptionMonitor::set_call_ended(Instant end_time, bool has_ended) {
 }
 
 void ReceptionMonitor::update_counts(Instant now) {
-  freezes_.record_counts(now, get_counts(now));
+  freezes_.record_counts(now, get_counts(now), end_time_);
   counts_.video_freeze_count = freezes_.get_count();
   judge_windows(now);
 }

@@ -217,6 +217,20 @@ TEST(ReceptionMonitorTest, LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber)
   }
 }
 
+TEST(ReceptionMonitorTest, LostLastVideoPacketIsAFreezeOnlyIfTheCallGoesOn) {
+  for (const Duration end_time : {2100ms, 3000ms}) {
+    ReceptionMonitor monitor(Instant{});
+    for (uint16_t sequence = 0; sequence < 250; ++sequence) {
+      const Instant now{sequence * 20ms};
+      if (sequence <= 100) monitor.record_sent(now, now, Layer::kVideo0, sequence);
+      if (sequence < 100) monitor.record_delivered(now, Layer::kVideo0, sequence);
+      monitor.set_call_ended(now, now >= Instant{end_time});
+      monitor.update_counts(now);
+    }
+    EXPECT_EQ(monitor.get_counts(Instant{5s}).video_freeze_count, end_time > 2500ms ? 1 : 0);
+  }
+}
+
 TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) {
   for (const uint16_t next_sequence : {125, 9000, 50}) {
     ReceptionMonitor monitor(Instant{-1s});

@@ -62,6 +62,23 @@ TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
+TEST(SkewedJoinTest, IsExpectedToBeDegradedForLossInTheLaterCallersFirstSecond) {
+  MemoryMesh mesh{{{}, {}}};
+  mesh.run_for(3s);
+  const MemoryMesh::Caller& first = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(450ms);
+  const MemoryMesh::Caller& second = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.filter = [&, connect_time = mesh.get_time() + 850ms](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == second.address) datagram.arrival_time = std::max(datagram.arrival_time, connect_time);
+    return true;
+  };
+  mesh.run_for(1s);
+  ASSERT_FALSE(first.deliveries[0].empty());
+  ASSERT_EQ(mesh.measure_delivery(second, first, 1s)[0], 1);
+  report_expected_failure(first.client->get_status() == CallStatus::kDegraded,
+                          "a slow join just after the peer's is degraded without loss after its first second");
+}
+
 class LateHangUpTest : public HangUpTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LateHangUpTest, CountsNoLossAfterTheClose) {
