@@ -43,4 +43,7 @@ A model-run test put the old values back into the tests that had been loosened:
 the new capacity went on through a stall of TCP's video stream, fell from 465 to 325 and 88 kbit/s, and shed video0 for a while. Ending the measurement
 when the first layer is shed did not help: 5 of 72 runs failed, with twice as many at once. It was not kept.
 
+`EmulatedDatagrams.ReportsItsOwnLateness` failed once in CI, and in 1 of 500 runs on one core. By reading, it sent before the kernel had enabled receive
+timestamps. With a wait before the send, 0 of 500 runs failed. A second model found it as strict.
+
 The run of `severe_cpu_shortage` that did not finish has not been examined.

@@ -259,6 +259,8 @@ TEST_F(EmulatedDatagrams, AnotherPortOfARelayOpensOnceItHasSent) {
 
 TEST_F(EmulatedDatagrams, ReportsItsOwnLateness) {
   start_emulator("delay_ms = 1", "delay_ms = 10", false);
+  // Linux enables receive timestamps in a work queue. An earlier datagram gets the time at which it is read.
+  std::this_thread::sleep_for(200ms);
   relay_a_.send_probes(get_advertised_address(kRelayB0), 10);
   std::this_thread::sleep_for(50ms);
   emulator_->start_workers();
