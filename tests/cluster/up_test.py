@@ -144,6 +144,11 @@ class UpTest(ProcessTestCase):
         self.assertIn("no cluster is up", refusal.stderr)
         refusal = self.run_wovenline("up", "/dev/stdin", "--state-dir", "state", input=SCENARIO, expected_status=2)
         self.assertIn("regular file", refusal.stderr)
+        (self.directory / "input.toml").write_text(SCENARIO)
+        with (self.directory / "input.toml").open() as scenario_file:
+            refusal = self.run_wovenline("up", "/dev/stdin", "--state-dir", "state", stdin=scenario_file,
+                                         expected_status=2)
+        self.assertIn("regular file", refusal.stderr)
         (self.directory / "mine/nodes").mkdir(parents=True)
         self.start_cluster()
         self.assertIn("is not a cluster's", self.run_wovenline("up", "mesh.toml", "--state-dir", "mine",

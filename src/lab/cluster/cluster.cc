@@ -1,6 +1,10 @@
 #include "lab/cluster/cluster.h"
 
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <iostream>
@@ -54,6 +58,15 @@ std::string describe_run(const Scenario& scenario, const ClusterOptions& options
          (scenario.rtt_matrix_path.empty() ? "" : ", rtt_matrix " + hash_file(scenario.rtt_matrix_path));
 }
 
+// The emulator reads path again. A path through a file descriptor, such as /dev/stdin, names another file there.
+void require_shared_file(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  const auto descriptor = static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how)));
+  if (descriptor >= 0) close(descriptor);
+  if ((descriptor < 0 && errno == ELOOP) || !std::filesystem::is_regular_file(path))
+    throw InputError(path + " must be the name of a regular file, because the emulator reads it again");
+}
+
 }  // namespace
 
 Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, InterruptibleWaiter& waiter)
@@ -67,8 +80,8 @@ Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, Interr
     throw InputError("a cluster of processes has at most " + std::to_string(AddressPlan::kRangeSize) +
                      " nodes and regions");
   }
-  if (!std::filesystem::is_regular_file(options.scenario_file))
-    throw InputError(options.scenario_file + " must be a regular file, because the emulator reads the scenario again");
+  require_shared_file(options.scenario_file);
+  if (!scenario.rtt_matrix_path.empty()) require_shared_file(scenario.rtt_matrix_path);
   warn_of_small_socket_buffers();
   agree_on_setup(options);
   directory_.write_configuration(get_addresses(), secrets_, options.bypasses_emulator);
