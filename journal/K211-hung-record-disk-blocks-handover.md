@@ -20,7 +20,7 @@ searches included.
 ## Cost and limits
 
 If a write takes over 1 s at the stop, that node loses the sessions that ended during it. The process still exits only
-when the disk returns or on SIGKILL, and a node does not start while reads of that directory hang.
+when the disk returns or on SIGKILL. K230 covers the start.
 
 ## Report of its tester
 

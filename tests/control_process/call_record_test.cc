@@ -195,6 +195,28 @@ TEST(CallRecordTest, LeaderHandsOverAtAStopAlthoughItsRecordFilesHang) {
   cluster.kill_node(leader);
 }
 
+TEST(CallRecordTest, NodeStartsWhileItsRecordFilesHangAndLoadsTheSessionsLater) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  close_session(cluster, "long", 0);
+  ASSERT_EQ(cluster.get_process(0).stop_process(60s), 0);
+  // Opening a FIFO for reading blocks while it has no writer.
+  const fs::path path = cluster.get_data_directory(0) / "call-records/live-sessions";
+  const std::string contents = read_file(path);
+  fs::remove(path);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  cluster.start_node(0);
+  cluster.wait_until_ready();
+  close_session(cluster, "long", 1);
+  {
+    const FileDescriptor fifo(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    fs::remove(path);
+    ASSERT_EQ(write(fifo.get(), contents.data(), contents.size()), std::ssize(contents));
+  }
+  const json record = delete_and_fetch_record(cluster, "long");
+  for (const json& participant : record["participants"]) EXPECT_EQ(participant["sessions"].size(), 1);
+}
+
 TEST(CallRecordTest, RotationDropsOnlyTheOldestRecordsAndStaysWithinTheLimit) {
   constexpr int kCallCount = 3000;
   constexpr int kThreadCount = 30;

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr Duration kWriteInterval = 200ms;
 // A leader that stops admits nothing until it has handed over.
 constexpr Duration kLastWriteTimeout = 1s;
+// After it, the node starts while the load continues, because the disk may hang.
+constexpr Duration kSessionLoadTimeout = 3s;
 constexpr Duration kLossLogInterval = 1min;
 constexpr size_t kFileCount = 8;
 constexpr std::string_view kLiveSessionFileName = "live-sessions";
@@ -43,21 +45,29 @@ CallRecordLog::CallRecordLog(const ControlConfig& config)
 
 void CallRecordLog::start_writing(LedgerReplicator& replicator) {
   replicator_ = &replicator;
-  try {
-    const std::vector<ReportedSession> sessions = session_file_.load_sessions();
-    modify_service([&](AdmissionService& service, Instant now) {
-      for (const ReportedSession& session : sessions) service.add_session(now, session);
-    });
-  } catch (const std::exception& error) {
-    log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
-  }
-  write_thread_.emplace([this] { return write_ended_calls(); });
+  session_load_ = std::async(std::launch::async, [this] { load_live_sessions(); });
+  if (session_load_.wait_for(kSessionLoadTimeout) != std::future_status::ready)
+    log_warning("no call record is written until the sessions of live calls are loaded",
+                {{"directory", config_.directory.string()}});
+  write_thread_.emplace([this] {
+    // An earlier write would replace the file, and omit its sessions from records.
+    session_load_.wait();
+    return write_ended_calls();
+  });
+}
+
+void CallRecordLog::load_live_sessions() try {
+  for (const ReportedSession& session : session_file_.load_sessions())
+    modify_service([&](AdmissionService& service, Instant now) { service.add_session(now, session); });
+} catch (const std::exception& error) {
+  log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
 }
 
 void CallRecordLog::stop_writing() {
   search_stop_source_.request_stop();
   last_write_ = std::async(std::launch::async, [this] {
     write_thread_.reset();
+    session_load_.wait();
     if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
     write_ended_calls();
   });

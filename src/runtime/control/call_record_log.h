@@ -20,10 +20,10 @@ class CallRecordLog {
   // The log takes ended calls from the replicator while this exists. Both outlive it.
   class Subscription {
    public:
-    // Loads the sessions of live calls.
+    // Loads the sessions of live calls, but waits only briefly for the disk.
     Subscription(CallRecordLog& log, LedgerReplicator& replicator) : log_(log) { log_.start_writing(replicator); }
     Subscription(const Subscription&) = delete;
-    // Saves them, but waits only briefly for the disk.
+    // Saves them, likewise.
     ~Subscription() { log_.stop_writing(); }
 
    private:
@@ -37,6 +37,7 @@ class CallRecordLog {
 
  private:
   void start_writing(LedgerReplicator& replicator);
+  void load_live_sessions();
   void stop_writing();
   // Returns false, without calling action, after stop_writing.
   bool modify_service(const LedgerReplicator::ServiceAction& action);
@@ -68,6 +69,7 @@ class CallRecordLog {
   std::deque<HttpResponder> search_responders_;
   WorkerPool search_thread_{1};
   PeriodicThread stall_thread_{[this] { return fail_stalled_searches(); }};
+  std::future<void> session_load_;
   std::optional<PeriodicThread> write_thread_;
   std::future<void> last_write_;
 };
