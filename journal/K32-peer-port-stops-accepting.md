@@ -19,8 +19,7 @@ full restart.
 
 ## Cost
 
-A flood of every peer port still causes one full restart. If a node is also down, the members keep their existing
-connections. Should they lose those too, they have no quorum until it returns.
+A flood of every peer port still causes one full restart.
 
 ## Rejected
 
@@ -41,6 +40,9 @@ its node was stopped. A node that has run the member until now can restart it in
 Members do so if they have a leader and a verified copy, no port is open, a node is down, and another waits to join. That
 costs one election and a reload of the ledger. `NodeJoinsAfterAllPeerPortsRanOutOfFilesWhileAnotherIsDown` was an expected
 failure. Newer source of etcd (`client/pkg/transport/listener_tls.go`) continues after a temporary error by itself.
+
+A member with such a port also restarts in place once it has had no leader for five election timeouts, because a partition may have
+ended its connections. `QuorumReturnsIfMembersWithStuckPeerPortsLoseTheirConnectionsWhileANodeIsDown` times out without that.
 
 ## Report of its tester
 

@@ -23,8 +23,8 @@ class NodeFaultTest : public SupervisionTest {
   }
 
   // The accept loop of etcd's TLS listener ends when it is out of files.
-  void stop_peer_ports() {
-    for (size_t node : {0, 1, 2}) {
+  void stop_peer_ports(std::initializer_list<size_t> nodes = {0, 1, 2}) {
+    for (size_t node : nodes) {
       const pid_t pid = cluster_->fetch_status(node)["etcd_pid"];
       rlimit limit{};
       ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, nullptr, &limit), 0);
@@ -192,6 +192,21 @@ TEST_F(NodeFaultTest, NodeJoinsAfterAllPeerPortsRanOutOfFilesWhileAnotherIsDown)
   admit_call("second");
   expect_all_calls_present();
   cluster_->start_node(4);
+  expect_working_cluster();
+}
+
+TEST_F(NodeFaultTest, QuorumReturnsIfMembersWithStuckPeerPortsLoseTheirConnectionsWhileANodeIsDown) {
+  create_cluster({.use_tls = true});
+  cluster_->kill_node(2);
+  admit_call("first");
+  stop_peer_ports({0, 1});
+  // etcd closes a connection after 5 s without data.
+  cluster_->signal_node(1, SIGSTOP);
+  std::this_thread::sleep_for(8s);
+  cluster_->signal_node(1, SIGCONT);
+  admit_call("second");
+  expect_all_calls_present();
+  cluster_->start_node(2);
   expect_working_cluster();
 }
 

@@ -480,16 +480,16 @@ void MemberSupervisor::force_election(const MemberStatus& status) {
 }
 
 // Stops the member, so that it joins again. If no member can be joined, all stop for a restart of the cluster. That
-// needs every node, so while one is down they restart in place, and only once another waits to join.
+// needs every node, so while one is down they restart in place, once another waits to join or they lack a leader.
 void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const bool are_all_ports_stuck = own_status.is_peer_port_unresponsive && !has_joinable_member(statuses);
   if (!are_all_ports_stuck && !may_replace_member(*config_.get_config(), statuses)) return;
   const bool restarts_in_place =
       are_all_ports_stuck && std::ranges::any_of(statuses, [](const NodeStatus& status) { return !status.member; });
-  if (restarts_in_place && !(own_status.has_raft_leader && own_status.is_copy_trusted &&
-                             !own_status.has_storage_fault() && has_waiting_node(statuses)))
-    return;
+  const bool needs_connections =
+      own_status.has_raft_leader ? own_status.is_copy_trusted && has_waiting_node(statuses) : own_status.may_stop;
+  if (restarts_in_place && (!needs_connections || own_status.has_storage_fault())) return;
   const std::scoped_lock lock(transition_mutex_);
   if (const MemberStatus status = get_status();
       status.start_count != own_status.start_count || !status.needs_replacement())
