@@ -17,8 +17,7 @@ it runs in that directory. `etcd.client_listen` is accepted and has no effect, a
 
 ## Cost
 
-The data directory contains a socket, which some copying tools reject. A configuration without `[tls]`, which `init`
-never writes, still exposes the ledger on the peer port, where etcd also serves its client API.
+The data directory contains a socket, which some copying tools reject.
 
 ## Rejected
 
@@ -32,20 +31,39 @@ The first fix kept etcd's JSON gateway for the supervisor's requests. By their s
 A model-run cold backup with Python's `shutil.copytree` failed on the socket of the last node to stop, whose etcd is
 killed for lack of a quorum. A node now removes the socket whenever it stops etcd.
 
-## Still open without `[tls]`
+## The peer port without `[tls]`
 
-etcd authenticates peers only by TLS certificates. Its user accounts would protect the client API, but not the Raft messages on
-the same port, which can write any entry. Requiring TLS would reject existing configurations with `http` peer URLs.
-`NodeFaultTest.PeerPortWithoutTlsDoesNotServeTheLedger` shows it as an expected failure.
+etcd also serves its client API on the peer port, and authenticates peers only by TLS certificates. Its user accounts would not
+protect the Raft messages, which can write any entry.
 
-A second review confirmed that in `rafthttp/http.go`: those handlers check only versions and IDs, which the port
-itself gives out. Two further designs were considered, and neither was built:
+By the source of 3.4.23, 3.5.16 and 3.6.0, every Raft request carries the cluster's ID, and every release of `bootstrap` makes those
+64 bits random. The ID was no secret only because the port gave it out. So etcd now listens for peers on a second Unix socket, and the
+node serves `peer_listen` (`PeerPortProxy`). It passes a connection whose first request has the ID or the peer token. Others get 401, or
+one `GET` of `/version` or `/raft/probing`. 403 would make the sending etcd shut down as a removed member.
 
-- A proxy before a Unix socket could admit only connections of the node's own user. It would break nodes that run as
-  different users or behind a local tunnel. Another user could still bind a stopped node's ports and collect the token
-  that its peers send.
-- Certificates derived from the mesh key would close the port. They need their own rotation, and members with and without
-  them cannot talk, so the upgrade would stop all nodes. Adding `[tls]` has that effect already.
+Members of earlier releases already send the ID, so URLs, data and the upgrade are unchanged. Such a node joins with a `GET /members`
+that has no credential. That is answered only while a listed node runs such a release, whose own port is open anyway.
+
+The ID follows from the bootstrap token or from the first member IDs. The token therefore moved from etcd's command line to its
+environment, the line in which etcd prints it is dropped, and the node logs no member ID.
+
+`NodeFaultTest.PeerPortWithoutTls*` fail without the fix.
+
+On real processes without `[tls]`, one run of an upgrade from 0.2.0 with a rollback, a mixed full restart and a rotation of key and token
+lost none of 604 calls. 15 rounds of power cuts each on three and five nodes lost none of 1,794 calls and 410 deletions. The effect on
+admission throughput was not measured.
+
+Costs: Raft traffic passes through the node, so a paused node also pauses its peer port. The ID cannot be rotated, and a panic of etcd can print it.
+
+Still open: a user who binds the port of a stopped node receives the credentials that others send to it. No design for the peer port
+prevents that, because on `listen` the backend sends its API token, which can read and delete every call. Only `[tls]` authenticates servers.
+`NodeFaultTest.ListenerOnThePortOfAStoppedNodeIsExpectedToGetATokenWithoutTls` shows it.
+
+Rejected, and not built:
+
+- Admitting only connections of the node's own user would break nodes that run as different users, and admit everyone behind a local tunnel.
+- Certificates derived from the mesh key need their own rotation, and members with and without them cannot talk, so the upgrade
+  would stop all nodes. They would leave the API token exposed as above.
 
 ## Report of its tester
 

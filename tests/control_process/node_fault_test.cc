@@ -5,9 +5,13 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "control_process/supervision_fixture.h"
+#include "net/socket_calls.h"
 #include "runtime/control/supervisor/etcd_disk.h"
+#include "runtime/control/supervisor/peer_client.h"
+#include "runtime/http/http_server.h"
 #include "support/expected_failure.h"
 
 namespace wovenline {
@@ -20,6 +24,26 @@ class NodeFaultTest : public SupervisionTest {
   std::string get_port_url(size_t node, uint16_t port) const {
     return absl::StrReplaceAll(cluster_->get_url(node),
                                {{fmt::format(":{}", kLabControlApiPort), fmt::format(":{}", port)}});
+  }
+
+  SocketAddress get_port_address(size_t node, uint16_t port) const {
+    return {IpAddress::parse_text(HttpUrl::parse_text(cluster_->get_url(node)).value().host).value(), port};
+  }
+
+  FileDescriptor connect_to_peer_port(size_t node) const {
+    FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const KernelAddress address = to_kernel_address(get_port_address(node, kLabEtcdPeerPort), AF_INET);
+    check_system_call(connect(connection.get(), &address.generic, address.get_size()), "connect");
+    return connection;
+  }
+
+  // Returns all that node 0 sends until it closes the connection.
+  std::string exchange_with_peer_port(const std::string& request) const {
+    const FileDescriptor connection = connect_to_peer_port(0);
+    send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    std::string response(1 << 16, '\0');
+    response.resize(std::max<ssize_t>(recv(connection.get(), response.data(), response.size(), MSG_WAITALL), 0));
+    return response;
   }
 
   // The accept loop of etcd's TLS listener ends when it is out of files.
@@ -226,15 +250,97 @@ TEST_F(NodeFaultTest, EtcdServesClientsOnlyInsideItsPrivateDirectory) {
   EXPECT_FALSE(fs::exists(directory / "client:0"));
 }
 
-// A known issue. The request is a gRPC frame with a RangeRequest for the leader's claim.
+// The request is a gRPC frame with a RangeRequest for the leader's claim.
 TEST_F(NodeFaultTest, PeerPortWithoutTlsDoesNotServeTheLedger) {
   create_cluster({.node_count = 1});
   const std::string command = R"(printf '\0\0\0\0\25\12\23wovenline/v1/leader' | curl -sS --noproxy '*' )"
                               "--http2-prior-knowledge -H 'content-type: application/grpc' --data-binary @- " +
                               get_port_url(0, kLabEtcdPeerPort) + "/etcdserverpb.KV/Range";
   ChildProcess({.arguments = {"sh", "-c", command}, .log_file = get_node_file(0, ".reply")}).wait_for_exit(60s);
-  report_expected_failure(read_file(get_node_file(0, ".reply")).find("raft_term") != std::string::npos,
-                          "without [tls], etcd's peer port serves the ledger to any client");
+  EXPECT_THAT(read_file(get_node_file(0, ".reply")), testing::Not(testing::HasSubstr("raft_term")));
+}
+
+TEST_F(NodeFaultTest, PeerPortWithoutTlsNeedsTheClusterIdAndDoesNotRevealIt) {
+  create_cluster();
+  const EtcdStatus status = create_etcd_client(0)->fetch_status();
+  const auto fetch_response = [&](const std::string& target, uint64_t cluster_id) {
+    return exchange_with_peer_port(
+        fmt::format("GET {} HTTP/1.0\r\nX-Etcd-Cluster-ID: {:x}\r\n\r\n", target, cluster_id));
+  };
+  const auto has_cluster_id = testing::HasSubstr(fmt::format("{:x}", status.cluster_id));
+  EXPECT_THAT(fetch_response("/members", status.cluster_id), has_cluster_id);
+  for (const char* target :
+       {"/members", "/members/promote/1", "/raft", "/raft/snapshot", "/raft/stream/message/1", "/version/../members"})
+    EXPECT_THAT(fetch_response(target, status.cluster_id + 1), testing::StartsWith("HTTP/1.1 401")) << target;
+  for (const char* target : {"/version", "/raft/probing"}) {
+    EXPECT_THAT(
+        exchange_with_peer_port(fmt::format("GET {} HTTP/1.1\r\nHost: a\r\n\r\nGET /members HTTP/1.0\r\n\r\n", target)),
+        testing::AllOf(testing::HasSubstr("200 OK"), testing::Not(has_cluster_id)));
+  }
+  std::string command_line;
+  std::getline(std::ifstream("/proc/" + cluster_->fetch_status(0)["etcd_pid"].dump() + "/cmdline"), command_line);
+  EXPECT_THAT(command_line,
+              testing::AllOf(testing::HasSubstr("--name"), testing::Not(testing::HasSubstr("cluster-token"))));
+  EXPECT_THAT(read_file(get_node_file(0, ".log")),
+              testing::Not(testing::HasSubstr(fmt::format("{:x}", status.member_id))));
+}
+
+TEST_F(NodeFaultTest, EachBootstrapWithoutTlsDrawsAnotherClusterId) {
+  create_cluster({.node_count = 1});
+  const uint64_t first_id = create_etcd_client(0)->fetch_status().cluster_id;
+  cluster_->kill_node(0);
+  cluster_->erase_disk(0);
+  cluster_->start_node(0);
+  cluster_->bootstrap_nodes();
+  EXPECT_NE(create_etcd_client(0)->fetch_status().cluster_id, first_id);
+  EXPECT_THAT(cluster_->read_logs(), testing::Not(testing::HasSubstr("CLUSTER_TOKEN")));
+}
+
+TEST_F(NodeFaultTest, IdleConnectionsToPeerPortsWithoutTlsDoNotBlockAJoin) {
+  create_cluster();
+  cluster_->kill_node(2);
+  admit_call("first");
+  std::vector<FileDescriptor> connections(600);
+  for (size_t index = 0; index < connections.size(); ++index) connections[index] = connect_to_peer_port(index % 2);
+  cluster_->start_node(2);
+  expect_working_cluster();
+}
+
+TEST_F(NodeFaultTest, PeerPortWithoutTlsListsMembersOnlyWhileANodeRunsAnEarlierRelease) {
+  create_cluster();
+  cluster_->kill_node(2);
+  const auto wait_for_status = [&](int status) {
+    cluster_->wait_until(fmt::format("GET /members has status {}", status), [&] {
+      return cluster_->get_client()
+          .fetch_response(get_port_url(0, kLabEtcdPeerPort), {.target = "/members"}, 10s)
+          .has_status(status);
+    });
+  };
+  {
+    const HttpServer earlier_node({.address = get_port_address(2, kLabControlApiPort)},
+                                  [](const HttpRequest& request, const HttpResponder& respond) {
+                                    respond({.status = request.target.starts_with(kSupervisorPathPrefix) ? 200 : 404,
+                                             .body = R"({"state": "waiting"})"});
+                                  });
+    wait_for_status(200);
+  }
+  wait_for_status(401);
+}
+
+// A known issue.
+TEST_F(NodeFaultTest, ListenerOnThePortOfAStoppedNodeIsExpectedToGetATokenWithoutTls) {
+  create_cluster();
+  cluster_->kill_node(2);
+  std::atomic<bool> has_request = false;
+  std::atomic<bool> has_credential = false;
+  const HttpServer listener({.address = get_port_address(2, kLabControlApiPort)},
+                            [&](const HttpRequest& request, const HttpResponder& respond) {
+                              if (!get_header(request.headers, "Authorization").empty()) has_credential = true;
+                              has_request = true;
+                              respond({.status = 503});
+                            });
+  cluster_->wait_until("a node sends a request", [&] { return has_request.load(); });
+  report_expected_failure(has_credential, "without [tls], a listener on a stopped node's port receives the peer token");
 }
 
 }  // namespace

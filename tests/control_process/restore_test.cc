@@ -82,6 +82,11 @@ TEST_F(RestoreTest, BackupsWhoseLogsAreOlderThanTheirDatabasesNeedRecoverAndKeep
     return read_file(cluster_->get_data_directory(0) / "etcd/member/snap/db", 1 << 30).find("call-19") !=
            std::string::npos;
   });
+  // The file has the call's page before the transaction is committed.
+  const uint64_t raft_index = create_etcd_client(0)->fetch_status().raft_index;
+  cluster_->wait_until("the database has committed the last call", [&] {
+    return read_disk_state(cluster_->get_data_directory(0) / "etcd").value().database_index >= raft_index;
+  });
   kill_nodes({0, 1, 2});
   for (size_t node : {0, 1, 2}) {
     const fs::path log_directory = cluster_->get_data_directory(node) / "etcd/member/wal";

@@ -321,7 +321,8 @@ TEST_F(SupervisionTest, EtcdVariablesOfTheEnvironmentAreIgnored) {
 
 // The keys are spelled out here because they are part of the stored format.
 TEST_F(SupervisionTest, ClusterStartsFromTheKeysOfTheReleasedLedger) {
-  create_cluster();
+  // With TLS, etcd keeps its quorum while the nodes are paused.
+  create_cluster({.use_tls = true});
   const ReleasedLedger released = load_released_ledger();
   const auto etcd = create_etcd_client(0);
   const auto put_value = [&](const std::string& key, const std::string& value) {

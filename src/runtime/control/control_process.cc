@@ -1,6 +1,5 @@
 #include "runtime/control/control_process.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -25,15 +24,6 @@ constexpr size_t kMaxApiBodySize = 16 << 10;
 constexpr size_t kSupervisorThreadCount = 3;
 // Scrapers and health checks need few, and the API needs the file descriptors.
 constexpr size_t kMaxAdminConnections = 64;
-
-bool has_token(const HttpRequest& request, const std::vector<std::string>& tokens) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view header = get_header(request.headers, "Authorization");
-  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, {kScheme.data(), kScheme.size()})) return false;
-  return std::any_of(tokens.begin(), tokens.end(), [&](const std::string& token) {
-    return compare_in_constant_time(to_bytes(header.substr(kScheme.size())), to_bytes(token));
-  });
-}
 
 HttpResponse make_unauthorized_response(std::string_view message) {
   HttpResponse response = make_error_response(401, "unauthorized", message);

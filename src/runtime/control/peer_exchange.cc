@@ -94,7 +94,7 @@ void PeerExchange::probe_etcd_peer(const ControlNodeAddress& node) {
   if (read_monotonic_clock() < probe.next_time) return;
   probe.next_time = kNever;
   etcd_probe_client_.send_request(
-      node.etcd_peer_url, {.target = "/version"}, kRequestTimeout,
+      node.etcd_peer_url, make_peer_port_request(*config_.get_config(), "/version"), kRequestTimeout,
       [this, &probe, name = node.name](const HttpResult& result) {
         const std::scoped_lock lock(mutex_);
         const bool has_failed = !result.response && list_reachable_peers(kOverdueTimeout).contains(name);

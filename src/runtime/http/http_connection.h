@@ -1,4 +1,4 @@
-// What the HTTP server and client share. Only they include this header, because Boost.Beast compiles slowly.
+// What the HTTP server, proxy and client share. Only they include this header, because Boost.Beast compiles slowly.
 #pragma once
 
 // Boost 1.74 uses std::exchange without including its header.
@@ -56,6 +56,9 @@ inline constexpr size_t kReadBufferSize = 4096;
 inline constexpr uint32_t kMaxHttpHeaderSize = 16 << 10;
 // A parsed field takes about 100 bytes, however short it is.
 inline constexpr int kMaxHttpFieldCount = 256;
+
+// The pause after an accept error such as EMFILE, which would otherwise repeat at once.
+inline constexpr Duration kAcceptRetryInterval = 50ms;
 
 enum class TlsRole { kServer, kClient };
 

@@ -15,8 +15,6 @@ namespace {
 // After the last response, input is discarded for this long. Closing over unread input would reset the connection,
 // and the client might never see the response.
 constexpr Duration kLingerTimeout = 2s;
-// The pause after an accept error such as EMFILE, which would otherwise repeat at once.
-constexpr Duration kAcceptRetryInterval = 50ms;
 // A body up to this size is bounded by the connection limit, so that large ones cannot crowd out ordinary requests.
 constexpr size_t kMaxUnreservedBodySize = 16 << 10;
 

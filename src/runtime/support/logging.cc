@@ -115,7 +115,8 @@ int get_log_pipe_fd() {
       for (ssize_t size = 0; (size = read(read_fd, buffer.data(), buffer.size())) > 0;) {
         for (std::string_view text(buffer.data(), size); !text.empty();) {
           const size_t line_size = std::min(text.find('\n'), text.size() - 1) + 1;
-          write_log_text(text.substr(0, line_size));
+          const std::string_view line = text.substr(0, line_size);
+          if (line.find("_TOKEN") == std::string_view::npos) write_log_text(line);
           text.remove_prefix(line_size);
         }
       }

@@ -30,6 +30,7 @@ void write_log(LogLevel level, std::string_view event, LogFields fields);
 // Queues text for standard error as it is.
 void write_log_text(std::string_view text);
 // What a child process writes to this descriptor is passed to write_log_text.
+// Lines that contain "_TOKEN" are dropped, because etcd prints the environment variables that it uses.
 int get_log_pipe_fd();
 size_t get_dropped_log_line_count();
 

@@ -122,6 +122,7 @@ EtcdConfig read_etcd_config(const TomlTable& table, const AddressReader& address
   return {.program = table.get_string("program", "etcd"),
           // etcd 3.4 accepts only a name of the form HOST:PORT, in its working directory.
           .client_socket = data_directory / "etcd/client:0",
+          .peer_socket = data_directory / "etcd/peer:0",
           .peer_listen = addresses.read_listen_address(table, "peer_listen"),
           .election_timeout = table.get_milliseconds("election_timeout_ms", 100ms, 50s, 1s),
           .quota_bytes = static_cast<uint64_t>(table.get_integer("quota_mib", 1, 65'536, 8192) * kMebibyte)};

@@ -24,6 +24,8 @@ struct EtcdConfig {
   std::string program;
   // A Unix socket in etcd's directory, which only this user can enter.
   std::filesystem::path client_socket;
+  // Likewise. It is used only without [tls]; see PeerPortProxy.
+  std::filesystem::path peer_socket;
   SocketAddress peer_listen;
   Duration election_timeout{};
   uint64_t quota_bytes = 0;

@@ -95,6 +95,7 @@ void prepare_etcd_directory(const ControlConfig& config, const StartOrder& order
   fs::create_directories(directory);
   fs::permissions(directory, fs::perms::owner_all);
   fs::remove(config.etcd.client_socket);
+  fs::remove(config.etcd.peer_socket);
   if (order.mode == StartMode::kEmpty) create_empty_log(directory, order.cluster_id, own_member->id);
   if (order.mode == StartMode::kAlone) begin_sole_start(directory);
 }
@@ -103,11 +104,12 @@ void prepare_etcd_directory(const ControlConfig& config, const StartOrder& order
 std::vector<std::string> build_arguments(const ControlConfig& config, const StartOrder& order) {
   const EtcdConfig& etcd = config.etcd;
   const std::string client_url = "unix://" + etcd.client_socket.filename().string();
+  const std::string peer_url =
+      config.tls ? "https://" + etcd.peer_listen.to_string() : "unix://" + etcd.peer_socket.filename().string();
   std::vector<std::string> arguments{
       etcd.program.find('/') == std::string::npos ? etcd.program : fs::absolute(etcd.program).string(),
       "--name=" + config.name, "--data-dir=" + fs::absolute(get_etcd_directory(config)).string(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      fmt::format("--listen-peer-urls={}://{}", config.tls ? "https" : "http", etcd.peer_listen.to_string()),
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
       "--initial-advertise-peer-urls=" + config.get_own_node().etcd_peer_url,
       "--initial-cluster=" + format_initial_cluster(config),
       fmt::format("--initial-cluster-state={}", order.mode == StartMode::kBootstrap ? "new" : "existing"),
@@ -127,7 +129,8 @@ std::vector<std::string> build_arguments(const ControlConfig& config, const Star
       "--experimental-compaction-batch-limit=100", fmt::format("--quota-backend-bytes={}", etcd.get_hard_quota_bytes()),
       // Above the largest batch: 1 MiB each of changes, checkpoints and the relay directory, and 4 MiB of one shard.
       "--max-request-bytes=8388608", "--logger=zap", "--log-outputs=stderr", "--log-level=error"};
-  if (order.mode == StartMode::kBootstrap) arguments.push_back("--initial-cluster-token=" + order.cluster_token);
+  if (order.mode == StartMode::kBootstrap && config.tls)
+    arguments.push_back("--initial-cluster-token=" + order.cluster_token);
   if (order.mode == StartMode::kAlone) arguments.emplace_back("--force-new-cluster");
   if (config.tls) {
     arguments.insert(arguments.end(), {"--peer-cert-file=" + fs::absolute(config.tls->certificate_file).string(),
@@ -174,9 +177,13 @@ FileDescriptor prepare_data_directory(const ControlConfig& config) {
 
 std::unique_ptr<ChildProcess> start_etcd(const ControlConfig& config, const StartOrder& order) {
   prepare_etcd_directory(config, order);
+  std::vector<std::string> environment{"NO_PROXY=*", "no_proxy=*"};
+  // The cluster's ID, a credential of PeerPortProxy, follows from the token, and any user can read a command line.
+  if (order.mode == StartMode::kBootstrap && !config.tls)
+    environment.push_back("ETCD_INITIAL_CLUSTER_TOKEN=" + order.cluster_token);
   // etcd stays in this process group, so that a signal to the group pauses or kills both.
   return std::make_unique<ChildProcess>(ChildProcessOptions{.arguments = build_arguments(config, order),
-                                                            .environment = {"NO_PROXY=*", "no_proxy=*"},
+                                                            .environment = environment,
                                                             .has_own_process_group = false,
                                                             .output_fd = get_log_pipe_fd(),
                                                             .working_directory = get_etcd_directory(config)});

@@ -135,6 +135,7 @@ MemberStatus MemberSupervisor::get_status() const {
   status.node_name = config->name;
   status.listed_peer_urls = list_peer_urls(*config);
   status.incarnation = incarnation_;
+  status.authenticates_at_peer_ports = true;
   status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
   if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
   if (status.problem.empty() && status.ledger_state == LedgerState::kDamaged)
@@ -279,7 +280,8 @@ void MemberSupervisor::record_etcd_status(uint64_t start_count, const std::optio
   if (status_.start_count != start_count || status_.state == MemberState::kWaiting) return;
   if (has_quorum) {
     status_.state = MemberState::kServing;
-    log_info("etcd member is serving", {{"member_id", fmt::format("{:x}", etcd_status->member_id)}});
+    // No member ID is logged, because the cluster's ID, a credential of PeerPortProxy, is a hash of the first ones.
+    log_info("etcd member is serving");
   }
   const EtcdStatus current = etcd_status.value_or(EtcdStatus());
   if (etcd_status) status_.member_id = current.member_id;
@@ -581,7 +583,9 @@ json MemberSupervisor::describe_disk() const {
 
 void MemberSupervisor::start_member(const StartOrder& order, MemberState state, Duration timeout) {
   round_token_.reset();
-  process_ = start_etcd(*config_.get_config(), order);
+  std::unique_ptr<ChildProcess> process = start_etcd(*config_.get_config(), order);
+  if (!config_.get_config()->tls) peer_port_proxy_.emplace(config_, peers_);
+  process_ = std::move(process);
   etcd_directory_identity_ = identify_etcd_directory(*config_.get_config());
   log_info("etcd started", {{"pid", process_->get_pid()}, {"state", json(state).get<std::string>()}});
   const std::scoped_lock lock(status_mutex_);
@@ -597,9 +601,11 @@ void MemberSupervisor::start_member(const StartOrder& order, MemberState state, 
 void MemberSupervisor::stop_member() {
   round_token_.reset();
   process_.reset();
-  // A killed etcd leaves its socket, which some backup tools cannot copy.
+  peer_port_proxy_.reset();
+  // A killed etcd leaves its sockets, which some backup tools cannot copy.
   std::error_code error;
   std::filesystem::remove(config_.get_config()->etcd.client_socket, error);
+  std::filesystem::remove(config_.get_config()->etcd.peer_socket, error);
   const std::string disk_damage = get_status().get_disk_damage();
   const bool has_data = has_etcd_data(*config_.get_config());
   const std::scoped_lock lock(status_mutex_);

@@ -7,6 +7,7 @@
 #include "runtime/control/supervisor/etcd_process.h"
 #include "runtime/control/supervisor/member_health.h"
 #include "runtime/control/supervisor/membership_editor.h"
+#include "runtime/control/supervisor/peer_port_proxy.h"
 #include "runtime/control/supervisor/periodic_thread.h"
 #include "runtime/control/supervisor/restart_coordinator.h"
 #include "runtime/control/supervisor/storage_maintenance.h"
@@ -85,6 +86,7 @@ class MemberSupervisor {
   // Held while etcd is started or stopped, or its files are read. It is taken before status_mutex_.
   std::mutex transition_mutex_;
   std::unique_ptr<ChildProcess> process_;
+  std::optional<PeerPortProxy> peer_port_proxy_;
   std::pair<dev_t, ino_t> etcd_directory_identity_;
   std::optional<uint64_t> round_token_;
   // Until then, an operator's command restarts the cluster.

@@ -1,5 +1,6 @@
 #include "runtime/control/supervisor/peer_client.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 namespace wovenline {
@@ -67,6 +68,20 @@ HttpRequest make_peer_request(const ControlConfig& config, std::string target, s
   return {"POST", std::move(target), {{"Authorization", "Bearer " + config.peer_tokens.front()}}, std::move(body)};
 }
 
+HttpRequest make_peer_port_request(const ControlConfig& config, std::string target) {
+  return {.target = std::move(target),
+          .headers = config.tls ? HttpHeaders() : make_peer_request(config, "", "").headers};
+}
+
+bool has_token(const HttpRequest& request, const std::vector<std::string>& tokens) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view header = get_header(request.headers, "Authorization");
+  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, {kScheme.data(), kScheme.size()})) return false;
+  return std::any_of(tokens.begin(), tokens.end(), [&](const std::string& token) {
+    return compare_in_constant_time(to_bytes(header.substr(kScheme.size())), to_bytes(token));
+  });
+}
+
 std::vector<NodeStatus> PeerClient::fetch_statuses() {
   const auto config = config_.get_config();
   std::vector<std::future<NodeStatus>> results;
@@ -110,19 +125,20 @@ json PeerClient::send_command(const ControlNodeAddress& node, std::string_view c
 
 std::vector<EtcdMember> PeerClient::fetch_etcd_members(const ControlNodeAddress& node) {
   const Duration timeout = get_query_timeout(*config_.get_config());
+  const HttpRequest request = make_peer_port_request(*config_.get_config(), "/members");
   std::vector<EtcdMember> members;
-  for (const json& member :
-       parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, {.target = "/members"}, timeout)))
+  for (const json& member : parse_peer_reply(node.name, client_.fetch_response(node.etcd_peer_url, request, timeout)))
     members.push_back(
         {member.at("id"), member.value("name", ""), member.at("peerURLs").at(0), member.value("isLearner", false)});
   return members;
 }
 
 uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls) {
+  const auto config = config_.get_config();
   std::string message = "cannot reach etcd's peer port";
   for (const std::string& url : peer_urls) {
     const HttpResult result =
-        client_.fetch_response(url, {.target = "/members"}, get_query_timeout(*config_.get_config()));
+        client_.fetch_response(url, make_peer_port_request(*config, "/members"), get_query_timeout(*config));
     if (result.has_status(200))
       return std::stoull(std::string(get_header(result.response->headers, "X-Etcd-Cluster-ID")), nullptr, 16);
     message += fmt::format("; {}: {}", url,

@@ -69,6 +69,8 @@ struct MemberStatus {
   // Whether the node has loaded the ledger, which stays usable if the stored copy is damaged afterwards.
   bool has_ledger_in_memory = false;
   bool is_peer_port_unresponsive = false;
+  // False if the node runs an earlier release. See PeerPortProxy.
+  bool authenticates_at_peer_ports = false;
   // The nodes whose API this one cannot use. Only its replies to other nodes have them.
   std::set<std::string> unusable_node_names;
 
@@ -100,7 +102,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, h
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
                                                 is_storage_full, is_disk_slow, ledger_state, disk_damage, problem,
                                                 node_name, listed_peer_urls, incarnation, member_id, ledger_sequence,
-                                                has_ledger_in_memory, is_peer_port_unresponsive, unusable_node_names)
+                                                has_ledger_in_memory, is_peer_port_unresponsive,
+                                                authenticates_at_peer_ports, unusable_node_names)
 
 struct NodeStatus {
   ControlNodeAddress node;
@@ -119,6 +122,10 @@ bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses);
 
 HttpClientConfig make_peer_client_config(const ControlConfig& config);
 HttpRequest make_peer_request(const ControlConfig& config, std::string target, std::string body);
+// A GET for a node's etcd_peer_url.
+HttpRequest make_peer_port_request(const ControlConfig& config, std::string target);
+// Whether the bearer token of request is one of tokens.
+bool has_token(const HttpRequest& request, const std::vector<std::string>& tokens);
 // Throws ClusterError, naming the node, unless the result is JSON with status 200.
 nlohmann::json parse_peer_reply(const std::string& node_name, const HttpResult& result);
 
