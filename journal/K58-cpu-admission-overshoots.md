@@ -25,6 +25,7 @@ below, with the admitted calls and the bad windows on three seeds:
 
 The cost is in the last row, and in the 4 s row, where about 180 fit: a burst can get 429 for calls that would fit. A
 burst that is admitted before its callers send shows in no load at all, so only `capacity_callers` can bound it.
+[K232](K232-steady-ramp-refused-early.md) later reduced that cost for a gradual rise.
 
 ## What failed
 

@@ -11,6 +11,9 @@ constexpr Duration kMaxContinuousGap = 5s;
 constexpr size_t kMaxSeriesCount = 16;
 constexpr Duration kMaxDelayJitter = kLoadReportInterval / 2;
 constexpr uint32_t kMinBurstCallerCount = 20;
+// Larger batches flatten the load near saturation, which absorbs a part of a smaller rise between two reports.
+constexpr double kMinSteepLoadRise = 0.25;
+constexpr double kMinSteepCallerRatio = 1.5;
 
 // Returns true for the first report of a series.
 bool add_to_series(Instant now, const LoadReport& report, RelayState& state) {
@@ -44,7 +47,12 @@ double estimate_current_load(const LoadReport& report, const LoadReport& previou
   const bool is_burst =
       report.primary_caller_count >
       previous.primary_caller_count + std::max(previous.primary_caller_count / 4, kMinBurstCallerCount);
-  return report.cpu_load + (is_burst ? std::max(report.cpu_load - previous.cpu_load, 0.0) : 0);
+  if (!is_burst) return report.cpu_load;
+  const double rise = report.cpu_load - previous.cpu_load;
+  const bool is_gradual =
+      rise < kMinSteepLoadRise && report.primary_caller_count < kMinSteepCallerRatio * previous.primary_caller_count;
+  // A gradual rise saturates the relay only if it extrapolates to a load of 1.
+  return std::max(report.cpu_load, (report.cpu_load + rise) * (is_gradual ? kSaturatedCpuLoad : 1));
 }
 
 }  // namespace

@@ -139,6 +139,22 @@ TEST_F(PlacementTest, RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers) {
   EXPECT_THAT(count_relays(offer_calls(10), 0), testing::ElementsAre(Pair(1, 10)));
 }
 
+TEST_F(PlacementTest, GradualRiseOfTheLoadSaturatesARelayOnlyIfItExtrapolatesToFullLoad) {
+  add_two_regions(2);
+  start_leader();
+  mesh_.get_report(2).cpu_load = 0.9;
+  const auto report_load = [&](uint32_t caller_count, double load) {
+    mesh_.get_report(1).primary_caller_count = caller_count;
+    mesh_.get_report(1).cpu_load = load;
+    run_for(kLoadReportInterval);
+  };
+  report_load(254, 0.43);
+  report_load(333, 0.64);
+  EXPECT_THAT(count_relays(offer_calls(50), 0), testing::ElementsAre(Pair(1, 50)));
+  report_load(420, 0.84);
+  EXPECT_THAT(count_relays(offer_calls(10), 0), testing::Not(testing::Contains(testing::Key(1))));
+}
+
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
   add_two_regions();
   mesh_.add_region("cut", 1);
