@@ -67,7 +67,31 @@ That cut was then restricted, as the last report below tells.
 A shortage freezes ranks. If it began within 3 s of the calls' start on one relay only, that relay ordered them by another hash than its
 peer: in a real run with 54% and 34% carried, 18% were whole. New calls now have the order that they will have once established.
 
+## Calls shed before pairing took effect
+
+A trace of simulated `cpu_overload` showed that all its shedding is at the onset. Three of four workers shed calls for a standing queue of 60 to
+95 ms, two of them in the sample that first paired audio. In a shortage's first second, the first such cut now needs 100 ms, not 50 ms.
+`CpuBudgetTest.PairsAudioForASecondBeforeItShedsCallsForAShortStandingQueue` is the test. Simulated means of audio on time and whole calls:
+
+| Case | Seeds | Before, % | After, % |
+|---|---|---|---|
+| The onset of 170%, with `cpu_overload`'s 600 calls per relay | 16 | 99.6, 97 | 100, 100 |
+| 220% | 16 | 98.9, 96 | 99.3, 98 |
+| 300% | 40 | 69.4, 39 | 69.0, 39 |
+| K210's step | 40 | 72.5, 46 | 72.7, 48 |
+| A sibling's crash at 200% | 16 | 92.1, 72 | 92.1, 72 |
+| Stalls at 240% | 16 | 88.2, 52 | 88.3, 52 |
+| 350% for 0.5 s | 16 | 95.7, 63 | 95.7, 63 |
+
+The loss of 0.4 points at 300% has a standard error of 0.3. No real run was made. The fourth worker made the urgent cut; limiting that to a
+growth of 0.1 left 13% of the calls whole at 300%, against 32% (8 seeds), and was not kept.
+
 ## What remains
+
+After a pause of 0.3 s of one of two siblings at 200%, all its callers move to the other, which sheds a quarter and restores them over
+12 s. The emptied relay invites few back, because wake-ups alone hold its load near 0.75 of that small quota, and invitations stop at 0.7.
+A limit of 0.78 shortened the mean longest gap from 12.4 to 9.2 s (16 seeds), and 0.85 to 7.1 s (8 seeds). Neither reaches 3 s, and both let a busy
+relay invite callers, so neither was kept. tests/known_issues/scenarios/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml is expected to fail.
 
 A worker's load stays at 0.2 to 0.5 until its quota is reached. So restores overshoot, and a cut of up to half the calls follows about
 every 3 s. Real `cpu_overload` therefore still misses its 35% in some runs. These were tried on real processes, on a busy machine, and not kept:

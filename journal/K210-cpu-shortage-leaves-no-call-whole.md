@@ -58,6 +58,7 @@ Counting the cost of shed calls in a cut, and pausing restores for 2 s after a q
 A slow moment of the host of 0.2 s now sheds calls for a second or two, where the queue might have drained by itself.
 Simulated `cpu_overload` has 99.0 to 99.7% of its audio on three seeds, against 99.6 to 99.9% before. Real runs of 324548d on a contended host kept
 12.5, 35 and 30% of calls whole, and the two valid ones of ec7ab6e 38 and 51%. So it is not shown to be level with that release.
+[K110](K110-cpu-shortage-hits-too-many-calls.md) has a later fix of the simulated loss, and the cause of the lead about a pause.
 
 ## Tests
 

@@ -202,7 +202,9 @@ std::optional<CpuBudget::Excess> CpuBudget::measure_excess(Instant now) const {
   const bool is_standing = backlog_sample_count_ >= kStandingSampleCount && !is_queue_draining();
   if (!is_standing && growth <= 0) return std::nullopt;
   if (is_settled) return Excess{drain_share, min_delay >= kLongQueueDelay};
-  return Excess{std::max(growth, 0.0) + drain_share, is_standing && min_delay >= kLongQueueDelay};
+  // Until the shortage is settled, paired audio may yet drain a queue that makes no packet late.
+  const Duration max_standing_delay = limit_ >= kAudioLevelCount ? kLongStallTime : kLongQueueDelay;
+  return Excess{std::max(growth, 0.0) + drain_share, is_standing && min_delay >= max_standing_delay};
 }
 
 double CpuBudget::measure_urgent_share(double growth) const {

@@ -76,6 +76,15 @@ TEST_F(CpuBudgetTest, ShedsAFurtherExcessDuringAShortageBeforeTheQueuePasses100M
   EXPECT_GT(count_carried_calls(), 0.4 * previous_count);
 }
 
+TEST_F(CpuBudgetTest, PairsAudioForASecondBeforeItShedsCallsForAShortStandingQueue) {
+  run_for(3s, 0.5);
+  for (int index = 0; index < 20; ++index) record_backlog(85ms);
+  EXPECT_TRUE(budget.has_audio_shortage());
+  EXPECT_EQ(count_carried_calls(), kRankCount);
+  for (int index = 0; index < 10; ++index) record_backlog(85ms);
+  EXPECT_LT(count_carried_calls(), kRankCount);
+}
+
 TEST_F(CpuBudgetTest, ShedsForAFullSocketThatDropsInEverySecondSample) {
   run_for(1s, 0.5);
   run_for(3s, 1.2);
