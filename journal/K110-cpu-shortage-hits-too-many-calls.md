@@ -83,6 +83,7 @@ A trace of simulated `cpu_overload` showed that all its shedding is at the onset
 | Stalls at 240% | 16 | 88.2, 52 | 88.3, 52 |
 | 350% for 0.5 s | 16 | 95.7, 63 | 95.7, 63 |
 
+Seed 1 of the whole `cpu_overload` rose only from 99.38 to 99.55%, so it still sheds some calls.
 The loss of 0.4 points at 300% has a standard error of 0.3. No real run was made. The fourth worker made the urgent cut; limiting that to a
 growth of 0.1 left 13% of the calls whole at 300%, against 32% (8 seeds), and was not kept.
 
