@@ -193,6 +193,19 @@ TEST_F(RestoreTest, RecoverSucceedsIfANodeThatItLeftOutReturnsMeanwhile) {
   EXPECT_EQ(recover.wait_for_exit(60s), 0) << read_file(get_node_file(0, ".recover.log"));
 }
 
+TEST_F(RestoreTest, ReplaceMemberAcceptsARunningReplacementWithTheSameName) {
+  create_cluster();
+  admit_call("first");
+  cluster_->kill_node(2);
+  EXPECT_EQ(cluster_->run_command({"replace-member", "--dead", "control-1"}).exit_status, 1);
+  cluster_->erase_disk(2);
+  cluster_->start_node(2);
+  cluster_->wait_until_ready();
+  const CommandResult result = cluster_->run_command({"replace-member", "--dead", "control-2"});
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+  expect_working_cluster();
+}
+
 TEST_F(RestoreTest, ReplaceMemberRepeatsItsRequestAfterAnElection) {
   create_cluster({.node_count = 5});
   cluster_->kill_node(4);

@@ -26,6 +26,16 @@ bool may_stop_all(const Statuses& statuses) {
                              [](const NodeStatus& status) { return !status.member || status.member->may_stop; });
 }
 
+// A replacement that keeps the name removes the former member when it joins. If another node is down or a voter is left
+// over, node_name is more likely a mistake.
+bool is_replaced_under_same_name(const Statuses& statuses, const NodeStatus& leader, const std::string& node_name) {
+  const auto is_running_node = [&](const NodeStatus& status) {
+    return status.node.name == node_name && status.member && status.member->state != MemberState::kWaiting;
+  };
+  return std::ranges::any_of(statuses, is_running_node) && leader.member->voter_count <= statuses.size() &&
+         std::ranges::all_of(statuses, [](const NodeStatus& status) { return status.member.has_value(); });
+}
+
 class Operator {
  public:
   Operator(const ControlConfig& config, Duration timeout) : config_(config), peers_(config_), timeout_(timeout) {}
@@ -48,11 +58,15 @@ class Operator {
 
   void wait_until_all_serve() { wait_for_each_node("every node serves", &NodeStatus::has_raft_leader); }
 
-  bool remove_member(const std::string& node_name) {
+  // Returns the message for the operator.
+  std::string remove_member(const std::string& node_name) {
+    bool is_replaced = false;
     bool is_removed = false;
     wait_for_cluster("a leader removes the member", [&](const Statuses& statuses) {
       const NodeStatus* leader = find_raft_leader(statuses);
       if (leader == nullptr) return false;
+      is_replaced = is_replaced_under_same_name(statuses, *leader, node_name);
+      if (is_replaced) return true;
       require_no_running_member(statuses, node_name);
       try {
         is_removed =
@@ -63,7 +77,10 @@ class Operator {
       }
       return true;
     });
-    return is_removed;
+    if (is_removed) return fmt::format("Removed the member of {}.", node_name);
+    if (is_replaced)
+      return fmt::format("Node {} is running, and no member of a former host is left; nothing was removed.", node_name);
+    return fmt::format("No member is named {}; nothing was removed.", node_name);
   }
 
   // Stops the members of nodes once all of them allow it. check_statuses throws if that is no longer appropriate.
@@ -255,11 +272,7 @@ void bootstrap_cluster(const ControlConfig& config, Duration timeout) {
 
 void replace_member(const ControlConfig& config, const std::string& dead_node_name, Duration timeout) {
   Operator operation(config, timeout);
-  if (operation.remove_member(dead_node_name)) {
-    fmt::print("Removed the member of {}.\n", dead_node_name);
-  } else {
-    fmt::print("No member is named {}; nothing was removed.\n", dead_node_name);
-  }
+  fmt::print("{}\n", operation.remove_member(dead_node_name));
   fmt::print(
       "Waiting for every node of the configuration to serve. Start the replacement now if it does not run yet.\n");
   std::fflush(stdout);
