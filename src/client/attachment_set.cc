@@ -55,7 +55,9 @@ bool AttachmentSet::receive_datagram(const NetworkPath& source, MutableBytes dat
   if (!header || datagram.size() > kMaxDatagramSize) return false;
   for (const auto& connection : connections_) {
     if (connection->has_connection_id(header->connection_id)) {
-      return connection->receive_datagram(*header, source, datagram);
+      const bool is_authentic = connection->receive_datagram(*header, source, datagram);
+      has_had_primary_ |= get_primary() != nullptr;
+      return is_authentic;
     }
   }
   return false;
@@ -344,7 +346,8 @@ void AttachmentSet::promote_standby(RelayConnection& standby) {
   std::iter_swap(connections_.begin(), std::find_if(connections_.begin(), connections_.end(),
                                                     [&](const auto& entry) { return entry.get() == &standby; }));
   primary_change_time_ = context_.now;
-  ++failover_count_;
+  ++promotion_count_;
+  failover_count_ += std::exchange(has_had_primary_, true);
 }
 
 }  // namespace wovenline

@@ -72,6 +72,8 @@ class AttachmentSet {
   // Whether the primary has failed or drains, and no relay of the home region could replace it.
   bool needs_home_standby() const;
   Instant get_primary_change_time() const { return primary_change_time_; }
+  uint32_t get_promotion_count() const { return promotion_count_; }
+  // Excludes a promotion before any primary had a link, which ends no session.
   uint32_t get_failover_count() const { return failover_count_; }
   // The last reason for which a relay refused the ticket itself. Expiry counts only while no relay holds a session.
   std::optional<RejectReason> get_ticket_rejection() const { return ticket_rejection_; }
@@ -92,7 +94,9 @@ class AttachmentSet {
   RelayDialler dialler_;
   std::optional<RejectReason> ticket_rejection_;
   Instant primary_change_time_;
+  uint32_t promotion_count_ = 0;
   uint32_t failover_count_ = 0;
+  bool has_had_primary_ = false;
   AccessOutageMonitor access_outage_;
   Instant search_end_time_ = kDistantPast;
   // When a link over UDP to a relay that can carry the call was last healthy.

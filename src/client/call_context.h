@@ -39,6 +39,8 @@ struct CallContext {
   std::optional<bool> do_relays_order_instances;
   // The call is closed, and its primary may still be dialled to deliver the close.
   bool dials_for_close = false;
+  // The backend had deleted the call by this time, according to the relays that rejected its ticket.
+  Instant revocation_time = kNever;
 
   bool is_call_degraded() const { return heartbeat.reason != StatusReason::kNone; }
   uint32_t get_uptime_ms() const { return std::min<int64_t>((now - start_time) / 1ms, UINT32_MAX); }

@@ -254,7 +254,7 @@ class Client::Implementation final : private RelayListener {
   }
 
   bool is_active(Layer layer) const { return (target.active_layer_mask >> to_index(layer) & 1) != 0; }
-  bool has_moved() const { return attachments.get_failover_count() != context.heartbeat.quality.failover_count; }
+  bool has_moved() const { return attachments.get_promotion_count() != handled_promotion_count_; }
   bool is_audio_stopped() const {
     return get_service().is_call_shed() ||
            (peer.get_report().call_shed && peer.get_silence_duration() < kPeerShedLifetime);
@@ -290,7 +290,8 @@ class Client::Implementation final : private RelayListener {
     std::optional<StatusReason> end_reason;
     if (has_ended_ || peer.get_report().closed || (peer.has_unheard_close() && attachments.has_route_to_peer()))
       end_reason = is_replaced_ ? StatusReason::kReplaced : StatusReason::kCallEnded;
-    has_status_event_ |= status.update_status(context.now, end_reason);
+    has_status_event_ |=
+        status.update_status(context.now, end_reason, std::min(context.revocation_time, peer.get_close_time()));
   }
 
   void update_heartbeat() {
@@ -301,6 +302,7 @@ class Client::Implementation final : private RelayListener {
     context.heartbeat.audio_shed = get_service().route_layer_count == 0 || selector.is_call_starved_of_cpu();
     context.heartbeat.quality = receiver.get_monitor().get_counts(context.now);
     context.heartbeat.quality.failover_count = attachments.get_failover_count();
+    handled_promotion_count_ = attachments.get_promotion_count();
   }
 
   PeerReport build_report() const {
@@ -380,6 +382,7 @@ class Client::Implementation final : private RelayListener {
   }
 
   Instant maintenance_time_;
+  uint32_t handled_promotion_count_ = 0;
   Policer policer_;
   // Also charged for frames that are not sent. It bounds the demand that the allocator sees.
   Policer offer_policer_;

@@ -84,7 +84,7 @@ void ReceptionMonitor::record_sent(Instant now, Instant send_time, Layer layer, 
   missing_audio_.insert(missing_audio_.end(), estimated_count, {std::nullopt, previous_send_time, previous_send_time});
   for (int age = std::min(*advance, kMaxMissingCount) - 1; age >= 0; --age) {
     missing_audio_.push_back(
-        {static_cast<uint16_t>(sequence - age), previous_send_time, send_time - age * kMinAudioInterval});
+        {static_cast<uint16_t>(sequence - age), previous_send_time, send_time - age * kMinAudioInterval, now});
   }
   if (missing_audio_.size() > kMaxMissingCount) {
     missing_audio_.erase(missing_audio_.begin(), missing_audio_.end() - kMaxMissingCount);
@@ -132,15 +132,22 @@ void ReceptionMonitor::record_first_contact(Instant now, Instant send_time, uint
   const int64_t lost_count =
       std::min<int64_t>((now - start_time_ - kSetUpTime) / kAssumedAudioInterval, kMaxMissingCount);
   for (int64_t age = lost_count; age > 0; --age)
-    missing_audio_.push_back({static_cast<uint16_t>(sequence - age), send_time, send_time, age});
+    missing_audio_.push_back(
+        {static_cast<uint16_t>(sequence - age), send_time, send_time, now - age * kAssumedAudioInterval, age});
 }
 
 Duration ReceptionMonitor::get_initial_outage() const {
   const Duration min_outage = is_peer_start_known_ ? 0us : blocked_time_;
   if (first_contact_time_ == kNever || latest_peer_start_time_ == kNever) return min_outage;
   const bool has_own_set_up = latest_peer_start_time_ - start_time_ > kMaxStartSkew;
-  return std::max(min_outage,
-                  first_contact_time_ - (has_own_set_up ? latest_peer_start_time_ : start_time_) - kSetUpTime);
+  return std::max(min_outage, first_contact_time_ - (has_own_set_up ? latest_peer_start_time_ + kSetUpTime
+                                                                    : get_shared_set_up_end_time()));
+}
+
+// The audio that waited for the first contact has arrived or expired one deadline after it.
+Instant ReceptionMonitor::get_shared_set_up_end_time() const {
+  return std::clamp(first_contact_time_ - (kSetUpTime - kDeliveryDeadline), start_time_, start_time_ + start_skew_) +
+         kSetUpTime;
 }
 
 void ReceptionMonitor::estimate_initial_loss(Instant now) {
@@ -221,6 +228,7 @@ void ReceptionMonitor::record_peer_uptime(Instant send_time, uint8_t uptime) {
   if (change_time && start_time - latest_peer_start_time_ > kSetUpTime)
     peer_restart_time_ = std::max(*change_time, send_time);
   const bool has_own_set_up = start_time - start_time_ > kMaxStartSkew;
+  if (!has_own_set_up) start_skew_ = std::max(start_skew_, start_time - start_time_);
   set_up_end_time_ = (has_own_set_up ? start_time : std::min(start_time, start_time_)) + kSetUpTime;
 }
 
@@ -308,7 +316,7 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
   // Send times are lower bounds, so after a set-up that overran they could excuse losses that followed it.
   const bool excuses_set_up = !has_slow_set_up_ || set_up_end_time_ > start_time_ + kSetUpTime;
   std::erase_if(missing_audio_, [&](const MissingPacket& packet) {
-    return now - packet.latest_send_time > kLossLifetime ||
+    return now - packet.latest_send_time > kLossLifetime || packet.detection_time < get_shared_set_up_end_time() ||
            (excuses_set_up && packet.sequence && packet.latest_send_time >= peer_start_time_ &&
             packet.latest_send_time < set_up_end_time_);
   });

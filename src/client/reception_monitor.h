@@ -53,6 +53,8 @@ class ReceptionMonitor {
     std::optional<uint16_t> sequence;
     Instant earliest_send_time;
     Instant latest_send_time;
+    // When a sequence number showed the packet, or when an assumed one would have arrived. It was sent before this.
+    Instant detection_time = kNever;
     // For a packet that is only assumed to have been sent: how many packets before the first contact.
     int64_t assumed_offset = 0;
   };
@@ -76,6 +78,8 @@ class ReceptionMonitor {
   void record_first_contact(Instant now, Instant send_time, uint16_t sequence);
   // From the end of both callers' set-up to the first contact, as far as the peer's start is known.
   Duration get_initial_outage() const;
+  // The end of this caller's first second, extended while a peer that started just after it is still connecting.
+  Instant get_shared_set_up_end_time() const;
   void estimate_initial_loss(Instant now);
   void count_loss_before_rejoin(const Rejoin& rejoin, Instant peer_start_time);
   void add_initial_loss(Instant now, ReceptionCounts& counts) const;
@@ -91,6 +95,8 @@ class ReceptionMonitor {
   double get_max_loss_count(Instant now) const;
 
   Instant start_time_;
+  // A lower bound on how much later the peer started, if it has no set-up time of its own.
+  Duration start_skew_{};
   Instant end_time_ = kNever;
   // The peer's audio between these times is not expected to arrive.
   Instant peer_start_time_ = kDistantPast;

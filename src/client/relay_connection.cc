@@ -76,6 +76,8 @@ bool RelayConnection::receive_datagram(const DatagramHeader& header, const Netwo
   if (const auto* acceptance = std::get_if<Acceptance>(&reply)) handle_acceptance(*acceptance, source);
   if (const auto* reason = std::get_if<RejectReason>(&reply)) {
     rejection_ = *reason;
+    if (*reason == RejectReason::kCallEnded)
+      context_.revocation_time = std::min(context_.revocation_time, context_.now - read_revocation_age(datagram));
     was_refused_ = true;
   }
   return !std::holds_alternative<std::monostate>(reply);

@@ -406,7 +406,7 @@ bool RelaySelector::carries_call_alone(const RelayConnection& standby) const {
       peer_.get_report_time() - std::max(attachments_.get_primary_change_time(), meeting_time);
   // For a primary that has not delivered since the move, kMinNotCarryingTime is part of the settling time.
   if (settled_time < kMoveSettlingTime) {
-    return settled_time >= kMoveSettlingTime - kMinNotCarryingTime && attachments_.get_failover_count() > 0 &&
+    return settled_time >= kMoveSettlingTime - kMinNotCarryingTime && attachments_.get_promotion_count() > 0 &&
            standby.is_delivering() && primary.last_delivery_time < attachments_.get_primary_change_time();
   }
   const AttachmentList confirmed_relays = peer_.list_confirmed_relays();
@@ -514,7 +514,7 @@ Duration RelaySelector::choose_search_delay() const {
     return has_fault ? kFaultSearchDelay : Duration::max();
   }
   // An overload between regions moves no caller, so an interruption after a move is a second fault.
-  const bool has_moved = attachments_.get_failover_count() > 0 && primary_age < kLongSilenceTime / 2;
+  const bool has_moved = attachments_.get_promotion_count() > 0 && primary_age < kLongSilenceTime / 2;
   if (has_moved && service.route_suspect) return kFaultSearchDelay;
   if (!peer_.is_call_settled() || interruption_.is_congested())
     return peer_.is_either_caller_silent() ? kSlowSearchDelay : Duration::max();

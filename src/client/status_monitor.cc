@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kUnreachableTimeout = 800ms;
 // A call that has not connected after this long has missed over 2% of the five seconds after its first.
 constexpr Duration kConnectTimeout = 1120ms;
+// The audio of an outage is judged, and the result reported to its sender, within this time after kUnreachable.
+constexpr Duration kLossDecisionDelay = 300ms;
 
 bool is_mesh_fault(StatusReason reason) {
   return reason == StatusReason::kNoRoute || reason == StatusReason::kCongestion ||
@@ -17,14 +19,17 @@ bool is_mesh_fault(StatusReason reason) {
 
 }  // namespace
 
-bool StatusMonitor::update_status(Instant now, std::optional<StatusReason> end_reason) {
-  monitor_.set_call_ended(std::min(now, peer_.get_close_time()), end_reason.has_value());
+bool StatusMonitor::update_status(Instant now, std::optional<StatusReason> end_reason, Instant end_time) {
+  monitor_.set_call_ended(std::min(now, end_time), end_reason.has_value());
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now);
   monitor_.update_counts(now);
   const StatusWithReason status =
       end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status();
+  if (get_status() == CallStatus::kConnected && status.first == CallStatus::kUnreachable) outage_start_time_ = now;
+  if (end_reason || status.first == CallStatus::kDegraded) outage_start_time_ = kDistantPast;
+  if (status.first == CallStatus::kConnected && now - outage_start_time_ < kLossDecisionDelay) return false;
   return std::exchange(status_, status) != status;
 }
 

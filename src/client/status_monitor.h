@@ -12,8 +12,8 @@ class StatusMonitor {
       : attachments_(attachments), peer_(peer), sender_(sender), monitor_(monitor) {}
 
   // Called at least every 50 ms. Returns true if the status or the reason has changed. end_reason is set while the
-  // call has ended.
-  bool update_status(Instant now, std::optional<StatusReason> end_reason);
+  // call has ended. end_time is kNever unless the time of that end is known.
+  bool update_status(Instant now, std::optional<StatusReason> end_reason, Instant end_time);
 
   CallStatus get_status() const { return status_.first; }
   StatusReason get_reason() const { return status_.second; }
@@ -36,6 +36,8 @@ class StatusMonitor {
   Reception reception_ = Reception::kGood;
   bool is_receive_path_too_slow_ = false;
   Instant slow_path_time_ = kDistantPast;
+  // When a connected call last became unreachable.
+  Instant outage_start_time_ = kDistantPast;
   Instant update_time_ = kNever;
 };
 

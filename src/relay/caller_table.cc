@@ -40,7 +40,9 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   worker_.hello_limiter.record_answer(worker_.now, hello);
   if (const std::optional<RejectReason> reason = check_grant(*grant)) {
     worker_.increment_counter(RelayCounter::kRejectedHandshakes);
-    return parts_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason));
+    const Revocation* revocation = revoked_calls_.find_entry(grant->call_id);
+    const Duration revocation_age = revocation != nullptr ? worker_.now - revocation->time : 0us;
+    return parts_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason, revocation_age));
   }
   const GrantSeal seal(hello.credential);
   parts_.connections.accept_connection(
@@ -52,11 +54,12 @@ void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
 
 std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
   revoked_calls_.remove_expired(worker_.now);
-  if (Instant* wait_start = revoked_calls_.find_entry(grant.call_id)) {
+  if (Revocation* revocation = revoked_calls_.find_entry(grant.call_id)) {
     if (!are_revocations_stale_) return RejectReason::kCallEnded;
     // The ticket may be from a restored leader that has not replied to this relay yet.
-    if (worker_.now - *wait_start > kLeaderWaitInterval) *wait_start = worker_.now;
-    return worker_.now - *wait_start < kLeaderWaitTime ? RejectReason::kUnavailable : RejectReason::kCallEnded;
+    Instant& wait_start = revocation->leader_wait_start_time;
+    if (worker_.now - wait_start > kLeaderWaitInterval) wait_start = worker_.now;
+    return worker_.now - wait_start < kLeaderWaitTime ? RejectReason::kUnavailable : RejectReason::kCallEnded;
   }
   const RelayConfig& config = worker_.shared.config;
   const size_t session_limit = config.capacity_callers * kSessionsPerCapacityCaller / config.worker_count;
@@ -112,7 +115,8 @@ InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) 
 }
 
 void CallerTable::revoke_call(CallId call_id) {
-  revoked_calls_.insert_entry(worker_.now, call_id, kDistantPast);
+  const Revocation* earlier = revoked_calls_.find_entry(call_id);
+  revoked_calls_.insert_entry(worker_.now, call_id, {earlier != nullptr ? earlier->time : worker_.now, kDistantPast});
   for (CallerSession* session : list_call_sessions(call_id)) session->end_call();
 }
 

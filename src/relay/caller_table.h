@@ -37,6 +37,12 @@ class CallerTable {
   void fill_status(WorkerStatus& worker_status) const;
 
  private:
+  struct Revocation {
+    // When this relay first learned of it.
+    Instant time;
+    Instant leader_wait_start_time;
+  };
+
   std::vector<CallerSession*> list_sessions(bool (*predicate)(const CallerSession&)) const;
   std::optional<RejectReason> check_grant(const Grant& grant);
 
@@ -44,7 +50,7 @@ class CallerTable {
   const CallerSession::Parts parts_;
   absl::flat_hash_map<std::pair<CallId, ParticipantIndex>, CallerSession*> sessions_;
   // With the start of the last wait for a leader.
-  ExpiringTable<CallId, Instant> revoked_calls_;
+  ExpiringTable<CallId, Revocation> revoked_calls_;
   bool are_revocations_stale_ = false;
   // Those of which a session has recently closed.
   ExpiringTable<std::pair<CallId, ParticipantIndex>, std::shared_ptr<ParticipantState>> recent_participants_;

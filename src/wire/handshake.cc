@@ -81,12 +81,21 @@ AcceptedHello accept_hello(const Hello& hello, const SecretKey& shared_key, Conn
           append_mac(writer, shared_key, kReplyLabel, hello.nonce)};
 }
 
-ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason) {
-  std::array<uint8_t, 8> buffer{};
+ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason, Duration revocation_age) {
+  std::array<uint8_t, 16> buffer{};
   ByteWriter writer(buffer);
   write_datagram_header(writer, {DatagramType::kReject, hello.initiator_id});
   writer.write<uint8_t>(static_cast<uint8_t>(reason));
+  if (reason == RejectReason::kCallEnded)
+    writer.write<uint32_t>(std::clamp<int64_t>(revocation_age / 1ms, 0, UINT32_MAX));
   return append_mac(writer, shared_key, kReplyLabel, hello.nonce);
+}
+
+Duration read_revocation_age(Bytes rejection) {
+  ByteReader reader(rejection.first(rejection.size() - kMacSize));
+  reader.read_bytes(kDatagramHeaderSize + sizeof(RejectReason));
+  const Duration age = reader.read<uint32_t>() * 1ms;
+  return reader.is_valid() ? age : 0us;
 }
 
 HandshakeInitiator::HandshakeInitiator(Parameters parameters, EntropySource& entropy)

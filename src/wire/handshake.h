@@ -58,7 +58,11 @@ struct AcceptedHello {
 // Both replies are shorter than any hello that is answered, so a forged source address amplifies nothing.
 AcceptedHello accept_hello(const Hello& hello, const SecretKey& shared_key, ConnectionId local_id, uint8_t lane_count,
                            EntropySource& entropy);
-ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason);
+// revocation_age is sent with kCallEnded: the time since the responder learned of the call's deletion.
+ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason,
+                        Duration revocation_age = {});
+// rejection must have passed HandshakeInitiator::read_reply. Returns zero if it has no age, as from an earlier release.
+Duration read_revocation_age(Bytes rejection);
 
 struct Acceptance {
   SessionKeys keys;

@@ -150,6 +150,24 @@ TEST_F(CallStatisticsTest, PeerOfAStalledCallerIsNotConnectedWhileItsLossIsRecen
   }
 }
 
+TEST_F(CallStatisticsTest, CallIsNotConnectedBetweenAnOutageAndItsDegradation) {
+  const MemoryMesh::Caller& sender = add_sender();
+  for (Duration outage = 650ms; outage < 850ms; outage += 13ms) {
+    mesh.run_for(8s);
+    const Instant end_time = mesh.get_time() + outage;
+    mesh.filter = [this, end_time](const MemoryMesh::Datagram& datagram) {
+      return mesh.get_time() >= end_time || datagram.destination != receiver.address;
+    };
+    bool was_unreachable = false;
+    while (mesh.get_time() < end_time + 1s) {
+      mesh.run_for(10ms);
+      was_unreachable |= sender.client->get_status() == CallStatus::kUnreachable;
+      ASSERT_FALSE(was_unreachable && sender.client->get_status() == CallStatus::kConnected) << to_seconds(outage);
+    }
+    EXPECT_EQ(sender.client->get_status(), CallStatus::kDegraded);
+  }
+}
+
 TEST_F(CallStatisticsTest, OutageAtTheStartOfARejoinIsCounted) {
   MemoryMesh::Caller& sender = add_sender();
   mesh.run_for(3s);
@@ -179,6 +197,22 @@ TEST_F(CallStatisticsTest, CloseAndRejoinOfThePeerIsNoLoss) {
   EXPECT_EQ(counts.video_freeze_count, 0);
 }
 
+TEST_F(CallStatisticsTest, DeletionWhileOfflineEndsTheOutage) {
+  const MemoryMesh::Caller& sender = add_sender();
+  mesh.run_for(4s);
+  mesh.block_address(receiver.address, 3s);
+  const uint32_t sent_count = sender.offered_counts[0];
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+  mesh.block_address(receiver.address, 10s);
+  // A repeated revocation does not move the end.
+  for (const RelayId relay : {1, 2}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+  mesh.run_for(5s);
+  ASSERT_EQ(receiver.client->get_status_reason(), StatusReason::kCallEnded);
+  const ClientStatistics statistics = receiver.client->get_statistics();
+  EXPECT_NEAR(statistics.expected_packets[0], sent_count, 30);
+  EXPECT_NEAR(to_seconds(statistics.longest_audio_gap), 3, 0.1);
+}
+
 TEST(RingingTest, LossOfTheFirstRelayOfTheAbsentPeerIsNoOutage) {
   MemoryMesh mesh({{}, {.self = {.region = "b"}}, {.self = {.region = "b"}}});
   const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 3}));
@@ -193,6 +227,18 @@ TEST(RingingTest, LossOfTheAbsentPeersRegionIsExpectedToCountAsAnOutage) {
   mesh.block_address(mesh.get_address(2), 12s);
   report_expected_failure(caller.client->get_status_reason() == StatusReason::kNoRoute,
                           "a ringing call has no_route while the callee's home relays are down");
+}
+
+TEST(FailoverCountTest, ExcludesAFirstRelayThatWasNeverReached) {
+  MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  mesh.block_address(mesh.get_address(1), 3s);
+  ASSERT_EQ(caller.client->get_statistics().primary_relay, 3);
+  EXPECT_EQ(caller.client->get_statistics().failover_count, 0);
+  mesh.run_for(5s);
+  mesh.block_address(mesh.get_address(3), 2s);
+  EXPECT_EQ(caller.client->get_statistics().failover_count, 1);
 }
 
 TEST(LateJoinStatusTest, PeerWhoseFirstPacketsAreOldDoesNotDegradeTheWaitingCaller) {

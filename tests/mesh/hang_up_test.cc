@@ -62,7 +62,7 @@ TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
-TEST(SkewedJoinTest, IsExpectedToBeDegradedForLossInTheLaterCallersFirstSecond) {
+TEST(SkewedJoinTest, IsNotDegradedForLossInTheLaterCallersFirstSecond) {
   MemoryMesh mesh{{{}, {}}};
   mesh.run_for(3s);
   const MemoryMesh::Caller& first = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
@@ -75,8 +75,8 @@ TEST(SkewedJoinTest, IsExpectedToBeDegradedForLossInTheLaterCallersFirstSecond) 
   mesh.run_for(1s);
   ASSERT_FALSE(first.deliveries[0].empty());
   ASSERT_EQ(mesh.measure_delivery(second, first, 1s)[0], 1);
-  report_expected_failure(first.client->get_status() == CallStatus::kDegraded,
-                          "a slow join just after the peer's is degraded without loss after its first second");
+  EXPECT_EQ(first.client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(second.client->get_status(), CallStatus::kConnected);
 }
 
 class LateHangUpTest : public HangUpTest, public testing::WithParamInterface<bool> {};
