@@ -80,6 +80,15 @@ Two model-run tests on real processes then found that a delayed close could outl
 
 **What remains.** The close is given up after 10 s (`IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds`), and a process that has exited can tell nobody.
 
+## Hang-ups that TCP retransmits
+
+The kernel kept retransmitting the first copies of a withheld close. On real processes, 6 of 16 calls that were reopened over TLS 0.1 s into an outage gave the peer `call_ended`.
+A withheld close now resets its streams once they have a retransmission timeout, and none of 16 did. `MiddleboxTest.TcpDoesNotRetransmitAHangUpWhileTheCallIsOpenAgain` checks it.
+
+**Cost.** If the reopened call is closed offline too, its hang-up needs a new connection before the process exits. 8 of 8 arrived, but only 3 of 8 on overloaded cores.
+
+**What remains.** A close that is already in the network, or in a socket that the process does not hold, cannot be recalled. The peer cannot tell it from a close that no reopening follows.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -127,6 +127,12 @@ bool TlsStream::abort_if_backlogged() const {
   const uint32_t unsent_count = (info.tcpi_notsent_bytes + kMaxDatagramSize / 2) / kMaxDatagramSize;
   if (info.tcpi_unacked - info.tcpi_sacked + unsent_count < kMinAbortedSegmentCount) return false;
   if (info.tcpi_rttvar < kMinAbortedVariationUs && info.tcpi_lost < kMinAbortedLossCount) return false;
+  return enable_reset_on_close();
+}
+
+bool TlsStream::has_retransmission_timeout() const { return read_tcp_info(get_fd()).tcpi_retransmits > 0; }
+
+bool TlsStream::enable_reset_on_close() const {
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close) == 0;
 }

@@ -36,6 +36,10 @@ class TlsStream {
   void configure_socket(Transport transport);
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
   bool abort_if_backlogged() const;
+  // Whether TCP's oldest unacknowledged segment has timed out.
+  bool has_retransmission_timeout() const;
+  // Makes the destructor discard what the kernel holds. Returns false after an error.
+  bool enable_reset_on_close() const;
   // Zero before the first sample. It includes neither a wait for a retransmission nor the delays of either process.
   Duration read_min_round_trip_time() const;
   // Whether the segments may exceed segment_size, and the handshake or one direction has long made no progress. Called

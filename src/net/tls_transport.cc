@@ -395,6 +395,17 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
   if (peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }
 
+void TlsTransport::abort_stalled_streams() {
+  const auto is_stalled = [](const Stream& stream) { return stream.tls && stream.tls->has_retransmission_timeout(); };
+  for (auto& [remote, peer] : peers_) {
+    if (std::ranges::none_of(peer.streams, is_stalled)) continue;
+    for (const Stream& stream : peer.streams) {
+      if (stream.tls) stream.tls->enable_reset_on_close();
+    }
+    close_stream(peer);
+  }
+}
+
 void TlsTransport::remove_idle_peers(Instant now) {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;

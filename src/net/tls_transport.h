@@ -54,6 +54,8 @@ class TlsTransport {
   }
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
   void flush_streams(Instant now);
+  // Closes the streams that have a retransmission timeout, and discards what the kernel holds for them.
+  void abort_stalled_streams();
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
   void set_cpu_load(double load) { handshake_budget_.set_capacity(1, load); }
 

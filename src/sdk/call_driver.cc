@@ -182,7 +182,10 @@ void CallDriver::finish_close(Duration clock_offset) {
     while (OpenSslUser::is_available()) {
       // The close stays pending, because the successor may be closed before it reaches a relay.
       DiscardingSink discarding_sink;
-      DatagramSink& sink = registration_.has_open_successor() ? static_cast<DatagramSink&>(discarding_sink) : sockets_;
+      const bool is_withheld = registration_.has_open_successor();
+      // TCP would deliver the earlier copies after the outage.
+      if (is_withheld) sockets_.abort_stalled_streams();
+      DatagramSink& sink = is_withheld ? static_cast<DatagramSink&>(discarding_sink) : sockets_;
       const Instant timeout = client_.poll_close(read_time(), sink);
       sockets_.flush_datagrams();
       if (timeout == kNever || has_exit_timed_out()) return;

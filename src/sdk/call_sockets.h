@@ -27,6 +27,9 @@ class CallSockets final : public DatagramSink {
   void replace_fd();
   // Keeps the file of get_fd.
   void change_udp_port();
+  void abort_stalled_streams() {
+    if (tls_transport_) tls_transport_->abort_stalled_streams();
+  }
   bool can_reach(const IpAddress& remote) const;
   // See TlsTransport::read_min_round_trip_time.
   Duration read_tcp_round_trip_time(const SocketAddress& remote);

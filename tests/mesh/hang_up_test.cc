@@ -191,7 +191,7 @@ TEST_F(HangUpTest, IsExpectedToBeHiddenFromARestartedPeerAfterTheRegionFails) {
                           "a restarted peer gets no call_ended if the closing caller's region has failed");
 }
 
-// As when TCP retransmits the close after an outage.
+// As when TCP retransmits the close of an exited process after an outage.
 TEST_F(HangUpTest, IsExpectedToEndAReopenedCallBrieflyIfItArrivesFirst) {
   const Instant outage_end_time = mesh.get_time() + 1s;
   mesh.filter = [&](MemoryMesh::Datagram& datagram) {

@@ -200,6 +200,23 @@ TEST_F(MiddleboxTest, HangUpIsWithheldWhileTheCallIsOpenAgain) {
   EXPECT_TRUE(wait_until(is_call_ended));
 }
 
+TEST_F(MiddleboxTest, TcpDoesNotRetransmitAHangUpWhileTheCallIsOpenAgain) {
+  const auto is_call_ended = [&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; };
+  middlebox.max_datagram_size = 0;
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.drops_tcp = true;
+  ASSERT_TRUE(wait_until([&] { return middlebox.is_dropping_tcp.load(); }));
+  caller.call.close_call();
+  Call reopened({.ticket = encode_ticket(tickets[0]), .use_application_loop = true});
+  std::this_thread::sleep_for(1200ms);
+  middlebox.drops_tcp = false;
+  std::this_thread::sleep_for(3s);
+  EXPECT_FALSE(is_call_ended());
+  reopened.close_call();
+  EXPECT_TRUE(wait_until(is_call_ended));
+}
+
 TEST_F(MiddleboxTest, ProcessIoDoesNotWaitForTheConfirmationOfACloseInItsCallback) {
   std::optional<Call> caller;
   Instant callback_end_time = kNever;

@@ -1,5 +1,6 @@
 #include "sdk/middlebox.h"
 
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include "net/socket_calls.h"
@@ -19,6 +20,7 @@ Middlebox::Middlebox(const SocketAddress& address, const SocketAddress& relay_ad
 
 void Middlebox::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
+    if (is_dropping_tcp != drops_tcp) set_tcp_filter(drops_tcp);
     if (should_rebind) {
       open_relay_socket();
       should_rebind = false;
@@ -57,6 +59,17 @@ void Middlebox::forward_datagram(const UdpSocket& input) {
   const KernelAddress target = to_kernel_address(destination, get_family(destination.ip));
   sendto((is_from_caller ? *relay_socket_ : caller_socket_).get_fd(), buffer.data(), size, 0, &target.generic,
          target.get_size());
+}
+
+void Middlebox::set_tcp_filter(bool drops_segments) {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, drops_segments ? 0 : UINT32_MAX);
+  const sock_fprog program{1, &instruction};
+  const auto attach_filter = [&](const FileDescriptor& socket) {
+    check_system_call(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), "setsockopt");
+  };
+  attach_filter(listener_);
+  for (const auto& ends : connections_) attach_filter(ends[0]);
+  is_dropping_tcp = drops_segments;
 }
 
 void Middlebox::accept_connection() {

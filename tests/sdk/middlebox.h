@@ -21,12 +21,16 @@ class Middlebox {
   std::atomic<bool> should_rebind = false;
   // Setting it drops all further datagrams from the caller's present port, like a stale entry of a NAT at the relay.
   std::atomic<bool> has_stale_entry = false;
+  // While set, the caller's segments are dropped before TCP acknowledges them. is_dropping_tcp follows it.
+  std::atomic<bool> drops_tcp = false;
+  std::atomic<bool> is_dropping_tcp = false;
   std::atomic<size_t> forwarded_tcp_bytes = 0;
 
  private:
   void run_loop(const std::stop_token& stop_token);
   void open_relay_socket();
   void forward_datagram(const UdpSocket& input);
+  void set_tcp_filter(bool drops_segments);
   void accept_connection();
   void forward_stream_bytes(int fd);
 
