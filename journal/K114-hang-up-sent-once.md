@@ -79,11 +79,12 @@ Two model-run tests on real processes then found that a delayed close could outl
 **Cost.** `exit` now also waits its 2 s for a call that was offline when it was closed. A primary whose confirmations are all lost can get a second, empty session.
 
 **What remains.** The close is given up after 10 s (`IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds`), and a process that has exited can tell nobody.
+A timeout of 60 s passed that test's outage of 12 s. It was not kept: it only moves the bound, and holds each of the 256 close threads six times as long. It was not run on real processes.
 
 ## Hang-ups that TCP retransmits
 
 The kernel kept retransmitting the first copies of a withheld close. On real processes, 6 of 16 calls that were reopened over TLS 0.1 s into an outage gave the peer `call_ended`.
-A withheld close now resets its streams once they have a retransmission timeout, and none of 16 did. `MiddleboxTest.TcpDoesNotRetransmitAHangUpWhileTheCallIsOpenAgain` checks it.
+A withheld close now resets its streams once they have a retransmission timeout, and none of 16 did. `MiddleboxTest.TcpDoesNotRetransmitAHangUpWhileTheCallIsOpenAgain` fails without the fix.
 
 **Cost.** If the reopened call is closed offline too, its hang-up needs a new connection before the process exits. 8 of 8 arrived, but only 3 of 8 on overloaded cores.
 

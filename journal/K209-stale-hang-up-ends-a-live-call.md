@@ -26,6 +26,9 @@ One lookup per heartbeat, and 5 bytes per published close.
 
 A location from every new instance would cost each call's set-up up to 12 messages, and would miss a close that follows the reopening.
 
+Accepting an unheard close without a route gives a restarted peer `call_ended` after the closing caller's region has failed, but fails `DoesNotEndACallThatIsOpenedAgainDuringAPartition`.
+In both cases the peer's side has the stored close and no datagram from that region, so it cannot tell them apart. `no_route` is true in both.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then.

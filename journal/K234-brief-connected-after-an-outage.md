@@ -12,7 +12,7 @@ A connected call that becomes `unreachable` does not return to `connected` withi
 
 ## Test
 
-`CallStatisticsTest.CallIsNotConnectedBetweenAnOutageAndItsDegradation` plays the outages that showed it without the fix.
+`CallStatisticsTest.CallIsNotConnectedBetweenAnOutageAndItsDegradation` fails without the fix.
 
 ## Cost
 
