@@ -60,9 +60,24 @@ With only current relays, the audio is as before.
 
 **Cost.** One direction of that call is silent for about 15 s, as with the SDK of 3febfcc. Calls between two current SDKs are unchanged.
 
-**What remains.** A caller that gets no notice, because all of its relays run 0.2.0, still keeps the old time until its primary steps. With `OLD_RELAYS="a- b- c-"` it got 20 packets
-up to 431 ms old, against 32 with the SDK of 3febfcc, and none with that of 0.2.0 or between two current SDKs (one real run). `CallerBehindAQueueIsExpectedToAcceptLatePackets...` shows it.
-Using the wide interval without a notice was rejected unbuilt: one delay spike would end the holdover of a long call whose relay has merely lost NTP.
+## The same without a notice
+
+**Cause.** Relays of 0.2.0 give no notice, so the caller kept the old time until its primary stepped. The SDK of 0.2.0 has only the queued samples, which are wide enough to contain the new time.
+
+**Fix.** The caller also keeps the samples as 0.2.0 does. If the peer's offers are those of 0.2.0, it covers both sets until two minutes after any wide interval. A wide interval behind a queue requests one offer, to learn the peer's version.
+The rule for announced steps stays, because it also covers a step that exceeds the queue.
+
+**Test.** `CallerBehindAQueueAcceptsNoLatePacketIf...` fails without the fix. On real processes, with relays and a peer of 0.2.0, a queue of 120 ms, delay spikes, and steps of 100 ms 15 s apart (one run):
+
+| The caller's SDK | Delivered | Late | Oldest |
+|---|---|---|---|
+| 0.2.0 | 6,411 | 0 | 337 ms |
+| Before | 10,022 | 315 | 428 ms |
+| Now | 8,504 | 0 | 336 ms |
+
+**Cost.** Such a call has no benefit from the held samples while a relay is wide for any reason.
+
+**What remains.** If the peer steps before any of the caller's relays is wide, which needs steps over 30 s apart, the held samples still decide. Packets can then be late, as they can without a queue on 0.2.0 (reasoned).
 
 ## Report of its tester
 

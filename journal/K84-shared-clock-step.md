@@ -86,8 +86,25 @@ The cover now ends only on the peer's word, as after a step without notice, and 
 12 s, because the covered bounds made the peer's clock seem affordable; it is no longer chosen by that estimate if only one primary steps. Late packets also remained if a delayed sample replaced the old ones without contradicting them, so the next samples are compared with those too (`AnnouncedStepStaysCoveredIfItsFirstSampleIsDelayed`).
 
 **What remains.** A region that steps only after the others have followed, or never, splits the mesh. If it is outvoted, its long calls have no audio until its wall clocks step
-(`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time, and packets of later calls can be late by the step (`distant_region_misses_a_small_clock_step.toml`). A caller that opens during the 30 s of wide intervals has only those, so one direction of a long call is silent until the step, as on ec7ab6e.
+(`late_clock_step_on_a_long_call.toml`). If the step is less than its delay to the others, it keeps the old time; see the next section. A caller that opens during the 30 s of wide intervals has only those, so one direction of a long call is silent until the step, as on ec7ab6e.
 If it opens in the last 10 s before a step back, so is the other, which ec7ab6e delivered (`LongCallIsExpectedToLoseAudioUntilAStepBack...`). Mesh time would admit late packets there if the two relays stepped over 1.5 s apart.
+Relating the clocks by the new caller's wide bounds is safe only if its relay says that they precede the step, and `RelayNotice` has no spare bit left.
+`LongCallIsExpectedToLoseOneDirectionBetween...` shows the silence between staggered steps, which is the cost of covering both times.
+
+## A distant region that misses a small step
+
+**Cause.** No vote shows a step that is less than the delay, and a later call has no memory of it. The probes did report the step as due.
+
+**Fix.** A relay whose own time has not changed for 110 s records such a report, and gives its callers an interval that covers both times.
+
+**Test.** `distant_region_misses_a_small_clock_step.toml` had 20 late packets, as on ec7ab6e, and now has none (simulated). `DistantRelayCoversASmallSharedStep...` fails without the fix.
+
+**What failed.** Alone, that gave `running_calls_outlive_a_partial_clock_step.toml` a gap: the wide primary no longer ruled out the peer's clock. A caller that covers two times now adds their distance to the cost in its offers.
+
+**Cost.** On a path of 210 ms, steps of 100 ms cost under 0.1 point of audio. With one of 180 ms, which already silenced one direction, a call opened in the 35 s before the step had 61 to 69% of the run's audio in place of 75 to 86%.
+If that step was undone in time, such a call could have a gap of 17 s where it had none.
+
+**What remains** (reasoned). The record is not saved across a restart, and expires when drift reaches the new time. A caller that holds samples from before the record still has only the old time, which matters if its peer reopens.
 
 ## Report of its tester
 

@@ -83,10 +83,14 @@ void CallClock::add_sample(const ClockSample& sample) {
   }
   if (sample.is_proven) {
     // Samples from before a relay's reboot, or a standing queue, remain the best ones for minutes.
-    const bool is_holdover =
-        !has_outdated_samples && now - std::max(wide_sample_time_, queued_sample_time_) <= kWideSampleLifetime;
-    mesh_clock_.add_sample(sample.request_time, sample.relay_time, now,
-                           is_holdover ? SampleRetention::kHold : retention);
+    const auto add_to_clock = [&](CallerClock& clock, Instant holdover_time) {
+      const bool is_holdover = !has_outdated_samples && now - holdover_time <= kWideSampleLifetime;
+      clock.add_sample(sample.request_time, sample.relay_time, now, is_holdover ? SampleRetention::kHold : retention);
+    };
+    add_to_clock(mesh_clock_, std::max(wide_sample_time_, queued_sample_time_));
+    add_to_clock(expiring_clock_, wide_sample_time_);
+    // A wide interval may precede a step. Only an offer shows whether the peer would cover the held samples' time.
+    if (is_wide && !peer_clock_ && now - queued_sample_time_ <= kWideSampleLifetime) wide_bounds_time_ = now;
   }
   if (const Duration delay = sample.min_one_way_delay - max_local_delay_ / 2; sample.is_proven && delay > 0us) {
     asserted_clock_.add_sample(sample.request_time + delay, sample.relay_time, now - delay, retention);
@@ -163,17 +167,20 @@ std::optional<TimeBounds> CallClock::get_mesh_bounds(Instant local_time) const {
   const std::optional<TimeBounds> application_time = application_clock_.get_bounds(local_time);
   if (!proven) return application_time;
   // A peer that reports steps covers both times itself.
-  if (is_step_staggered_ && peer_clock_ && !peer_clock_->reports_steps) {
-    if (const std::optional<OffsetInterval> offset = wide_primary_clock_.get_interval(local_time))
+  if (peer_clock_ && !peer_clock_->reports_steps) {
+    const std::optional<OffsetInterval> offset = wide_primary_clock_.get_interval(local_time);
+    const std::optional<TimeBounds> recent = expiring_clock_.get_bounds(local_time);
+    if (is_step_staggered_ && offset) {
       proven = to_time_bounds(local_time, *offset);
+    } else if (recent && local_time - wide_sample_time_ <= kMinStepInterval) {
+      proven = proven->extend_to(*recent);
+    }
   }
   const std::optional<TimeBounds> by_backend = intersect_bounds(*proven, asserted_clock_.get_bounds(local_time));
   const std::optional<TimeBounds> by_application = intersect_bounds(*proven, application_time);
   if (!by_backend || !by_application) return by_backend.value_or(by_application.value_or(*proven));
   // If the two assertions contradict each other, either can be the true one.
-  return intersect_bounds(*by_backend, by_application)
-      .value_or(TimeBounds{std::min(by_backend->earliest, by_application->earliest),
-                           std::max(by_backend->latest, by_application->latest)});
+  return intersect_bounds(*by_backend, by_application).value_or(by_backend->extend_to(*by_application));
 }
 
 ClockSavings CallClock::get_savings(Instant now) const {
@@ -286,6 +293,10 @@ std::optional<ClockOffer> CallClock::create_offer(Instant now, Random& random) {
     offer.latest_mesh_time = std::max(*offer.latest_mesh_time, bounds->latest);
   }
   if (offer.latest_mesh_time) offer.peer_clock_cost = peer_clock_cost_;
+  // Covering two times lowers the sum of both callers' costs by their distance, but not the round trip.
+  if (const std::optional<TimeBounds> new_time = mesh_clock_.get_bounds_after_step(now);
+      new_time && offer.peer_clock_cost && mesh_clock_.is_disputed())
+    *offer.peer_clock_cost += std::max(get_uncertainty(now) - new_time->get_width(), 0us);
   if (const OfferedClock& previous = offered_clocks_.back(); offer.peer_clock_cost && previous.scale != offer.scale)
     offer.previous_clock = ClockOffer::Reading{previous.scale, MeshTime{now.time_since_epoch() + previous.offset}};
   return offer;

@@ -118,6 +118,8 @@ class CallClock {
   // Mesh time by the backend's bound, and by the application's clock. Each is ignored while it contradicts mesh_clock_.
   CallerClock asserted_clock_{StepCoverage::kUntilAccepted};
   CallerClock application_clock_;
+  // The samples of mesh_clock_, but not held for a queue, so that its bounds widen by the delay that can hide a step.
+  CallerClock expiring_clock_;
   Duration max_local_delay_{};
   OffsetFilter primary_clock_;
   // The primary's proven samples since its last precise one. Before a step, they cover both times.

@@ -29,6 +29,8 @@ constexpr Duration kStepNoticeDuration = 10s;
 constexpr Duration kDueStepAge = kMinSharedStepAge - kStepNoticeDuration;
 // A smaller change of an unproven estimate makes no packet of a short path appear expired.
 constexpr Duration kMinNoticedStep = 100ms;
+// The drift between two updates moves the estimate by less.
+constexpr Duration kMinEstimateStep = 10ms;
 // A narrower interval fits the part of the deadline that routing leaves to the callers.
 constexpr Duration kMaxPreciseWidth = 80ms;
 // In a saved state, an entry with this ID holds the error of the baseline before it.
@@ -43,6 +45,7 @@ bool has_same_step(const ClockClaim& claim, Duration distance) {
 
 MeshClock::MeshClock(const MeshClockConfig& config, Instant now, MeshTime wall_time)
     : min_error_bound_(config.min_error_bound),
+      local_step_time_(now),
       observation_time_(now),
       wall_offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
       boot_check_(config.expects_neighbours, config.expects_other_regions),
@@ -60,6 +63,7 @@ void MeshClock::observe_wall_clock(Instant now, MeshTime wall_time, std::optiona
   host_.record_report(now, report);
   std::erase_if(baselines_, [now](const auto& entry) { return now - entry.second.delays.time > kBaselineLifetime; });
   update_interval(now);
+  update_missed_step(now);
   const Duration max_width = is_precise_ ? kMaxPreciseWidth : kMaxPreciseWidth * 3 / 4;
   is_precise_ = !is_ready_ || (interval_ && interval_->offset.get_width() <= max_width);
 }
@@ -117,7 +121,8 @@ std::optional<MeshClockReading> MeshClock::get_reading(Instant now) const {
   const bool is_stepping = now < step_notice_end_time_;
   if (!interval_)
     return MeshClockReading{OffsetInterval::from_point(estimate_), false, estimate_, wall_offset_, is_stepping};
-  const OffsetInterval interval = interval_->get_offset_at(now).widen_by(get_max_drift(kReadingLifetime));
+  OffsetInterval interval = interval_->get_offset_at(now).widen_by(get_max_drift(kReadingLifetime));
+  interval = interval.extend_to(interval.shift_by(get_missed_distance(now)));
   return MeshClockReading{interval, true, std::min(estimate_, interval.min + kMaxSchedulingLead), interval.min,
                           is_stepping};
 }
@@ -238,6 +243,7 @@ void MeshClock::detect_dispute(Instant now, const std::optional<OffsetInterval>&
 // interval is this relay's alone: the neighbours share an accepted step.
 void MeshClock::set_estimate(Duration estimate) {
   const Duration change = estimate - std::exchange(estimate_, estimate);
+  if (is_step_due_ || std::chrono::abs(change) >= kMinEstimateStep) local_step_time_ = observation_time_;
   const bool is_correction = interval_ && interval_->offset.contains(estimate) && step_acceptance_time_ == kNever;
   if (boot_check_.has_passed() && !is_correction) return;
   // A smaller change corrects the drift of the local clock.
@@ -309,6 +315,34 @@ void MeshClock::review_step(Instant now) {
     if (is_step_announced_) step_notice_end_time_ = now + kStepNoticeDuration;
   }
   if (vote_balance > 0 || now >= step_acceptance_time_) host_.accept_step();
+}
+
+void MeshClock::update_missed_step(Instant now) {
+  if (!interval_) return;
+  if (std::ranges::none_of(claims_, &ClockClaim::is_step_due)) {
+    if (!missed_step_) return;
+    const std::optional<ClockClaim> claim = find_claim(now, missed_step_->neighbour);
+    const bool is_undone =
+        claim && 4 * std::chrono::abs(claim->estimate - estimate_ - missed_step_->estimate_difference) <
+                     std::chrono::abs(missed_step_->distance);
+    if (is_undone || (get_missed_distance(now) == 0us && !host_.get_step())) missed_step_.reset();
+    return;
+  }
+  // If this relay's time has changed since the neighbour's wall clock stepped, it may have the new time already.
+  if (missed_step_ || now - local_step_time_ < kDueStepAge) return;
+  const OffsetInterval interval = interval_->get_offset_at(now);
+  for (const auto& [id, neighbour] : neighbours_) {
+    const ClockClaim claim = neighbour.get_claim(now).value_or(ClockClaim{});
+    if (claim.is_step_due && claim.interval && claim.interval->shift_by(claim.step_distance).overlaps(interval))
+      missed_step_ = {
+          id, claim.estimate - estimate_, claim.step_distance, {interval.shift_by(claim.step_distance), now}};
+  }
+}
+
+Duration MeshClock::get_missed_distance(Instant now) const {
+  if (!missed_step_ || !interval_) return 0us;
+  return missed_step_->new_time.get_offset_at(now).overlaps(interval_->get_offset_at(now)) ? 0us
+                                                                                           : missed_step_->distance;
 }
 
 std::optional<OffsetInterval> MeshClock::get_host_interval(Instant now) const {

@@ -76,6 +76,14 @@ class MeshClock {
     DriftingInterval delays;
     OffsetInterval error;
   };
+  // A shared step that a neighbour follows, and that is less than the delay to it, so that no vote shows it.
+  struct MissedStep {
+    RelayId neighbour = kNoRelay;
+    // That neighbour's estimate minus this relay's, before the step.
+    Duration estimate_difference{};
+    Duration distance{};
+    DriftingInterval new_time;
+  };
 
   void restore_state(Instant now, Bytes state);
   void update_interval(Instant now);
@@ -84,6 +92,9 @@ class MeshClock {
   void set_estimate(Duration estimate);
   void synchronize_step(Instant now);
   void review_step(Instant now);
+  void update_missed_step(Instant now);
+  // The distance from interval_ to the time that the other relays follow, or zero if interval_ has that time.
+  Duration get_missed_distance(Instant now) const;
   void update_opposing_claims(Instant now, const std::optional<OffsetInterval>& host_interval);
   std::optional<ClockClaim> find_claim(Instant now, RelayId neighbour) const;
   void detect_dispute(Instant now, const std::optional<OffsetInterval>& interval);
@@ -100,6 +111,9 @@ class MeshClock {
   // See the fields of ClockClaim.
   bool is_step_due_ = false;
   bool is_step_announced_ = false;
+  // When this relay started, had a step due, or last moved its estimate by kMinEstimateStep.
+  Instant local_step_time_;
+  std::optional<MissedStep> missed_step_;
   Instant observation_time_;
   Duration wall_offset_;
   BootCheck boot_check_;

@@ -12,6 +12,9 @@ struct TimeBounds {
   bool contains(MeshTime time) const { return earliest <= time && time <= latest; }
   Duration get_width() const { return latest - earliest; }
   TimeBounds widen_by(Duration margin) const { return {earliest - margin, latest + margin}; }
+  TimeBounds extend_to(const TimeBounds& other) const {
+    return {std::min(earliest, other.earliest), std::max(latest, other.latest)};
+  }
 };
 
 inline TimeBounds to_time_bounds(Instant local_time, const OffsetInterval& offset) {

@@ -283,6 +283,18 @@ TEST_F(CallClockTest, LongCallIsExpectedToLoseAudioUntilAStepBackIfThePeerJoined
                           "a long call that is opened during the notice of a step back has no audio until the step");
 }
 
+TEST_F(CallClockTest, LongCallIsExpectedToLoseOneDirectionBetweenTheStepsOfItsRelays) {
+  path_delay_ = 300ms;
+  run_for(5s);
+  const OffsetInterval new_time = kRunningRelay.error.shift_by(100ms);
+  for (Caller& caller : callers_) caller.relays = {{true, new_time.extend_to(kRunningRelay.error)}};
+  run_for(15s);
+  callers_[0].relays = {{true, new_time}};
+  run_for(14s);
+  report_expected_failure(get_proof_cost(1).value() + path_delay_ > kDeliveryDeadline,
+                          "a long call loses one direction between the steps of relays that keep separate schedules");
+}
+
 TEST_F(CallClockTest, UnannouncedStepOfBothRelaysIsCoveredBrieflyEvenIfThePeersRoundTripExceedsIt) {
   path_delay_ = 245ms;
   for (const Duration step : {100ms, -100ms, 50ms, -50ms, 500ms}) {
@@ -398,7 +410,7 @@ TEST_F(CallClockTest, CallerBehindAQueueCoversAStepThatAnOlderPeerTakesFirst) {
   }
 }
 
-TEST_F(CallClockTest, CallerBehindAQueueIsExpectedToAcceptLatePacketsIfAnOlderPeerStepsFirstWithoutNotice) {
+TEST_F(CallClockTest, CallerBehindAQueueAcceptsNoLatePacketIfAnOlderPeerStepsFirstWithoutNotice) {
   const OffsetInterval new_time = kRunningRelay.error.shift_by(100ms);
   callers_[1].reports_steps = false;
   run_for(5s);
@@ -411,8 +423,19 @@ TEST_F(CallClockTest, CallerBehindAQueueIsExpectedToAcceptLatePacketsIfAnOlderPe
   callers_[1].clock = {};
   callers_[1].relays = {{true, new_time}};
   run_for(5s);
-  report_expected_failure(get_proof_cost(1).value() < 0us,
-                          "a caller behind a queue accepts late packets if a peer of 0.2.0 steps first without notice");
+  expect_proof_cost(250ms);
+}
+
+TEST_F(CallClockTest, DelaySpikeDoesNotEndTheHoldoverOfACallWithAnOlderPeer) {
+  callers_[1].reports_steps = false;
+  path_delay_ = 300ms;
+  run_for(5s);
+  callers_[0].relays = {kWideRelay};
+  for (const Duration delay : {kAccessDelay, Duration{120ms}, kAccessDelay}) {
+    callers_[0].access_delay = delay;
+    run_for(25s);
+    expect_proof_cost(61ms);
+  }
 }
 
 TEST_F(CallClockTest, AnnouncedStepStaysCoveredIfThePeersRelayKeepsTheOldTime) {

@@ -133,6 +133,28 @@ TEST_F(MeshClockTest, RelayWithoutAnswersIsReadyAfterTimeoutAndFollowsCorrection
   expect_bounds(11ms, 1h);
 }
 
+TEST_F(MeshClockTest, DistantRelayCoversASmallSharedStepThatItsWallClockMisses) {
+  westward_delay_ = eastward_delay_;
+  start_mesh({{0ms, 0ms}, {0ms, 0ms}, {0ms}});
+  run_for(10s);
+  for (size_t index = 0; index < 4; ++index) nodes_[index].wall_error = -100ms;
+  run_for(160s, [&] { expect_common_time(); });
+  run_for(100s, [&] { expect_bounds(115ms, -100ms); });
+  EXPECT_TRUE(get_error(nodes_[4]).value().contains(0ms));
+}
+
+TEST_F(MeshClockTest, DistantRelayStopsCoveringASharedStepThatIsUndone) {
+  westward_delay_ = eastward_delay_;
+  start_mesh({{0ms, 0ms}, {0ms, 0ms}, {0ms}});
+  for (const Duration error : {0ms, -100ms}) {
+    for (size_t index = 0; index < 4; ++index) nodes_[index].wall_error = error;
+    run_for(130s);
+  }
+  for (Node& node : nodes_) node.wall_error = 0ms;
+  run_for(10s);
+  expect_bounds(11ms);
+}
+
 TEST(MeshClockInputTest, SingleRelayIsReadyAtOnceAndIgnoresRandomProbes) {
   MeshClock clock({.expects_neighbours = false}, Instant{}, MeshTime{kEpoch});
   SeededEntropy entropy(1);
