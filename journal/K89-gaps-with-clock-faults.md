@@ -59,3 +59,10 @@ From seed 120000001 on 3febfcc, eight broke a promise: one gap of 1.06 s, and se
 | `black_hole_slow_neighbour.toml`, gaps of up to 2.4 s | Prefer a lossy standby to a primary beyond the deadline | From 8 to 7 of 200 seeds. In one other traced seed, the caller knows only relays behind the slow link. |
 
 Seeds 130000098 and 130000804 fail on most other seeds too, as on ec7ab6e. They are untraced, and are the expected failures `*_with_overlapping_faults.toml`.
+
+## Seeds from 130000001
+
+Of 2,000 seeds, 10 fail with `--clock-faults` and 11 with `--unreported-clock-faults` (11 and 10 on b38d417). Of that commit's 21, 11 also fail without their clock events, and 18 have a route of 300 ms or more. None was fixed.
+
+Seed 130001785 has late packets, and fails on ec7ab6e too: both regions reboot while the routes change, one with a false clock. In 130001728, a call opens in a region whose relay has crashed and whose neighbours are far away, and gets no audio.
+That needs no clock event and is untraced. Its scenario fails on 7 of 16 other seeds, against none on ec7ab6e, each judged by its own checker.
