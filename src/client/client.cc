@@ -82,6 +82,8 @@ class Client::Implementation final : private RelayListener {
 
   Instant poll(DatagramSink& sink) {
     if (has_ended_) {
+      // Sends the answer to InstanceReplaced.
+      if (is_replaced_ && !attachments.empty()) attachments.poll(sink);
       standbys_at_close_ = {};
       attachments.remove_all();
       update_status();
@@ -204,6 +206,10 @@ class Client::Implementation final : private RelayListener {
       is_replaced_ |= !location->relays.empty() && location->closed_epoch == sender.get_epoch();
     }
     is_replaced_ |= std::holds_alternative<InstanceReplaced>(message);
+    if (is_replaced_ && !has_ended_) {
+      update_heartbeat();
+      attachments.stop_dialling();
+    }
     if (is_replaced_ || std::holds_alternative<CallEnded>(message)) {
       has_ended_ = true;
       close_deadline_ = kDistantPast;

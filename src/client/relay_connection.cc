@@ -160,6 +160,7 @@ void RelayConnection::handle_message(Bytes message) {
   } else if (const std::optional<DownlinkMessage> decoded = decode_message<DownlinkMessage>(message)) {
     if (const auto* state = std::get_if<RelayNotice>(&*decoded)) return handle_state(*state);
     listener_.handle_relay_message(*decoded);
+    if (std::holds_alternative<InstanceReplaced>(*decoded)) send_message(Detach{context_.heartbeat.quality});
   }
 }
 

@@ -103,6 +103,7 @@ bool CallerSession::replace_attached_session() {
 }
 
 void CallerSession::close_as_replaced() {
+  awaits_final_counts_ = is_primary();
   send_message(InstanceReplaced{});
   close_connection(kControlMessageLifetime);
 }
@@ -116,13 +117,12 @@ void CallerSession::handle_close() {
 void CallerSession::start_recording() {
   recorder_ = std::make_unique<SessionRecorder>(worker_.now, get_details());
   // The former primary may not have heard of the move, and then reports the caller as lost.
-  if (heartbeat_.quality.failover_count > 0) {
-    worker_.shared.board.add_quality_record({grant_.call_id,
-                                             grant_.participant,
-                                             heartbeat_.quality,
-                                             {.end = SessionEnd::kOngoing},
-                                             instance_start_.instance_id});
-  }
+  if (heartbeat_.quality.failover_count > 0) report_counts(heartbeat_.quality);
+}
+
+void CallerSession::report_counts(const ReceptionCounts& counts) {
+  worker_.shared.board.add_quality_record(
+      {grant_.call_id, grant_.participant, counts, {.end = SessionEnd::kOngoing}, instance_start_.instance_id});
 }
 
 void CallerSession::finish_recording(SessionEnd end) {
@@ -279,6 +279,8 @@ bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOpt
 bool CallerSession::handle_control_message(Bytes message) {
   const std::optional<UplinkMessage> request = decode_message<UplinkMessage>(message);
   if (!request) return false;
+  if (const auto* detach = std::get_if<Detach>(&*request); detach && std::exchange(awaits_final_counts_, false))
+    report_counts(detach->quality);
   if (is_superseded_ && !std::holds_alternative<CallerHeartbeat>(*request)) {
     if (std::holds_alternative<Detach>(*request)) close_connection(0s);
     return true;

@@ -87,6 +87,8 @@ class CallerSession final : public Connection {
   void start_counting(const ReceptionCounts& counted_quality);
   void count_quality(const ReceptionCounts& quality);
   void start_recording();
+  // Reports counts to the control nodes without ending a session.
+  void report_counts(const ReceptionCounts& counts);
   // Reports the time as the primary, if this relay is the primary.
   void finish_recording(SessionEnd end);
   // Whether a trunk to the region of any of relays is congested.
@@ -120,6 +122,8 @@ class CallerSession final : public Connection {
   bool is_superseded_ = false;
   // This standby is closed, but a repeated Detach can still name it as confirming_relay.
   bool may_confirm_close_ = false;
+  // This primary has sent InstanceReplaced, which the caller answers with a Detach.
+  bool awaits_final_counts_ = false;
   uint32_t state_sequence_ = 0;
   AttachmentList peer_relays_;
   // As of the last introduction.

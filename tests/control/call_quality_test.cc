@@ -4,6 +4,7 @@
 #include "admission_fixture.h"
 #include "runtime/control/call_record_json.h"
 #include "runtime/operator/call_record_files.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -116,6 +117,13 @@ TEST_F(CallQualityTest, RecordWithoutAnInstanceIsNotAnotherInstance) {
   report_session(2, kMoved, make_counts(200, 200, 2), 7);
   report_session(1, kClosed, make_counts(300, 300, 2), 0);
   EXPECT_EQ(find_quality(), make_counts(300, 300, 2));
+}
+
+TEST_F(CallQualityTest, OpeningsWithoutAnInstanceAreExpectedToCountAsOne) {
+  report_session(1, kClosed, make_counts(200, 150), 0);
+  report_session(1, kClosed, make_counts(300, 300), 0);
+  ASSERT_TRUE(find_quality());
+  report_expected_failure(find_quality() != make_counts(500, 450), "K237: quality has one opening of an SDK of 0.2.0");
 }
 
 TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {

@@ -64,6 +64,17 @@ TEST_P(SecondInstanceTest, LosesNothingWhenTheSuspendedFirstResumes) {
   expect_replacement(first, newer);
 }
 
+TEST_F(ParticipantTest, ReplacedInstanceReportsItsFinalCounts) {
+  mesh.run_for(3300ms);
+  expect_replacement(first, open_first_ticket());
+  const std::vector<CallQuality> records = mesh.get_relay(1).build_load_report().ended_calls;
+  ASSERT_FALSE(records.empty());
+  EXPECT_EQ(records.front().session.end, SessionEnd::kReplaced);
+  EXPECT_NE(records.back().session.end, SessionEnd::kClosed);
+  EXPECT_EQ(records.back().instance_id, records.front().instance_id);
+  EXPECT_EQ(records.back().counts.on_time_packets[0], first.deliveries[0].size());
+}
+
 TEST_F(ParticipantTest, ReplacementWithinSecondsCountsNoFailover) {
   MemoryMesh::Caller* older = &first;
   mesh.run_for(2s);

@@ -10,6 +10,7 @@
 #include "sdk/middlebox.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -118,6 +119,37 @@ TEST_F(MiddleboxTest, ConnectsOverTlsIfUdpIsBlockedFromTheStart) {
   EXPECT_TRUE(caller.exchange_audio(peer));
   EXPECT_TRUE(peer.transfer_packet(caller, WOVENLINE_LAYER_VIDEO0, kMaxPayloadSize));
   EXPECT_TRUE(caller.call.get_statistics().uses_tls);
+}
+
+TEST_F(MiddleboxTest, VideoIsExpectedToReturnSlowlyAfterATlsReceiverStalls) {
+  middlebox.max_datagram_size = 0;
+  std::array<int, kLayerCount> packet_counts{};
+  CallOptions options{.ticket = encode_ticket(tickets[0])};
+  options.use_application_loop = true;
+  options.on_packet = [&](const wovenline_packet& packet) { ++packet_counts[packet.layer]; };
+  Call receiver(std::move(options));
+  const std::string payload(600, '.');
+  const auto send_for = [&](Duration duration, bool is_stalled) {
+    packet_counts = {};
+    for (int64_t tick = 0; tick < duration / 5ms; ++tick) {
+      if (tick % 4 == 0) {
+        peer.call.send_packet(WOVENLINE_LAYER_AUDIO, payload.data(), 100);
+        peer.call.send_packet(WOVENLINE_LAYER_VIDEO0, payload.data(), payload.size());
+      }
+      std::this_thread::sleep_for(5ms);
+      if (!is_stalled) receiver.process_io();
+    }
+  };
+  send_for(4s, false);
+  ASSERT_GT(packet_counts[WOVENLINE_LAYER_VIDEO0], 0);
+  for (const Duration stall_duration : {6s, 2s}) {
+    send_for(stall_duration, true);
+    send_for(600ms, false);
+  }
+  send_for(2s, false);
+  ASSERT_GT(packet_counts[WOVENLINE_LAYER_AUDIO], 0);
+  report_expected_failure(packet_counts[WOVENLINE_LAYER_VIDEO0] < packet_counts[WOVENLINE_LAYER_AUDIO] / 2,
+                          "K244: video returns seconds after audio when a receiver over TLS has stalled");
 }
 
 TEST_F(MiddleboxTest, IdleTcpConnectionsDoNotLockOutATlsCaller) {
