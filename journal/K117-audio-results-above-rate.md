@@ -11,7 +11,7 @@ recovery. The suspension of copies during an excess is gone, since no copy holds
 
 **Test.** `SendResultTest.AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery`. The original case has no wrong result in 750.
 
-**Cost.** A burst of audio is limited to the client's 600 ms at the tolerated rate, where the relay had allowed 1 s.
+**Cost.** Audio above its admitted rate bursts by 600 ms at the tolerated rate, where the relay had allowed 1 s. For audio within it, see [K238](K238-audio-burst-is-dropped.md).
 
 ## Report of its tester
 

@@ -65,14 +65,19 @@ class Client::Implementation final : private RelayListener {
     if (layer == Layer::kAudio ? is_audio_stopped() : !is_active(layer) || !fits_uplink(frame_size)) {
       return skip_frame(layer, payloads.size());
     }
-    if (!policer_.admit_frame(context.now, layer, payloads, rates_kbit_s)) {
-      if (layer == Layer::kAudio) context.excess_audio_time = context.now;
+    if (layer != Layer::kAudio && !policer_.admit_frame(context.now, layer, payloads, rates_kbit_s))
       return skip_frame(layer, payloads.size());
-    }
     bool is_carried = true;
-    has_sent_since_poll_ = true;
-    if (layer == Layer::kAudio) last_audio_time_ = context.now;
     for (const Bytes payload : payloads) {
+      // Audio packets are decoded independently, so only the excess of a burst is dropped.
+      if (layer == Layer::kAudio && !policer_.admit_frame(context.now, layer, {&payload, 1}, rates_kbit_s)) {
+        context.excess_audio_time = context.now;
+        sender.skip_packets(layer, 1);
+        is_carried = false;
+        continue;
+      }
+      has_sent_since_poll_ = true;
+      if (layer == Layer::kAudio) last_audio_time_ = context.now;
       const bool is_sent = sender.send_payload(offer_time, to_stream(layer), payload);
       statistics.sent_packets[to_index(layer)] += is_sent;
       is_carried = is_carried && is_sent;
@@ -133,6 +138,8 @@ class Client::Implementation final : private RelayListener {
     }
     return std::min({attachments.poll(sink), next_close_time_, close_deadline_});
   }
+
+  Policer& get_policer() { return policer_; }
 
   void request_maintenance() { maintenance_time_ = kDistantPast; }
 
@@ -475,6 +482,10 @@ Instant Client::poll_close(Instant now, DatagramSink& sink) {
   implementation_->advance_time(now);
   return implementation_->poll_close(sink);
 }
+
+const Policer& Client::get_policer() const { return implementation_->get_policer(); }
+
+void Client::set_policer(const Policer& policer) { implementation_->get_policer() = policer; }
 
 CallStatus Client::get_status() const { return implementation_->status.get_status(); }
 

@@ -11,6 +11,8 @@
 
 namespace wovenline {
 
+class Policer;
+
 // Drift widens a sample by 0.2 ms on each side in this time.
 inline constexpr Duration kApplicationClockInterval = 1s;
 // Covers the age of the samples in a link's least round trip.
@@ -26,8 +28,8 @@ class Client {
   Client(const ClientConfig& config, const Ticket& ticket, Instant now, EntropySource& entropy);
   ~Client();
 
-  // The deadline starts age before now, even if an earlier call has passed a later time. A frame above its layer's
-  // admitted rate is dropped whole.
+  // The deadline starts age before now, even if an earlier call has passed a later time. A video frame above its
+  // layer's admitted rate is dropped whole. Of audio, only the excess packets are dropped.
   SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads, Duration age = {});
   SendResult send_packet(Instant now, Layer layer, Bytes payload) { return send_frame(now, layer, {&payload, 1}); }
   void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);
@@ -53,6 +55,10 @@ class Client {
   void close_call(Instant now, DatagramSink& sink);
   // Repeats that. Returns the next timeout, or kNever once the primary has confirmed or kCloseTimeout has passed.
   Instant poll_close(Instant now, DatagramSink& sink);
+
+  // Relays keep a participant's policer when it reopens the call, so a new instance continues that of the previous one.
+  const Policer& get_policer() const;
+  void set_policer(const Policer& policer);
 
   CallStatus get_status() const;
   StatusReason get_status_reason() const;

@@ -124,6 +124,8 @@ void FlowReceiver::accept_opened_packet(const PacketHeader& header, PacketArriva
       monitor_.record_sent(context_.now, arrival.local_send_time, layer,
                            arrival.report->last_sequences[to_index(layer)]);
     }
+    if (sum_video_rates(arrival.report->rates_kbit_s) == DataRate{})
+      monitor_.record_video_stop(context_.now, arrival.local_send_time);
   }
 }
 

@@ -40,6 +40,13 @@ class FreezeCounter {
       freeze_count_ = std::min(freeze_count_, count_at_delivery_);
   }
 
+  // The peer had no enabled video layer at stop_time. Packets missed before it start no freeze, unless they already
+  // have.
+  void record_video_stop(Instant stop_time, const ReceptionCounts& counts) {
+    if (delivery_time_ != kNever && stop_time - delivery_time_ <= kMinFreezeDuration)
+      missed_count_ = sum_video_packets(counts.expected_packets) - sum_video_packets(counts.on_time_packets);
+  }
+
   uint32_t get_count() const { return freeze_count_; }
 
  private:

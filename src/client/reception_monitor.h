@@ -27,6 +27,8 @@ class ReceptionMonitor {
   // uptime is PeerReport::uptime of a report of send_time. The losses during a late peer's set-up are not counted.
   void record_peer_uptime(Instant send_time, uint8_t uptime);
   void record_totals(Instant now, Instant send_time, const SendTotals& totals);
+  // The peer's report of send_time has no enabled video layer. Called after record_sent for its sequence numbers.
+  void record_video_stop(Instant now, Instant send_time) { freezes_.record_video_stop(send_time, get_counts(now)); }
   bool needs_totals() const { return std::ranges::any_of(sent_, &SentPacketCounter::needs_total); }
   void record_delivered(Instant now, Layer layer, uint16_t sequence, bool is_current_epoch = true);
   // The packet of the last record_delivered has missed its deadline after all.

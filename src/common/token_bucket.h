@@ -13,12 +13,20 @@ class TokenBucket {
     return take_tokens_with_depth(now, amount, rate, std::max(rate, min_depth));
   }
 
-  bool take_tokens_with_depth(Instant now, double amount, double rate, double depth) {
+  // Fails if fewer than reserve tokens would remain.
+  bool take_tokens_with_depth(Instant now, double amount, double rate, double depth, double reserve = 0) {
     tokens_ = std::min(depth, tokens_ + rate * to_seconds(now - update_time_));
     update_time_ = now;
-    if (tokens_ < amount) return false;
+    if (tokens_ < amount + reserve) return false;
     tokens_ -= amount;
     return true;
+  }
+
+  void clear_tokens() { tokens_ = 0; }
+
+  // Converts the state to a clock that reads offset more.
+  void shift_clock(Duration offset) {
+    if (update_time_ != kDistantPast) update_time_ += offset;
   }
 
  private:

@@ -90,6 +90,7 @@ CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, c
       registration_(ticket),
       next_timeout_(start_time_) {
   negated_send_delay_.add_sample(start_time_, 0us, kLocalDelayWindow);
+  client_.set_policer(registration_.load_policer(read_clock() - read_unslewed_clock()));
 }
 
 void CallDriver::start_call() {
@@ -160,6 +161,7 @@ wovenline_statistics CallDriver::close_call() {
   if (!OpenSslUser::is_available()) return statistics;
   const Instant now = read_clock();
   const Duration clock_offset = now - read_unslewed_clock();
+  registration_.save_policer(client_.get_policer(), clock_offset);
   client_.close_call(now, sockets_);
   const bool is_finished = client_.poll_close(now, sockets_) == kNever;
   sockets_.flush_datagrams();

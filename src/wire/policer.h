@@ -1,4 +1,4 @@
-// Holds a caller to the rates of its ticket. The SDK applies it to whole frames, and tells the application of those
+// Holds a caller to the rates of its ticket. The SDK applies it to video frames and audio packets, and reports those
 // that it refuses. The ingress applies it to packets, with room for all that the SDK's admits.
 #pragma once
 
@@ -29,6 +29,13 @@ class Policer {
            charge_payloads(now, get_stream_layer(stream), {&payload, 1}, rates_kbit_s, kDeliveryDeadline);
   }
 
+  // Converts the state to a clock that reads offset more.
+  void shift_clock(Duration offset) {
+    for (TokenBucket& bucket : buckets_) bucket.shift_clock(offset);
+    audio_packet_bucket_.shift_clock(offset);
+    offered_audio_bucket_.shift_clock(offset);
+  }
+
  private:
   // Encoders overshoot their target, and RTP headers count as payload.
   static constexpr double kRateTolerance = 1.25;
@@ -54,10 +61,19 @@ class Policer {
     const double burst_size =
         std::max<double>(tolerated_rate * to_seconds(is_audio ? kAudioBurst : kVideoBurst), 2 * kMaxPayloadSize);
     const double depth = burst_size + tolerated_rate * to_seconds(extra_burst);
-    TokenBucket packet_bucket = audio_packet_bucket_;
+    TokenBucket& bucket = buckets_[to_index(layer)];
+    if (!is_audio) return bucket.take_tokens_with_depth(now, charge, tolerated_rate, depth);
     const double packet_charge = static_cast<double>(payloads.size()) * rate / kMaxAudioPacketsPerSecond;
-    if (is_audio && !packet_bucket.take_tokens_with_depth(now, packet_charge, tolerated_rate, depth)) return false;
-    if (!buckets_[to_index(layer)].take_tokens_with_depth(now, charge, tolerated_rate, depth)) return false;
+    // Audio within the admitted rate may use the ingress's whole burst. A lasting excess keeps the buckets empty, so
+    // it leaves the ingress a reserve for packets that the uplink bunches.
+    const double ingress_depth = burst_size + tolerated_rate * to_seconds(kDeliveryDeadline);
+    const bool is_within_rate =
+        offered_audio_bucket_.take_tokens_with_depth(now, std::max(charge, packet_charge), rate, ingress_depth);
+    if (!is_within_rate) offered_audio_bucket_.clear_tokens();
+    const double reserve = is_within_rate ? 0 : ingress_depth - depth;
+    TokenBucket packet_bucket = audio_packet_bucket_;
+    if (!packet_bucket.take_tokens_with_depth(now, packet_charge, tolerated_rate, ingress_depth, reserve)) return false;
+    if (!bucket.take_tokens_with_depth(now, charge, tolerated_rate, ingress_depth, reserve)) return false;
     audio_packet_bucket_ = packet_bucket;
     return true;
   }
@@ -65,6 +81,8 @@ class Policer {
   std::array<TokenBucket, kSealedStreamCount> buckets_;
   // Charges each packet the same share of the rate, whatever its size.
   TokenBucket audio_packet_bucket_;
+  // Refills at the admitted rate, without tolerance.
+  TokenBucket offered_audio_bucket_;
 };
 
 }  // namespace wovenline

@@ -116,6 +116,27 @@ TEST_F(CallStatisticsTest, SlowVideoThatReportsOvertakeHasNoFreeze) {
   EXPECT_EQ(counts.video_freeze_count, 0);
 }
 
+TEST_F(CallStatisticsTest, LossBeforeVideoIsDisabledIsAFreezeOnlyIfItLasted) {
+  MemoryMesh::Caller& sender = add_sender({64, 1000});
+  mesh.run_for(2s);
+  sender.payload_sizes[1] = 1100;
+  for (const Duration loss_duration : {60ms, 700ms}) {
+    sender.client->set_layer_paused(Layer::kVideo0, false);
+    mesh.run_for(5s);
+    // As the ingress drops video between a PATCH and the sender's grant update, these expire before they are sent.
+    sender.payload_sizes[1] = 0;
+    const ByteVector payload(100);
+    for (Duration elapsed{}; elapsed < loss_duration; elapsed += 20ms) {
+      sender.client->send_frame(mesh.get_time(), Layer::kVideo0, std::array{Bytes(payload)}, kDeliveryDeadline);
+      mesh.run_for(20ms);
+    }
+    sender.client->set_layer_paused(Layer::kVideo0, true);
+    sender.payload_sizes[1] = 1100;
+    mesh.run_for(3s);
+  }
+  EXPECT_EQ(close_receiver().video_freeze_count, 1);
+}
+
 TEST_F(CallStatisticsTest, PartitionIsNoRouteAlthoughAStandbyOfThePeerIsReachable) {
   mesh.add_caller(mesh.issue_ticket(5, 1, {2, 1}, {1}));
   mesh.run_for(5s);

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -165,6 +166,21 @@ TEST_F(ParticipantTest, ReopeningTheCallDoesNotRefillThePolicer) {
   }
   // 4 s at 1.25 times 300 kbit/s, and a burst of 2.425 s.
   EXPECT_THAT(second.client->get_statistics().delivered_packets[1], testing::AllOf(testing::Gt(200), testing::Le(278)));
+}
+
+TEST_F(ParticipantTest, AcceptedKeyFrameOfANewProcessArrivesWhole) {
+  mesh.close_caller(first);
+  uint64_t accepted_count = 0;
+  for (int frame_index = 0; frame_index < 2; ++frame_index) {
+    MemoryMesh::Caller& instance = open_first_ticket();
+    mesh.run_for(200ms);
+    if (mesh.send_frame(instance, Layer::kVideo0, 60, 1000) == SendResult::kAccepted) accepted_count += 60;
+    mesh.run_for(200ms);
+    mesh.close_caller(instance);
+  }
+  const uint64_t delivered_count = second.client->get_statistics().delivered_packets[1];
+  ASSERT_GE(delivered_count, 60);
+  report_expected_failure(delivered_count < accepted_count, "a new process does not know the burst that is left");
 }
 
 TEST_F(ParticipantTest, MetricsCountAnOutageThatEndsAtTheSamePrimary) {

@@ -58,6 +58,28 @@ TEST_F(SendResultTest, AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery) {
   EXPECT_EQ(receiver.client->get_statistics().duplicate_packets, 0);
 }
 
+TEST_F(SendResultTest, AudioBurstsWithinTheAdmittedRateArriveWhole) {
+  mesh.run_for(1s);
+  receiver.deliveries[0].clear();
+  size_t sent_count = 0;
+  for (const int packet_count : {50, 50, 60, 25, 45, 60}) {
+    mesh.run_for(packet_count * 20ms);
+    EXPECT_EQ(mesh.send_frame(sender, Layer::kAudio, packet_count, 160), SendResult::kAccepted);
+    sent_count += packet_count;
+  }
+  mesh.run_for(kDeliveryDeadline);
+  EXPECT_EQ(receiver.deliveries[0].size(), sent_count);
+}
+
+TEST_F(SendResultTest, OnlyTheExcessOfAnAudioBurstIsDropped) {
+  mesh.run_for(1s);
+  receiver.deliveries[0].clear();
+  EXPECT_EQ(mesh.send_frame(sender, Layer::kAudio, 100, 160), SendResult::kDropped);
+  mesh.run_for(kDeliveryDeadline);
+  EXPECT_EQ(receiver.deliveries[0].size(), 62);
+  EXPECT_EQ(mesh.get_counter(1, RelayCounter::kPolicedPackets), 0);
+}
+
 TEST_F(SendResultTest, DroppedFrameLeavesTheBurstAllowanceForTheNextKeyFrame) {
   mesh.block_address(sender.address, 12s);
   ASSERT_EQ(mesh.send_frame(sender, Layer::kVideo0, 65, 1000), SendResult::kDropped);

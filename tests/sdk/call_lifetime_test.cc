@@ -49,6 +49,32 @@ TEST(CallLifetimeTest, CallbacksMayCloseEachOthersCalls) {
   }
 }
 
+TEST(CallLifetimeTest, ReopenedCallContinuesTheBurstAllowanceOnAnotherClock) {
+  TestMesh mesh{{TestRelayOptions{}}};
+  Ticket ticket = mesh.make_tickets({{{0}, {0}}})[0];
+  ticket.rates_kbit_s = {64, 300};
+  const std::string encoded_ticket = encode_ticket(ticket);
+  int64_t clock_us = Duration{10h}.count();
+  const wovenline_options options{.struct_size = sizeof options,
+                                  .ticket = encoded_ticket.c_str(),
+                                  .use_application_loop = 1,
+                                  .user_data = &clock_us,
+                                  .read_clock_us = [](void* user_data) { return *static_cast<int64_t*>(user_data); }};
+  const ByteVector payload(1000);
+  const std::vector<wovenline_buffer> frame(65, {payload.data(), payload.size()});
+  for (const wovenline_result expected_result : {WOVENLINE_OK, WOVENLINE_DROPPED}) {
+    wovenline_call* call = nullptr;
+    ASSERT_EQ(wovenline_open_call(&options, &call), WOVENLINE_OK) << wovenline_get_last_error();
+    EXPECT_EQ(wovenline_send_frame(call, WOVENLINE_LAYER_VIDEO0, frame.data(), frame.size()), expected_result);
+    if (expected_result == WOVENLINE_DROPPED) {
+      clock_us += Duration{300ms}.count();
+      EXPECT_EQ(wovenline_send_frame(call, WOVENLINE_LAYER_VIDEO0, frame.data(), 15), WOVENLINE_OK);
+    }
+    wovenline_close_call(call, nullptr);
+    clock_us -= Duration{1h}.count();
+  }
+}
+
 [[noreturn]] void exit_with_open_call(bool use_application_loop, bool cleans_up_openssl) {
   static struct Application {
     // NOLINTNEXTLINE(bugprone-exception-escape): an exception fails the test.
