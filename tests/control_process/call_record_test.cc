@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "common/input_error.h"
 #include "control_support/control_cluster.h"
 #include "net/file_descriptor.h"
 #include "runtime/control/live_session_file.h"
@@ -125,6 +126,24 @@ TEST(CallRecordTest, LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded) {
                         });
   ControlClient client({{"http://" + node.get_local_address().to_string()}});
   EXPECT_EQ(fetch_call_view(client, "one")["problems"].size(), 1);
+}
+
+TEST(CallRecordTest, LookupSkipsANodeThatRefusesTheToken) {
+  const HttpServerConfig config{.address = {*IpAddress::parse_text("127.0.0.1"), 0}};
+  const HttpServer stale_node(config,
+                              [](const HttpRequest&, const HttpResponder& respond) { respond({.status = 401}); });
+  const HttpServer node(config, [](const HttpRequest& request, const HttpResponder& respond) {
+    if (request.get_path() == "/v1/calls/live/diagnostics")
+      return respond({.body = R"({"callers": [{"primary": true}, {"primary": true}]})"});
+    if (request.get_path() != "/v1/call-records") return respond({.status = 503});
+    respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
+  });
+  const std::string stale_url = "http://" + stale_node.get_local_address().to_string();
+  ControlClient client({{stale_url, "http://" + node.get_local_address().to_string()}});
+  EXPECT_EQ(fetch_call_view(client, "live")["callers"].size(), 2);
+  EXPECT_EQ(fetch_call_view(client, "undecided")["problems"].size(), 1);
+  ControlClient refused_client({{stale_url, stale_url}});
+  EXPECT_THROW(fetch_call_view(refused_client, "live"), InputError);
 }
 
 // A FIFO that is never closed stands for a file that takes very long to search.

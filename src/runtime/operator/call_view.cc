@@ -131,7 +131,7 @@ json fetch_call_view(ControlClient& client, const std::string& call_id) try {
 } catch (const std::exception& error) {
   // Records need no leader, so they are searched after any failure.
   json records = fetch_records(client, call_id);
-  if (dynamic_cast<const InputError*>(&error) == nullptr) {
+  if (dynamic_cast<const NotFoundError*>(&error) == nullptr) {
     if (records.empty()) throw;
     const std::string problem =
         fmt::format("Whether {} is live now is unknown: {}", format_cell(call_id), error.what());

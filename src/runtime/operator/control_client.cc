@@ -1,6 +1,5 @@
 #include "runtime/operator/control_client.h"
 
-#include "common/input_error.h"
 #include "runtime/support/files.h"
 #include "runtime/support/toml_table.h"
 
@@ -24,6 +23,13 @@ std::string describe_failure(const HttpResult& result) {
   return body.contains(message) && body[message].is_string()
              ? body[message].get<std::string>()
              : "unexpected reply with status " + std::to_string(result.response->status);
+}
+
+// Status 401 depends on the node, whose token file may be stale.
+void throw_if_request_invalid(const HttpResult& result) {
+  if (result.has_status(404)) throw NotFoundError(describe_failure(result));
+  if (result.response && result.response->status / 100 == 4 && !result.has_status(401))
+    throw InputError(describe_failure(result));
 }
 
 }  // namespace
@@ -70,7 +76,7 @@ HttpResult ControlClient::fetch_response(const std::string& url, const std::stri
 
 json ControlClient::fetch_json(const std::string& target, const std::function<size_t(const json&)>& score_reply) {
   std::map<size_t, json> replies_by_score;
-  std::string failures;
+  std::vector<HttpResult> failures;
   for (const std::string& url : config_.control_urls) {
     const HttpResult result = fetch_response(url, target, kRequestTimeout);
     if (json body = parse_body(result); result.has_status(200) && body.is_object()) {
@@ -79,16 +85,30 @@ json ControlClient::fetch_json(const std::string& target, const std::function<si
       replies_by_score.emplace(score, std::move(body));
     }
     if (!replies_by_score.empty()) continue;
-    failures += describe_node_failure(url, result);
+    throw_if_request_invalid(result);
+    failures.push_back(result);
   }
   if (!replies_by_score.empty()) return replies_by_score.rbegin()->second;
-  throw std::runtime_error("no control node answered:" + failures);
+  throw_node_failures(failures);
 }
 
-std::string ControlClient::describe_node_failure(const std::string& url, const HttpResult& result) const {
-  if (result.has_status(401)) throw InputError(url + " refuses the API token in " + config_.token_file.string());
-  if (result.response && result.response->status / 100 == 4) throw InputError(describe_failure(result));
-  return "\n  " + url + ": " + describe_failure(result);
+void ControlClient::throw_node_failures(const std::vector<HttpResult>& results) const {
+  std::string failures;
+  std::string refusal;
+  bool has_other_response = false;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const HttpResult& result = results[index];
+    const std::string& url = config_.control_urls[index];
+    throw_if_request_invalid(result);
+    const bool is_refused = result.has_status(401);
+    const std::string line = url + (is_refused ? " refuses the API token in " + config_.token_file.string()
+                                               : ": " + describe_failure(result));
+    if (is_refused && refusal.empty()) refusal = line;
+    if (!is_refused && result.response) has_other_response = true;
+    failures += "\n  " + line;
+  }
+  if (!refusal.empty() && !has_other_response) throw InputError(refusal);
+  throw std::runtime_error("no control node answered:" + failures);
 }
 
 std::vector<std::future<HttpResult>> ControlClient::request_from_all(const std::string& target, Duration timeout) {
@@ -107,10 +127,7 @@ std::vector<json> ControlClient::fetch_all_json(const std::string& target, Durat
     if (json body = parse_body(result); result.has_status(200) && body.is_object()) replies.push_back(std::move(body));
   }
   if (!replies.empty()) return replies;
-  std::string failures;
-  for (size_t index = 0; index < results.size(); ++index)
-    failures += describe_node_failure(config_.control_urls[index], results[index]);
-  throw std::runtime_error("no control node answered:" + failures);
+  throw_node_failures(results);
 }
 
 json ControlClient::fetch_node_statuses() {

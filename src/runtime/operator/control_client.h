@@ -4,6 +4,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "common/input_error.h"
 #include "runtime/http/http_client.h"
 
 namespace wovenline {
@@ -20,13 +21,20 @@ struct OperatorConfig {
 OperatorConfig load_operator_config(const std::filesystem::path& path);
 OperatorConfig load_lab_operator_config(const std::filesystem::path& state_directory);
 
+// A control node replied with status 404.
+class NotFoundError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 class ControlClient {
  public:
   explicit ControlClient(OperatorConfig config);
 
   static constexpr size_t kBestScore = SIZE_MAX;
   // Asks each node in turn until a reply has kBestScore, as every reply has by default, and returns the best one.
-  // Throws InputError for a 4xx reply, and std::runtime_error if no node answers.
+  // Throws InputError for a 4xx reply, and std::runtime_error if no node answers. Status 401 counts as a 4xx reply only
+  // if every node that responds returns it.
   nlohmann::json fetch_json(const std::string& target,
                             const std::function<size_t(const nlohmann::json&)>& score_reply = {});
   // Asks all nodes at once, and returns the replies of those that answer. Throws as fetch_json does.
@@ -39,8 +47,8 @@ class ControlClient {
   HttpResult fetch_response(const std::string& url, const std::string& target, Duration timeout);
   // In the order of control_urls.
   std::vector<std::future<HttpResult>> request_from_all(const std::string& target, Duration timeout);
-  // Returns a line for the error message, or throws InputError for a 4xx reply.
-  std::string describe_node_failure(const std::string& url, const HttpResult& result) const;
+  // results has the failure of each node, in the order of control_urls.
+  [[noreturn]] void throw_node_failures(const std::vector<HttpResult>& results) const;
 
   OperatorConfig config_;
   HttpClient client_;
