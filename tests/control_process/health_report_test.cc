@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "control_process/supervision_fixture.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -99,6 +100,18 @@ TEST_F(HealthReportTest, LeaderWhoseApiNoOtherNodeReachesHandsOver) {
     const HttpResult result = cluster_->send_request((leader + 1) % 3, "PUT", "/v1/calls/first", make_call_body());
     return result.has_status(200) || result.has_status(201);
   });
+}
+
+TEST_F(HealthReportTest, LeaderWithoutApiContactInEitherDirectionHandsOver) {
+  create_cluster({.election_timeout = 2s});
+  const size_t leader = cluster_->wait_for_leader();
+  for (size_t offset : {1, 2}) {
+    replace_listed_address((leader + offset) % 3, leader, {kLabControlApiPort});
+    replace_listed_address(leader, (leader + offset) % 3, {kLabControlApiPort});
+  }
+  std::this_thread::sleep_for(15s);
+  report_expected_failure(cluster_->wait_for_leader() == leader,
+                          "K239: a leader without API contact in either direction still leads after 15 s");
 }
 
 TEST_F(HealthReportTest, CutBetweenFollowersIsReported) {

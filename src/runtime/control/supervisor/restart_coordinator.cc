@@ -34,6 +34,13 @@ Duration extend_repair_backoff(Duration backoff) {
 
 void RestartCoordinator::restart_cluster(const std::vector<NodeStatus>& statuses) {
   if (read_monotonic_clock() < next_round_time_) return;
+  if (find_raft_leader(statuses) == nullptr && std::ranges::any_of(statuses, &NodeStatus::has_raft_leader)) {
+    std::string errors;
+    for (const NodeStatus& status : statuses) {
+      if (!status.member) errors += "; " + status.error;
+    }
+    if (!errors.empty()) throw ClusterError("etcd has a leader, but a join needs the API of its node" + errors);
+  }
   bool has_data = false;
   bool has_stopped_member = false;
   for (const NodeStatus& status : statuses) {
