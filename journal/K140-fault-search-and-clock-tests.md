@@ -47,3 +47,14 @@ when the first layer is shed did not help: 5 of 72 runs failed, with twice as ma
 timestamps. With a wait before the send, 0 of 500 runs failed. A second model found it as strict.
 
 The run of `severe_cpu_shortage` that did not finish has not been examined.
+
+## Traces of `KernelQueueTest/Tls` (open)
+
+On four cores that also ran simulations, 1 of 48 runs failed with 16 at once, by a failover. With about 30 at once, 21 of 139 failed, nearly all by video0 alone. The traces show three ways:
+
+- Audio on its own stream meets a steady queue of about 45 ms, so no measurement starts while video stalls. The collapse then leaves audio only.
+- The limit for shared links falls to about 65 kbit/s, probably because datagrams that TCP delays count as lost. It takes over 3 s to grow back.
+- The queue keeps growing after a correct measurement, and the capacity falls to about the audio's rate.
+
+Three changes were tried together: a reset of a video stream whose backlog exceeds the deadline, an end of the shared limit at a collapse, and no new measurement while only audio is sent into a draining queue.
+2 of 42 runs failed, against 5 of 42 beside them. That may be chance, and their cost on lossy links was not measured, so they were not kept.

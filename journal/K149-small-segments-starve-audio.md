@@ -55,3 +55,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Reran the case with a small MTU, which had 100%. The limit after a short outage was read only.
 - Two outages 0.15 s apart shrank the segments of 10 of 12 calls at a full MTU. That evidence was then removed.
 - After the repair, two outages leave 99.8% of audio.
+
+`TlsOutageTest.SecondOutageDuringTheReplacementsHandshakeIsNoSmallMtu` fails without that repair.

@@ -84,3 +84,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   worse. The rules behind both were then removed or limited.
 - After the repair, the two cases have 98.5 and 99.3% of audio, against 97.1 and 97.7% before the fix. Both builds had
   one gap over 3 s.
+
+`CapacityEstimatorTest.SevereRandomLossWithoutAKnownBottleneckIsTestedOnce` fails without that repair. The longer path has no test: five simulated cuts, on 8 seeds each, had no less audio with the repair reverted.

@@ -50,3 +50,5 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   fix; such calls have a third of their audio either way. The original case kept 90%.
 - After that repair, an outage followed by a partition on 256 kbit/s has 67% of audio: less than the 82% before it, and
   more than the 49% without the fix.
+
+`TlsSearchTest.IsNotPreventedByLongStallsOfALossyLink` is the expected failure for a partition at 10% loss. It models that loss as consecutive stalls of 500 ms, and has no audio 2 to 4 s after the partition.

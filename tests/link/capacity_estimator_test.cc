@@ -48,14 +48,16 @@ TEST(CapacityEstimatorTest, PolicerIsFoundBesideRandomLoss) {
     EXPECT_GE(count_found_capacities(loss_fraction, kUnpacedRate * 0.65), kSeedCount * 95 / 100) << loss_fraction;
 }
 
-void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate delivered_rate) {
+void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate delivered_rate,
+                     Duration queue_delay = {}) {
   const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
   const auto count_bytes = [](DataRate rate) { return static_cast<uint32_t>(rate.get_bytes_in(kTrunkReportInterval)); };
   const DeliverySample sample{.send_duration_us = duration_us,
                               .arrival_duration_us = duration_us,
                               .datagram_count = count_bytes(send_rate) / 400,
                               .delivered_bytes = count_bytes(delivered_rate),
-                              .lost_bytes = count_bytes(send_rate - delivered_rate)};
+                              .lost_bytes = count_bytes(send_rate - delivered_rate),
+                              .queue_delay = queue_delay};
   pool.add_report(now, 1, {.samples = {sample}});
 }
 
@@ -82,6 +84,20 @@ TEST(CapacityEstimatorTest, OverflowThatWasTakenForSevereLossIsTestedAgain) {
 
 TEST(CapacityEstimatorTest, SevereRandomLossPassesItsSecondTest) {
   EXPECT_EQ(find_capacity_after_severe_loss(kAudioRate * 10, 0.8), DataRate());
+}
+
+TEST(CapacityEstimatorTest, SevereRandomLossWithoutAKnownBottleneckIsTestedOnce) {
+  CapacityEstimator estimator;
+  LanePool pool;
+  for (Instant now{10s}; now < Instant{14s}; now += kTrunkReportInterval) {
+    const bool has_verdict = estimator.get_lossy_path_time() != kDistantPast;
+    // A backoff interrupts the copies of audio, and may find a false bottleneck.
+    ASSERT_FALSE(has_verdict && estimator.is_backing_off());
+    const DataRate send_rate = kAudioRate * (has_verdict ? 7 : 1.5);
+    report_delivery(now, pool, send_rate, send_rate * 0.2);
+    estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 80ms});
+  }
+  EXPECT_NE(estimator.get_lossy_path_time(), kDistantPast);
 }
 
 TEST(CapacityEstimatorTest, CapacityRisesToWhatArrivesWithoutAProbe) {

@@ -215,25 +215,42 @@ class TlsSearchTest : public RelayDialTest {
     }
     return mesh_.get_time() - cut_time;
   }
+
+  // The caller's streams stall once in each period, and its relays then lose the peer's.
+  double measure_audio_after_partition(Duration stall_duration, Duration period) {
+    block_udp();
+    start_call();
+    mesh_.run_for(10s);
+    draw_tls_delay_ = [=, this] {
+      return std::max<Duration>(stall_duration - mesh_.get_time().time_since_epoch() % period, 0ms);
+    };
+    share_before_partition_ = measure_received_audio(2s - kDeliveryDeadline);
+    mesh_.filter = [&, filter = mesh_.filter](MemoryMesh::Datagram& datagram) {
+      const auto has_endpoint = [&](const SocketAddress& address) {
+        return datagram.source == address || datagram.destination == address;
+      };
+      return has_endpoint(caller_->address) ? filter(datagram)
+                                            : has_endpoint(mesh_.get_address(4)) == has_endpoint(peer_.address);
+    };
+    mesh_.run_for(2s);
+    return measure_received_audio(2s);
+  }
+
+  double share_before_partition_ = 0;
 };
 
 TEST_F(TlsSearchTest, TakesUnderASecondToANearRegion) { EXPECT_LT(measure_search_gap(70ms), 1s); }
 
 TEST_F(TlsSearchTest, IsNotPreventedByRepeatedStallsOfAWideLink) {
-  block_udp();
-  start_call();
-  mesh_.run_for(10s);
-  draw_tls_delay_ = [&] { return std::max<Duration>(180ms - mesh_.get_time().time_since_epoch() % 400ms, 0ms); };
-  mesh_.run_for(2s);
-  mesh_.filter = [&, filter = mesh_.filter](MemoryMesh::Datagram& datagram) {
-    const auto has_endpoint = [&](const SocketAddress& address) {
-      return datagram.source == address || datagram.destination == address;
-    };
-    return has_endpoint(caller_->address) ? filter(datagram)
-                                          : has_endpoint(mesh_.get_address(4)) == has_endpoint(peer_.address);
-  };
-  mesh_.run_for(2s);
-  EXPECT_GT(measure_received_audio(2s), 0.9);
+  EXPECT_GT(measure_audio_after_partition(180ms, 400ms), 0.9);
+}
+
+// At 10% loss, TCP's timeouts back off to such stalls. Most audio is still on time before the partition.
+TEST_F(TlsSearchTest, IsNotPreventedByLongStallsOfALossyLink) {
+  const double share = measure_audio_after_partition(500ms, 500ms);
+  ASSERT_GT(share_before_partition_, 0.5);
+  report_expected_failure(share < 0.5,
+                          "long stalls of TCP and a partition leave an audio share of " + std::to_string(share));
 }
 
 TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {

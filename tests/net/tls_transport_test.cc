@@ -545,10 +545,14 @@ class TlsOutageTest : public TlsTransportQueueTest {
     ASSERT_EQ(caller.transport.get_stream_count(), 2);
   }
 
-  void advance_time(Duration duration) {
+  void advance_caller_time(Duration duration) {
     now += duration;
     caller.transport.queue_datagram(now, path, filler);
     caller.process_events(now);
+  }
+
+  void advance_time(Duration duration) {
+    advance_caller_time(duration);
     server.process_events(now);
   }
 
@@ -575,6 +579,19 @@ TEST_F(TlsOutageTest, FallbackAfterAnOutageDialsWithoutBackoff) {
     return std::ranges::count(server.datagrams, filler) > 0 && server.last_source != old_source;
   }));
   report_expected_failure(now > end_time - 800ms, "the first stream after the outage has segments above the MTU");
+}
+
+TEST_F(TlsOutageTest, SecondOutageDuringTheReplacementsHandshakeIsNoSmallMtu) {
+  start_outage();
+  advance_time(200ms);
+  run_command(("ip rule add priority 0 blackhole dport " + std::to_string(old_source.remote.port)).c_str());
+  run_command("ip rule delete priority 1");
+  // The kernel answers the next SYN, in 200 ms. The server is not polled, so the handshake of TLS then stalls.
+  for (const Instant end_time = now + 800ms; now < end_time;) {
+    advance_caller_time(20ms);
+    // The fallback to small segments closes both streams.
+    ASSERT_EQ(caller.transport.get_stream_count(), 2);
+  }
 }
 
 TEST_F(TlsTransportTest, KeepsTheStreamToAStalledServerWhoseWindowIsFull) {
