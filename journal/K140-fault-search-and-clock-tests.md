@@ -58,3 +58,9 @@ On four cores that also ran simulations, 1 of 48 runs failed with 16 at once, by
 
 Three changes were tried together: a reset of a video stream whose backlog exceeds the deadline, an end of the shared limit at a collapse, and no new measurement while only audio is sent into a draining queue.
 2 of 42 runs failed, against 5 of 42 beside them. That may be chance, and their cost on lossy links was not measured, so they were not kept.
+
+## `thin_link_audio_only` depends on its seed
+
+All figures are simulated. In five traced failures, a backoff with few datagrams took the policer's overflow for 22 to 45% of random loss. Copies then sent up to three times the capacity for seconds.
+Testing that verdict again once the loss rose with the send rate left 3 of 100 seeds failing, against 7. That may be chance, and it changes every lossy trunk, so it was not kept.
+A wider rule left 2, but lowered audio at 50% of random loss from 99.5 to 98.7%.

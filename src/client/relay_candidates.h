@@ -47,6 +47,8 @@ class RelayCandidates {
     if (Candidate* candidate = find_candidate(id)) candidate->failure_count = 0;
   }
 
+  bool has_contact(RelayId id) { return find_candidate(id) != nullptr; }
+
   bool has_new_address(const RelayContact& contact) {
     const Candidate* candidate = find_candidate(contact.id);
     return candidate != nullptr && candidate->contact.addresses != contact.addresses;

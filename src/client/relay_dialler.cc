@@ -97,6 +97,12 @@ bool RelayDialler::add_missing_connections() {
 }
 
 void RelayDialler::add_search_connections(const AttachmentList& peer_relays) {
+  if (!peer_relays.empty() && !candidates_.has_contact(peer_relays.front()) &&
+      std::exchange(unknown_peer_primary_, peer_relays.front()) != peer_relays.front())
+    next_list_request_time_ = std::min(next_list_request_time_, context_.now);
+  // The last list may have omitted the near relays while they were down.
+  if (!connections_.empty() && connections_.front()->is_impaired())
+    next_list_request_time_ = std::min(next_list_request_time_, context_.now + kContactRequestInterval);
   request_relay_list(peer_relays);
   while (const RelayContact* contact = choose_search_contact(peer_relays)) {
     if (!dial_relay(*contact)) break;

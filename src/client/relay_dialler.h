@@ -58,6 +58,8 @@ class RelayDialler {
   Instant next_list_request_time_;
   Instant next_contact_request_time_ = kDistantPast;
   bool has_requested_list_ = false;
+  // The last primary of the peer whose contact was missing. Each one brings the next list request forward once.
+  RelayId unknown_peer_primary_ = kNoRelay;
 };
 
 }  // namespace wovenline
