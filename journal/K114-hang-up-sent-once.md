@@ -102,3 +102,5 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Two scripts pass, and 32 joins after the peer's reopening gave no false `call_ended`.
 - The redial undid a successor's hang-up and briefly ended reopened calls; the repair passes 20 of 20. A reopening over
   TLS during an outage still gives a brief call_ended in 3 of 12 calls.
+- Over TLS, a caller closed, reopened, closed and exited while offline. Since stalled streams are reset, its peer got `call_ended` in 1 of 2 calls if the link returned
+  after 1.5 s, and in none after 3 s, against all before (one run). The reset stays, because the false `call_ended` that it prevents can end a live call.

@@ -21,3 +21,7 @@ A whole second for every later peer would also hide loss in a call that is alrea
 ## Cost
 
 None known. A join that takes over about 1.1 s is degraded, as it is without a skew.
+
+## Report of its tester
+
+- In one real run, clean joins were not `degraded`, and real loss after the first second still was.

@@ -17,3 +17,7 @@ A promotion counts only once a primary has had a link. The selection of relays s
 ## Cost
 
 The count no longer shows an unreachable first relay.
+
+## Report of its tester
+
+- In one real run, an unreached first relay counted no failover, and a later real failover counted one.

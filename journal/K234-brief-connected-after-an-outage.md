@@ -17,3 +17,7 @@ A connected call that becomes `unreachable` does not return to `connected` withi
 ## Cost
 
 If such an outage loses no audio, as between muted callers, `unreachable` lasts up to 300 ms longer.
+
+## Report of its tester
+
+- Four outages had no brief `connected`, but neither did they on the build before the fix.

@@ -17,3 +17,7 @@ The rejection carries the time since the relay learned of the deletion, in bytes
 ## Cost
 
 4 bytes per such rejection, and 8 per revoked call. A relay of 0.2.0, or one that has restarted since, does not know the time.
+
+## Report of its tester
+
+- Loss before the deletion still counts, and later loss does not (3 calls). With an SDK or relay of 0.2.0, the call ends with the old overcount.
