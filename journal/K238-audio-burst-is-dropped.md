@@ -13,3 +13,7 @@ excess still leaves the relay 0.5 s for packets that the uplink bunches. Raising
 On real processes, the finder's six calls deliver everything, and K117's case has no wrong result in 750.
 
 **Cost.** By reading: if the uplink bunches a burst of nearly 1.25 s with other audio, the relay can drop packets that got `WOVENLINE_OK`.
+
+## Report of its tester
+
+- The fix holds on real processes, and no regression showed.

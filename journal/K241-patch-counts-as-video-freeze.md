@@ -9,3 +9,7 @@
 **Test.** `CallStatisticsTest.LossBeforeVideoIsDisabledIsAFreezeOnlyIfItLasted`. The finder's case has no freeze in 12 calls on real processes.
 
 **Limit.** Below about 2 frames a second, a frame that the PATCH drops is over 500 ms after the last delivery, and still counts.
+
+## Report of its tester
+
+- The fix holds on real processes, and no regression showed.

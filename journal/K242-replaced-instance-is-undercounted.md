@@ -18,3 +18,7 @@ that notice, because any other would take it for the participant's close.
 ## Cost and limits
 
 One datagram and one record. The answer is sent once, so the last heartbeat's counts stand if it is lost, or if the instance is suspended or has crashed.
+
+## Report of its tester
+
+- The newer instance kept its call in 12 of 12 calls. Up to 45 packets were still uncounted, against 10 to 69 before the fix.

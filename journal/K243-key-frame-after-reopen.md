@@ -15,3 +15,7 @@
 
 **Open.** Another process, or an instance that is opened before the previous one closes, still starts full. No message tells it the relay's
 state, and another burst at the relay would exceed K34's bound. `ParticipantTest.AcceptedKeyFrameOfANewProcessArrivesWhole` is expected to fail.
+
+## Report of its tester
+
+- The fix holds on real processes, and no regression showed.

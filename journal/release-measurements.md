@@ -460,3 +460,8 @@ relays, but we did not confirm that.
 
 With `--multiplex-callers` on the idle machine, 6adcf16 was valid and passed on seeds 9431 and 9432: 0.081 and 0.071% bad windows, gaps of 958 and
 419 ms, worst flows of 89.5 and 99.6%, and 1.22 and 1.26 moves per flow. `cpu_overload` kept 62.8% of calls whole there on seed 9431.
+
+## 0.2.1
+
+The table in docs/results.md compares ec7ab6e with 8defbfb, and the searches ran on 2c90712. The host withheld 223 CPU seconds in ec7ab6e's second run, and at most 8 in the others.
+The median rate of a burst of admissions fell by 23%. The cause is not isolated: the mean time of an append is unchanged, so the runs do not show that it is K30's proxy.
