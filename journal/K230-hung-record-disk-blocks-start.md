@@ -18,3 +18,7 @@ Another thread loads it, and the node starts after at most 3 s. No record is wri
 ## Cost
 
 After a late load, a caller's record without an instance ID can be merged into an earlier instance's counts.
+
+## Report of its tester
+
+- With the file blocked on every node, a full restart took 5.7 s.

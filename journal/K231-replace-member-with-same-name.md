@@ -17,3 +17,7 @@ If the named node runs, every node answers and no voter is left over, the comman
 ## Cost
 
 Naming a running node of a healthy cluster by mistake looks the same, and now exits with 0. It changes nothing.
+
+## Report of its tester
+
+- Four replacements with the same name passed. Naming a running node while another is down is still refused.

@@ -18,4 +18,4 @@ state, and another burst at the relay would exceed K34's bound. `ParticipantTest
 
 ## Report of its tester
 
-- The fix holds on real processes, and no regression showed.
+- Audio stays within its limits across reopenings. Key frames were not tested.

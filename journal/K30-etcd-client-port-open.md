@@ -72,3 +72,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - No client port listens, the socket's directory has mode 0700, and a long data path with spaces works. A socket left by
   a crash breaks K62.
 - A backup that failed on etcd's leftover socket now succeeds. The plaintext peer port was not tested.
+
+## Report of its latest tester
+
+- Upgrades, a rollback, joins, restores, partitions and 900 idle connections lost no call without `[tls]` (one run each). Endpoints were not checked for the credential.

@@ -55,3 +55,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Read the fix, and reran the case with a firewall that drops the probe. Nothing restarted. The probe of a stuck port at
   the advertised address was read only.
 - Ten rounds of restarts in place under load lost nothing. Admission paused for at most 6.4 s.
+
+## Report of its latest tester
+
+- Admission resumed within 1 s on three and five nodes. Before the fix, nothing was admitted for 60 s.

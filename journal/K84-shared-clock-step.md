@@ -118,3 +118,8 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Found two regressions, which were then repaired: a caller that was offline throughout a step's notice heard nothing
   afterwards, and a change of queues counted as a step, after which a false reboot gave late packets. The restored unit
   test guarded less than on 0.2.0, so another was added.
+
+## Report of its latest tester
+
+- Since relays cover a missed step, the restart of one in that region gave a running call 71 late packets after a step of -180 ms, against none before. A long call opened
+  after a step of 150 ms had no audio in one direction, against 88% (one real run each). The cover stays, because without it the missed step alone makes packets of new calls late.
