@@ -22,12 +22,18 @@ enum class Transport : uint8_t {
   kTlsVideo,
 };
 
+// One of a caller's local networks, such as Wi-Fi or cellular. A call starts with network 0.
+using NetworkId = uint8_t;
+
 // Where a datagram came from, and therefore where its reply goes.
 struct NetworkPath {
   SocketAddress remote;
   // The local address that the peer dialled. Unspecified lets the driver choose.
   IpAddress local;
   Transport transport = Transport::kUdp;
+  // A caller's driver has one UDP socket for each combination of these two. Both are 0 at a relay.
+  NetworkId network_id = 0;
+  uint8_t port_index = 0;
 
   bool operator==(const NetworkPath&) const = default;
 };

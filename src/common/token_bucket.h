@@ -15,11 +15,15 @@ class TokenBucket {
 
   // Fails if fewer than reserve tokens would remain.
   bool take_tokens_with_depth(Instant now, double amount, double rate, double depth, double reserve = 0) {
-    tokens_ = std::min(depth, tokens_ + rate * to_seconds(now - update_time_));
+    tokens_ = get_tokens(now, rate, depth);
     update_time_ = now;
     if (tokens_ < amount + reserve) return false;
     tokens_ -= amount;
     return true;
+  }
+
+  double get_tokens(Instant now, double rate, double depth) const {
+    return std::min(depth, tokens_ + rate * to_seconds(now - update_time_));
   }
 
   void clear_tokens() { tokens_ = 0; }

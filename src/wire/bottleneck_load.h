@@ -1,8 +1,7 @@
 #pragma once
 
-#include <tuple>
-
 #include "common/units.h"
+#include "wire/message_fields.h"
 
 namespace wovenline {
 
@@ -22,7 +21,10 @@ struct BottleneckLoad {
   bool is_shared = true;
 
   bool operator==(const BottleneckLoad&) const = default;
-  auto tie_fields() { return std::tie(capacity, audio_rate, media_rate, queue_delay, is_shared); }
+  auto tie_fields() {
+    return std::tuple(field<1>(capacity), field<2>(audio_rate), field<3>(media_rate),
+                      field<4, AsMilliseconds>(queue_delay), field<5>(is_shared));
+  }
 };
 
 }  // namespace wovenline

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "wire/message_fields.h"
 #include "wire/reception_counts.h"
 #include "wire/route.h"
 #include "wire/status_reason.h"
@@ -22,7 +23,9 @@ struct Degradation {
   uint32_t end_ms = 0;
 
   bool operator==(const Degradation&) const = default;
-  auto tie_fields() { return std::tie(reason, site, lowest_layer, start_ms, end_ms); }
+  auto tie_fields() {
+    return std::tuple(field<1>(reason), field<2>(site), field<3>(lowest_layer), field<4>(start_ms), field<5>(end_ms));
+  }
 };
 
 enum class SessionEnd : uint8_t {
@@ -34,7 +37,7 @@ enum class SessionEnd : uint8_t {
   kLost,
   // The participant opened the call again.
   kReplaced,
-  // No end: the caller has just come from another primary, whose kLost is then not the end of the call.
+  // No end: the caller continues another session or instance, whose end is then not the end of the call.
   kOngoing,
 };
 
@@ -55,8 +58,9 @@ struct SessionSummary {
 
   bool operator==(const SessionSummary&) const = default;
   auto tie_fields() {
-    return std::tie(end, duration_ms, age_ms, downlink_bytes, policed_packets, routes, degradations,
-                    omitted_degradation_count);
+    return std::tuple(field<1>(end), field<2>(duration_ms), field<3>(age_ms), field<4>(downlink_bytes),
+                      field<5>(policed_packets), field<6>(routes), field<7>(degradations),
+                      field<8>(omitted_degradation_count));
   }
 };
 
@@ -66,14 +70,22 @@ struct CallQuality {
   // Of the SDK instance, up to the end of the session.
   ReceptionCounts counts;
   SessionSummary session;
-  // Random for each time that the participant opens the call; 0 if unknown.
+  // Random for each time that the participant opens the call.
   uint32_t instance_id = 0;
   // Tells a repeated record from another one of the same relay; 0 if the record is never repeated.
   uint64_t record_id = 0;
+  // That of the instance at the time of counts.
+  uint32_t uptime_ms = 0;
+  // The relay only passes on counts, and session has nothing but its end.
+  bool omits_session = false;
 
+  bool has_session() const { return !omits_session && session.end != SessionEnd::kOngoing; }
   bool operator==(const CallQuality&) const = default;
-  // The other fields are at the end of the load report.
-  auto tie_fields() { return std::tie(call_id, participant, counts, session); }
+  bool is_well_formed() const { return participant <= 1; }
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(participant), field<3>(counts), field<4>(session),
+                      field<5>(instance_id), field<6>(record_id), field<7>(uptime_ms), field<8>(omits_session));
+  }
 };
 
 }  // namespace wovenline

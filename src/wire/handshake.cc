@@ -1,6 +1,7 @@
 #include "wire/handshake.h"
 
 #include "common/datagram.h"
+#include "wire/message_codec.h"
 
 namespace wovenline {
 namespace {
@@ -8,6 +9,21 @@ namespace {
 constexpr size_t kMacSize = 16;
 constexpr std::string_view kHelloLabel = "wovenline hello";
 constexpr std::string_view kReplyLabel = "wovenline reply";
+
+struct AcceptFields {
+  uint8_t lane_count = 1;
+  FeatureSet features = 0;
+
+  bool is_well_formed() const { return lane_count > 0; }
+  auto tie_fields() { return std::tuple(field<1>(lane_count), field<2>(features)); }
+};
+
+struct RejectFields {
+  RejectReason reason = RejectReason::kUnavailable;
+  Duration revocation_age{};
+
+  auto tie_fields() { return std::tuple(field<1>(reason), field<2>(revocation_age)); }
+};
 
 // context binds a hello to its responder, and a reply to its hello.
 ByteVector append_mac(const ByteWriter& writer, const SecretKey& key, std::string_view label, Bytes context) {
@@ -36,28 +52,21 @@ uint32_t to_timestamp(Instant now) { return static_cast<uint32_t>(now.time_since
 
 }  // namespace
 
-ByteVector encode_trunk_credential(const TrunkCredential& credential) {
-  const auto relay = encode_relay_id(credential.initiator);
-  return {credential.key_id, relay[0], relay[1], credential.lane_index, credential.lane_count};
-}
+ByteVector encode_trunk_credential(const TrunkCredential& credential) { return encode_message(credential); }
 
-std::optional<TrunkCredential> decode_trunk_credential(Bytes bytes) {
-  ByteReader reader(bytes);
-  const TrunkCredential credential{reader.read<KeyId>(), reader.read<RelayId>(), reader.read<uint8_t>(),
-                                   reader.read<uint8_t>()};
-  if (!reader.is_complete() || credential.initiator == kNoRelay || credential.lane_index >= credential.lane_count) {
-    return std::nullopt;
-  }
-  return credential;
-}
+std::optional<TrunkCredential> decode_trunk_credential(Bytes bytes) { return decode_message<TrunkCredential>(bytes); }
 
 std::optional<Hello> parse_hello(Bytes datagram) {
-  ByteReader reader(datagram);
+  if (datagram.size() < kMacSize) return std::nullopt;
+  ByteReader reader(datagram.first(datagram.size() - kMacSize));
   reader.read_bytes(kDatagramHeaderSize);
-  const Hello hello{reader.read<ConnectionId>(), reader.read_array<16>(), reader.read<uint32_t>(),
-                    reader.read_bytes(reader.read<uint8_t>()), datagram};
-  reader.read_bytes(kMacSize);
-  if (!reader.is_complete()) return std::nullopt;
+  const Hello hello{.initiator_id = reader.read<ConnectionId>(),
+                    .nonce = reader.read_array<16>(),
+                    .timestamp = reader.read<uint32_t>(),
+                    .credential = reader.read_bytes(reader.read<uint16_t>()),
+                    .options = reader.read_remaining(),
+                    .datagram = datagram};
+  if (!reader.is_valid()) return std::nullopt;
   return hello;
 }
 
@@ -75,27 +84,24 @@ AcceptedHello accept_hello(const Hello& hello, const SecretKey& shared_key, Conn
   writer.write<ConnectionId>(local_id);
   writer.write_bytes(nonce);
   writer.write<uint32_t>(hello.timestamp);
-  writer.write<uint8_t>(lane_count);
+  writer.write_bytes(encode_message(AcceptFields{lane_count, kSupportedFeatures}));
   const auto [initiator_key, responder_key] = derive_link_keys(shared_key, hello.nonce, nonce);
   return {{local_id, hello.initiator_id, responder_key, initiator_key},
           append_mac(writer, shared_key, kReplyLabel, hello.nonce)};
 }
 
 ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason, Duration revocation_age) {
-  std::array<uint8_t, 16> buffer{};
+  std::array<uint8_t, 32> buffer{};
   ByteWriter writer(buffer);
   write_datagram_header(writer, {DatagramType::kReject, hello.initiator_id});
-  writer.write<uint8_t>(static_cast<uint8_t>(reason));
-  if (reason == RejectReason::kCallEnded)
-    writer.write<uint32_t>(std::clamp<int64_t>(revocation_age / 1ms, 0, UINT32_MAX));
+  writer.write_bytes(encode_message(RejectFields{reason, reason == RejectReason::kCallEnded ? revocation_age : 0us}));
   return append_mac(writer, shared_key, kReplyLabel, hello.nonce);
 }
 
 Duration read_revocation_age(Bytes rejection) {
   ByteReader reader(rejection.first(rejection.size() - kMacSize));
-  reader.read_bytes(kDatagramHeaderSize + sizeof(RejectReason));
-  const Duration age = reader.read<uint32_t>() * 1ms;
-  return reader.is_valid() ? age : 0us;
+  reader.read_bytes(kDatagramHeaderSize);
+  return std::max(decode_message<RejectFields>(reader.read_remaining()).value_or(RejectFields{}).revocation_age, 0us);
 }
 
 HandshakeInitiator::HandshakeInitiator(Parameters parameters, EntropySource& entropy)
@@ -103,14 +109,16 @@ HandshakeInitiator::HandshakeInitiator(Parameters parameters, EntropySource& ent
   entropy.fill_bytes(nonce_);
 }
 
-ByteVector HandshakeInitiator::build_hello(Instant now) const {
+ByteVector HandshakeInitiator::build_hello(Instant now) {
   std::array<uint8_t, kMaxDatagramSize> buffer;
   ByteWriter writer(buffer);
-  write_datagram_header(writer, {parameters_.type, parameters_.steering_byte});
+  write_datagram_header(writer, {parameters_.type, parameters_.steering_byte++});
   writer.write<ConnectionId>(parameters_.local_id);
   writer.write_bytes(nonce_);
   writer.write<uint32_t>(to_timestamp(now));
-  writer.write_string(to_text(parameters_.credential));
+  writer.write<uint16_t>(parameters_.credential.size());
+  writer.write_bytes(parameters_.credential);
+  writer.write_bytes(encode_message(parameters_.options));
   return append_mac(writer, parameters_.shared_key, kHelloLabel, encode_relay_id(parameters_.responder));
 }
 
@@ -121,16 +129,18 @@ std::variant<std::monostate, Acceptance, RejectReason> HandshakeInitiator::read_
   const std::optional<DatagramHeader> header = read_datagram_header(reader);
   if (!header) return {};
   if (header->type == DatagramType::kReject) {
-    const auto reason = static_cast<RejectReason>(reader.read<uint8_t>());
+    const RejectReason reason = decode_message<RejectFields>(reader.read_remaining()).value_or(RejectFields{}).reason;
     return reason <= RejectReason::kCallEnded ? reason : RejectReason::kUnavailable;
   }
   const auto remote_id = reader.read<ConnectionId>();
   const auto [initiator_key, responder_key] = derive_link_keys(parameters_.shared_key, nonce_, reader.read_array<16>());
-  const Acceptance acceptance{{parameters_.local_id, remote_id, initiator_key, responder_key},
-                              Duration{to_timestamp(now) - reader.read<uint32_t>()},
-                              reader.read<uint8_t>()};
-  if (!reader.is_complete() || acceptance.lane_count == 0) return {};
-  return acceptance;
+  const Duration round_trip_time{to_timestamp(now) - reader.read<uint32_t>()};
+  const std::optional<AcceptFields> fields = decode_message<AcceptFields>(reader.read_remaining());
+  if (!reader.is_valid() || !fields) return {};
+  return Acceptance{{parameters_.local_id, remote_id, initiator_key, responder_key},
+                    round_trip_time,
+                    fields->lane_count,
+                    fields->features & parameters_.options.features};
 }
 
 }  // namespace wovenline

@@ -11,6 +11,7 @@
 #include "wire/crypto.h"
 #include "wire/datagram_header.h"
 #include "wire/mesh_keys.h"
+#include "wire/message_fields.h"
 
 namespace wovenline {
 
@@ -32,10 +33,28 @@ struct TrunkCredential {
   RelayId initiator = kNoRelay;
   uint8_t lane_index = 0;
   uint8_t lane_count = 1;
+
+  bool is_well_formed() const { return initiator != kNoRelay && lane_index < lane_count; }
+  auto tie_fields() {
+    return std::tuple(field<1>(key_id), field<2>(initiator), field<3>(lane_index), field<4>(lane_count));
+  }
 };
 
 ByteVector encode_trunk_credential(const TrunkCredential& credential);
 std::optional<TrunkCredential> decode_trunk_credential(Bytes bytes);
+
+// One bit for each optional behaviour of a link that both ends must understand. A link uses those that both announce.
+using FeatureSet = uint64_t;
+inline constexpr FeatureSet kSupportedFeatures = 0;
+
+// The numbered fields of a hello.
+struct HelloOptions {
+  FeatureSet features = 0;
+  // The InstanceId of a caller.
+  uint32_t instance_id = 0;
+
+  auto tie_fields() { return std::tuple(field<1>(features), field<2>(instance_id)); }
+};
 
 struct Hello {
   ConnectionId initiator_id = 0;
@@ -43,6 +62,8 @@ struct Hello {
   // The low bits of the initiator's clock, echoed to measure the round trip.
   uint32_t timestamp = 0;
   Bytes credential;
+  // Encoded HelloOptions, to be decoded only after verify_hello.
+  Bytes options;
   Bytes datagram;
 };
 
@@ -61,25 +82,28 @@ AcceptedHello accept_hello(const Hello& hello, const SecretKey& shared_key, Conn
 // revocation_age is sent with kCallEnded: the time since the responder learned of the call's deletion.
 ByteVector reject_hello(const Hello& hello, const SecretKey& shared_key, RejectReason reason,
                         Duration revocation_age = {});
-// rejection must have passed HandshakeInitiator::read_reply. Returns zero if it has no age, as from an earlier release.
+// rejection must have passed HandshakeInitiator::read_reply.
 Duration read_revocation_age(Bytes rejection);
 
 struct Acceptance {
   SessionKeys keys;
   Duration round_trip_time{};
   uint8_t lane_count = 1;
+  // Those of both ends.
+  FeatureSet features = 0;
 };
 
 class HandshakeInitiator {
  public:
   struct Parameters {
     DatagramType type = DatagramType::kCallerHello;
-    // Selects the responder's worker.
+    // Selects the responder's worker. It rises with each hello, so that a stalled worker does not get them all.
     uint8_t steering_byte = 0;
     RelayId responder = kNoRelay;
     ConnectionId local_id = 0;
     SecretKey shared_key{};
     ByteVector credential;
+    HelloOptions options{.features = kSupportedFeatures};
   };
 
   HandshakeInitiator(Parameters parameters, EntropySource& entropy);
@@ -87,7 +111,7 @@ class HandshakeInitiator {
   ConnectionId get_local_id() const { return parameters_.local_id; }
   // Applies to later hellos. The replies to earlier ones remain valid.
   void set_credential(const ByteVector& credential) { parameters_.credential = credential; }
-  ByteVector build_hello(Instant now) const;
+  ByteVector build_hello(Instant now);
   // Returns monostate unless datagram is an authentic reply to one of this object's hellos.
   std::variant<std::monostate, Acceptance, RejectReason> read_reply(Instant now, Bytes datagram) const;
 

@@ -1,9 +1,10 @@
 // Shortens the routed header on an access link to 6 bytes.
 //
-// A context is a header without its stream, duplicate flags, sequence number and send time. The sender prefixes full
-// headers with the ID of their context until the receiver acknowledges that ID, and then sends the ID in the context's
-// place. So no loss or reordering makes a packet undecodable before its deadline. A definition that arrives seconds
-// late can replace a newer one; the receiver then rejects the unknown ID, and the sender defines it again.
+// A context is a header without its stream, flags, sequence number and the low bits of its send time. The sender
+// prefixes full headers with the ID of their context until the receiver acknowledges that ID, and then sends the ID in
+// the context's place. So no loss or reordering makes a packet undecodable before its deadline. A definition that
+// arrives seconds late can replace a newer one; the receiver then rejects the unknown ID, and the sender defines it
+// again.
 #pragma once
 
 #include "common/token_bucket.h"

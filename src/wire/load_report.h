@@ -6,14 +6,18 @@
 
 #include "common/random.h"
 #include "wire/call_quality.h"
+#include "wire/clock_condition.h"
 #include "wire/priority.h"
 #include "wire/ticket.h"
+#include "wire/traffic_policy.h"
 
 namespace wovenline {
 
 inline constexpr Duration kLoadReportInterval = 500ms;
 // At this load a relay gets no new calls, whatever its configured capacity, and routes avoid it for transit.
 inline constexpr double kSaturatedCpuLoad = 0.85;
+// A lower load is mostly wake-ups, and says little about a relay's speed.
+inline constexpr double kMinBusyCpuLoad = 0.5;
 
 // Four heartbeats.
 inline constexpr Duration kSilentCallerTime = 2s;
@@ -44,12 +48,19 @@ struct LinkMeasurement {
 
   double get_displayed_loss_fraction() const { return displayed_loss_fraction.value_or(loss_fraction); }
   bool uses_idle_loss_window() const { return displayed_loss_fraction && audio_rate == DataRate(); }
+  auto tie_fields() {
+    return std::tuple(field<1>(neighbour), field<2>(usable), field<3>(delay), field<4>(round_trip_time),
+                      field<5, AsFraction>(loss_fraction), field<6>(send_rate), field<7>(audio_rate),
+                      field<8>(capacity), field<9>(priority_limit), field<10, AsFraction>(displayed_loss_fraction));
+  }
 };
 
 struct FormerNeighbour {
   RelayId relay = kNoRelay;
   // The last LinkMeasurement::delay.
   Duration delay{};
+
+  auto tie_fields() { return std::tuple(field<1>(relay), field<2>(delay)); }
 };
 
 struct ActiveCall {
@@ -59,6 +70,7 @@ struct ActiveCall {
   uint32_t rates_hash = 0;
 
   auto operator<=>(const ActiveCall&) const = default;
+  auto tie_fields() { return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_hash)); }
 };
 
 // Never 0.
@@ -76,16 +88,34 @@ inline ActiveCall make_active_call(const Grant& grant) {
 struct RouteUsage {
   Route route;
   uint32_t flow_count = 0;
+
+  auto tie_fields() { return std::tuple(field<1>(route), field<2>(flow_count)); }
 };
 
 // How many calls operators can inspect at once. Every relay looks each up once per report.
-inline constexpr size_t kMaxInspectedCallCount = 16;
+inline constexpr size_t kMaxInspectedCallCount = 256;
+
+// Ten times the description of both callers.
+inline constexpr size_t kMaxCallDescriptionSize = 8 << 10;
 
 // The answer to an entry of ControlUpdate::inspected_calls. Control nodes pass it on to the operator.
 struct CallDescription {
   CallId call_id = 0;
   // The array "callers" of the relay's admin page for the call.
   std::string callers_json;
+
+  bool is_well_formed() const { return callers_json.size() <= kMaxCallDescriptionSize; }
+  auto tie_fields() { return std::tuple(field<1>(call_id), field<2>(callers_json)); }
+};
+
+// A LimitCounter with a recent overflow.
+struct ReachedLimit {
+  std::string name;
+  std::string effect;
+  // Since the start of the process.
+  uint64_t overflow_count = 0;
+
+  auto tie_fields() { return std::tuple(field<1>(name), field<2>(effect), field<3>(overflow_count)); }
 };
 
 // What a relay or a control node has loaded, so that an operator can compare the nodes of a mesh.
@@ -97,13 +127,37 @@ struct NodeInventory {
   uint64_t certificate_expiry_s = 0;
   // A hash of the secrets of key_ids; 0 if the node does not report one.
   uint32_t key_fingerprint = 0;
+  std::vector<ReachedLimit> reached_limits;
+
+  auto tie_fields() {
+    return std::tuple(field<1>(version), field<2>(key_ids), field<3>(certificate_expiry_s), field<4>(key_fingerprint),
+                      field<5>(reached_limits));
+  }
+};
+
+// A participant has become degraded or has recovered, or has a new primary, which does not know its earlier status.
+struct CallerStatusChange {
+  CallId call_id = 0;
+  ParticipantIndex participant = 0;
+  // kNone unless it is degraded.
+  StatusReason reason = StatusReason::kNone;
+  // At the time of the report.
+  uint32_t age_ms = 0;
+  // As in CallQuality.
+  uint64_t record_id = 0;
+
+  bool is_well_formed() const { return participant < 2; }
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(participant), field<3>(reason), field<4>(age_ms),
+                      field<5>(record_id));
+  }
 };
 
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
   uint64_t incarnation = 0;
-  // True once the relay has mesh time and accepts callers.
+  // True once the relay accepts callers.
   bool ready = false;
   bool draining = false;
   // The configured limit of callers whose primary this relay is.
@@ -111,6 +165,8 @@ struct LoadReport {
   uint32_t primary_caller_count = 0;
   // The busiest worker's share of one core, from 0 to 1.
   double cpu_load = 0;
+  // The sum of estimate_caller_cost over the reservations that the CPU can carry, if it limits them.
+  std::optional<uint64_t> cpu_capacity;
   std::vector<LinkMeasurement> links;
   std::vector<RouteUsage> routes;
   // Since start: packets that this relay's callers expected, and those that they received on time.
@@ -143,12 +199,47 @@ struct LoadReport {
   uint32_t silent_caller_count = 0;
   // The relays to which this one needs a trunk and has none.
   std::vector<RelayId> dialled_neighbours;
+  // Tells the holders of one relay ID apart. 0 if the ID is from the relay's configuration, not from the ledger.
+  uint32_t generation = 0;
+  ClockCondition clock_condition = ClockCondition::kHealthy;
+  // That of the TrafficPolicy which the relay applies.
+  uint64_t policy_version = 0;
+  std::vector<CallerStatusChange> status_changes;
+  // Since start: those that were dropped before any node had them.
+  uint64_t lost_status_change_count = 0;
+
+  bool is_well_formed() const {
+    return contact.is_well_formed() && slice_index < kCallSliceCount && slice_count <= kCallSliceCount;
+  }
+  auto tie_fields() {
+    return std::tuple(field<1>(contact), field<2>(incarnation), field<3>(ready), field<4>(draining),
+                      field<5>(capacity_callers), field<6>(primary_caller_count), field<7, AsFraction>(cpu_load),
+                      field<8>(links), field<9>(routes), field<10>(expected_packets), field<11>(on_time_packets),
+                      field<12>(degraded_caller_count), field<13>(slice_index), field<14>(active_calls),
+                      field<15>(membership_version), field<16>(linked_regions), field<17>(ended_calls),
+                      field<18>(call_descriptions), field<19>(inventory), field<20>(slice_count),
+                      field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours),
+                      field<24>(send_time), field<25>(silent_caller_count), field<26>(dialled_neighbours),
+                      field<32>(cpu_capacity), field<40>(generation), field<41>(clock_condition),
+                      field<50>(policy_version), field<51>(status_changes), field<52>(lost_status_change_count));
+  }
 };
 
 struct RateUpdate {
   CallId call_id = 0;
   uint16_t revision = 0;
   std::array<LayerRates, 2> rates_kbit_s{};
+
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_kbit_s[0]), field<4>(rates_kbit_s[1]));
+  }
+};
+
+enum class ReportRejection : uint8_t {
+  kNone,
+  // The ledger has another generation of the relay's ID.
+  kIdInUse,
+  kDirectoryFull,
 };
 
 // The reply to a LoadReport.
@@ -159,6 +250,16 @@ struct ControlUpdate {
   // Every known relay, or empty if the report's membership_version is current.
   std::vector<RelayContact> members;
   std::vector<CallId> inspected_calls;
+  // If set, the leader has ignored the report.
+  ReportRejection rejection = ReportRejection::kNone;
+  // Only after a report with another policy_version.
+  std::optional<TrafficPolicy> policy;
+
+  bool is_well_formed() const { return inspected_calls.size() <= kMaxInspectedCallCount; }
+  auto tie_fields() {
+    return std::tuple(field<1>(revoked_calls), field<2>(rate_updates), field<3>(membership_version), field<4>(members),
+                      field<5>(inspected_calls), field<6>(rejection), field<7>(policy));
+  }
 };
 
 }  // namespace wovenline

@@ -5,12 +5,13 @@
 #pragma once
 
 #include "wire/load_report.h"
+#include "wire/relay_assignment.h"
 
 namespace wovenline {
 
 inline constexpr std::string_view kLoadReportPath = "/internal/v1/load-report";
-// Ten bytes for each of 100,000 callers that attach within one report interval, and the rest of the report.
-inline constexpr size_t kMaxLoadReportSize = 2 << 20;
+// Up to 23 bytes for each of 100,000 callers that attach within one report interval, and the rest of the report.
+inline constexpr size_t kMaxLoadReportSize = 4 << 20;
 
 ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys);
 // Returns nullopt for an unknown version or key ID, or for damaged or malformed bytes.
@@ -19,5 +20,9 @@ std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& 
 ByteVector seal_control_update(const ControlUpdate& update, const MeshKeys& keys);
 // Returns nullopt as open_load_report does.
 std::optional<ControlUpdate> open_control_update(Bytes sealed_update, const MeshKeys& keys);
+
+ByteVector seal_assignment_request(const AssignmentRequest& request, const MeshKeys& keys);
+// Returns nullopt as open_load_report does.
+std::optional<AssignmentRequest> open_assignment_request(Bytes sealed_request, const MeshKeys& keys);
 
 }  // namespace wovenline

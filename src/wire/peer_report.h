@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "wire/message_codec.h"
 #include "wire/route.h"
 #include "wire/video_limit.h"
@@ -9,6 +11,10 @@ namespace wovenline {
 // How well a caller hears its peer, from best to worst.
 enum class Reception : uint8_t { kGood, kDegraded, kUnreachable };
 
+// What a sender's PacketHeader::is_key_frame rests on. With kNone, a receiver takes each frame to be independent.
+enum class KeyFrameSource : uint8_t { kNone, kFrameSize, kApplication };
+
+inline constexpr Duration kReportInterval = 250ms;
 inline constexpr Duration kUptimeUnit = 10ms;
 
 // Which of the newest 32 audio packets have not arrived on time.
@@ -39,55 +45,93 @@ struct AudioWindow {
     return age < 0 || (age < kSize && (missing_mask >> age & 1) != 0);
   }
 
+  // Whether about a third of the packets in expected_mask is missing, and one of the newest five. At 15% loss on each
+  // of four hops, fewer are under repair at one time.
+  bool is_lossy(uint32_t expected_mask = UINT32_MAX) const {
+    const uint32_t mask = missing_mask & expected_mask;
+    return 4 * std::popcount(mask) >= std::popcount(expected_mask) + 8 && (mask & 0b11111) != 0;
+  }
+
   int get_age(uint16_t sequence) const { return static_cast<int16_t>(newest_sequence - sequence); }
-  auto tie_fields() { return std::tie(newest_sequence, missing_mask); }
+  auto tie_fields() { return std::tuple(field<1>(newest_sequence), field<2>(missing_mask)); }
 };
 
-struct AudioLoss {
+// What has arrived on time from one ingress relay through one egress relay.
+struct PairReceipt {
+  RelayId ingress = kNoRelay;
+  RelayId egress = kNoRelay;
+  // A packet that did not take this pair is missing too.
   AudioWindow window;
-  // A relay of the reporting caller that has just stopped echoing its probes, or kNoRelay.
-  RelayId black_hole = kNoRelay;
+  // Of the newest packet, as the deadline check counts it.
+  Duration delay{};
 
-  auto tie_fields() { return std::tie(window, black_hole); }
+  auto tie_fields() {
+    return std::tuple(field<1>(ingress), field<2>(egress), field<3>(window), field<4, AsMilliseconds>(delay));
+  }
+};
+
+using ReceiptList = InlineVector<PairReceipt, 5>;
+
+// What a caller knows of its own link, which may explain late and lost audio in both directions.
+enum class AccessState : uint8_t {
+  kClear,
+  // It has recently stalled, or there is a queue somewhere on the way to a remote relay.
+  kUncertain,
+  kCongested,
 };
 
 // What one caller tells the other, sealed end to end, four times a second and after each change.
 struct PeerReport {
   AttachmentList relays;
-  // The peer's ingress relays whose packets arrived recently.
-  AttachmentList delivering_ingress_relays;
+  ReceiptList receipts;
+  // The peer's relays to which this caller sends its media, and duplicates over a valid pair.
+  AttachmentList egresses;
+  // See RelayNotice::allows_bypass. A trunk that is narrow in one direction loses the other's acknowledgements.
+  bool is_route_narrow = false;
+  // A relay of this caller that has just stopped echoing its probes, or kNoRelay.
+  RelayId black_hole = kNoRelay;
   Reception reception = Reception::kGood;
   // The peer's packets have stopped, so it should try its standby too.
   bool peer_silent = false;
   bool closed = false;
   // The peer's packets arrive, but after their deadline.
   bool path_too_slow = false;
+  // They probably arrive in time, but the clocks cannot prove it.
+  bool clock_uncertain = false;
   // This caller's relay has no CPU for the call, so the peer should send no audio either.
   bool call_shed = false;
-  // This caller's own link has recently had a queue, which explains late and lost audio in both directions.
-  bool access_congested = false;
-  // Asks for SendTotals.
-  bool requests_totals = false;
-  // This caller has just left a working primary, to which the peer should copy its audio.
-  bool move_on_trial = false;
+  AccessState access_state = AccessState::kClear;
   RateLimit downlink_video_limit = kNoRateLimit;
+  RateLimit downlink_audio_limit = kNoRateLimit;
   // Of the layers that this caller has to send, whether or not they are carried.
   LayerRates rates_kbit_s{};
   // Less the caller's ClockSavings::receive.
   Duration access_round_trip_time{};
-  // The sequence number of the newest packet that the application offered in each layer, sent or not.
-  std::array<uint16_t, kLayerCount> last_sequences{};
+  // How many packets the application has offered in each layer, sent or not. The low bits are the last sequence number.
+  std::array<uint32_t, kLayerCount> sent_counts{};
+  KeyFrameSource key_frame_source = KeyFrameSource::kNone;
+  // Bit to_index(layer) is set for each video layer that the peer is not to send.
+  uint8_t declined_layer_mask = 0;
+  // This caller has heard more than one instance of the peer.
+  bool knows_other_instance = false;
+  // With closed: the time from the close to this report.
+  Duration close_age{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
   // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX.
   uint8_t uptime = UINT8_MAX;
   // Set while the peer's audio has stopped arriving, or much of it is missing.
-  std::optional<AudioLoss> audio_loss;
+  std::optional<AudioWindow> audio_loss;
 
   auto tie_fields() {
-    return std::tie(relays, delivering_ingress_relays, reception, peer_silent, closed, path_too_slow, call_shed,
-                    access_congested, requests_totals, move_on_trial, downlink_video_limit, rates_kbit_s,
-                    access_round_trip_time, last_sequences, key_frame_counters, uptime, audio_loss);
+    return std::tuple(field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent),
+                      field<5>(closed), field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state),
+                      field<9>(key_frame_source), field<10>(egresses), field<11>(downlink_video_limit),
+                      field<12>(rates_kbit_s), field<13, AsMilliseconds>(access_round_trip_time),
+                      field<14>(sent_counts), field<15>(key_frame_counters), field<16>(uptime),
+                      field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask), field<30>(clock_uncertain),
+                      field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
+                      field<19>(is_route_narrow), field<24>(downlink_audio_limit));
   }
 };
 

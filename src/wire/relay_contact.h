@@ -6,6 +6,7 @@
 #include "common/bytes.h"
 #include "common/ids.h"
 #include "common/inline_vector.h"
+#include "wire/message_fields.h"
 
 namespace wovenline {
 
@@ -20,8 +21,11 @@ struct RelayContact {
   InlineVector<SocketAddress, 2> addresses;
 
   bool operator==(const RelayContact&) const = default;
+  bool is_well_formed() const { return id != kNoRelay && name.size() <= kMaxNameSize && region.size() <= kMaxNameSize; }
+  auto tie_fields() { return std::tuple(field<1>(id), field<2>(name), field<3>(region), field<4>(addresses)); }
 };
 
+// The positional form in which the ledger stores a contact.
 void write_contact(ByteWriter& writer, const RelayContact& contact);
 // Invalidates reader if the contact is malformed.
 RelayContact read_contact(ByteReader& reader);

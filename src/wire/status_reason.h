@@ -23,10 +23,12 @@ enum class StatusReason : uint8_t {
   kPathTooSlow,
   // The participant has opened the call again, and that instance has taken it over.
   kReplaced,
+  // In one direction, audio probably arrives in time, but a faulty or unsynchronized clock prevents the proof.
+  kClockUncertain,
 };
 
 inline constexpr std::array kStatusReasonNames{"none",       "receive_loss",  "send_loss",   "congestion",
                                                "no_relay",   "no_route",      "peer_silent", "ticket_expired",
-                                               "call_ended", "path_too_slow", "replaced"};
+                                               "call_ended", "path_too_slow", "replaced",    "clock_uncertain"};
 
 }  // namespace wovenline

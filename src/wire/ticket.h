@@ -16,11 +16,9 @@ namespace wovenline {
 using LayerRates = std::array<uint32_t, kLayerCount>;
 
 inline constexpr int kMaxAudioPacketsPerSecond = 100;
-inline constexpr size_t kMaxSealedGrantSize = 160;
+// Three times the present size. An SDK never opens its grant, and must carry those of later releases.
+inline constexpr size_t kMaxSealedGrantSize = 380;
 inline constexpr size_t kMaxTicketRelayCount = 6;
-
-void write_rates(ByteWriter& writer, const LayerRates& rates);
-LayerRates read_rates(ByteReader& reader);
 
 // The backend's bound on the difference between the two one-way delays from a caller to a relay of its region. It is
 // stored in whole milliseconds.
@@ -28,8 +26,15 @@ using AsymmetryBound = std::optional<Duration>;
 // A larger bound saves nothing on a link that can meet the deadline.
 inline constexpr Duration kMaxAsymmetryBound = kDeliveryDeadline;
 
+// The positional form in which the ledger stores a bound.
 void write_asymmetry_bound(ByteWriter& writer, const AsymmetryBound& bound);
 AsymmetryBound read_asymmetry_bound(ByteReader& reader);
+
+// Any time from 1970 on. It needs no limit for arithmetic, because only a control node or a relay can seal a grant.
+struct AsExpiryTime {
+  static constexpr uint64_t encode_value(MeshTime time) { return time.time_since_epoch().count(); }
+  static constexpr MeshTime decode_value(uint64_t code) { return MeshTime{Duration{code}}; }
+};
 
 struct Grant {
   CallId call_id = 0;
@@ -40,8 +45,15 @@ struct Grant {
   MeshTime expiry_time;
   // Authenticates the handshake with a relay, which proves that the caller holds the whole ticket.
   SecretKey proof_key{};
+  // They survive the renewal of the grant by a relay.
+  ByteVector unknown_fields;
 
   bool operator==(const Grant&) const = default;
+  bool is_well_formed() const { return participant <= 1; }
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(participant), field<3>(revision), field<4>(rates_kbit_s),
+                      field<5, AsExpiryTime>(expiry_time), field<6>(proof_key), UnknownFields{unknown_fields});
+  }
 };
 
 // Deterministic: the nonce is derived from the contents. The result starts with a format version and key.id.
@@ -66,6 +78,12 @@ struct Ticket {
   AsymmetryBound max_access_asymmetry;
 
   bool operator==(const Ticket&) const = default;
+  bool is_well_formed() const;
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(participant), field<3>(rates_kbit_s), field<4>(sealed_grant),
+                      field<5>(proof_key), field<6>(end_to_end_key), field<7>(region), field<8>(relays),
+                      field<9>(peer_relays), field<10>(max_access_asymmetry));
+  }
 };
 
 std::string encode_ticket(const Ticket& ticket);

@@ -14,7 +14,7 @@ class HandshakeTest : public testing::Test {
   SeededEntropy entropy{1};
   const SecretKey key{4};
   const Instant start_time{Duration{UINT32_MAX} - 10ms};
-  const HandshakeInitiator initiator = make_initiator();
+  HandshakeInitiator initiator = make_initiator();
   const ByteVector datagram = initiator.build_hello(start_time);
   const Hello hello = parse_hello(datagram).value();
 };

@@ -64,6 +64,32 @@ TEST(HeaderCompression, AContextThatAStaleDefinitionReplacedIsDefinedAgain) {
   EXPECT_EQ(exchange_packet(sender, receiver, now + 40ms, header), 6);
 }
 
+TEST(HeaderCompression, DriftingTranslationLosesAtMostAMillisecondAndNeverGains) {
+  for (const int drift_ppm : {-200, 200}) {
+    HeaderCompressor sender;
+    HeaderCompressor receiver;
+    size_t total_size = 0;
+    constexpr int kPacketCount = 5000;
+    for (int index = 0; index < kPacketCount; ++index) {
+      const Instant now = kStart + index * 20ms;
+      PacketHeader header{
+          .sender = 1, .send_time_ms = 20U * index, .starts_key_frame = index % 3 == 0, .ends_frame = index % 2 == 0};
+      header.translation.emplace().add_link(100s + index * 20ms * drift_ppm / 1000 / 1ms * 1us, 30ms, {});
+      const ByteVector message = compress_header(sender, now, header);
+      total_size += message.size();
+      const HeaderCompressor::Input input = receiver.receive_message(now, message);
+      if (input.reply) sender.receive_message(now, *input.reply);
+      const PacketHeader& expanded = input.packet.value().header;
+      ASSERT_EQ(expanded.send_time_ms, header.send_time_ms);
+      ASSERT_EQ(encode_frame_flags(expanded), encode_frame_flags(header));
+      ASSERT_LE(header.translation->offset_ticks - expanded.translation.value().offset_ticks, 4U);
+      ASSERT_LE(expanded.translation->get_trusted_send_time(0, now), header.translation->get_trusted_send_time(0, now));
+      ASSERT_EQ(expanded.sender, 1);
+    }
+    EXPECT_LT(total_size, 6.5 * kPacketCount);
+  }
+}
+
 TEST(HeaderCompression, RepliesToDefinitionsAreRateLimited) {
   HeaderCompressor sender;
   HeaderCompressor receiver;

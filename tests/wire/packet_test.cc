@@ -2,14 +2,27 @@
 
 #include <gtest/gtest.h>
 
-#include "wire/access_messages.h"
 #include "wire/flow_cipher.h"
 
 namespace wovenline {
 namespace {
 
-const PacketHeader kHeader{Stream::kVideo1,        1, 0x1122334455667788, 9, 65535, 77, true, false, 200, 130ms,
-                           {1, 2, 3, 4, 5, 6, 10}, 5, {7, 8, 9}};
+const PacketHeader kHeader{.stream = Stream::kVideo1,
+                           .sender = 1,
+                           .call_id = 0x1122334455667788,
+                           .epoch = 9,
+                           .sequence = 65535,
+                           .send_time_ms = 0xfedcba98,
+                           .starts_key_frame = true,
+                           .ends_frame = false,
+                           .has_extension = true,
+                           .translation = ClockTranslation{0x3abcdef1, ClockTranslation::kMaxCreditTicks, 5},
+                           .is_duplicate = true,
+                           .rank = 200,
+                           .delay_ahead = 130ms,
+                           .route = {1, 2, 3, 4, 5, 6, 10},
+                           .hop_index = 5,
+                           .alternates = {7, 8, 9}};
 
 TEST(PacketTest, LargestHeaderRoundTripsAndEveryTruncationIsRefused) {
   PacketHeaderBuffer buffer;
@@ -19,6 +32,9 @@ TEST(PacketTest, LargestHeaderRoundTripsAndEveryTruncationIsRefused) {
   EXPECT_EQ(parsed.route, kHeader.route);
   EXPECT_EQ(parsed.alternates, kHeader.alternates);
   EXPECT_EQ(parsed.hop_index, 5);
+  EXPECT_EQ(parsed.send_time_ms, kHeader.send_time_ms);
+  EXPECT_TRUE(!parsed.ends_frame && parsed.starts_key_frame && parsed.has_extension);
+  EXPECT_EQ(parsed.translation, kHeader.translation);
   EXPECT_EQ(parsed.delay_ahead, 130ms);
   EXPECT_EQ(parsed.call_id, kHeader.call_id);
   for (size_t size = 0; size < encoded.size(); ++size) EXPECT_FALSE(parse_packet(encoded.first(size))) << size;
@@ -32,14 +48,14 @@ TEST(PacketTest, RouteThatLoopsOrEndsBeforeItsIndexIsRefused) {
 }
 
 TEST(PacketTest, SendTimeExpandsAcrossTheWrapOfItsField) {
-  const MeshTime wrap_time{65'536ms * 1000};
-  EXPECT_EQ(expand_send_time(65'530, wrap_time + 100ms), wrap_time - 6ms);
-  EXPECT_EQ(expand_send_time(4, wrap_time - 100ms), wrap_time + 4ms);
+  const Instant wrap_time{(int64_t{1} << 32) * 1ms};
+  EXPECT_EQ(ClockTranslation().get_proven_send_time(UINT32_MAX - 5, wrap_time + 100ms), wrap_time - 6ms);
+  EXPECT_EQ(ClockTranslation().get_proven_send_time(4, wrap_time - 100ms), wrap_time + 4ms);
 }
 
-TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceFullTimeAndTimeScale) {
+TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceFullTimeAndFrameFlags) {
   const SecretKey key{3};
-  const MeshTime send_time{500'000h};
+  const Duration send_time{500'000h};
   const ByteVector payload{1, 2, 3};
   ByteVector body(payload.size() + kSealTagSize);
   ByteVector opened(payload.size());
@@ -52,41 +68,9 @@ TEST(FlowCipherTest, SealCoversCallDirectionEpochStreamSequenceFullTimeAndTimeSc
   EXPECT_FALSE(cipher.open_payload({.epoch = 1}, send_time, body, opened));
   EXPECT_FALSE(cipher.open_payload({.stream = Stream::kVideo0}, send_time, body, opened));
   EXPECT_FALSE(cipher.open_payload({.sequence = 1}, send_time, body, opened));
-  EXPECT_FALSE(cipher.open_payload({}, send_time + 65'536ms, body, opened));
-  EXPECT_FALSE(cipher.open_payload({}, send_time, body, opened, 7));
-  cipher.seal_payload({}, send_time, payload, body, 7);
-  EXPECT_TRUE(cipher.open_payload({}, send_time, body, opened, 7));
-  EXPECT_FALSE(cipher.open_payload({}, send_time, body, opened, 8));
-}
-
-TEST(MessageCodecTest, LongestRelayListFitsAndEveryTruncationIsRefused) {
-  const SocketAddress address{IpAddress::parse_text("2001:db8::1").value(), 7000};
-  const RelayContact contact{1, std::string(kMaxNameSize, 'n'), std::string(kMaxNameSize, 'r'), {address, address}};
-  const RelayList list{std::vector(kMaxListedRelays, contact)};
-  MessageBuffer buffer;
-  const Bytes encoded = encode_message(DownlinkMessage{list}, buffer);
-  EXPECT_EQ(std::get<RelayList>(decode_message<DownlinkMessage>(encoded).value()).relays, list.relays);
-  for (size_t size = 0; size < encoded.size(); ++size) {
-    EXPECT_FALSE(decode_message<DownlinkMessage>(encoded.first(size))) << size;
-  }
-}
-
-TEST(MessageCodecTest, AppendedOptionalFieldMayBeAbsentButNotTruncated) {
-  MessageBuffer buffer;
-  const size_t first_release_size = encode_message(CallerHeartbeat{}, buffer).size();
-  const Bytes encoded = encode_message(CallerHeartbeat{.avoided_relay = 0x1234}, buffer);
-  EXPECT_EQ(decode_message<CallerHeartbeat>(encoded).value().avoided_relay, 0x1234);
-  EXPECT_EQ(decode_message<CallerHeartbeat>(encoded.first(first_release_size)).value().avoided_relay, std::nullopt);
-  EXPECT_FALSE(decode_message<CallerHeartbeat>(encoded.first(first_release_size + 1)));
-}
-
-TEST(MessageCodecTest, UnknownTypeAndOverlongListAreRefused) {
-  EXPECT_FALSE(decode_message<UplinkMessage>(ByteVector{100}));
-  ByteVector location(8);
-  location.insert(location.end(), {4, 1, 0, 2, 0, 3, 0, 4, 0});
-  EXPECT_FALSE(decode_message<CallerLocation>(location));
-  location[8] = 3;
-  EXPECT_TRUE(decode_message<CallerLocation>(location));
+  EXPECT_FALSE(cipher.open_payload({}, send_time + (int64_t{1} << 32) * 1ms, body, opened));
+  EXPECT_FALSE(cipher.open_payload({.ends_frame = false}, send_time, body, opened));
+  EXPECT_FALSE(cipher.open_payload({.starts_key_frame = true}, send_time, body, opened));
 }
 
 }  // namespace

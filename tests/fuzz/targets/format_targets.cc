@@ -1,11 +1,18 @@
-// The parsers that keep no session: tickets, ledger batches and scenarios.
+// The parsers that keep no session: tickets, ledger batches, scenarios and traces.
 #include <absl/strings/escaping.h>
+
+#include <regex>
 
 #include "common/input_error.h"
 #include "control/ledger.h"
 #include "fuzz/targets/cipher_bypass.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "lab/scenario/scenario_parser.h"
+#include "runtime/control/event_cursor.h"
+#include "runtime/control/policy_json.h"
+#include "wire/message_codec.h"
+#include "wire/opaque_text.h"
+#include "wire/region_probe.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -54,6 +61,30 @@ std::vector<ByteVector> make_tickets() {
                       .relays = {make_fuzz_contact(1), dual_stack_contact},
                       .peer_relays = {3}};
   return {copy_bytes(to_bytes(encode_ticket(ticket)))};
+}
+
+bool run_probe_list(Bytes input) {
+  try {
+    const ProbeList list = decode_probe_list("wvr3." + encode_opaque_text(input));
+    require_invariant(decode_probe_list(encode_probe_list(list)) == list, "a decoded probe list encodes to itself");
+    for (const ProbedRegion& region : list.regions) require_invariant(!region.relays.empty(), "a region has a relay");
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+std::vector<ByteVector> make_probe_lists() {
+  const ProbedRelay relay{make_fuzz_contact(1).addresses};
+  return {encode_message(ProbeList{{{"r1", {relay, relay}}, {"r2", {relay}}}})};
+}
+
+bool run_region_probe(Bytes input) {
+  const std::optional<ByteVector> reply = make_region_probe_reply(input);
+  if (!reply) return parse_region_probe_reply(input).has_value();
+  require_invariant(reply->size() < input.size() && !make_region_probe_reply(*reply),
+                    "a reply is shorter than its probe, and gets no reply");
+  return true;
 }
 
 bool run_grant(Bytes input) {
@@ -117,8 +148,9 @@ std::vector<ByteVector> make_ledger_inputs() {
 }
 
 bool run_scenario(Bytes input) {
-  // The parser would open whichever file that key names.
-  if (to_text(input).find("rtt_") != std::string_view::npos) return false;
+  // The parser would open whichever file these keys name.
+  static const std::regex file_key("rtt_|trace(?!_m)");
+  if (std::regex_search(std::string(to_text(input)), file_key)) return false;
   try {
     const Scenario scenario = parse_scenario(to_text(input), "fuzz.toml");
     require_invariant(scenario.duration > 0s && !scenario.regions.empty(), "a scenario has a duration and a region");
@@ -132,7 +164,8 @@ std::vector<ByteVector> make_scenarios() {
   return {copy_bytes(to_bytes(R"(duration_s = 9
 regions = [{name = "a", relays = 2}, {name = "b", relays = 1}]
 links = [{between = ["a", "b"], delay_ms = 30, loss_percent = 1.5, capacity_mbit_s = 12}]
-calls = [{name = "g", count = 2, from = "*", to = "b", video_kbit_s = [300], access = {jitter_ms = 5}}]
+calls = [{name = "g", count = 2, from = "*", to = "b", video_kbit_s = [300], access = {jitter_ms = 5}},
+         {name = "h", count = 1, from = "a", to = "a", second_access = {batch_ms = 9}}]
 windows = [{name = "w", from_s = 1, until_s = 8}]
 events = [{at_s = 1, until_s = 2, action = "kill", target = "a-0", disk = "old"},
           {at_s = 3, action = "partition", sides = [["a"], ["b", "control-1"]]},
@@ -140,12 +173,66 @@ events = [{at_s = 1, until_s = 2, action = "kill", target = "a-0", disk = "old"}
 expect = {"windows.w.groups.g.audio.max_gap_ms" = {max = 1000}})"))};
 }
 
+bool run_trace(Bytes input) {
+  try {
+    const DeliveryTrace trace = parse_delivery_trace(to_text(input), "fuzz.up");
+    for (const Duration time : {Duration{-std::chrono::years(20)}, -1us, 0us, 1500us, trace.get_period()}) {
+      const int64_t index = trace.find_opportunity(time);
+      require_invariant(trace.get_opportunity_time(index - 1) < time && time <= trace.get_opportunity_time(index),
+                        "find_opportunity returns the first opportunity at or after time");
+    }
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+bool run_policy(Bytes input) try {
+  const RelayDirectory directory{{1, {.name = "a-0", .region = "a"}}, {2, {.name = "b-0", .region = "b"}}};
+  TrafficPolicy policy;
+  if (apply_policy_changes(parse_policy_changes(to_text(input)), directory, policy)) return false;
+  const nlohmann::json description{{"rules", describe_policy_rules(policy)}};
+  TrafficPolicy copy;
+  require_invariant(!apply_policy_changes(parse_policy_changes(description.dump()), directory, copy) && copy == policy,
+                    "the description of a policy is a request that creates it");
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
+bool run_event_cursor(Bytes input) try {
+  const EventCursor cursor = decode_event_cursor(std::string(to_text(input)));
+  require_invariant(decode_event_cursor(encode_event_cursor(cursor)).positions == cursor.positions,
+                    "a cursor survives its encoding");
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
+std::vector<ByteVector> make_event_cursors() {
+  return {copy_bytes(to_bytes(encode_event_cursor({{{"control-0", 7, 300}, {"control-1", 9}}})))};
+}
+
+std::vector<ByteVector> make_policies() {
+  return {copy_bytes(to_bytes(R"({"rules": [{"relay": "a-0", "drain": true}, {"region": "b", "transit": false},
+{"link": ["b", "a"], "drain": false, "price": 250}]})"))};
+}
+
+std::vector<ByteVector> make_traces() {
+  return {copy_bytes(to_bytes("# uplink\r\n0\r\n2\n2\n\n\"35\";\n4000000000\n"))};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_format_targets() {
   return {{"ticket", run_ticket, make_tickets, 5000},
           {"grant", run_grant, [] { return std::vector<ByteVector>{make_sealed_grant()}; }, 2000},
+          {"probe_list", run_probe_list, make_probe_lists, 2000},
+          {"region_probe", run_region_probe, [] { return std::vector<ByteVector>{make_region_probe(7)}; }, 2000},
           {"ledger_batch", run_ledger_batch, make_ledger_inputs, 500},
+          {"policy", run_policy, make_policies, 5000},
+          {"event_cursor", run_event_cursor, make_event_cursors, 5000},
+          {"trace", run_trace, make_traces, 5000},
           {"scenario", run_scenario, make_scenarios, 2000}};
 }
 

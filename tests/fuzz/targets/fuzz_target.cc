@@ -15,6 +15,7 @@ std::vector<FuzzTarget> list_fuzz_targets() {
   targets.push_back(get_routing_target());
   targets.push_back(get_link_target());
   for (const FuzzTarget& target : list_mesh_targets()) targets.push_back(target);
+  for (const FuzzTarget& target : list_turn_targets()) targets.push_back(target);
   return targets;
 }
 

@@ -38,6 +38,7 @@ std::vector<FuzzTarget> list_message_targets();
 FuzzTarget get_routing_target();
 FuzzTarget get_link_target();
 std::vector<FuzzTarget> list_mesh_targets();
+std::vector<FuzzTarget> list_turn_targets();
 std::vector<FuzzTarget> list_fuzz_targets();
 
 }  // namespace wovenline

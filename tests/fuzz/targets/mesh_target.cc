@@ -14,7 +14,7 @@ namespace {
 
 constexpr RelayId kRelayCount = 3;
 constexpr MeshTime kWallTime{1'800'000'000s};
-// Long enough for the handshakes, mesh time and link state.
+// Long enough for the handshakes, clock probes and link state.
 constexpr Duration kStartUpDuration = 1500ms;
 constexpr Duration kFrameInterval = 20ms;
 constexpr uint32_t kFrameCount = 40;
@@ -72,7 +72,10 @@ class MeshSession {
                        [this, relay, start_time](DatagramSink& sink) {
                          relay->observe_wall_clock(network_.get_time(), kWallTime + (network_.get_time() - start_time),
                                                    2ms);
-                         return relay->poll(0, network_.get_time(), sink);
+                         // The worker runs again for what the coordinator posts.
+                         relay->poll(0, network_.get_time(), sink);
+                         const Instant timeout = relay->poll_coordinator(network_.get_time());
+                         return std::min(timeout, relay->poll(0, network_.get_time(), sink));
                        }});
   }
 

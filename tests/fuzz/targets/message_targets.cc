@@ -1,10 +1,14 @@
 // Sequences of messages from an authenticated peer, for state that a short session over the mesh does not reach.
 #include <cmath>
 
+#include "client/messages/message_channel.h"
+#include "clock/relay_clocks.h"
 #include "fuzz/targets/fuzz_target.h"
-#include "link/rate/region_pair_controller.h"
+#include "link/rate/trunk/region_pair_controller.h"
 #include "wire/header_compression.h"
-#include "wire/message_codec.h"
+#include "wire/load_report.h"
+#include "wire/peer_messages.h"
+#include "wire/relay_messages.h"
 
 namespace wovenline {
 namespace {
@@ -122,10 +126,97 @@ std::vector<ByteVector> make_header_contexts() {
   return {input};
 }
 
+// input is both a saved state and a series of probes.
+bool run_clock_probes(Bytes input) {
+  RelayClocks clocks({}, input, 16, Instant{1h}, {});
+  decode_clock_state(convert_released_clock_state(input), Instant{1h});
+  RelayClocks::Remote remote{2};
+  clocks.observe_wall_clock(Instant{1h}, MeshTime{1h}, 2ms);
+  return play_records(input, [&](Instant now, Bytes message) {
+    const std::optional<ClockProbe> probe = decode_message<ClockProbe>(message);
+    if (probe) clocks.receive_probe(now, remote, *probe);
+    clocks.observe_wall_clock(now, MeshTime{now.time_since_epoch()}, 2ms);
+    const LinkOffset offset = clocks.get_offset(now, remote);
+    require_invariant(offset.trusted.get_width() >= 0us && offset.proven.extend_to(offset.trusted) == offset.proven,
+                      "the trusted offset is a part of the proven one");
+    return offset.is_valid_at(now);
+  });
+}
+
+std::vector<ByteVector> make_clock_probes() {
+  ByteVector input;
+  for (Instant time{1h}; time < Instant{1h + 8s}; time += 1s) {
+    const ClockProbe probe{.reading = {5, time + 950ms, {0s, 2ms}},
+                           .echo_time = time,
+                           .hold_time = 900ms,
+                           .uses_kernel_report = true,
+                           .baseline = LinkDelays{50ms, 50ms},
+                           .baseline_lifetime = 1h};
+    append_record(input, 1s, encode_message(probe));
+  }
+  return {input};
+}
+
+bool run_data_packets(Bytes input) {
+  MessageChannel channel(true);
+  channel.select_peer(1);
+  DataMessageId result_count = 0;
+  return play_records(input, [&](Instant now, Bytes message) {
+    channel.queue_message(ByteVector(kMaxDataSegmentSize + 1));
+    channel.poll_packet(now);
+    const std::optional<DataPacket> packet = decode_message<DataPacket>(message);
+    if (packet) channel.receive_packet(now, *packet);
+    while (const std::optional<ByteVector> received = channel.pop_message())
+      require_invariant(!received->empty() && received->size() <= kMaxDataMessageSize, "a message has a valid size");
+    while (const std::optional<MessageResult> result = channel.pop_result())
+      require_invariant(result->id == ++result_count, "results are in order");
+    return packet.has_value();
+  });
+}
+
+std::vector<ByteVector> make_data_packets() {
+  ByteVector input;
+  for (uint32_t number = 0; number < 8; ++number)
+    append_record(input, 500ms,
+                  encode_message(DataPacket{2, DataSegment{number ^ 1, 0, number % 3 == 0, {1, 2}},
+                                            DataAcknowledgement{number, 2}}));
+  return {input};
+}
+
+template <typename Message>
+bool check_message(Bytes input) {
+  const std::optional<Message> message = decode_message<Message>(input);
+  if (!message) return false;
+  const ByteVector encoded = encode_message(*message);
+  const std::optional<Message> decoded = decode_message<Message>(encoded);
+  require_invariant(decoded && encode_message(*decoded) == encoded, "an accepted message has one stable encoding");
+  return true;
+}
+
+bool run_numbered_fields(Bytes input) {
+  return std::max({check_message<UplinkMessage>(input), check_message<DownlinkMessage>(input),
+                   check_message<PeerMessage>(input), check_message<RelayMessage>(input),
+                   check_message<LoadReport>(input), check_message<ControlUpdate>(input), check_message<Grant>(input)});
+}
+
+std::vector<ByteVector> make_numbered_fields() {
+  return {encode_message(DownlinkMessage{RelayList{{make_fuzz_contact(1), make_fuzz_contact(2)}}}),
+          encode_message(UplinkMessage{GrantUpdate{1, {64, 300}, {1, 2, 3}}}),
+          encode_message(LoadReport{.contact = make_fuzz_contact(1),
+                                    .cpu_load = 0.5,
+                                    .links = {{.neighbour = 2, .delay = 30ms}},
+                                    .routes = {{{1, 2}, 5}},
+                                    .active_calls = {{7}},
+                                    .ended_calls = {{.call_id = 8}}})};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_message_targets() {
-  return {{"trunk_reports", run_trunk_reports, make_trunk_reports, 200},
+  return {{"numbered_fields", run_numbered_fields, make_numbered_fields, 3000},
+          {"trunk_reports", run_trunk_reports, make_trunk_reports, 200},
+          {"clock_probes", run_clock_probes, make_clock_probes, 2000},
+          {"data_packets", run_data_packets, make_data_packets, 2000},
           {"header_contexts", run_header_contexts, make_header_contexts, 2000}};
 }
 

@@ -50,7 +50,7 @@ std::vector<RoutedMessage> record_exchange() {
   size_t delivered_count = 0;
   for (int tick = 0; tick < 4 * kTickCount; ++tick) {
     const Instant now = kStartTime + tick * kTickInterval;
-    if (tick == 3 * kTickCount) routers[2].begin_drain(now);
+    if (tick == 3 * kTickCount) routers[2].set_draining(now, true);
     for (collector.source = 1; collector.source <= kRelayCount; ++collector.source) {
       routers[collector.source - 1].poll(now, collector);
     }
