@@ -1,1 +1,1 @@
-wovenline_add_tests(clock unit wovenline_clock)
+wovenline_add_tests(clock unit wovenline_flow)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "clock/offset_interval.h"
+#include "wire/clock_translation.h"
+
+namespace wovenline {
+
+// A snapshot of a link's offset, the remote clock minus the local one, that translates packets until expiry_time.
+struct LinkOffset {
+  // Depends on no wall clock.
+  OffsetInterval proven;
+  // The part of proven that contains the offset if wall clocks are true, or if the link's delays are equal.
+  OffsetInterval trusted;
+  // How much better a receiver's bound from earlier packets may be. See ClockTranslation::margin.
+  Duration margin{};
+  // See ClockRateMonitor::get_rate_error.
+  double rate_error = 0;
+  // When the intervals held.
+  Instant time;
+  Instant expiry_time = kDistantPast;
+
+  bool is_valid_at(Instant now) const { return now < expiry_time; }
+
+  // Changes the target of translation from the remote clock to the local one.
+  void translate_to_local(Instant now, std::optional<ClockTranslation>& translation) const {
+    add_to_translation(now, -proven.max, proven.max - trusted.max, translation);
+  }
+  // Changes the target of translation from the local clock to the remote one.
+  void translate_to_remote(Instant now, std::optional<ClockTranslation>& translation) const {
+    add_to_translation(now, proven.min, trusted.min - proven.min, translation);
+  }
+
+ private:
+  void add_to_translation(Instant now, Duration min_offset, Duration credit,
+                          std::optional<ClockTranslation>& translation) const {
+    if (!is_valid_at(now)) translation.reset();
+    if (!translation) return;
+    Duration drift = get_max_relative_drift(now - time);
+    if (rate_error > 0) {
+      drift += from_seconds(rate_error * to_seconds(std::chrono::abs(now - time)));
+      translation->has_rate_error = true;
+    }
+    translation->add_link(min_offset - drift, credit, margin);
+  }
+};
+
+}  // namespace wovenline

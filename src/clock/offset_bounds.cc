@@ -1,0 +1,61 @@
+#include "clock/offset_bounds.h"
+
+namespace wovenline {
+namespace {
+
+// Jitter changes a bound by about this much, so a shorter standstill is not told apart from it.
+constexpr Duration kJitterTolerance = 2ms;
+// The first exchanges of a link are often delayed, and a new call waits for better ones.
+constexpr Duration kInitialPeriod = 1s;
+
+}  // namespace
+
+void OffsetBounds::add_exchange(const ClockExchange& exchange) {
+  const Instant now = exchange.reply_time;
+  const OffsetInterval sample = exchange.get_sample();
+  if (!bounds_) {
+    if (sample.get_width() < 0us) return;
+    bounds_ = {sample, now};
+    min_round_trip_time_ = sample.get_width();
+    start_time_ = now;
+    return;
+  }
+  const OffsetInterval previous = bounds_->get_offset_at(now);
+  update_round_trip_time(exchange, previous);
+  OffsetInterval next = previous.overlaps(sample) ? previous.intersect_with(sample) : sample;
+  // With jitter, the least delays of the two directions come from different exchanges, and add up to slightly less.
+  if (next.get_width() < min_round_trip_time_ - std::min(min_round_trip_time_ / 8, 2 * kJitterTolerance)) {
+    next.min = std::max(std::min(next.min, sample.max - min_round_trip_time_), sample.min);
+    next.max = std::max(next.max, sample.min + min_round_trip_time_);
+  }
+  if (next.min < previous.min - kJitterTolerance || next.max > previous.max + kJitterTolerance) {
+    if (now - move_time_ >= kExchangeLifetime) bounds_before_move_ = *bounds_;
+    // A remote standstill ended before the request arrived, and a local one before the reply did.
+    move_time_ = next.min < previous.min ? std::min(exchange.request_time + sample.get_width(), now) : now;
+  }
+  bounds_ = {next, now};
+}
+
+// A standstill of the local clock shortens the round trip that contains it, and improves only the lower bound.
+void OffsetBounds::update_round_trip_time(const ClockExchange& exchange, const OffsetInterval& previous) {
+  const OffsetInterval sample = exchange.get_sample();
+  // The least round trip follows a longer route as fast as drift widens one bound.
+  const Duration known = min_round_trip_time_ + get_max_relative_drift(exchange.reply_time - bounds_->time);
+  const bool is_independent = exchange.request_time >= independent_exchange_.reply_time;
+  Duration plausible = known - kJitterTolerance;
+  // A shorter route improves the upper bound by about half of its gain.
+  if (is_independent || !needs_confirmation_) plausible -= 3 * std::max(previous.max - sample.max, 0us);
+  if (is_independent)
+    plausible = std::min(plausible, independent_exchange_.get_sample().get_width() - kJitterTolerance);
+  if (exchange.request_time - start_time_ < kInitialPeriod) plausible = 0us;
+  needs_confirmation_ = sample.get_width() < plausible - kJitterTolerance;
+  if (is_independent || needs_confirmation_) independent_exchange_ = exchange;
+  min_round_trip_time_ = std::clamp(sample.get_width(), std::max(plausible, 0us), known);
+}
+
+Duration OffsetBounds::get_recent_move(Instant now, Duration max_age) const {
+  if (!bounds_ || now - move_time_ >= max_age) return {};
+  return bounds_before_move_.get_offset_at(now).get_displacement_to(bounds_->get_offset_at(now));
+}
+
+}  // namespace wovenline

@@ -1,0 +1,231 @@
+#include "clock/relay_clocks.h"
+
+namespace wovenline {
+namespace {
+
+// An idle lane polls once a second, on a grid of 100 ms.
+constexpr Duration kProbeInterval = 900ms;
+// The first exchanges follow each other at once, because the least delayed of several gives the bound.
+constexpr int kFastExchangeCount = 2;
+// A trunk whose offset expires within kExpiryMargin asks for a reply at this interval.
+constexpr Duration kUrgentProbeInterval = 300ms;
+constexpr Duration kExpiryMargin = 1200ms;
+// Outlasts several lost probes.
+constexpr Duration kProbeLifetime = 6s;
+constexpr Duration kStartupTimeout = 2s;
+// A shorter standstill is within the error bounds of two kernels.
+constexpr Duration kMinStandstill = 4ms;
+
+bool needs_reply(Instant now, const LinkClock& clock) {
+  return clock.get_bounds().needs_confirmation() || !clock.get_offset(now).is_valid_at(now + kExpiryMargin);
+}
+
+// Returns report with only the steps since known_step, and updates known_step.
+WallClockReport extract_new_steps(WallClockReport report, OffsetInterval& known_step) {
+  const OffsetInterval sum{report.min_step, report.max_step};
+  const OffsetInterval new_step = sum.overlaps(known_step) ? OffsetInterval{} : sum - known_step;
+  known_step = sum;
+  report.min_step = new_step.min;
+  report.max_step = new_step.max;
+  return report;
+}
+
+}  // namespace
+
+RelayClockReading HostClockSnapshot::create_reading(Instant now) const {
+  RelayClockReading result{reading.clock_id, now, reading.report};
+  if (result.report.max_error) *result.report.max_error += get_max_drift(now - reading.time);
+  return result;
+}
+
+RelayClocks::RelayClocks(const RelayClocksConfig& config, Bytes saved_state, uint32_t new_clock_id, Instant now,
+                         MeshTime wall_time)
+    : config_(config) {
+  const ClockState state = decode_clock_state(saved_state, now);
+  // An ID of 28 bits takes four bytes in a message.
+  snapshot_.reading.clock_id = state.clock_id != 0 ? state.clock_id : std::max(new_clock_id >> 4, 1U);
+  host_ = state.host;
+  for (const TrunkClockState& trunk : state.trunks) trunks_[trunk.neighbour] = {trunk};
+  ready_time_ = config.expects_neighbours && trunks_.empty() ? now + kStartupTimeout : kDistantPast;
+  host_.access_kernel().add_reading(now, wall_time, std::nullopt, {});
+  snapshot_.reading.time = now;
+  snapshot_.reading.report.offset = host_.get_report(now).offset;
+}
+
+void RelayClocks::observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> error_bound) {
+  const std::scoped_lock lock(mutex_);
+  host_.access_kernel().add_reading(now, wall_time, error_bound, config_.min_wall_clock_error);
+  std::erase_if(trunks_, [now](const auto& entry) { return now - entry.second.receive_time > kWallClockDistrustTime; });
+  update_snapshot(now);
+}
+
+void RelayClocks::update_snapshot(Instant now) {
+  std::vector<OffsetInterval> reports;
+  for (const auto& [neighbour, trunk] : trunks_) {
+    const std::optional<OffsetInterval> offset = trunk.clock.get_bounds().get_interval(now);
+    if (offset && trunk.kernel_report && now - trunk.kernel_report->time < kProbeLifetime &&
+        !trunk.clock.has_rate_error()) {
+      reports.push_back(trunk.kernel_report->get_offset_at(now) + *offset);
+    }
+  }
+  host_.select_report(now, std::move(reports));
+  snapshot_.reading.time = now;
+  snapshot_.reading.report = host_.get_report(now);
+  if (!config_.trusts_wall_clock) snapshot_.reading.report.max_error.reset();
+  snapshot_.condition = find_condition(now);
+}
+
+ClockCondition RelayClocks::find_condition(Instant now) const {
+  size_t trunk_count = 0;
+  size_t wrong_rate_count = 0;
+  size_t contradiction_count = 0;
+  for (const auto& [neighbour, trunk] : trunks_) {
+    if (now - trunk.receive_time >= kProbeLifetime) continue;
+    ++trunk_count;
+    wrong_rate_count += trunk.clock.has_rate_error();
+    contradiction_count += trunk.clock.get_claim().is_report_contradicted();
+  }
+  if (2 * wrong_rate_count > trunk_count) return ClockCondition::kWrongRate;
+  if (!config_.trusts_wall_clock) return ClockCondition::kHealthy;
+  if (host_.is_kernel_contradicted() || 2 * contradiction_count > trunk_count) return ClockCondition::kContradicted;
+  return snapshot_.is_precise() ? ClockCondition::kHealthy : ClockCondition::kImprecise;
+}
+
+HostClockSnapshot RelayClocks::get_snapshot() const {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
+}
+
+ByteVector RelayClocks::save_state() const {
+  std::unique_lock lock(mutex_);
+  ClockState state{snapshot_.reading.clock_id, snapshot_.reading.time, host_};
+  for (const auto& [neighbour, trunk] : trunks_) state.trunks.push_back(static_cast<const TrunkClockState&>(trunk));
+  lock.unlock();
+  return encode_clock_state(state);
+}
+
+const RelayClocks::Trunk* RelayClocks::find_trunk(const Remote& remote) const {
+  const auto entry = trunks_.find(remote.neighbour);
+  const bool is_current =
+      remote.clock_id != 0 && entry != trunks_.end() && entry->second.remote_clock_id == remote.clock_id;
+  return is_current ? &entry->second : nullptr;
+}
+
+std::optional<ClockProbe> RelayClocks::poll_probe(Instant now, const Remote& remote) {
+  const std::scoped_lock lock(mutex_);
+  // Without an echo, which could be of the neighbour's earlier clock.
+  if (find_trunk(remote) == nullptr) return create_probe(now);
+  Trunk& trunk = trunks_[remote.neighbour];
+  const Duration elapsed = now - trunk.probe_time;
+  if (elapsed < kUrgentProbeInterval || (elapsed < kProbeInterval && !needs_reply(now, trunk.clock)))
+    return std::nullopt;
+  return create_probe(now, trunk);
+}
+
+ClockProbe RelayClocks::create_probe(Instant now) const {
+  ClockProbe probe{.reading = snapshot_.create_reading(now), .requests_reply = true};
+  const Instant snapshot_time = snapshot_.reading.time;
+  const std::optional<OffsetInterval> kernel_report = host_.get_kernel_report(snapshot_time);
+  if (!kernel_report || !config_.trusts_wall_clock) return probe;
+  probe.uses_kernel_report = to_interval(to_report(*kernel_report)) == to_interval(snapshot_.reading.report);
+  if (!probe.uses_kernel_report)
+    probe.kernel_report = to_report(kernel_report->widen_by(get_max_drift(now - snapshot_time)));
+  return probe;
+}
+
+ClockProbe RelayClocks::create_probe(Instant now, Trunk& trunk) {
+  trunk.probe_time = now;
+  // Another worker may have received a probe after this one read its clock.
+  now = std::max(now, trunk.receive_time);
+  ClockProbe probe = create_probe(now);
+  probe.requests_reply = trunk.exchange_count < kFastExchangeCount || needs_reply(now, trunk.clock);
+  if (trunk.remote_send_time && now - trunk.receive_time < kProbeLifetime) {
+    probe.echo_time = trunk.remote_send_time;
+    probe.hold_time = now - trunk.receive_time;
+  }
+  if (const std::optional<LinkBaseline>& baseline = trunk.clock.get_claim().get_baseline()) {
+    probe.baseline = baseline->delays;
+    probe.baseline_lifetime = baseline->expiry_time - now;
+  }
+  return probe;
+}
+
+// A clock that the trunk has not measured inherits the baseline that either end has.
+RelayClocks::Trunk& RelayClocks::select_trunk(Instant now, RelayId neighbour, const ClockProbe& probe) {
+  Trunk& trunk = trunks_[neighbour];
+  if (trunk.remote_clock_id != probe.reading.clock_id) {
+    const std::optional<LinkBaseline> baseline = trunk.clock.create_baseline();
+    trunk = {{neighbour, probe.reading.clock_id, now}};
+    if (baseline) trunk.clock.set_baseline(*baseline);
+  }
+  if (probe.baseline && !trunk.clock.get_claim().get_last_report()) {
+    trunk.clock.set_baseline({{probe.baseline->outgoing, probe.baseline->incoming, probe.baseline->excess_error},
+                              now + std::min(probe.baseline_lifetime, kWallClockDistrustTime)});
+  }
+  return trunk;
+}
+
+std::optional<ClockProbe> RelayClocks::receive_probe(Instant now, Remote& remote, const ClockProbe& probe) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_outdated_session = remote.clock_id != 0 && find_trunk(remote) == nullptr;
+  if (probe.reading.clock_id == 0 || (is_outdated_session && trunks_.contains(remote.neighbour))) return std::nullopt;
+  remote.clock_id = probe.reading.clock_id;
+  Trunk& trunk = select_trunk(now, remote.neighbour, probe);
+  const bool needed_confirmation = trunk.clock.get_bounds().needs_confirmation();
+  if (probe.reading.time >= trunk.remote_send_time) {
+    trunk.remote_send_time = probe.reading.time;
+    trunk.receive_time = now;
+    if (probe.echo_time) add_exchange(now, trunk, probe, *probe.echo_time);
+  }
+  const bool starts_confirmation = !needed_confirmation && trunk.clock.get_bounds().needs_confirmation();
+  if (!probe.requests_reply && !starts_confirmation) return std::nullopt;
+  ClockProbe reply = create_probe(now, trunk);
+  // Replies must not answer each other without end, whatever the round trip.
+  reply.requests_reply = trunk.exchange_count < kFastExchangeCount || starts_confirmation || !probe.echo_time;
+  return reply;
+}
+
+void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time) {
+  const Instant remote_time = probe.reading.time;
+  const ClockExchange exchange{request_time, now, {remote_time - now, remote_time - probe.hold_time - request_time}};
+  const std::optional<OffsetInterval> expected = trunk.clock.get_bounds().get_interval(now);
+  const bool has_stood_still =
+      expected && exchange.offset.min > expected->max + kMinStandstill && !trunk.clock.has_rate_error();
+  if (has_stood_still) {
+    host_.record_standstill();
+    // The other trunks may still have the earlier offset.
+    for (auto& [neighbour, other] : trunks_) other.kernel_report.reset();
+  }
+  trunk.exchange_count = std::min(trunk.exchange_count + 1, kFastExchangeCount);
+  trunk.clock.add_exchange(exchange);
+
+  const bool had_kernel_report = trunk.kernel_report.has_value();
+  const std::optional<OffsetInterval> kernel_report =
+      to_interval(probe.uses_kernel_report ? probe.reading.report : probe.kernel_report.value_or(WallClockReport{}));
+  trunk.kernel_report.reset();
+  // A probe that waited in the socket shows only a part of a standstill.
+  if (kernel_report && !trunk.clock.get_bounds().needs_confirmation())
+    trunk.kernel_report = {*kernel_report, std::min(request_time + probe.hold_time, now)};
+  if (trunk.kernel_report && !had_kernel_report) update_snapshot(now);
+  const WallClockReport local_report = snapshot_.create_reading(now).report;
+  if (local_report.max_error && probe.reading.report.max_error) {
+    trunk.clock.add_reports(extract_new_steps(local_report, trunk.local_step),
+                            extract_new_steps(probe.reading.report, trunk.remote_step));
+  }
+  ready_time_.store(kDistantPast, std::memory_order_relaxed);
+}
+
+LinkOffset RelayClocks::get_offset(Instant now, const Remote& remote) const {
+  const std::scoped_lock lock(mutex_);
+  const Trunk* trunk = find_trunk(remote);
+  return trunk != nullptr ? trunk->clock.get_offset(now) : LinkOffset{};
+}
+
+Duration RelayClocks::estimate_outgoing_delay(Instant now, RelayId neighbour, Duration round_trip_time) const {
+  const std::scoped_lock lock(mutex_);
+  const auto trunk = trunks_.find(neighbour);
+  return trunk != trunks_.end() ? trunk->second.clock.estimate_outgoing_delay(now, round_trip_time)
+                                : round_trip_time / 2;
+}
+
+}  // namespace wovenline

@@ -1,0 +1,96 @@
+// All that a relay knows about time: its host's clock, and the offset to each neighbour's.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "clock/clock_state.h"
+#include "wire/clock_condition.h"
+
+namespace wovenline {
+
+struct RelayClocksConfig {
+  // The least error that the kernel's report claims.
+  Duration min_wall_clock_error{};
+  // If false, the relay reports no UTC, so the proofs of its links depend on causality alone.
+  bool trusts_wall_clock = true;
+  // If true, a relay without a saved state waits for a neighbour before it is ready.
+  bool expects_neighbours = false;
+};
+
+// A copy of the host's state that a thread reads without a lock.
+struct HostClockSnapshot {
+  RelayClockReading reading;
+  ClockCondition condition = ClockCondition::kHealthy;
+
+  RelayClockReading create_reading(Instant now) const;
+  // A rough UTC, which proves no deadline.
+  MeshTime estimate_time(Instant now) const { return MeshTime{now.time_since_epoch() + reading.report.offset}; }
+  // The width of the report, or kMaxReportWidth without one.
+  Duration get_uncertainty() const { return 2 * reading.report.max_error.value_or(kMaxReportWidth / 2); }
+  // Whether the report fits the part of the deadline that routing leaves to the clocks.
+  bool is_precise() const { return get_uncertainty() <= 80ms; }
+};
+
+// Thread-safe. The lanes of a trunk share its clock, whichever workers they are on; each locks a few times a second,
+// and translates packets with a LinkOffset of its own.
+class RelayClocks {
+ public:
+  // saved_state is from save_state, or empty. new_clock_id is random.
+  RelayClocks(const RelayClocksConfig& config, Bytes saved_state, uint32_t new_clock_id, Instant now,
+              MeshTime wall_time);
+
+  // Called a few times a second. error_bound is absent unless the kernel reports the wall clock as synchronized.
+  void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> error_bound);
+  HostClockSnapshot get_snapshot() const;
+  // False until a neighbour has answered, or has had time to.
+  bool is_ready(Instant now) const { return now >= ready_time_.load(std::memory_order_relaxed); }
+  ByteVector save_state() const;
+
+  // The other end of one session of a lane. clock_id is from that session's first probe, and 0 before it.
+  struct Remote {
+    RelayId neighbour = kNoRelay;
+    uint32_t clock_id = 0;
+  };
+
+  // Returns a probe if the trunk is due for one, or remote has not named its clock.
+  std::optional<ClockProbe> poll_probe(Instant now, const Remote& remote);
+  // Sets remote.clock_id. Returns a probe that is to be sent back at once.
+  std::optional<ClockProbe> receive_probe(Instant now, Remote& remote, const ClockProbe& probe);
+  // Invalid until the clock of remote has been measured.
+  LinkOffset get_offset(Instant now, const Remote& remote) const;
+  // See LinkClock::estimate_outgoing_delay.
+  Duration estimate_outgoing_delay(Instant now, RelayId neighbour, Duration round_trip_time) const;
+
+ private:
+  struct Trunk : TrunkClockState {
+    Instant probe_time = kDistantPast;
+    // The reading.time of the neighbour's last probe.
+    std::optional<Instant> remote_send_time;
+    int exchange_count = 0;
+    // UTC minus the neighbour's clock, by its kernel.
+    std::optional<UtcInterval> kernel_report;
+    // The sum of each end's steps in the last reports that clock received.
+    OffsetInterval local_step;
+    OffsetInterval remote_step;
+  };
+
+  // nullptr if the neighbour has named another clock since.
+  const Trunk* find_trunk(const Remote& remote) const;
+  Trunk& select_trunk(Instant now, RelayId neighbour, const ClockProbe& probe);
+  void add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time);
+  ClockProbe create_probe(Instant now) const;
+  ClockProbe create_probe(Instant now, Trunk& trunk);
+  void update_snapshot(Instant now);
+  ClockCondition find_condition(Instant now) const;
+
+  const RelayClocksConfig config_;
+  std::atomic<Instant> ready_time_;
+  mutable std::mutex mutex_;
+  HostClock host_;
+  HostClockSnapshot snapshot_;
+  std::map<RelayId, Trunk> trunks_;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,36 @@
+#include "flow/bundle_classifier.h"
+
+#include <algorithm>
+
+#include "wire/turn_framing.h"
+
+namespace wovenline {
+namespace {
+
+// 110 packets a second and 1.1 times the admitted rate, of the 125 and 1.25 that a policer tolerates.
+constexpr Duration kAudioLayerInterval = 9090us;
+constexpr double kAudioRateFactor = 1.1;
+// A third of the burst that a policer tolerates. Under loss, the feedback on video alone exceeds what audio leaves.
+constexpr Duration kMaxRtcpBacklog = 200ms;
+// Holds a flight of the handshake. A busy data channel exceeds it.
+constexpr Duration kMaxDtlsBacklog = 400ms;
+// Beyond this the policer drops audio, which therefore takes no room.
+constexpr Duration kMaxBacklog = 600ms;
+
+}  // namespace
+
+Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s) {
+  if (!is_audio(now, datagram)) return Layer::kVideo0;
+  const DataRate rate = DataRate::from_kbit_s(audio_kbit_s * kAudioRateFactor);
+  const Duration duration = std::max(kAudioLayerInterval, audio_kbit_s > 0 ? rate.get_time_for(datagram.size()) : 0us);
+  audio_busy_time_ = std::clamp(audio_busy_time_, now, now + kMaxBacklog) + duration;
+  return Layer::kAudio;
+}
+
+bool BundleClassifier::is_audio(Instant now, Bytes datagram) const {
+  if (is_rtp_or_rtcp(datagram) && !is_rtcp_type(get_payload_type(datagram)))
+    return audio_payload_types_.has_type(get_payload_type(datagram));
+  return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : kMaxRtcpBacklog);
+}
+
+}  // namespace wovenline

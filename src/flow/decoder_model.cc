@@ -1,0 +1,114 @@
+#include "flow/decoder_model.h"
+
+#include <numeric>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+constexpr Duration kMinFreezeDuration = 500ms;
+// A requested key frame is rarely sent sooner than this, so it repairs a gap in that time too.
+constexpr Duration kRequestDelay = 100ms;
+// A round trip of the longest call, and some frames.
+constexpr Duration kRequestTimeout = 1s;
+
+}  // namespace
+
+void DecoderModel::record_delivery(Instant send_time, Layer layer, PacketIndex index, FrameFlags flags) {
+  LayerState& state = layers_[to_index(layer)];
+  const DeliveredPacket packet{index, send_time, flags};
+  activity_time_ = std::max(activity_time_, send_time);
+  if (index == state.next_index.value_or(index)) {
+    decode_packet(to_index(layer), packet);
+    decode_waiting_packets(to_index(layer));
+  } else if (index > state.next_index) {
+    state.waiting_packets.insert(std::ranges::upper_bound(state.waiting_packets, index, {}, &DeliveredPacket::index),
+                                 packet);
+  }
+}
+
+void DecoderModel::decode_packet(size_t layer_index, const DeliveredPacket& packet) {
+  LayerState& state = layers_[layer_index];
+  state.next_index = packet.index + 1;
+  state.is_decodable |= packet.flags.starts_key_frame || key_frame_source_ == KeyFrameSource::kNone;
+  if (packet.flags.starts_key_frame && packet.send_time >= state.request_time) {
+    state.request_time = kDistantPast;
+    state.next_request_time = kNever;
+  }
+  if (!packet.flags.ends_frame || !state.is_decodable) return;
+  if (!std::exchange(state.is_continuous, true)) finish_freeze(packet.send_time);
+  if (picture_time_ != kNever && packet.send_time < picture_time_) return;
+  picture_time_ = packet.send_time;
+  shown_layer_index_ = layer_index;
+}
+
+void DecoderModel::decode_waiting_packets(size_t layer_index) {
+  LayerState& state = layers_[layer_index];
+  auto packet = state.waiting_packets.begin();
+  for (; packet != state.waiting_packets.end() && packet->index == state.next_index; ++packet)
+    decode_packet(layer_index, *packet);
+  state.waiting_packets.erase(state.waiting_packets.begin(), packet);
+}
+
+unsigned DecoderModel::expire_gaps(Instant now) {
+  const auto starts_key_frame = [](const DeliveredPacket& packet) { return packet.flags.starts_key_frame; };
+  unsigned layer_mask = 0;
+  for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
+    LayerState& state = layers_[layer_index];
+    // A missing packet was sent no later than the one that follows it.
+    while (!state.waiting_packets.empty() && now - state.waiting_packets.front().send_time > kDeliveryDeadline) {
+      const DeliveredPacket& next = state.waiting_packets.front();
+      if (next.send_time >= state.request_time && std::ranges::none_of(state.waiting_packets, starts_key_frame))
+        state.next_request_time =
+            next.send_time < state.request_time + kRequestDelay ? state.request_time + kRequestTimeout : now;
+      state.next_index = next.index;
+      state.is_decodable = state.is_continuous = false;
+      has_unmarked_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;
+      decode_waiting_packets(layer_index);
+    }
+    if (now >= state.next_request_time) layer_mask |= 1U << layer_index;
+  }
+  return layer_mask;
+}
+
+void DecoderModel::record_sender_report(Instant send_time, const PeerReport& report,
+                                        const ReceptionCounters& counters) {
+  key_frame_source_ = report.key_frame_source;
+  if (send_time < activity_time_) return;
+  const uint32_t packet_count = std::accumulate(report.sent_counts.begin() + 1, report.sent_counts.end(), 0U);
+  const bool has_video = sum_video_rates(report.rates_kbit_s) != DataRate{};
+  if (std::exchange(reported_packet_count_, packet_count) != packet_count || has_video) activity_time_ = send_time;
+  const LayerState& shown = layers_[shown_layer_index_];
+  if (shown.is_continuous && shown.next_index > counters.get_highest_index(kAllLayers[shown_layer_index_]))
+    picture_time_ = std::max(picture_time_, send_time);
+  if (!has_video) stop_video(send_time);
+}
+
+void DecoderModel::record_key_frame_request(Instant now, Layer layer) {
+  layers_[to_index(layer)].request_time = now;
+  layers_[to_index(layer)].next_request_time = kNever;
+}
+
+void DecoderModel::stop_video(Instant end_time) {
+  finish_freeze(std::min(end_time, activity_time_));
+  picture_time_ = kNever;
+}
+
+Duration DecoderModel::get_freeze_duration(Instant time) const {
+  return picture_time_ != kNever && time - picture_time_ > kMinFreezeDuration ? time - picture_time_ : 0us;
+}
+
+void DecoderModel::finish_freeze(Instant time) {
+  const Duration duration = get_freeze_duration(time);
+  freeze_count_ += duration > 0us;
+  freeze_duration_ += duration;
+}
+
+void DecoderModel::add_freeze_counts(Instant end_time, bool is_in_outage, ReceptionCounts& counts) const {
+  const Duration open_duration = get_freeze_duration(is_in_outage ? end_time : std::min(end_time, activity_time_));
+  counts.video_freeze_count += freeze_count_ + (open_duration > 0us);
+  counts.video_freeze_ms += (freeze_duration_ + open_duration) / 1ms;
+  counts.are_freezes_estimated |= has_unmarked_loss_ || (is_in_outage && open_duration > 0us);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,73 @@
+// Follows a decoder of the delivered video: it counts freezes, and finds the layers that need a key frame. A frame is
+// decodable if it and all since the last key frame of its layer were delivered whole.
+#pragma once
+
+#include <vector>
+
+#include "flow/reception_counters.h"
+#include "wire/peer_report.h"
+
+namespace wovenline {
+
+struct FrameFlags {
+  bool starts_key_frame = false;
+  bool ends_frame = true;
+};
+
+// Except for now, all times are send times on the local clock.
+class DecoderModel {
+ public:
+  void record_delivery(Instant send_time, Layer layer, PacketIndex index, FrameFlags flags);
+  // counters include report.
+  void record_sender_report(Instant send_time, const PeerReport& report, const ReceptionCounters& counters);
+  // No video was due after end_time.
+  void stop_video(Instant end_time);
+  // The next packets have the indexes of another sending instance.
+  void restart_layers() { layers_ = {}; }
+  // Gives up the missing packets whose deadline has passed. Returns a bit for each layer that needs a key frame now.
+  unsigned expire_gaps(Instant now);
+  // A key frame that is requested at now repairs all earlier gaps.
+  void record_key_frame_request(Instant now, Layer layer);
+
+  // Includes the freeze that lasts at end_time. With is_in_outage, the sender is taken to have sent video until then.
+  void add_freeze_counts(Instant end_time, bool is_in_outage, ReceptionCounts& counts) const;
+
+ private:
+  struct DeliveredPacket {
+    PacketIndex index = 0;
+    Instant send_time;
+    FrameFlags flags;
+  };
+  struct LayerState {
+    std::optional<PacketIndex> next_index;
+    // Those after a missing packet, by index. They leave within a deadline, in which DuplicateFilter bounds them.
+    std::vector<DeliveredPacket> waiting_packets;
+    bool is_decodable = true;
+    // No packet was lost since the last decodable frame.
+    bool is_continuous = false;
+    Instant request_time = kDistantPast;
+    // Set by a gap that the last request may not repair.
+    Instant next_request_time = kNever;
+  };
+
+  void decode_packet(size_t layer_index, const DeliveredPacket& packet);
+  void decode_waiting_packets(size_t layer_index);
+  // Zero unless the picture has stood still for long enough at time.
+  Duration get_freeze_duration(Instant time) const;
+  void finish_freeze(Instant time);
+
+  std::array<LayerState, kLayerCount> layers_;
+  KeyFrameSource key_frame_source_ = KeyFrameSource::kNone;
+  // The layer of the last decodable frame.
+  size_t shown_layer_index_ = 0;
+  // The picture was up to date until this time. kNever while there is no video.
+  Instant picture_time_ = kNever;
+  // The last time at which the sender is known to have had video, and its count of video packets then.
+  Instant activity_time_ = kDistantPast;
+  uint32_t reported_packet_count_ = 0;
+  uint32_t freeze_count_ = 0;
+  Duration freeze_duration_{};
+  bool has_unmarked_loss_ = false;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,307 @@
+// Restarts, reboots and partitions with false wall clocks. Each second, new calls cross every trunk in both directions.
+// They have no history and almost no access delay, so that nothing hides an error of a trunk from the fixture's check.
+#include <gtest/gtest-spi.h>
+
+#include "clock/clock_network.h"
+#include "support/expected_failure.h"
+
+namespace wovenline {
+namespace {
+
+constexpr std::array<Duration, 10> kWallClockErrors{8ms, -8ms, 30ms, -30ms, 120ms, -120ms, 300ms, -300ms, 1h, -1h};
+constexpr double kHealthyCostMs = 11;
+// The default round trip with its jitter, and the neighbour's own error.
+constexpr double kRoundTripCostMs = 182;
+
+// Release 0.2.1 passes each of these steps. Remove the call with its fix; see journal/test-review-wire-3.md.
+void run_known_failure(std::string_view description, const std::function<void()>& run_step) {
+  testing::TestPartResultArray failures;
+  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+  run_step();
+  report_expected_failure(failures.size() > 0, description);
+}
+
+class FalseKernelTest : public ClockNetworkTest {
+ protected:
+  // The first region has the lower host indexes.
+  void add_two_regions(size_t first_count, size_t second_count) {
+    first_count_ = first_count;
+    add_hosts(first_count + second_count);
+    for (size_t second = 1; second < hosts.size(); ++second) {
+      for (size_t first = 0; first < second; ++first) set_link(first, second, {250us});
+    }
+    set_region_delays(120ms, 40ms);
+  }
+  void set_trunk_delays(size_t first, size_t second, Duration forward, Duration reverse) {
+    set_link(first, second, {forward, reverse, 5ms});
+    trunks_[{first, second}] = {forward, reverse};
+  }
+  void set_region_delays(Duration forward, Duration reverse) {
+    for (size_t first = 0; first < first_count_; ++first) {
+      for (size_t second = first_count_; second < hosts.size(); ++second)
+        set_trunk_delays(first, second, forward, reverse);
+    }
+  }
+  void cut_link(size_t first, size_t second) {
+    set_link(first, second, {24h});
+    trunks_.erase({first, second});
+  }
+  void reboot_with_error(std::initializer_list<size_t> host_indexes, Duration error) {
+    for (const size_t index : host_indexes) {
+      hosts[index].wall_error = error;
+      reboot_host(index);
+    }
+  }
+
+  // Returns by how many milliseconds a proven age of the last second exceeds the longer delay of its trunk. The shorter
+  // direction always pays half of the asymmetry, which makes no call unprovable.
+  double run_calls(std::chrono::seconds duration) {
+    Duration cost{};
+    for (; duration > 0s && !HasFailure(); duration -= 1s) cost = run_one_second();
+    return to_milliseconds(cost);
+  }
+
+ private:
+  Duration run_one_second() {
+    // Each with the amount by which the opposite direction is longer.
+    std::vector<std::pair<Call*, Duration>> calls;
+    for (const auto& [ends, delays] : trunks_) {
+      const Duration longer_delay = std::max(delays.forward, delays.reverse);
+      calls.emplace_back(&add_call({ends.first, ends.second}), longer_delay - delays.forward);
+      calls.emplace_back(&add_call({ends.second, ends.first}), longer_delay - delays.reverse);
+    }
+    for (const auto& [call, slack] : calls) call->sender.access = call->receiver.access = {100us};
+    run_for(600ms);
+    // No packet may be in flight at a reboot, because the fixture has no sessions that would drop it.
+    for (const auto& [call, slack] : calls) call->route.clear();
+    run_for(400ms);
+    Duration cost{};
+    for (const auto& [call, slack] : calls) cost = std::max(cost, call->cost.value_or(1h) - slack);
+    return cost;
+  }
+
+  size_t first_count_ = 0;
+  std::map<std::pair<size_t, size_t>, TestDelays> trunks_;
+};
+
+class WallClockErrorTest : public FalseKernelTest, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Errors, WallClockErrorTest, testing::ValuesIn(kWallClockErrors));
+
+TEST_P(WallClockErrorTest, AllRelaysRestartWithWrongWallClocksAndOtherRoutes) {
+  add_two_regions(1, 2);
+  run_calls(10s);
+  set_region_delays(40ms, 120ms);
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    hosts[index].wall_error = index == 0 ? GetParam() : -GetParam();
+    restart_relay(index);
+  }
+  EXPECT_LE(run_calls(10s), 15);
+}
+
+TEST_P(WallClockErrorTest, RegionRebootsWithWrongWallClocks) {
+  add_two_regions(1, 2);
+  run_calls(30s);
+  reboot_with_error({1, 2}, GetParam());
+  EXPECT_LE(run_calls(153s), std::min(kRoundTripCostMs, 4 * std::abs(to_milliseconds(GetParam())) + 30));
+  for (Host& host : hosts) host.wall_error = 0s;
+  EXPECT_LE(run_calls(30s), kHealthyCostMs);
+}
+
+TEST_P(WallClockErrorTest, RegionRebootsWithUnsynchronizedKernels) {
+  add_two_regions(1, 2);
+  run_calls(30s);
+  hosts[1].error_bound = hosts[2].error_bound = std::nullopt;
+  reboot_with_error({1, 2}, GetParam());
+  EXPECT_LE(run_calls(153s), kRoundTripCostMs);
+}
+
+// The parameters are the new delays and the wall clock's error.
+class RouteChangeTest : public FalseKernelTest,
+                        public testing::WithParamInterface<std::tuple<std::pair<int, int>, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, RouteChangeTest,
+                         testing::Combine(testing::Values(std::pair(330, 3), std::pair(3, 330), std::pair(40, 120),
+                                                          std::pair(330, 330)),
+                                          testing::Values(0, 25, -25, 300, -300)));
+
+TEST_P(RouteChangeTest, RebootDuringRouteChangeKeepsTrueTime) {
+  const auto [delays_ms, error_ms] = GetParam();
+  add_two_regions(1, 1);
+  run_calls(60s);
+  set_region_delays(delays_ms.first * 1ms, delays_ms.second * 1ms);
+  reboot_with_error({1}, error_ms * 1ms);
+  run_calls(30s);
+  set_region_delays(120ms, 40ms);
+  hosts[1].wall_error = 0s;
+  EXPECT_LE(run_calls(60s), kHealthyCostMs);
+}
+
+TEST_F(FalseKernelTest, BaselineFromBeforeARouteChangeDoesNotConfirmAnErrorOfTheSameSize) {
+  add_two_regions(1, 1);
+  run_calls(12s);
+  set_region_delays(300ms, 220ms);
+  run_calls(4s);
+  reboot_with_error({1}, -180ms);
+  run_calls(20s);
+  hosts[1].wall_error = 0ms;
+  EXPECT_LE(run_calls(3s), kHealthyCostMs);
+}
+
+TEST_F(FalseKernelTest, CorrectRelayRebootsBesideImpreciseNeighbour) {
+  add_two_regions(1, 1);
+  run_calls(10s);
+  reboot_with_error({1}, 100ms);
+  run_calls(10s);
+  reboot_host(0);
+  EXPECT_LE(run_calls(30s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, SecondStepIntoAWideIntervalIsNotTrusted) {
+  add_two_regions(1, 1);
+  run_calls(5s);
+  hosts[0].wall_error = 1h;
+  run_calls(600s);
+  hosts[0].wall_error = 20ms;
+  run_calls(60s);
+  hosts[0].wall_error = 0ms;
+  EXPECT_LE(run_calls(30s), kHealthyCostMs);
+}
+
+TEST_F(FalseKernelTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
+  add_two_regions(2, 1);
+  cut_link(0, 2);
+  run_calls(30s);
+  cut_link(1, 2);
+  reboot_with_error({2}, 30ms);
+  run_calls(5s);
+  set_trunk_delays(0, 2, 120ms, 40ms);
+  run_for(2s);
+  set_trunk_delays(1, 2, 120ms, 40ms);
+  EXPECT_LE(run_calls(30s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
+  add_two_regions(1, 1);
+  run_calls(10s);
+  reboot_with_error({1}, -35ms);
+  for (const Duration delay : {330ms, 330ms, 155ms, 120ms}) {
+    set_region_delays(delay, 5ms);
+    run_calls(1s);
+  }
+  EXPECT_LE(run_calls(1s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, TwoWrongRebootsKeepTrueTime) {
+  add_two_regions(1, 1);
+  run_calls(10s);
+  reboot_with_error({1}, -60ms);
+  run_calls(10s);
+  reboot_with_error({0}, 60ms);
+  EXPECT_LE(run_calls(300s), 270);
+}
+
+TEST_F(FalseKernelTest, RegionThatRebootedInIsolationIsCoveredOnceItIsConnected) {
+  add_two_regions(1, 2);
+  run_calls(10s);
+  for (const size_t index : {1, 2}) cut_link(0, index);
+  reboot_with_error({1, 2}, -30ms);
+  run_for(30s);
+  set_region_delays(120ms, 40ms);
+  run_for(2s);
+  EXPECT_LE(run_calls(200s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, RegionThatSteppedInIsolationIsCoveredOnceItIsConnected) {
+  add_two_regions(1, 2);
+  run_calls(10s);
+  for (const size_t index : {1, 2}) cut_link(0, index);
+  hosts[1].wall_error = hosts[2].wall_error = -30ms;
+  run_for(200s);
+  set_region_delays(120ms, 40ms);
+  run_for(302s);
+  EXPECT_LE(run_calls(1s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchangedRoutes) {
+  add_two_regions(1, 1);
+  run_calls(10s);
+  set_region_delays(330ms, 40ms);
+  reboot_host(1);
+  run_known_failure("a true clock gets no credit after a reboot during a route change",
+                    [&] { EXPECT_LE(run_calls(30s), kHealthyCostMs); });
+  reboot_with_error({1}, 30ms);
+  EXPECT_LE(run_calls(300s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, OneLinkThatChangesByTheErrorDoesNotOutvoteUnchangedLinks) {
+  add_two_regions(2, 1);
+  run_calls(12s);
+  set_trunk_delays(0, 2, 200ms, 40ms);
+  reboot_with_error({2}, -80ms);
+  EXPECT_LE(run_calls(20s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, OneOfSeveralChangedLinksDoesNotConfirmAClock) {
+  add_two_regions(3, 1);
+  run_calls(12s);
+  for (const int index : {0, 1, 2}) set_trunk_delays(index, 3, 200ms + index * 50ms, 40ms);
+  reboot_with_error({3}, -80ms);
+  EXPECT_LE(run_calls(20s), 262);
+}
+
+TEST_F(FalseKernelTest, OneUnchangedRoundTripAmongChangedLinksDoesNotBoundTheError) {
+  add_two_regions(3, 1);
+  run_calls(12s);
+  set_trunk_delays(0, 3, 35ms, 125ms);
+  set_trunk_delays(1, 3, 85ms, 125ms);
+  set_trunk_delays(2, 3, 105ms, 125ms);
+  reboot_with_error({3}, 100ms);
+  EXPECT_LE(run_calls(20s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, ClockThatStepsAfterARebootIsNotConfirmedByOneDirection) {
+  add_two_regions(1, 1);
+  run_calls(12s);
+  set_region_delays(120ms, 340ms);
+  reboot_host(1);
+  run_for(1500ms);
+  hosts[1].wall_error = 300ms;
+  run_calls(20s);
+  hosts[1].wall_error = 0ms;
+  set_region_delays(120ms, 40ms);
+  EXPECT_LE(run_calls(4s), kHealthyCostMs);
+}
+
+TEST_F(FalseKernelTest, RelayDistrustsAClockOutsideItsEarlierBound) {
+  add_two_regions(1, 1);
+  hosts[1].wall_error = 100ms;
+  hosts[1].error_bound = 105ms;
+  run_calls(10s);
+  hosts[1].error_bound = 2ms;
+  reboot_with_error({1}, -20ms);
+  EXPECT_LE(run_calls(60s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, OutvotedKernelDoesNotConfirmItselfAfterAReboot) {
+  add_two_regions(1, 3);
+  hosts[1].error_bound = 8ms;
+  run_for(10s);
+  for (; hosts[1].wall_error < 40ms; hosts[1].wall_error += 10us) run_for(20ms);
+  for (const size_t index : {2, 3}) cut_link(1, index);
+  reboot_host(1);
+  EXPECT_LE(run_calls(30s), kRoundTripCostMs);
+}
+
+TEST_F(FalseKernelTest, LastingStepThatADistantNeighbourCannotSeeIsCoveredForAnHour) {
+  add_two_regions(1, 1);
+  run_for(1s);
+  hosts[0].wall_error = 30ms;
+  for (int minute = 0; minute < 60; ++minute) {
+    run_for(58s);
+    EXPECT_LE(run_calls(2s), 185);
+  }
+}
+
+}  // namespace
+}  // namespace wovenline
